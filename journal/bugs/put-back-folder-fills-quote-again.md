@@ -13,5 +13,5 @@ end.
 A bid's fill can reach the ledger before the search has found the deposit that paid for it. Until the search has come that far, takers are told to
 wait.
 
-The cost: of two copies that run at once, each ends the other's quotes when it signs. What leaves no trace on the chain is
+The cost: of two copies that run at once, each ends the other's quotes when it signs. What leaves no trace on the chain was
 [put-back-folder-forgets-a-withdrawal](put-back-folder-forgets-a-withdrawal.md). The case passes, with its trigger and without.

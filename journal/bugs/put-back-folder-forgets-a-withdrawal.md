@@ -1,14 +1,16 @@
 # put-back-folder-forgets-a-withdrawal: a data folder that is put back lists a quote that was withdrawn, or whose fill is not yet mined
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/claims.rs::a_withdrawal_outlasts_a_folder_that_is_put_back`
+- **State:** fixed
+- **Test:** `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`
 - **Found by:** a model that fixed the market
 
-Take a node that is stopped with a quote open and started an hour later. Take another that ran for that hour, withdrew the quote, and had its disk put
-back. Both start from the same bytes and see the same chain. The first must list the quote again, since quotes survive a restart. So the second does
-too.
+A withdrawal, a new price and an unmined fill are in no block. The node listed whatever its file held, and the sheet that would have shown the file to be
+old lapsed after 12 blocks.
 
-The book can't tell them apart, since a sheet lapses after 12 blocks and peers may withhold it. An unmined fill is in no block either, and providers
-need not tell of it. The quote ends once that fill is mined, and it expires within a day.
+Each sheet now carries a signed count of the changes to its maker's quotes, and providers keep the last sheet on each output for two days. After a start
+the node asks them before it lists anything, and ends the file's quotes if a sheet has a higher count. One honest provider is enough, and a liar can't
+forge such a sheet. The wallet's file has no new record, since the count follows from its records.
 
-An [independent reading](../changed-checks.md) found that the argument does not cover all of it: providers could keep signed withdrawals, or a quote could wait for its owner after a start. That has not been tried.
+The cost is one field in a sheet and one call. After a start, quotes are paused until every provider has answered, or for 3 s once one has.
+
+What no provider has heard of is [put-back-folder-forgets-a-silent-withdrawal](put-back-folder-forgets-a-silent-withdrawal.md).

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use kestrel_protocol::{Origin, PeerId, Shares};
 use kestrel_wallet::Offer;
@@ -23,6 +24,8 @@ pub enum Switched {
     Shortlist { caller: u64, tokens: Tokens },
     /// Give an empty answer if [`Gossip::expect`](crate::Gossip::expect) takes it, and otherwise refuse.
     Expect { caller: u64, offer: Offer },
+    /// A provider replies with [`Book::last_sheet`](crate::Book::last_sheet), and any other node refuses.
+    LastSheet { caller: u64, stake: OutPoint },
 }
 
 /// A peer has one slot, so the table is no larger than the node's connections.
@@ -67,6 +70,9 @@ impl Switchboard {
             }
             (Some(Call::Expect(offer)), _) => {
                 self.outputs.push_back(Switched::Expect { caller, offer })
+            }
+            (Some(Call::LastSheet(stake)), _) => {
+                self.outputs.push_back(Switched::LastSheet { caller, stake })
             }
             _ => self.refuse([caller]),
         }

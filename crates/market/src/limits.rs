@@ -26,6 +26,10 @@ pub(crate) const HANDOVER_PAUSES: [Duration; 6] =
 pub(crate) const SEARCH_POLL: Duration = ms(1_000);
 /// How long a sheet of live quotes stays listed. Its maker renews it half-way.
 pub const SHEET_BLOCKS: u32 = 12;
+/// How long a provider keeps a sheet after that, for its maker to ask for: twice the longest quote.
+pub const LAPSED_BLOCKS: u32 = 2_750;
+/// How long a maker waits for all providers to give it, once one has answered.
+pub(crate) const LAST_SHEET_TIMEOUT: Duration = ms(3_000);
 /// How far a peer's chain may be ahead of this node's when it sets an expiry.
 pub(crate) const SLACK_BLOCKS: u32 = 6;
 /// How long a listing whose entry has left the ledger is kept, in case a reorganisation returns it.

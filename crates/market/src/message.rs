@@ -1,5 +1,6 @@
 //! What nodes say to each other about the market.
 
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::{Bond, Offer, Quote, Share, Terms};
 use serde::de::DeserializeOwned;
@@ -68,6 +69,8 @@ pub enum Call {
     Shortlist(Tokens),
     /// Seller to provider: list this once its opening is mined. The answer is empty.
     Expect(Offer),
+    /// Maker to provider. The answer is the last [`Sheet`](crate::Sheet) on this output, if it has one.
+    LastSheet(OutPoint),
 }
 
 /// The best asks that a buyer could take, without the offers that the provider has seen taken.

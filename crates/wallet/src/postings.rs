@@ -75,6 +75,10 @@ pub(crate) struct Postings {
     promised: BTreeSet<OutPoint>,
     /// The output on which the quotes are listed, if they are.
     pub stake: Option<OutPoint>,
+    /// The same, or else the last on which they were.
+    pub last_stake: Option<OutPoint>,
+    /// How often a quote has been posted, changed, filled or ended.
+    pub revision: u64,
     /// Whether the node was synced when the wallet last looked.
     pub is_synced: bool,
     /// Why takers can't find or reach the quotes, if the market has said so.
@@ -89,13 +93,17 @@ impl Postings {
         self.all.entry(quote).or_insert_with(new).settings = settings;
         self.running.insert(quote);
         self.by_item.insert(quote, quote);
+        self.revision += 1;
     }
 
     /// None if there is no such quote.
     pub fn attach(&mut self, quote: u64, id: u64, part: Part) -> Option<()> {
         let posted = self.all.get_mut(&quote)?;
         match part {
-            Part::Fill => posted.fills.push(id),
+            Part::Fill => {
+                posted.fills.push(id);
+                self.revision += 1;
+            }
             Part::Split => posted.splits.push(id),
             Part::Cancellation => _ = posted.cancellations.insert(id),
             Part::Successor => {
@@ -112,6 +120,11 @@ impl Postings {
 
     pub fn end(&mut self, quote: u64) {
         self.running.remove(&quote);
+        self.revision += 1;
+    }
+
+    pub fn list_on(&mut self, stake: Option<OutPoint>) {
+        (self.stake, self.last_stake) = (stake, stake.or(self.last_stake));
     }
 
     pub fn get(&self, quote: u64) -> Option<&Posted> {

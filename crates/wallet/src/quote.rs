@@ -392,11 +392,25 @@ impl Wallet {
 
     /// Ends every quote in one write, and gives the items of those that were open.
     pub fn withdraw_all(&mut self) -> Vec<u64> {
-        let (quotes, mut items): (Vec<_>, Vec<_>) =
-            self.postings.running().map(|(quote, posted)| (quote, posted.item)).unzip();
-        items.retain(|&id| self.is_negotiating(id));
-        quotes.into_iter().for_each(|quote| self.end_quote(quote));
+        let items = self.postings.running().map(|(_, posted)| posted.item);
+        let items = items.filter(|&id| self.is_negotiating(id)).collect();
+        self.end_quotes(&self.running_quotes());
         items
+    }
+
+    /// The quotes that have not ended. One that is filled counts, since a fill may fail.
+    pub fn running_quotes(&self) -> Vec<u64> {
+        self.postings.running().map(|(quote, _)| quote).collect()
+    }
+
+    pub fn end_quotes(&mut self, quotes: &[u64]) {
+        quotes.iter().for_each(|&quote| self.end_quote(quote));
+    }
+
+    /// Rises with every change of a quote, so that it tells a later copy of the wallet's file from
+    /// an earlier one.
+    pub fn quotes_revision(&self) -> u64 {
+        self.postings.revision
     }
 
     /// Whether a quote has been withdrawn or has expired.

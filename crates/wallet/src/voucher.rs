@@ -73,6 +73,11 @@ impl Wallet {
         self.postings.stake
     }
 
+    /// The same, even if that listing has been emptied.
+    pub fn last_stake(&self) -> Option<OutPoint> {
+        self.postings.last_stake
+    }
+
     pub fn set_listed_stake(&mut self, stake: Option<OutPoint>) {
         if self.postings.stake != stake {
             self.record(Record::Staked(stake));

@@ -246,7 +246,7 @@ impl Wallet {
                 self.activities.edit(id)?.quote = Some(quote);
                 self.postings.attach(quote, id, part)?;
             }
-            Record::Staked(stake) => self.postings.stake = stake,
+            Record::Staked(stake) => self.postings.list_on(stake),
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,
             Record::Proven { block, outpoint, proof } => {

@@ -15,6 +15,7 @@ mod line;
 mod order;
 mod own;
 mod publisher;
+mod resumption;
 mod shortlist;
 mod swap;
 mod turn;
@@ -75,6 +76,8 @@ pub struct Trading {
     canceller: Canceller,
     /// Whether the node is catching up after an absence.
     is_returning: bool,
+    /// The revision of the quotes in the wallet's file, as the turn began.
+    saved_revision: u64,
 }
 
 impl Trading {
@@ -90,6 +93,7 @@ impl Trading {
             publisher,
             canceller,
             is_returning: false,
+            saved_revision: 0,
         }
     }
 
@@ -149,6 +153,7 @@ impl Trading {
         }
         self.agenda.note_pause(situation.now.elapsed);
         let answers: BTreeMap<_, _> = self.agenda.begin_turn();
+        self.saved_revision = wallet.quotes_revision();
         let agenda = &mut self.agenda;
         let turn = &mut Turn { wallet, ledger, gossip, situation, agenda, answers };
         self.counter.poll(turn);
@@ -166,8 +171,11 @@ impl Trading {
             self.publisher.reset();
             let harmless = effects.into_iter().filter_map(|effect| match effect {
                 Effect::Reply { caller, .. } => Some(Effect::Reply { caller, body: None }),
-                // A sheet commits its maker to nothing.
-                Effect::Publish(Listing::Sheet(_)) | Effect::Drained { .. } => Some(effect),
+                // A sheet commits its maker to nothing, but a later revision would end its quotes.
+                Effect::Publish(Listing::Sheet(ref sheet)) => {
+                    (sheet.revision <= self.saved_revision).then_some(effect)
+                }
+                Effect::Drained { .. } => Some(effect),
                 _ => None,
             });
             effects = harmless.chain(self.counter.abandon()).collect();

@@ -13,18 +13,23 @@ use kestrel_wallet::Quote;
 use super::counter::Counter;
 use super::handover::Handover;
 use super::hosts::Hosts;
+use super::resumption::Resumption;
 use super::{Effect, Turn, find_own};
 use crate::limits::{SEARCH_POLL, SHEET_BLOCKS};
 use crate::{Listing, Sheet, Stall};
 
 #[derive(Default)]
 pub(super) struct Publisher {
+    /// None until the first turn.
+    resumption: Option<Resumption>,
     stock: Option<Stock>,
     hosts: Hosts,
     handover: Handover,
     /// The last sheet published.
     sheet: Option<Sheet>,
     published: Duration,
+    /// The revision in that sheet, or else the wallet's at the start.
+    revision: u64,
     /// The empty sheet that withdraws it, signed ahead for when the wallet is locked.
     withdrawal: Option<Sheet>,
     /// The serial of the sheet at whose renewal the hosts were last rotated.
@@ -57,8 +62,19 @@ impl Publisher {
     }
 
     pub fn poll(&mut self, turn: &mut Turn, counter: &Counter) {
+        let resumption = self.resumption.get_or_insert_with(|| {
+            self.revision = turn.wallet.quotes_revision();
+            Resumption::new(turn.wallet)
+        });
+        if !resumption.is_over() && resumption.poll(turn).is_ready() {
+            self.stock = None;
+        }
         self.list(turn, counter);
         self.handover.poll(turn);
+    }
+
+    fn is_resuming(&self) -> bool {
+        self.resumption.as_ref().is_some_and(|it| !it.is_over())
     }
 
     fn list(&mut self, turn: &mut Turn, counter: &Counter) {
@@ -91,6 +107,11 @@ impl Publisher {
     }
 
     fn obstacle(&self, turn: &Turn) -> Option<&'static str> {
+        if self.is_resuming() {
+            return Some(
+                "the node has just started, and is asking the providers whether it has ended",
+            );
+        }
         let sheet = self.sheet.as_ref().filter(|_| self.has_quotes())?;
         if sheet.stall.routes.is_empty() {
             return Some("the node has no relay or provider that passes takers' calls on");
@@ -116,13 +137,15 @@ impl Publisher {
         }
         self.handover.set(turn, turn.wallet.coming_offers());
         // A split that can't be made now is tried again after the next change.
-        let _ = turn.wallet.restock(turn.ledger, turn.time());
+        let _ = (!self.is_resuming()).then(|| turn.wallet.restock(turn.ledger, turn.time()));
         let mut quotes = turn.wallet.open_quotes(turn.time());
         let seconds = quotes.iter().map(|quote| quote.seconds).min();
         let last = self.sheet.as_ref().map(|sheet| sheet.voucher.outpoint);
         let last = last.or(turn.wallet.listed_stake());
-        let stake =
-            (seconds.is_some() || last.is_some()).then(|| turn.wallet.stake(last)).flatten();
+        let has_news = self.revision != turn.wallet.quotes_revision();
+        // A sheet from an old file would replace the one that shows it to be old.
+        let is_due = (seconds.is_some() || last.is_some() || has_news) && !self.is_resuming();
+        let stake = is_due.then(|| turn.wallet.stake(last.or(turn.wallet.last_stake()))).flatten();
         quotes.retain(|quote| quote.least <= quote.most);
         let lasts = seconds.map(|seconds| Duration::from_secs(seconds.into()));
         // No event tells when the search has caught up.
@@ -136,6 +159,8 @@ impl Publisher {
         let last = self.sheet.as_ref().filter(|sheet| sheet.voucher.outpoint == stake);
         let blocks_left = last.map_or(0, |sheet| sheet.until.saturating_sub(turn.height()));
         let is_fresh = (SHEET_BLOCKS / 2..=SHEET_BLOCKS).contains(&blocks_left);
+        let has_news =
+            self.revision != turn.wallet.quotes_revision() && turn.wallet.check_unlocked().is_ok();
         let mut stall = Stall::default();
         if !stock.quotes.is_empty() {
             let serial = last.map(|sheet| sheet.serial);
@@ -148,12 +173,15 @@ impl Publisher {
                 |quote: &Quote| Quote { seconds: quote.seconds.saturating_sub(age), ..*quote };
             let quotes = stock.quotes.iter().map(aged).collect();
             stall = Stall { key: counter.public_key(), routes, quotes };
-        } else if last.map_or(turn.wallet.listed_stake() != Some(stake), |it| it.stall == stall) {
+        } else if !has_news
+            && last.map_or(turn.wallet.listed_stake() != Some(stake), |it| it.stall == stall)
+        {
             turn.wallet.set_listed_stake(None);
             self.sheet = None;
             return;
         }
         if is_fresh
+            && !has_news
             && last.is_some_and(|last| last.stall.is_like(&stall, turn.now() - self.published))
         {
             return;
@@ -173,6 +201,7 @@ impl Publisher {
             };
         self.published = turn.now();
         if let Some(sheet) = self.sheet.clone() {
+            self.revision = sheet.revision;
             turn.wallet.set_listed_stake((!sheet.stall.quotes.is_empty()).then_some(stake));
             turn.emit(Effect::Publish(Listing::Sheet(sheet.into())));
         }

@@ -1,6 +1,7 @@
 //! Orders, listings and cancellations as a node runs them, between real wallets and through hosts.
 
 mod faults;
+mod restarts;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,8 +10,10 @@ use kestrel_ledger::Tokens;
 use kestrel_market::api::{Order, Traded};
 use kestrel_market::channel::Key;
 use kestrel_market::limits::{FIRM_FOR, STALLED_BLOCKS, STALLED_TIME};
-use kestrel_market::message::{Call, Note, Reply, Slot, decode};
-use kestrel_market::{Book, Effect, Gossip, OrderError, Situation, Switchboard, Switched, Trading};
+use kestrel_market::message::{Call, Note, Reply, Slot, decode, encode};
+use kestrel_market::{
+    Book, Effect, Gossip, Listing, OrderError, Situation, Switchboard, Switched, Trading,
+};
 use kestrel_protocol::{Callee, Now, Origin, PeerId, Service, Target};
 use kestrel_wallet::api::{Kind, Requote, State, Units};
 use kestrel_wallet::query::{self, Answer, Query};
@@ -30,7 +33,7 @@ struct Node {
     gossip: Gossip,
     /// The next save of a turn that changes the wallet fails.
     is_disk_full: bool,
-    /// A garbling one calls every coin unspent.
+    /// A garbling one calls every coin unspent, and forges sheets.
     providers: Vec<Habit>,
     provider_calls: usize,
     /// How many of the hosts it has dialled.
@@ -53,8 +56,9 @@ struct Floor {
     world: World,
     nodes: Vec<Node>,
     hosts: Vec<(Switchboard, Habit)>,
-    /// The provider's book.
+    /// The provider's book, and the makers' sheets that it has heard of.
     provider: Gossip,
+    sheets: Gossip,
     /// A further maker, behind a host of its own, and its reply to everything.
     liar: Option<(Key, Reply)>,
     /// Whether the maker's new sheets reach the takers.
@@ -106,6 +110,7 @@ impl Floor {
         let is_gossiping = true;
         let mut floor = Self {
             provider: Gossip::new(Book::new(world.network, 100), true),
+            sheets: Gossip::new(Book::new(world.network, 100).of_provider(true), true),
             world,
             nodes,
             hosts,
@@ -203,6 +208,21 @@ impl Floor {
                 let is_held = self.provider.expect(offer, &self.world.shown(), self.now);
                 self.nodes[index].trading.answered(call, is_held.then(Vec::new));
             }
+            Effect::Ask {
+                call,
+                to: Callee::Provider(provider),
+                service: Service::Market,
+                body,
+            } if let Some(Call::LastSheet(stake)) = decode(&body) => {
+                self.sheets.follow(&self.world.shown());
+                let mut sheet = self.sheets.book().last_sheet(&stake).cloned();
+                match self.nodes[index].providers[usize::from(provider)] {
+                    Habit::Honest => {}
+                    Habit::Silent => return,
+                    Habit::Garbling => sheet.iter_mut().for_each(|it| it.revision += 1),
+                }
+                self.nodes[index].trading.answered(call, Some(encode(&sheet)));
+            }
             Effect::Ask { call, to: Callee::Provider(provider), service, body } => {
                 let habit = self.nodes[index].providers[usize::from(provider)];
                 let Some(Query::Unspent(outputs)) = query::decode(&body)
@@ -237,6 +257,9 @@ impl Floor {
             Effect::Publish(listing) => {
                 let shown = self.world.shown();
                 self.nodes[index].gossip.publish(listing.clone(), &shown, self.now);
+                if matches!(listing, Listing::Sheet(_)) {
+                    self.sheets.publish(listing.clone(), &shown, self.now);
+                }
                 for node in self.nodes.iter_mut().skip(1).filter(|_| self.is_gossiping) {
                     give(&mut node.gossip, vec![listing.clone()], &shown, self.now);
                 }

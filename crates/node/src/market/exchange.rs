@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bitcoin::OutPoint;
 use bytes::Bytes;
 use kestrel_ledger::Tokens;
 use kestrel_market::limits::MAX_NOTE_BYTES;
@@ -54,6 +55,12 @@ pub(super) async fn run(
                         shortlists.spawn(call.origin, 1, market.clone().expect(call, offer));
                     }
                 }
+                Switched::LastSheet { caller, stake } => {
+                    let call = callers.remove(&caller).expect("a call gets one reply");
+                    if handle.config().provider_key.is_some() {
+                        shortlists.spawn(call.origin, 1, market.clone().last_sheet(call, stake));
+                    }
+                }
                 Switched::Deliver { caller, sealed, .. } => {
                     let call = callers.remove(&caller).expect("a call gets one reply");
                     let _ = market.0.trading.send(Input::Delivered(call, sealed));
@@ -90,6 +97,11 @@ impl Market {
             self.0.stir.notify_one();
             call.answer(Bytes::new());
         }
+    }
+
+    async fn last_sheet(self, call: Call, stake: OutPoint) {
+        let sheet = self.read(move |gossip, _, _| encode(&gossip.book().last_sheet(&stake)));
+        call.answer(sheet.await.into());
     }
 
     async fn shortlist(self, call: Call, tokens: Tokens) {

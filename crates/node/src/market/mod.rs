@@ -53,7 +53,9 @@ struct Standing {
 
 pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::Error> {
     let handle = setup.handle();
-    let gossip = Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), false);
+    let is_provider = handle.config().provider_key.is_some();
+    let gossip =
+        Gossip::new(Book::new(*purse.network(), BOOK_SLOTS).of_provider(is_provider), false);
     let ((trading, inputs), seed) = (mpsc::unbounded_channel(), crate::platform::random()?);
     let market = Market(Arc::new(Shared {
         gossip: Arc::new(gossip.into()),

@@ -176,7 +176,7 @@ fn a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purcha
 }
 
 #[test]
-#[should_panic(expected = "open bug put-back-folder-forgets-a-withdrawal")]
+#[should_panic(expected = "open bug put-back-folder-forgets-a-silent-withdrawal")]
 fn a_withdrawal_outlasts_a_folder_that_is_put_back() {
     let (mut world, mut maker, _) = market();
     let quote = post(&mut maker, &world, ASK);
@@ -189,7 +189,7 @@ fn a_withdrawal_outlasts_a_folder_that_is_put_back() {
     assert_eq!(
         maker.state(quote),
         State::Cancelled,
-        "open bug put-back-folder-forgets-a-withdrawal"
+        "open bug put-back-folder-forgets-a-silent-withdrawal"
     );
 }
 

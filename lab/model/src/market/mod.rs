@@ -130,7 +130,10 @@ pub struct Marketplace {
 impl Marketplace {
     pub fn new(is_provider: bool, seed: [u8; 32], world: &World) -> Self {
         Self {
-            gossip: Gossip::new(Book::new(world.coin, BOOK_SLOTS), is_provider),
+            gossip: Gossip::new(
+                Book::new(world.coin, BOOK_SLOTS).of_provider(is_provider),
+                is_provider,
+            ),
             switchboard: Switchboard::default(),
             trading: Trading::new(seed),
             submissions: Submissions::default(),
@@ -298,6 +301,10 @@ impl Marketplace {
                 Switched::Expect { caller, offer } => {
                     let is_held = self.gossip.expect(offer, ledger, now);
                     commands.push((0, self.reply(caller, is_held.then(Vec::new))));
+                }
+                Switched::LastSheet { caller, stake } => {
+                    let sheet = is_provider.then(|| encode(&self.gossip.book().last_sheet(&stake)));
+                    commands.push((0, self.reply(caller, sheet)));
                 }
                 Switched::Shortlist { caller, tokens } => {
                     let shortlist = is_provider.then(|| self.gossip.shortlist(tokens, ledger, now));
