@@ -6,12 +6,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A locked wallet that is upgraded while an offer is being cancelled has no cancellation signed ahead, if a fork then takes the fee's coin.
 - A recorded load under faults ended with 9 items under way, some `cancelling`, and 8 of 14 wallets unsettled. 22 items rested on dead ancestors ([K16](bugs/K16.md)). Eight deposits had a `confirmed` event when they were already over 20 deep.
 - Coin that is sent to a token key's base address is `stranded`, and no command seems to spend it.
-- A restored copy, 21 s after a restart, showed three of its wallet's live rows as not its own.
-- An honest swap was refused three times with "it would move no tokens", before the fixes to live swaps.
-- Lowering only a quote's price can end a small remainder, which is then called filled.
-- In the demo, 7 of 192 sales found no bid to take at a new preview.
-- A listing names its host provider by its place in the roster, so mixed rosters may hide a maker.
-- A quote for a day may end if the clock steps back just after it is posted.
 - `token issue` saves its deposit before a broadcast that may be refused.
 - A repaired, blamed provider took up to 57 s to bring nodes back, where the manual allows 55 s.
 - With one of two providers down and a block every 4 s, a node is often unsynced.

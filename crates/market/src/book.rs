@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction};
-use kestrel_ledger::Tokens;
-use kestrel_wallet::{Ledger, Network, Side, Terms};
+use kestrel_ledger::{Owner, Tokens};
+use kestrel_wallet::{Ledger, Network, Quote, Side, Terms, Wallet};
 
 use crate::limits::{
     CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, FORGIVEN_MISSES, IDS_PER_SUM, LAPSED_BLOCKS,
@@ -16,18 +16,22 @@ use crate::limits::{
 };
 use crate::listing::{Flaw, slots};
 use crate::row::Rate;
-use crate::{Fill, Id, Listing, Sheet, Source};
+use crate::{Fill, Id, Listing, Sheet, Source, Stall};
 
 /// Ids fall into this many buckets by their first byte.
 const BUCKETS: usize = 256;
 
 pub(crate) struct Held {
     pub listing: Listing,
+    /// A sheet's stall with the changes that its maker has told this node of, ahead of its next sheet.
+    pub amended: Option<Box<Stall>>,
     pub id: Id,
     /// Tokens for each slot. It is zero while dormant.
     pub stake: u64,
     slots: u8,
     pub is_own: bool,
+    /// Who signed it, if it is a sheet.
+    signer: Option<Box<Owner>>,
     /// The height at which it expired, or its entry was found to have left the ledger.
     dormant_since: Option<u32>,
     /// When it came, in elapsed time.
@@ -48,6 +52,12 @@ struct Misses {
 }
 
 impl Held {
+    /// What a sheet's maker offers, as far as this node knows.
+    pub fn stall(&self) -> Option<&Stall> {
+        let Listing::Sheet(sheet) = &self.listing else { return None };
+        Some(self.amended.as_deref().unwrap_or(&sheet.stall))
+    }
+
     /// An upper bound on its listing's length.
     pub fn bytes(&self) -> usize {
         usize::from(self.slots) * SLOT_BYTES
@@ -193,7 +203,9 @@ impl Book {
         let misses = old.as_ref().map(|old| old.misses).unwrap_or_default();
         let is_forgiven = matches!(listing, Listing::Sheet(_)) && failures <= FORGIVEN_FAILURES;
         self.insert(Box::new(Held {
+            signer: matches!(listing, Listing::Sheet(_)).then(|| entry.owner.into()),
             listing,
+            amended: None,
             id,
             stake,
             slots: slots as u8,
@@ -278,14 +290,15 @@ impl Book {
         }
     }
 
-    /// Marks the listings that stand on the wallet's entries, whoever sent them: another copy of the
-    /// wallet may have, or this one before a restore.
-    pub fn mark_own(&mut self, outpoints: &[OutPoint]) {
-        for outpoint in outpoints {
-            if let Some(held) = self.held.get_mut(outpoint).filter(|held| !held.is_own) {
-                held.is_own = true;
-                self.version += 1;
-            }
+    /// Marks the wallet's listings, whoever sent them: another copy of the wallet may have, or this
+    /// one before a restore. A sheet may stand on a coin that this copy has not found, or has spent.
+    pub fn mark_own(&mut self, wallet: &Wallet) {
+        for (outpoint, held) in self.held.iter_mut().filter(|(_, held)| !held.is_own) {
+            held.is_own = match &held.signer {
+                Some(signer) => wallet.has_key_of(signer),
+                None => wallet.has_entry(outpoint),
+            };
+            self.version += u64::from(held.is_own);
         }
     }
 
@@ -334,13 +347,33 @@ impl Book {
     /// Leaves out a sheet that its maker says is out of date, until a newer one comes. That is no
     /// failure, since honest makers change their quotes all the time.
     pub fn await_renewal(&mut self, fill: &Fill) {
-        if let Some(held) = self.held.get_mut(&fill.row.outpoint)
-            && let (Listing::Sheet(sheet), Source::Live(stall)) = (&held.listing, &fill.source)
-            && sheet.stall == *stall
-        {
-            held.shunned_until = held.shunned_until.max(self.height + SHUN_BLOCKS);
+        let until = self.height + SHUN_BLOCKS;
+        if let Some(held) = self.unrenewed(fill) {
+            held.shunned_until = held.shunned_until.max(until);
             self.version += 1;
         }
+    }
+
+    /// Shows the quote that a maker has named in place of the one in `fill`, until a newer sheet comes.
+    pub(crate) fn amend(&mut self, fill: &Fill, quote: Quote, now: Duration) {
+        if let Some(held) = self.unrenewed(fill)
+            && let Some(mut stall) = held.stall().cloned()
+        {
+            let age = now.saturating_sub(held.received).as_secs() as u32;
+            stall.quotes.retain(|it| it.id != quote.id && Some(it.id) != fill.row.quote);
+            stall.quotes.push(Quote { seconds: quote.seconds.saturating_add(age), ..quote });
+            held.amended = Some(stall.into());
+            self.version += 1;
+        }
+    }
+
+    /// The sheet from which a fill was chosen, unless a newer one has come.
+    fn unrenewed(&mut self, fill: &Fill) -> Option<&mut Held> {
+        let Source::Live(stall) = &fill.source else { return None };
+        self.held
+            .get_mut(&fill.row.outpoint)
+            .map(Box::as_mut)
+            .filter(|it| it.stall() == Some(stall))
     }
 
     /// Notes that a maker did not trade as listed. An honest one does that now and then, but one that

@@ -8,7 +8,6 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
 use kestrel_ledger::{Entry, SpendProof};
-use kestrel_protocol::ProviderId;
 use kestrel_wallet::limits::MAX_QUOTES;
 use kestrel_wallet::{Ledger, Network, Offer, Quote, Voucher, Wallet};
 use serde::{Deserialize, Serialize};
@@ -69,8 +68,15 @@ pub struct Route {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Host {
-    Provider(ProviderId),
+    /// The start of its key, which unlike its place is the same in every roster.
+    Provider([u8; 8]),
     Relay(SocketAddr),
+}
+
+impl Host {
+    pub fn provider(key: &[u8; 32]) -> Self {
+        Self::Provider(*key.first_chunk().expect("32 bytes"))
+    }
 }
 
 /// Why a listing is refused.

@@ -20,7 +20,8 @@ use kestrel_wallet::limits::MAX_QUERY_OUTPUTS;
 use kestrel_wallet::{Bond, Error, Ledger, Quote, Reserved, Share, Terms, Wallet};
 
 use crate::limits::{
-    BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, REQUEST_BURST, REQUEST_INTERVAL, SETTLE_TIME,
+    BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, MAX_DISPLACED, REQUEST_BURST, REQUEST_INTERVAL,
+    SETTLE_TIME,
 };
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::row::better;
@@ -159,12 +160,44 @@ impl Maker {
         let share = { counts }.find_map(|count| {
             let kept = self.holds().chain(young[young.len() - count..].iter().copied());
             let reserved = Reserved { taker: Some(bond.outpoint), ..reserved(kept, quote) };
-            wallet.share(ledger, now.unix.as_secs(), (quote, terms.tokens), &reserved).ok()
+            let displaced = self.displaced(wallet, (quote, terms), &reserved);
+            let mut share = |reserved: &Reserved| {
+                wallet.share(ledger, now.unix.as_secs(), (quote, terms.tokens), reserved).ok()
+            };
+            let tied = (!displaced.is_empty()).then(|| Reserved { displaced, ..reserved.clone() });
+            tied.and_then(|it| share(&it)).or_else(|| share(&reserved))
         });
         let (share, given) = (share.ok_or(Refusal::Wait)?, now.elapsed);
         let (reply, standing) = (Reply::Firm(share.clone().into()), Standing::New);
         self.firms.push(Firm { ticket, share, bond, given, until: given + FIRM_FOR, standing });
         Ok(reply)
+    }
+
+    /// An output of each firm that is not `kept`, and for which the quote has no room beside a share
+    /// on `terms` and the newer firms.
+    fn displaced(
+        &self,
+        wallet: &Wallet,
+        (quote, terms): (u64, Terms),
+        kept: &Reserved,
+    ) -> BTreeSet<OutPoint> {
+        let open = self.firms.iter().rev().filter(|it| it.standing != Standing::Void);
+        let open = open.map(|firm| &firm.share).filter(|share| share.quote == quote);
+        // Of the shares that have an output in common, at most one is filled.
+        let mut rivals: Vec<(&Share, u64)> = Vec::new();
+        for share in open.filter(|it| it.outpoints().all(|at| !kept.outputs.contains(&at))) {
+            match rivals.iter_mut().find(|(its, _)| its.inputs[0].0 == share.inputs[0].0) {
+                Some((_, tokens)) => *tokens = share.terms.tokens.0.max(*tokens),
+                None => rivals.push((share, share.terms.tokens.0)),
+            }
+        }
+        let mut taken = kept.tokens.saturating_add(terms.tokens.0);
+        let left_out = rivals.into_iter().filter(|&(share, tokens)| {
+            let fits = taken.saturating_add(tokens) <= wallet.room_for(share).0;
+            taken += if fits { tokens } else { 0 };
+            !fits
+        });
+        left_out.map(|(share, _)| share.inputs[0].0).take(MAX_DISPLACED).collect()
     }
 
     fn holds(&self) -> impl Iterator<Item = &Firm> {
@@ -291,7 +324,7 @@ fn reserved<'a>(firms: impl Iterator<Item = &'a Firm>, quote: u64) -> Reserved {
             tokens = tokens.saturating_add(share.terms.tokens.0);
         }
     }
-    Reserved { outputs, tokens, taker: None }
+    Reserved { outputs, tokens, ..Reserved::default() }
 }
 
 fn refusal(error: Error) -> Refusal {

@@ -42,10 +42,9 @@ pub enum Source<O = Offer, S = Stall> {
 impl Held {
     fn rows(&self, side: Side, now: Duration) -> impl Iterator<Item = Row<'_>> {
         let (outpoint, is_own) = (self.listing.outpoint(), self.is_own);
-        let (offer, sheet) = match &self.listing {
-            Listing::Offer { offer, .. } if side == Side::Sell => (Some(offer), None),
-            Listing::Sheet(sheet) => (None, Some(sheet)),
-            _ => (None, None),
+        let offer = match &self.listing {
+            Listing::Offer { offer, .. } if side == Side::Sell => Some(offer),
+            _ => None,
         };
         let standing = offer.map(|offer| Row {
             id: RowId { outpoint, quote: None },
@@ -57,15 +56,15 @@ impl Held {
         });
         // Counted from its arrival, so that no two clocks need agree.
         let age = now.saturating_sub(self.received).as_secs();
-        let live = sheet.into_iter().flat_map(move |sheet| {
-            let open = sheet.stall.quotes.iter().filter(move |quote| age < quote.seconds.into());
+        let live = self.stall().into_iter().flat_map(move |stall| {
+            let open = stall.quotes.iter().filter(move |quote| age < quote.seconds.into());
             open.filter(move |quote| quote.rate.side == side).map(move |quote| Row {
                 id: RowId { outpoint, quote: Some(quote.id) },
                 rate: quote.rate,
                 least: quote.least,
                 most: quote.most,
                 is_own,
-                source: Source::Live(&sheet.stall),
+                source: Source::Live(stall),
             })
         });
         standing.into_iter().chain(live)

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::Units;
 use kestrel_wallet::{Error, Intent, Ledger, Quote, Side, Terms, Wallet};
@@ -35,6 +36,8 @@ pub struct Wish {
     /// The worst rate of those, as its maker sees it.
     worst: Option<Terms>,
     tried: BTreeSet<RowId>,
+    /// The sheets whose makers have named a quote that does not fit.
+    passed: BTreeSet<OutPoint>,
     /// The quotes that makers have named in place of listed ones, each alone in its stall.
     changed: Vec<(RowId, Stall)>,
     changes: usize,
@@ -93,6 +96,7 @@ impl Wish {
             fills: 0,
             worst: None,
             tried: BTreeSet::new(),
+            passed: BTreeSet::new(),
             changed: Vec::new(),
             changes: 0,
             wanted_fee_rate: None,
@@ -106,7 +110,8 @@ impl Wish {
     }
 
     pub(crate) fn next_among(&mut self, rows: Vec<Row<'_>>) -> Option<Fill> {
-        let listed = rows.into_iter().filter(|row| !self.tried.contains(&row.id));
+        let is_new = |id: RowId| !self.tried.contains(&id) && !self.passed.contains(&id.outpoint);
+        let listed = rows.into_iter().filter(|row| is_new(row.id));
         let rows = listed.chain(self.changed.iter().map(|(id, stall)| changed_row(*id, stall)));
         let fits = rows.filter_map(|row| Some((row, self.fit(&row)?)));
         let (fits, worse): (Vec<_>, Vec<_>) =
@@ -197,20 +202,20 @@ impl Wish {
     }
 
     /// Takes the quote that a maker has named in place of the one in `fill`, to be weighed against
-    /// the other rows. False if it does not fit the order.
+    /// the other rows. False if it does not fit the order, which then calls that maker no more.
     pub fn follow(&mut self, fill: &Fill, quote: Quote) -> bool {
         let Source::Live(stall) = &fill.source else { return false };
         let id = RowId { quote: Some(quote.id), ..fill.row };
         let stall = Stall { quotes: vec![quote], ..stall.clone() };
         let fits = self.changes < MAX_CHANGES
-            && quote.is_sound()
-            && quote.rate.side != self.side
             && self.fit(&changed_row(id, &stall)).is_some_and(|(terms, _)| self.is_agreed(terms));
         if fits {
             self.changes += 1;
             self.tried.insert(id);
             self.changed.retain(|(its, _)| *its != id);
             self.changed.push((id, stall));
+        } else {
+            self.passed.insert(id.outpoint);
         }
         fits
     }

@@ -323,7 +323,7 @@ impl Wallet {
 
 /// Refuses a transaction that full nodes would refuse for good. `vbytes` is a draft's size, which
 /// may be two too many.
-fn check_relay(vbytes: u64, fee: u64) -> Result<(), Error> {
+pub(crate) fn check_relay(vbytes: u64, fee: u64) -> Result<(), Error> {
     if vbytes > MAX_RELAYED_VBYTES {
         return Err(Error::WrongState(format!(
             "this would take {vbytes} virtual bytes, and full nodes relay at most {MAX_RELAYED_VBYTES}"

@@ -61,6 +61,8 @@ pub const MAX_PAYLOAD_BYTES: usize = 83;
 /// Live quotes that a wallet may have open, and how long each may last.
 pub const MAX_QUOTES: usize = 8;
 pub const QUOTE_SECONDS: RangeInclusive<u32> = 1..=86_400;
+/// How far the clock may be set back without ending a quote that lasts that long.
+pub(crate) const CLOCK_STEP_SECONDS: u32 = 3_600;
 /// Unconfirmed transactions that may be joined by spending before their outputs wait for a block.
 /// It leaves room under [`MAX_RELAYED_CHAIN`] for a child that raises their fee, and for payees.
 pub(crate) const MAX_CLUSTER: usize = 20;

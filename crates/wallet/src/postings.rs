@@ -83,6 +83,8 @@ pub(crate) struct Postings {
     pub is_synced: bool,
     /// Why takers can't find or reach the quotes, if the market has said so.
     pub obstacle: Option<&'static str>,
+    /// The standing offers that the market has no room for.
+    pub left_out: BTreeSet<OutPoint>,
 }
 
 impl Postings {

@@ -4,14 +4,17 @@
 //! cancelling it is free. Each partial fill is a new item and shrinks the quote; the last fill takes
 //! over its item.
 
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Advice, LiveQuote, Preview, Requote, Units};
+use crate::api::{Advice, LiveQuote, Preview, Requote, State, Units};
 use crate::check::Net;
 use crate::coins::{Coins, Line};
 use crate::error::coin;
-use crate::limits::{MAX_COIN, MAX_QUOTES, QUOTE_SECONDS};
+use crate::limits::{CLOCK_STEP_SECONDS, MAX_COIN, MAX_QUOTES, QUOTE_SECONDS};
 use crate::order::{amount, fee_rate};
 use crate::postings::{Posted, Quota, Quoted, Settings};
 use crate::record::Record;
@@ -225,6 +228,14 @@ impl Wallet {
             least_fee_rate: change.least_fee_rate.map(fee_rate).transpose()?.or(old.least_fee_rate),
             fee_budget: more.map_or(old.fee_budget, |more| self.spent_of_budget(posted) + more),
         };
+        let (left, dust) = (self.tally(posted, quota).left(), self.network.dust);
+        if settings.quoted.rate.part(left).price < dust {
+            return Err(Error::BadAmount(format!(
+                "at that price the {} KST that are left cost under {dust} base units, which no swap \
+                 can pay; give a new amount, or withdraw the quote",
+                left.0
+            )));
+        }
         if !is_open {
             self.check_place(time)?;
         }
@@ -346,9 +357,11 @@ impl Wallet {
         self.postings.of_item(id).ok_or_else(no_quote)
     }
 
-    /// Why takers can't trade with an open quote, or a refused fill is not cancelled.
+    /// Why takers can't trade with an open quote or find an offer, or a refused fill is not cancelled.
     pub(crate) fn pause_of(&self, id: u64) -> Option<&'static str> {
-        let Some(posted) = self.open_quote(id) else { return self.pause_of_fill(id) };
+        let Some(posted) = self.open_quote(id) else {
+            return self.pause_of_fill(id).or_else(|| self.pause_of_offer(id));
+        };
         let Settings { quoted: Quoted { least, .. }, quota, .. } = posted.settings;
         if self.custody.is_locked() {
             Some("the wallet is locked")
@@ -366,6 +379,17 @@ impl Wallet {
             let least = least.min(self.tally(posted, quota).left());
             (self.tradable(posted, &self.likely_stock()) < least).then_some(NO_FUNDS)
         }
+    }
+
+    fn pause_of_offer(&self, id: u64) -> Option<&'static str> {
+        let item = self.activities.get(id).ok().filter(|it| it.state == Some(State::Signed))?;
+        let is_left_out = self.postings.left_out.contains(&self.listing(item)?.0);
+        is_left_out.then_some("the book is full, and only a buyer who has its text can take it")
+    }
+
+    /// Names the standing offers that the book has no room for, for the history to show.
+    pub fn set_left_out(&mut self, offers: BTreeSet<OutPoint>) {
+        self.postings.left_out = offers;
     }
 
     /// Says why takers can't find or reach the quotes, for the history to show.
@@ -457,8 +481,9 @@ fn expiry(time: u64, seconds: u32) -> Result<u64, Error> {
 
 /// A clock that has been set back must not keep a quote open for ever.
 fn seconds_left(settings: &Settings, time: u64) -> u32 {
-    let seconds = u32::try_from(settings.quoted.expires.saturating_sub(time)).ok();
-    seconds.filter(|left| QUOTE_SECONDS.contains(left)).unwrap_or(0)
+    let (seconds, longest) = (settings.quoted.expires.saturating_sub(time), *QUOTE_SECONDS.end());
+    let seconds = u32::try_from(seconds).ok().filter(|&it| it <= longest + CLOCK_STEP_SECONDS);
+    seconds.map_or(0, |it| it.min(longest))
 }
 
 fn budget(units: Units) -> Result<u64, Error> {

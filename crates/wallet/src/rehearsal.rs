@@ -5,7 +5,7 @@ use bitcoin::hashes::Hash;
 use kestrel_ledger::Tokens;
 
 use crate::coins::{Funds, Spendable};
-use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES, output};
+use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES, check_relay, output};
 use crate::keys::Branch;
 use crate::limits::MAX_SHARE_INPUTS;
 use crate::swap::{check_own_inputs, tokens_for};
@@ -77,6 +77,7 @@ impl Wallet {
             }
         };
         let (paid, change) = self.fund_coin(&mut draft, funds.coin.clone(), 0, fee)?;
+        check_relay(draft.vbytes() + OUTPUT_VBYTES, paid)?;
         if let Intent::Live(_) = intent {
             check_own_inputs(draft.inputs.len() - 1)?;
         }

@@ -53,6 +53,9 @@ pub struct Reserved {
     pub tokens: u64,
     /// The coin that the taker asking now is likely to pay with.
     pub taker: Option<OutPoint>,
+    /// An output of each share whose part of the quote the new one takes. It spends these too, so
+    /// that a slower taker's swap is shut out, and needs no cancellation.
+    pub displaced: BTreeSet<OutPoint>,
 }
 
 impl Wallet {
@@ -98,7 +101,9 @@ impl Wallet {
             it.chain + ahead.count() <= MAX_CLUSTER
         });
         let needed = Tokens(tokens.0.saturating_add(reserved.tokens));
-        let tied = self.tied_outputs(posted, &stock, needed).ok_or_else(gone)?;
+        let mut tied = self.tied_outputs(posted, &stock, needed).ok_or_else(gone)?;
+        tied.retain(|it| !reserved.displaced.contains(&it.outpoint));
+        tied.extend(stock.iter().filter(|it| reserved.displaced.contains(&it.outpoint)));
         let draft = self.draft_share(terms, &self.pick(terms, tied, stock, is_on_chain)?)?;
         let inputs = draft.inputs.iter().map(|(input, from)| (input.previous_output, from.clone()));
         Ok(Share {

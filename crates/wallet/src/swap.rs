@@ -19,7 +19,7 @@
 use bitcoin::psbt::raw::ProprietaryKey;
 use bitcoin::sighash::SighashCache;
 use bitcoin::{Psbt, Transaction, TxOut};
-use kestrel_ledger::Tokens;
+use kestrel_ledger::{Tokens, View};
 
 use crate::activity::{Negotiation, Role};
 use crate::api::State;
@@ -31,7 +31,7 @@ use crate::keys::Branch;
 use crate::limits::{
     MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_RELAYED_FEE_KVB, MAX_SHARE_INPUTS,
 };
-use crate::lineage::{Lineage, attach_parents, detach_parents, read_parents};
+use crate::lineage::{Lineage, WithPending, attach_parents, detach_parents, read_parents};
 use crate::order::Item;
 use crate::postings::Part;
 use crate::record::Record;
@@ -67,6 +67,21 @@ impl Wallet {
             }
         }
         draft
+    }
+
+    /// As the taker: whether the ledger and a share's parents bear out the tokens that it brings.
+    /// If not, its maker may be a block ahead.
+    pub fn sees_tokens_of(&self, ledger: &dyn Ledger, theirs: &Share) -> bool {
+        let sum =
+            |tokens: &mut dyn Iterator<Item = Tokens>| tokens.map(|it| u128::from(it.0)).sum();
+        let brought = || -> Result<u128, Error> {
+            let foreign = read_parents(&self.graph, theirs.outpoints(), &theirs.parents)?;
+            let lineage = Lineage::of(&self.graph, theirs.outpoints(), &foreign);
+            let view = WithPending::new(self, ledger, &lineage)?;
+            Ok(sum(&mut theirs.outpoints().filter_map(|it| Some(view.entry(&it)?.amount))))
+        };
+        let owed = sum(&mut theirs.outputs.iter().map(|it| it.1).chain([theirs.terms.tokens]));
+        theirs.terms.side == Side::Buy || brought().is_ok_and(|brought| brought >= owed)
     }
 
     /// As the taker: builds the swap around the maker's share, and signs it in a new item that is

@@ -84,9 +84,12 @@ impl Wallet {
         }
     }
 
-    /// The outputs on which a listing of this wallet's may stand.
-    pub fn stakes(&self) -> Vec<OutPoint> {
-        self.entries.keys().copied().chain(self.graph.coin_proofs().map(|(at, _)| at)).collect()
+    pub fn has_entry(&self, outpoint: &OutPoint) -> bool {
+        self.entries.contains_key(outpoint)
+    }
+
+    pub fn has_key_of(&self, owner: &Owner) -> bool {
+        self.keys.owner(owner.script()).is_some()
     }
 
     /// None if the wallet is locked, or the output is not its own.

@@ -15,7 +15,7 @@ use super::{Effect, Turn};
 use crate::channel::{Exchange, Key};
 use crate::host::enqueue;
 use crate::limits::{CONNECT_GAP, REMEMBERED_REPLIES, REQUEST_INTERVAL};
-use crate::message::{Refusal, Reply, Ticket};
+use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::{Maker, Settlement, Step};
 
 pub(super) struct Counter {
@@ -133,6 +133,9 @@ impl Counter {
             return turn.emit(Effect::Reply { caller, body: None });
         };
         let inquiry = Inquiry { hash, exchange, callers: vec![caller] };
+        if matches!(request, Request::Share { .. }) && turn.is_about_to_lock() {
+            return self.reply(turn, inquiry, &Reply::Refused(Refusal::Gone));
+        }
         match self.maker.answer(turn.wallet, turn.ledger, turn.situation.now, request) {
             Step::Reply(reply) => {
                 self.reply(turn, inquiry, &reply);

@@ -36,7 +36,7 @@ impl Handover {
             let due = turn.now() + HANDOVER_PAUSES[0];
             let to =
                 |provider| Delivery { offer: offer.clone(), provider, tries: 0, due, call: None };
-            self.open.extend((0..turn.situation.providers).map(to));
+            self.open.extend(turn.situation.providers().map(to));
         }
         self.given = (turn.height(), offers);
     }

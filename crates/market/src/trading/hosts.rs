@@ -70,7 +70,11 @@ impl Hosts {
         let mut hosts: Vec<_> = new
             .filter_map(|&(peer, target)| match target {
                 Target::Relay(address) => Some((Host::Relay(address), turn.secret(), peer)),
-                Target::Provider(id) => Some((Host::Provider(id), turn.secret(), peer)),
+                Target::Provider(id) => Some((
+                    Host::provider(situation.roster.get(usize::from(id))?),
+                    turn.secret(),
+                    peer,
+                )),
                 Target::Punched { .. } | Target::Probe(_) | Target::Source => None,
             })
             .collect();

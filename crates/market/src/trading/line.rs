@@ -25,7 +25,10 @@ impl MakerCall {
         let forward = |&Route { host, slot }| {
             // The machine refuses an address that points at this node's own machine or network.
             let to = match host {
-                Host::Provider(id) => Callee::Provider(id),
+                Host::Provider(_) => {
+                    let mut roster = turn.situation.providers().zip(&turn.situation.roster);
+                    Callee::Provider(roster.find(|(_, key)| Host::provider(key) == host)?.0)
+                }
                 Host::Relay(address) => Callee::Relay(address),
             };
             Some(turn.ask(to, Service::Market, encode(&Call::Forward(slot, sealed.clone()?))))

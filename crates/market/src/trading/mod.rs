@@ -22,6 +22,7 @@ mod turn;
 mod unspent;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_protocol::{Callee, Now, Origin, PeerId, ProviderId, Service, Target};
@@ -45,10 +46,18 @@ pub struct Situation {
     pub now: Now,
     /// The height that the ledger is catching up to.
     pub target: u32,
-    /// The size of the roster.
-    pub providers: ProviderId,
+    /// The providers' keys, in the order of the roster.
+    pub roster: Vec<[u8; 32]>,
     /// The lasting peers that this node dialled.
     pub dialled: Vec<(PeerId, Target)>,
+    /// The elapsed time at which the wallet locks by itself, if it does.
+    pub locks_at: Option<Duration>,
+}
+
+impl Situation {
+    fn providers(&self) -> Range<ProviderId> {
+        0..self.roster.len() as ProviderId
+    }
 }
 
 /// What [`Trading`] asks of its driver.

@@ -358,10 +358,10 @@ impl Filling {
     fn rehearse(&mut self, turn: &mut Turn, ticket: &Ticket, fill: &Fill) -> Result<bool, Failure> {
         let (next, rate) = (fill.intent(), ticket.order.fee_rate);
         let cost = turn.wallet.rehearse(turn.ledger, &self.planned, &next, rate);
-        // No maker has had a say yet, so a lack of funds ends the order.
-        let cost = cost.map_err(|error| match error.into() {
-            Failure::Short(error) => Failure::Own(error),
-            failure => failure,
+        // No maker has had a say yet, so any fault but that of an offer itself ends the order.
+        let cost = cost.map_err(|error| match error {
+            Error::BadOffer(_) | Error::OfferUnknown => error.into(),
+            _ => Failure::Own(error),
         })?;
         if let Some(most_fee) = &mut self.done.most_fee {
             *most_fee += cost.most;
@@ -449,6 +449,9 @@ impl Filling {
                 match failure {
                     Failure::Short(error) => _ = self.done.shortfall.get_or_insert(error),
                     Failure::Unchecked | Failure::FeeRate(_) => {}
+                    Failure::Changed(quote) => {
+                        turn.gossip.book_mut().amend(fill, quote, turn.situation.now.elapsed)
+                    }
                     _ => _ = can_judge.then(|| turn.gossip.book_mut().await_renewal(fill)),
                 }
             }

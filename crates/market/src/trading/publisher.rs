@@ -3,6 +3,7 @@
 //! The wallet's file is the only record. What is listed is worked out from it again after every
 //! change, and so after a crash too.
 
+use std::collections::BTreeSet;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -41,7 +42,7 @@ pub(super) struct Publisher {
 /// What the wallet has to list. Working it out takes a pass over the wallet's coins.
 struct Stock {
     /// It holds while the block, the wallet's last event and its lock stay as they were.
-    basis: (BlockId, u64, bool),
+    basis: (BlockId, u64, [bool; 2]),
     /// When it was worked out, and when that must be done again at the latest.
     taken: Duration,
     expires: Option<Duration>,
@@ -78,8 +79,10 @@ impl Publisher {
     }
 
     fn list(&mut self, turn: &mut Turn, counter: &Counter) {
+        let is_closing = turn.is_about_to_lock();
         let basis = |turn: &Turn| {
-            (turn.ledger.block(), turn.wallet.last_event(), turn.wallet.check_unlocked().is_ok())
+            let locks = [turn.wallet.check_unlocked().is_err(), is_closing];
+            (turn.ledger.block(), turn.wallet.last_event(), locks)
         };
         if !turn.ledger.is_synced() {
             // A maker that was out of sync may have been paused, which no event shows.
@@ -99,14 +102,18 @@ impl Publisher {
             self.advertise(turn, counter, stake, &stock);
         }
         self.stock = Some(stock);
-        turn.wallet.set_obstacle(self.obstacle(turn));
+        let obstacle = self.obstacle(turn);
+        turn.wallet.set_obstacle(obstacle);
         if !turn.has_reached(self.sought.1) {
             turn.agenda.awaits_book = true;
             find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         }
     }
 
-    fn obstacle(&self, turn: &Turn) -> Option<&'static str> {
+    fn obstacle(&self, turn: &mut Turn) -> Option<&'static str> {
+        if turn.is_about_to_lock() {
+            return Some("the wallet locks too soon to complete a swap");
+        }
         if self.is_resuming() {
             return Some(
                 "the node has just started, and is asking the providers whether it has ended",
@@ -132,9 +139,15 @@ impl Publisher {
             find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         }
         self.sought.0 = unpriced;
+        let mut left_out = BTreeSet::new();
         for offer in turn.wallet.open_offers() {
-            turn.emit(Effect::Publish(Listing::offer(offer, turn.height())));
+            let (book, listing) = (turn.gossip.book(), Listing::offer(offer, turn.height()));
+            if book.at(&listing.outpoint()).is_none() && !book.has_room_for(&listing, turn.ledger) {
+                left_out.insert(listing.outpoint());
+            }
+            turn.emit(Effect::Publish(listing));
         }
+        turn.wallet.set_left_out(left_out);
         self.handover.set(turn, turn.wallet.coming_offers());
         // A split that can't be made now is tried again after the next change.
         let _ = (!self.is_resuming()).then(|| turn.wallet.restock(turn.ledger, turn.time()));
@@ -146,7 +159,7 @@ impl Publisher {
         // A sheet from an old file would replace the one that shows it to be old.
         let is_due = (seconds.is_some() || last.is_some() || has_news) && !self.is_resuming();
         let stake = is_due.then(|| turn.wallet.stake(last.or(turn.wallet.last_stake()))).flatten();
-        quotes.retain(|quote| quote.least <= quote.most);
+        quotes.retain(|quote| quote.least <= quote.most && !turn.is_about_to_lock());
         let lasts = seconds.map(|seconds| Duration::from_secs(seconds.into()));
         // No event tells when the search has caught up.
         let is_searching = turn.wallet.ready_to_sign(turn.ledger).is_err() || stake.is_none();

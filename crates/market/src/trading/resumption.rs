@@ -72,7 +72,7 @@ impl Resumption {
         self.calls.clear();
         for &stake in &self.stakes {
             let body = encode(&Call::LastSheet(stake));
-            let providers = 0..turn.situation.providers;
+            let providers = turn.situation.providers();
             let ask = |it| turn.ask(Callee::Provider(it), Service::Market, body.clone());
             self.calls.extend(providers.map(ask));
         }

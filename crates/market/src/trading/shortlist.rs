@@ -34,7 +34,9 @@ impl Shortlists {
     /// Asks for rows of which at most `tokens` must be bought.
     pub fn begin(turn: &mut Turn, tokens: Tokens) -> Self {
         let body = encode(&Call::Shortlist(tokens));
-        let calls = (0..turn.situation.providers)
+        let calls = turn
+            .situation
+            .providers()
             .map(|provider| turn.ask(Callee::Provider(provider), Service::Market, body.clone()))
             .collect();
         let (deadline, votes) = (turn.now() + SHORTLIST_TIMEOUT, BTreeMap::new());

@@ -13,7 +13,8 @@ use super::order::Failure;
 use super::unspent::{SpendWatch, UnspentCheck, Verdict, connect};
 use crate::Stall;
 use crate::limits::{
-    FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, RIVAL_TIME, SETTLE_TRIES, SHARE_TIME, SIGN_WITHIN,
+    BLOCK_WAIT, FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, RIVAL_TIME, SETTLE_TRIES, SHARE_TIME,
+    SIGN_WITHIN,
 };
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::row::better;
@@ -99,6 +100,12 @@ impl Swap {
             }
             Stage::Checking { firm, check } => {
                 let (verdict, firm) = (ready!(check.poll(turn)), firm.clone());
+                if verdict == Verdict::Unspent
+                    && !turn.wallet.sees_tokens_of(turn.ledger, &firm.share)
+                    && !turn.has_reached(firm.asked + BLOCK_WAIT)
+                {
+                    return Poll::Pending;
+                }
                 self.sign(turn, firm, verdict)
             }
             Stage::Settling(asking) => {
@@ -148,6 +155,11 @@ impl Swap {
             }
             Some(Reply::Firm(_)) => {
                 Err(Failure::Row("the maker named other terms than it listed".into()))
+            }
+            Some(Reply::Changed(quote))
+                if !quote.is_sound() || quote.rate.side == self.terms.side =>
+            {
+                Err(Failure::Row("the maker named a quote that can't be listed".into()))
             }
             Some(Reply::Changed(quote)) => {
                 let terms = quote.rate.part(self.terms.tokens);

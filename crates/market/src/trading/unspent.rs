@@ -35,7 +35,9 @@ pub(super) struct UnspentCheck {
 impl UnspentCheck {
     pub fn begin(turn: &mut Turn, outputs: Vec<(OutPoint, TxOut)>) -> Self {
         let body = query::encode(&Query::Unspent(outputs));
-        let calls = (0..turn.situation.providers)
+        let calls = turn
+            .situation
+            .providers()
             .map(|provider| turn.ask(Callee::Provider(provider), Service::Wallet, body.clone()))
             .collect();
         Self { calls, assents: 0, denials: 0, deadline: turn.now() + UNSPENT_TIMEOUT }
@@ -108,7 +110,7 @@ impl SpendWatch {
 /// Opens the connections to the providers ahead of a check, which then takes one round trip instead
 /// of two or three. They refuse the empty call, and the node keeps each connection for a moment.
 pub(super) fn connect(turn: &mut Turn) {
-    for provider in 0..turn.situation.providers {
+    for provider in turn.situation.providers() {
         turn.tell(Callee::Provider(provider), Service::Market, Vec::new());
     }
 }

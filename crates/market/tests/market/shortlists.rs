@@ -54,7 +54,13 @@ impl Scene {
         let (shown, mut trading) = (self.world.shown(), Trading::new([seed; 32]));
         let mut gossip = Gossip::new(Book::new(self.world.network, 100), false);
         let now = Now { elapsed: Duration::ZERO, unix: Duration::ZERO };
-        let situation = Situation { now, target: 0, providers: PROVIDERS, dialled: Vec::new() };
+        let situation = Situation {
+            now,
+            target: 0,
+            roster: vec![[0; 32]; PROVIDERS.into()],
+            dialled: Vec::new(),
+            locks_at: None,
+        };
         let order =
             Order { tokens: 100_u64.into(), limit: Some(200_000_u64.into()), ..Order::default() };
         trading.order(Side::Buy, order, None);

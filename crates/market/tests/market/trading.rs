@@ -42,6 +42,11 @@ struct Node {
     is_sending: bool,
     /// What it sends arrives this much later.
     delay: Duration,
+    /// Its ledger has not got beyond this height.
+    stays_at: Option<u32>,
+    /// The keys in its roster count up from this one.
+    first_key: u8,
+    locks_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -56,6 +61,8 @@ struct Floor {
     world: World,
     nodes: Vec<Node>,
     hosts: Vec<(Switchboard, Habit)>,
+    /// Each then has its number for a key.
+    hosts_are_providers: bool,
     /// The provider's book, and the makers' sheets that it has heard of.
     provider: Gossip,
     sheets: Gossip,
@@ -102,6 +109,9 @@ impl Floor {
                 provider_calls,
                 is_sending,
                 delay,
+                stays_at: None,
+                first_key: 0,
+                locks_at: None,
             }
         };
         let nodes = traders.into_iter().map(node).collect();
@@ -114,6 +124,7 @@ impl Floor {
             world,
             nodes,
             hosts,
+            hosts_are_providers: false,
             liar: None,
             is_gossiping,
             now,
@@ -139,23 +150,31 @@ impl Floor {
             delay,
             providers,
             dialled,
+            stays_at,
+            first_key,
+            locks_at,
             ..
         } = &mut self.nodes[index];
-        let host = |port| (PeerId(u64::from(port)), Target::Relay(([9, 9, 9, 9], port).into()));
+        let host = |port: u16| match self.hosts_are_providers {
+            true => (PeerId(port.into()), Target::Provider(port as _)),
+            false => (PeerId(port.into()), Target::Relay(([9, 9, 9, 9], port).into())),
+        };
         let now = Now { elapsed: self.now, unix: self.now };
         let situation = Situation {
             now,
             target: 0,
-            providers: providers.len() as _,
+            roster: (0..providers.len()).map(|it| [it as u8 + *first_key; 32]).collect(),
             dialled: (0..*dialled).map(host).collect(),
+            locks_at: *locks_at,
         };
         let before = trader.wallet.last_event();
         // The node's one peer has no better rows than it has been given.
         gossip.prefetch(self.now);
-        gossip.advance(&self.world.shown(), self.now);
+        let shown = stays_at.map_or_else(|| self.world.shown(), |it| self.world.shown_at(it));
+        gossip.advance(&shown, self.now);
         let best = Note::Best { listings: Vec::new(), cuts: Some([None; 2]) };
-        gossip.receive(PeerId(1), best, &self.world.shown(), self.now);
-        trading.turn(&mut trader.wallet, &self.world.shown(), gossip, &situation);
+        gossip.receive(PeerId(1), best, &shown, self.now);
+        trading.turn(&mut trader.wallet, &shown, gossip, &situation);
         let mut saved = Ok(());
         if trader.wallet.last_event() > before && std::mem::take(is_disk_full) {
             saved = Err(Error::Storage("full".into()));
@@ -223,7 +242,10 @@ impl Floor {
                 }
                 self.nodes[index].trading.answered(call, Some(encode(&sheet)));
             }
-            Effect::Ask { call, to: Callee::Provider(provider), service, body } => {
+            Effect::Ask { call, to: Callee::Provider(provider), service, body }
+                if service == Service::Wallet
+                    || !matches!(decode(&body), Some(Call::Forward(..))) =>
+            {
                 let habit = self.nodes[index].providers[usize::from(provider)];
                 let Some(Query::Unspent(outputs)) = query::decode(&body)
                     .filter(|_| service == Service::Wallet && habit != Habit::Silent)
@@ -241,7 +263,9 @@ impl Floor {
                 let host = match to {
                     Callee::Relay(address) => address.port().into(),
                     Callee::Peer(PeerId(host)) => host as usize,
-                    Callee::Provider(_) => unreachable!(),
+                    Callee::Provider(id) => {
+                        usize::from(id) + usize::from(self.nodes[index].first_key)
+                    }
                 };
                 let (caller, peer) = (self.callers.len() as u64, Some(PeerId(index as u64)));
                 self.callers.push((index, call, host));

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_market::api::{Order, Traded};
 use kestrel_market::{Effect, OrderError, Situation, Trading};
-use kestrel_protocol::{PeerId, ProviderId, Target};
+use kestrel_protocol::{PeerId, Target};
 use kestrel_wallet::Side;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -97,12 +98,12 @@ pub(super) async fn run(
         }
         view = handle.view();
         progress.mark_unchanged();
-        unlocked.mark_unchanged();
+        let locks_at = unlocked.borrow_and_update().filter(|until| *until != Duration::MAX);
         standing.mark_unchanged();
         let dialled = (peers.borrow_and_update().iter())
             .filter_map(|(&id, peer)| Some((id, peer.dialled?)))
             .collect();
-        driver.turn(dialled).await;
+        driver.turn(dialled, locks_at).await;
     }
 }
 
@@ -127,12 +128,13 @@ impl Driver {
         }
     }
 
-    async fn turn(&mut self, dialled: Vec<(PeerId, Target)>) {
+    async fn turn(&mut self, dialled: Vec<(PeerId, Target)>, locks_at: Option<Duration>) {
         let (market, trading) = (self.market.clone(), self.trading.clone());
         let turn = self.market.with_wallet(move |wallet, ledger, gossip| {
-            let providers = market.0.handle.roster().providers.len() as ProviderId;
+            let roster = market.0.handle.roster();
+            let roster = roster.providers.iter().map(|it| it.key.0.to_bytes()).collect();
             let target = market.0.handle.view().target.height;
-            let situation = Situation { now: market.now(), target, providers, dialled };
+            let situation = Situation { now: market.now(), target, roster, dialled, locks_at };
             lock(&trading).turn(wallet, ledger, gossip, &situation);
         });
         let saved = turn.await;

@@ -48,8 +48,8 @@ struct Shared {
     swarm: mpsc::UnboundedSender<relay::Question>,
     /// The number of the newest saved event. None while there is no wallet.
     progress: watch::Sender<Option<u64>>,
-    /// Whether the wallet can sign.
-    is_unlocked: watch::Sender<bool>,
+    /// The elapsed time until which the wallet can sign, if it can. `Duration::MAX` is no end.
+    unlocked: watch::Sender<Option<Duration>>,
     parcels: mpsc::UnboundedSender<Parcel>,
     /// Tells the search that there may be work.
     search: Notify,
@@ -91,7 +91,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         unread: Mutex::default(),
         swarm,
         progress: watch::Sender::new(None),
-        is_unlocked: watch::Sender::new(false),
+        unlocked: watch::Sender::new(None),
         parcels,
         search: Notify::new(),
         scanned: watch::Sender::new(0),
@@ -223,9 +223,9 @@ impl Purse {
         self.0.progress.subscribe()
     }
 
-    /// Whether the wallet can sign, as that changes.
-    pub(crate) fn unlocked(&self) -> watch::Receiver<bool> {
-        self.0.is_unlocked.subscribe()
+    /// Until when the wallet can sign, as that changes.
+    pub(crate) fn unlocked(&self) -> watch::Receiver<Option<Duration>> {
+        self.0.unlocked.subscribe()
     }
 
     pub fn network(&self) -> &Network {
@@ -251,8 +251,11 @@ impl Purse {
         self.lock_if_due(&mut file);
         let result = work(&mut file);
         self.lock_if_due(&mut file);
-        let now = file.loaded().is_some_and(|wallet| wallet.check_unlocked().is_ok());
-        self.0.is_unlocked.send_if_modified(|last| std::mem::replace(last, now) != now);
+        let until = file.loaded().filter(|wallet| wallet.check_unlocked().is_ok()).map(|wallet| {
+            let due = self.0.unlocking.borrow().due();
+            due.filter(|_| wallet.vault().is_encrypted()).unwrap_or(Duration::MAX)
+        });
+        self.0.unlocked.send_if_modified(|last| std::mem::replace(last, until) != until);
         result
     }
 

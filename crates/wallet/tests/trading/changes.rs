@@ -125,3 +125,22 @@ fn a_ninth_quote_reads_paused() {
     assert_eq!((paused.len(), listed.len(), maker.wallet.open_quotes(0).len()), (1, 8, 8));
     assert_eq!(paused[0].id, first + 8);
 }
+
+#[test]
+fn a_price_at_which_the_rest_could_not_be_paid_for_is_refused() {
+    let (mut world, mut maker, mut taker) = market();
+    let quote = post(&mut maker, &world, ASK);
+    swap(&mut world, &mut maker, &mut taker, quote, 990);
+    let change = Requote { price: Units(10), per: Some(Units(1)), ..Requote::default() };
+    let refusal = maker.wallet.requote(&world.shown(), 0, quote, &change);
+    assert!(matches!(refusal, Err(Error::BadAmount(_))), "{refusal:?}");
+    assert_eq!(maker.wallet.open_quotes(0)[0].most, Tokens(10));
+}
+
+#[test]
+fn a_quote_for_a_day_outlasts_a_small_step_back_of_the_clock() {
+    let (world, mut maker, _) = market();
+    maker.wallet.quote(&world.shown(), 100_000, &Posting::new(ASK, Tokens(1), 86_400)).unwrap();
+    let mut left = |time| maker.wallet.open_quotes(time).first().map(|quote| quote.seconds);
+    assert_eq!([left(99_990), left(100_010), left(0)], [Some(86_400), Some(86_390), None]);
+}

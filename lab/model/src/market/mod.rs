@@ -243,7 +243,10 @@ impl Marketplace {
         let providers = context.world.keys.len() as ProviderId;
         if self.turn_due() <= now.elapsed {
             let dialled = self.peers.iter().filter_map(|(&peer, about)| Some((peer, about.0?)));
-            let situation = Situation { now, target, providers, dialled: dialled.collect() };
+            let roster =
+                context.world.keys.iter().map(|it| it.verifying_key().to_bytes()).collect();
+            let situation =
+                Situation { now, target, roster, dialled: dialled.collect(), locks_at: None };
             self.turn(ledger, &situation, client, context, &mut commands);
         }
         let submitted = self.submissions.poll(now.elapsed, providers, SUBMITTED_CALL);

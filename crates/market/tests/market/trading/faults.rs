@@ -5,6 +5,7 @@ use kestrel_market::api::Tranche;
 use kestrel_market::limits::REFILL_BLOCKS;
 use kestrel_market::message::Refusal;
 use kestrel_market::{Host, Listing, Route, Sheet, Stall};
+use kestrel_wallet::api::Holding;
 use kestrel_wallet::{Action, Ledger, Quote, Share};
 
 use super::*;
@@ -269,18 +270,33 @@ fn a_quote_that_the_book_has_no_room_for_reads_paused() {
 }
 
 #[test]
-#[should_panic(expected = "open bug full-book-quote-reads-open")]
 fn an_offer_that_the_book_has_no_room_for_reads_paused() {
     let mut floor = Floor::new();
     floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), true);
     floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
     floor.mine();
     let offer = floor.nodes[MAKER].trader.items().remove(0);
-    assert!(offer.paused.is_some(), "open bug full-book-quote-reads-open");
+    assert!(offer.paused.unwrap().contains("the book is full"));
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), true);
+    floor.mine();
+    assert_eq!(floor.nodes[MAKER].trader.items()[0].paused, None);
 }
 
 #[test]
-#[should_panic(expected = "open bug K14")]
+#[should_panic(expected = "open bug full-book-quote-reads-open")]
+fn a_quote_that_only_others_books_have_no_room_for_reads_paused() {
+    let mut floor = Floor::new();
+    for gossip in [&mut floor.sheets, &mut floor.nodes[TAKER].gossip] {
+        *gossip = Gossip::new(Book::new(floor.world.network, 0), true);
+    }
+    floor.reprice(101);
+    floor.run(seconds(30.0));
+    assert_eq!(floor.asks(), 0);
+    let quote = floor.nodes[MAKER].trader.items().remove(0);
+    assert!(quote.paused.is_some(), "open bug full-book-quote-reads-open");
+}
+
+#[test]
 fn a_slow_taker_pays_nothing_if_the_quote_goes_to_another_from_other_coins() {
     let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 10_000 };
     let mut floor = Floor::with(2, Posting::new(terms, Tokens(100), 600));
@@ -296,8 +312,7 @@ fn a_slow_taker_pays_nothing_if_the_quote_goes_to_another_from_other_coins() {
     floor.nodes[TAKER + 1].trading.order(Side::Buy, purchase(100, 10_000), None);
     floor.run(seconds(30.0));
     floor.mine();
-    assert_eq!(floor.outcome().0, 1);
-    assert_eq!(floor.outcome().1, 0, "open bug K14");
+    assert_eq!(floor.outcome(), (1, 0));
 }
 
 #[test]
@@ -429,4 +444,147 @@ fn providers_list_no_offer_whose_opening_was_replaced_even_if_that_is_mined_afte
     floor.world.mine_only(vec![opening]);
     floor.provider.advance(&floor.world.shown(), floor.now);
     assert_eq!(floor.provider.book().listings(), 0);
+}
+
+#[test]
+fn a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview() {
+    let mut floor = Floor::new();
+    let dearer = Posting::new(Terms { price: 33_000, ..ASK }, Tokens(100), 600);
+    floor.nodes[MAKER].trader.wallet.quote(&floor.world.shown(), 0, &dearer).unwrap();
+    floor.turn(MAKER);
+    let preview = Order { dry_run: true, ..purchase(100, 20_000) };
+    let agreed = floor.order(preview.clone()).unwrap().agreed;
+    floor.is_gossiping = false;
+    floor.reprice(120);
+    assert!(floor.order(Order { agreed, ..purchase(100, 10_000) }).is_err());
+    let rows = floor.nodes[TAKER].gossip.book().sorted_rows(Side::Sell, floor.now);
+    let prices: Vec<_> = rows.iter().map(|row| row.rate.part(Tokens(1)).price).collect();
+    assert_eq!(prices, [110, 120]);
+    let agreed = floor.order(preview).unwrap().agreed;
+    assert_eq!(
+        floor.order(Order { agreed, ..purchase(100, 11_000) }).unwrap().price,
+        Units(11_000)
+    );
+}
+
+#[test]
+fn a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
+    let pocket = floor.nodes[TAKER].trader.wallet.receive(false).coin_script;
+    floor.world.pay(&pocket, 100_000_000, 0);
+    floor.mine();
+    let mut place = |action| {
+        let order = kestrel_wallet::Order { fee_rate: Some(1.0), ..action };
+        floor.nodes[TAKER].trader.place(&mut floor.world, order)
+    };
+    place(Action::Merge { asset: Holding::Coin, outputs: Vec::new() }.into());
+    place(Action::Split { asset: Holding::Coin, output: None, parts: 100 }.into());
+    for dry_run in [true, false] {
+        let refusal =
+            floor.order(Order { dry_run, fee_rate: Some(4_000.0), ..purchase(100, 10_000) });
+        assert!(matches!(refusal, Err(OrderError::Wallet(Error::BadAmount(_)))), "{refusal:?}");
+        assert_eq!(floor.asks(), 2);
+    }
+}
+
+#[test]
+fn a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it() {
+    let mut floor = Floor::new();
+    floor.nodes[TAKER].stays_at = Some(floor.world.shown().block().height);
+    let pocket = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
+    floor.world.pay(&pocket, 546, 500);
+    floor.world.mine(1);
+    floor.nodes[MAKER].trader.sync(&mut floor.world);
+    floor.is_gossiping = false;
+    assert_eq!(floor.buy(seconds(1.0)), None);
+    floor.nodes[TAKER].stays_at = None;
+    floor.nodes[TAKER].trader.sync(&mut floor.world);
+    floor.turn(TAKER);
+    floor.run(seconds(1.0));
+    assert_eq!(state_of(&floor.results.pop().unwrap().unwrap()), State::Pending);
+}
+
+#[test]
+fn a_restored_wallet_knows_its_bid_on_any_of_its_coins() {
+    let mut floor = Floor::new();
+    let world = &mut floor.world;
+    let mut bidder = Trader::new(world, 7);
+    world.pay(&bidder.wallet.receive(false).coin_script, 1_000_000, 0);
+    world.mine(1);
+    bidder.sync(world);
+    let bid = Posting::new(Terms { side: Side::Buy, ..ASK }, Tokens(100), 600);
+    bidder.wallet.quote(&world.shown(), 0, &bid).unwrap();
+    let stall = Stall { quotes: bidder.wallet.open_quotes(0), ..Stall::default() };
+    let (stake, shown) = (bidder.wallet.stake(None).unwrap(), world.shown());
+    let sheet = Sheet::sign(&bidder.wallet, stake, stall, shown.block().height, 1).unwrap();
+    let gossip = &mut floor.nodes[TAKER].gossip;
+    give(gossip, vec![Listing::Sheet(sheet.into())], &shown, floor.now);
+    let mut copy = bidder.restored_unsynced(world, 0);
+    kestrel_market::find_own(&mut copy.wallet, &shown, gossip.book_mut());
+    let own = |side| Vec::from_iter(gossip.book().rows(side, floor.now).iter().map(|it| it.is_own));
+    assert_eq!((own(Side::Buy), own(Side::Sell)), (vec![true], vec![false]));
+}
+
+#[test]
+fn a_taker_with_another_roster_reaches_a_maker_through_its_provider() {
+    let mut floor = Floor::new();
+    floor.hosts_are_providers = true;
+    floor.hosts[..2].iter_mut().for_each(|host| host.1 = Habit::Silent);
+    floor.nodes[MAKER].providers = vec![Habit::Honest; 3];
+    floor.nodes[MAKER].trading = Trading::new([99; 32]);
+    (floor.nodes[TAKER].first_key, floor.nodes[TAKER].providers) = (1, vec![Habit::Honest; 2]);
+    floor.turn(MAKER);
+    floor.run(seconds(5.0));
+    assert_eq!(state_of(&floor.order(purchase(100, 10_000)).unwrap()), State::Pending);
+}
+
+/// The maker's wallet locks while a swap would be on its way to it. Gives the taker's outcome.
+fn lock_during_a_swap(is_timed: bool) -> (usize, usize) {
+    let mut floor = Floor::new();
+    let mut maker = Trader::lockable(&mut floor.world, 7);
+    maker.unlock();
+    maker.wallet.quote(&floor.world.shown(), 0, &Posting::new(ASK, Tokens(100), 600)).unwrap();
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.mine();
+    (floor.nodes[MAKER].trader, floor.nodes[MAKER].trading) = (maker, Trading::new([99; 32]));
+    floor.mine();
+    assert_eq!(floor.asks(), 1);
+    floor.nodes[MAKER].locks_at = is_timed.then_some(seconds(2.5));
+    floor.nodes[TAKER].delay = seconds(1.0);
+    floor.buy(seconds(2.5));
+    floor.nodes[MAKER].trader.wallet.lock();
+    floor.run(seconds(30.0));
+    floor.mine();
+    floor.outcome()
+}
+
+#[test]
+fn a_maker_begins_no_swap_that_its_timed_lock_would_cut_short() {
+    assert_eq!(lock_during_a_swap(true), (0, 0));
+}
+
+#[test]
+#[should_panic(expected = "open bug K14")]
+fn a_taker_pays_nothing_if_the_makers_owner_locks_it_during_the_swap() {
+    assert_eq!(lock_during_a_swap(false).1, 0, "open bug K14");
+}
+
+/// `journal/bugs/N25.md` has the argument that rests on this.
+#[test]
+fn a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider() {
+    let [honest, lying] = [Habit::Honest, Habit::Garbling].map(|habit| {
+        let mut floor = Floor::with(2, Posting::new(ASK, Tokens(300), 600));
+        floor.add_liar(|_| {});
+        if habit == Habit::Garbling {
+            let (cheat, world) = (Cheat::new(&floor.nodes[TAKER + 1].trader), &mut floor.world);
+            cheat.spend_plainly(world, cheat.tokens(world), cheat.coin(world));
+        }
+        floor.nodes[TAKER].providers = vec![habit];
+        floor.order(purchase(100, 10_000)).unwrap();
+        floor.mine();
+        let swap = floor.nodes[TAKER].trader.items().remove(0);
+        (swap.state, swap.fee)
+    });
+    assert_eq!((honest.0, honest), (State::Cancelled, lying));
 }
