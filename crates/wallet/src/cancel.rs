@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, TxIn, TxOut, Txid};
+use bitcoin::{OutPoint, Psbt, TxIn, TxOut, Txid};
 use kestrel_ledger::Tokens;
 
 use crate::activity::{Activity, Role};
@@ -12,7 +12,7 @@ use crate::api::State;
 use crate::coins::{Coins, Spendable};
 use crate::draft::{Draft, Fee, Funded};
 use crate::error::items;
-use crate::graph::spends;
+use crate::graph::{Known, spends};
 use crate::keys::Branch;
 use crate::lineage::Lineage;
 use crate::order::Item;
@@ -99,12 +99,43 @@ impl Wallet {
             let item = item.filter(|it| wallet.is_called_off(it));
             item.map_or_else(Vec::new, |item| wallet.unanswered(item))
         };
+        if !unanswered(self).is_empty() {
+            self.sign_again(ledger, id);
+        }
         for threat in unanswered(self) {
             if unanswered(self).contains(&threat) {
                 let _ = self.answer(ledger, id, threat, rate);
             }
         }
         self.sign_fallbacks(ledger, id, rate);
+    }
+
+    /// Signs the very cancellation that another copy of the wallet made, and that a fork has removed.
+    /// The chain gave it without its signatures. Full nodes mostly still hold it, and a new one would
+    /// evict what that copy has built on it. Says whether there was one to sign.
+    pub(crate) fn sign_again(&mut self, ledger: &dyn Ledger, id: u64) -> bool {
+        let removed = self.activities.get(id).ok().and_then(|item| self.open_cancellation(item));
+        let removed = removed.filter(|(txid, known)| {
+            known.made.is_none() && self.is_all_own(known) && self.doubts([*txid]).is_empty()
+        });
+        let plan = removed.and_then(|(txid, known)| {
+            let mut psbt = Psbt::from_unsigned_tx(known.tx.clone()).ok()?;
+            for (input, from) in psbt.inputs.iter_mut().zip(known.spends()) {
+                input.witness_utxo = self.graph.output(&from).cloned();
+            }
+            let fee = psbt.fee().ok()?.to_sat();
+            let last = self.own_key(&known.outpoints(txid).last()?);
+            let change = last.is_some_and(|key| key.branch.is_coin());
+            let funded = Funded { psbt, fee, rate: self.fee_estimate(), change };
+            Some(Plan::of(Item::Old(id), Role::Cancel, funded))
+        });
+        plan.is_some_and(|plan| self.commit_cancellation(ledger, plan).is_ok())
+    }
+
+    fn commit_cancellation(&mut self, ledger: &dyn Ledger, plan: Plan) -> Result<u64, Error> {
+        let checked = self.check_plan(ledger, &plan)?;
+        let made = checked.made(plan.funded.fee, plan.funded.change);
+        self.commit(ledger, 0, plan.item, plan.role, &checked, made)
     }
 
     fn answer(
@@ -119,10 +150,7 @@ impl Wallet {
             None => self.draft_rival(threat.txid, &[threat])?,
         };
         let funded = self.fund_cancellation(draft, &|_| Ok(Fee::at(rate)))?;
-        let plan = Plan::of(Item::Old(id), Role::Cancel, funded);
-        let checked = self.check_plan(ledger, &plan)?;
-        let made = checked.made(plan.funded.fee, plan.funded.change);
-        self.commit(ledger, 0, plan.item, plan.role, &checked, made)
+        self.commit_cancellation(ledger, Plan::of(Item::Old(id), Role::Cancel, funded))
     }
 
     /// Moves an offer's tokens. Only a marked spend takes the entry from under the offer's signature.
@@ -146,17 +174,36 @@ impl Wallet {
             _ if threats.iter().all(shuts_out) => sound,
             _ if !removed.is_empty() => removed,
             _ if !any.is_empty() => any,
-            _ => {
-                let why = "it spends only tokens whose recovery a reorganisation removed; try \
-                    again once that is mined again";
-                return Err(Error::WrongState(why.into()));
-            }
+            _ => return Err(Error::WrongState(self.why_no_rival(txid))),
         };
         let spent = self.graph.txs[&txid].moved.iter().flat_map(|moved| &moved.spent);
         let spent =
             spent.filter(|it| inputs.iter().any(|(input, _)| input.previous_output == it.0));
         let tokens = spent.map(|(_, amount)| amount.0).sum();
         Ok(self.draft_to_self(inputs, tokens))
+    }
+
+    fn why_no_rival(&self, txid: Txid) -> String {
+        let known = &self.graph.txs[&txid];
+        match known.spends().find_map(|from| self.passed_to(known, &from)) {
+            Some(later) => format!(
+                "item {later} has taken its coins, and ends it once that is mined; a cancellation \
+                 would only stop item {later}"
+            ),
+            None => "it spends only tokens whose recovery a reorganisation removed; try again \
+                once that is mined again"
+                .into(),
+        }
+    }
+
+    /// The later item that has taken one of a transaction's inputs, and is likely to be mined.
+    fn passed_to(&self, known: &Known, from: &OutPoint) -> Option<u64> {
+        let later = self.graph.spenders(from).find(|(txid, it)| {
+            let is_later =
+                it.made.is_some() && it.stamp > known.stamp && it.activity != known.activity;
+            is_later && !it.dead && self.doubts([*txid]).is_empty()
+        });
+        later?.1.activity
     }
 
     fn draft_to_self(&self, inputs: Vec<(TxIn, TxOut)>, tokens: u64) -> Draft {
@@ -170,18 +217,11 @@ impl Wallet {
     /// A transaction's inputs that are the wallet's and rest on nothing worse than `worst`, unsigned.
     fn inputs_of(&self, txid: Txid, worst: Basis) -> Vec<(TxIn, TxOut)> {
         let known = &self.graph.txs[&txid];
-        let is_passed_on = |from: &OutPoint| {
-            self.graph.spenders(from).any(|(txid, it)| {
-                let is_later =
-                    it.made.is_some() && it.stamp > known.stamp && it.activity != known.activity;
-                is_later && !it.dead && self.doubts([txid]).is_empty()
-            })
-        };
         let own = known.tx.input.iter().filter_map(|input| {
             let basis = self.basis(&input.previous_output)?;
             // Taking it back from a later item would evict that for nothing.
-            let basis = if is_passed_on(&input.previous_output) { Basis::Doubtful } else { basis };
-            (basis <= worst).then_some(())?;
+            let is_kept = self.passed_to(known, &input.previous_output).is_none();
+            (basis <= worst && is_kept).then_some(())?;
             let prevout = self.graph.output(&input.previous_output)?.clone();
             Some((TxIn { witness: Default::default(), ..input.clone() }, prevout))
         });
@@ -223,8 +263,8 @@ impl Wallet {
         let mut warnings = Vec::new();
         if !stopped.is_empty() {
             warnings.push(format!(
-                "This also stops {}, which can't be mined without item {id}. Order again what you \
-                 still want, once the cancellation is mined.",
+                "This also stops {}, which can't be mined without item {id} or its coins. Order \
+                 again what you still want, once the cancellation is mined.",
                 items(&stopped)
             ));
         }

@@ -12,6 +12,7 @@ use bitcoin::{
 };
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 
+use crate::activity::Role;
 use crate::draft::{SIGNATURE_VBYTES, value_of};
 use crate::graph::{Known, Made, Moved, Parent, is_recovery, spends};
 use crate::keys::{SECP, owner};
@@ -218,7 +219,10 @@ impl Wallet {
 
     /// Refuses what full nodes would: a repeat, or one with too many unconfirmed ancestors.
     fn check_relayed(&self, tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
-        if self.graph.txs.contains_key(&tx.compute_txid()) {
+        // Another copy's cancellation comes from the chain unsigned, and may be signed again.
+        let is_unsigned_cancellation =
+            |it: &Known| it.made.is_none() && self.item_with(it, Role::Cancel).is_some();
+        if self.graph.txs.get(&tx.compute_txid()).is_some_and(|it| !is_unsigned_cancellation(it)) {
             return Err(Error::WrongState("the wallet already holds this very transaction".into()));
         }
         let sizes: Vec<_> = lineage.transactions().map(|(_, tx)| tx.vsize() as u64).collect();

@@ -190,12 +190,21 @@ impl Wallet {
             // What it paid to make up for its ancestors is no part of the rate at which it is mined.
             mined_at =
                 mined_at.max(Some(own_rate.min(self.rate_of(&ancestry(&self.graph, [txid])))));
-            let (dearest, fee) = (replaced.get_or_insert_default(), progeny(&self.graph, [txid]));
-            dearest.fee = dearest.fee.max(self.weigh(&fee).0);
+            let dearest = replaced.get_or_insert_default();
+            dearest.fee = dearest.fee.max(self.weigh(&self.held_with(txid)).0);
             dearest.rate = dearest.rate.max(own_rate);
         }
         let usual = Ok(rate.unwrap_or(self.fee_estimate()));
         Ok(Fee { rate: mined_at.map_or(usual, |old| self.rate_above(old, rate))?, replaced })
+    }
+
+    /// A transaction and the descendants that a mempool holds with it: of their versions, the leading ones.
+    fn held_with(&self, txid: Txid) -> Vec<Txid> {
+        let mut family = progeny(&self.graph, [txid]);
+        let is_replaced = |it: &Txid| *it != txid && self.is_outranked(&self.graph.txs[it]);
+        let evicted = progeny(&self.graph, family.iter().copied().filter(is_replaced));
+        family.retain(|it| !evicted.contains(it));
+        family
     }
 
     /// The named rate if it beats `old` by as much as full nodes ask, or else a good deal more.

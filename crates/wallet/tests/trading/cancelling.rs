@@ -527,3 +527,41 @@ fn refused_swap(world: &mut World, maker: &mut Trader, taker: &mut Trader) -> u6
     taker.flush(world);
     id
 }
+
+#[test]
+fn a_copy_does_not_replace_a_cancellation_that_a_fork_has_put_back_in_the_mempool() {
+    for is_dropped in [false, true] {
+        let (mut world, mut seller, mut other) = market();
+        let (id, _) = seller.list(&mut world, TOKENS, 9_000);
+        let cancellation = seller.place(&mut world, at(1.0, Action::Cancel(id)));
+        wait(&mut world, &mut seller, 1);
+        let mut copy = seller.restored(&mut world, 0);
+        let to = other.wallet.receive(false).token_address;
+        let bill = seller.place(&mut world, at(1.0, send(&to, 400))).id;
+        world.reorganise(1, Vec::new());
+        if is_dropped {
+            world.base.forget_pending();
+        }
+        tend(&mut world, &mut copy);
+        let item = copy.wallet.activity(id).unwrap();
+        assert_eq!((item.txid, item.fee), (cancellation.txid, cancellation.fee));
+        assert_eq!(item.state, State::Cancelled);
+        wait(&mut world, &mut seller, 1);
+        assert_eq!(seller.state(bill), State::Confirmed);
+        assert_eq!(copy.audit(&mut world), seller.audit(&mut world));
+    }
+}
+
+#[test]
+fn cancelling_a_lost_purchase_does_not_evict_the_payment_that_has_its_coin() {
+    let ((mut world, mut seller, mut buyer), (to, payee)) = (market(), stranger(1));
+    let (offered, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    seller.place(&mut world, at(20.0, Action::Cancel(offered)));
+    let id = attempt(&mut world, &mut buyer, Action::Take(offer)).id;
+    let bill = buyer.place(&mut world, send(&to, 1_000)).id;
+    let refusal = preview(&mut buyer, &world, Action::Cancel(id)).unwrap_err();
+    assert!(matches!(&refusal, Error::WrongState(why) if why.contains(&format!("item {bill}"))));
+    wait(&mut world, &mut buyer, 1);
+    assert_eq!((buyer.state(id), world.payments_to(&payee)), (State::Conflicted, 1));
+}

@@ -130,3 +130,15 @@ fn tokens_that_a_huge_transaction_has_detached_can_be_recovered() {
     owner.sync(&mut world);
     assert_eq!(owner.balance(&world).tokens.detached, Units(0), "open bug N14");
 }
+
+#[test]
+fn a_cancellation_pays_for_only_one_version_of_a_later_item() {
+    let cost = |rates: &[f64]| {
+        let (mut world, mut payer, _) = market();
+        let first = payer.place(&mut world, send(&stranger(1).0, 1_000)).id;
+        let later = payer.place(&mut world, send(&stranger(2).0, 1_000)).id;
+        rates.iter().for_each(|&rate| _ = payer.place(&mut world, at(rate, Action::Bump(later))));
+        agree(&mut payer, &mut world, Action::Cancel(first)).0.fee
+    };
+    assert_eq!(cost(&[20.0, 40.0, 60.0, 80.0]), cost(&[80.0]));
+}

@@ -280,6 +280,13 @@ fn nothing_is_pending_if_a_payment_spends_all_of_a_deposit_that_a_fork_has_remov
     pay(&[&[(Pay, 1); 5][..], &[(Deposit, 200), (Pay, 187), (Reorganise, 141)]].concat(), true);
 }
 
+#[test]
+fn nothing_is_pending_if_a_payment_rests_on_a_refused_cancellation_of_an_offer() {
+    use Move::*;
+    let paid = [(Sell, 1), (Cancel, 84), (FeeFloor, 151), (Deposit, 1), (Pay, 10)];
+    pay(&[&paid[..], &[(Reorganise, 47), (ForgetMempool, 1), (MineAny, 1)]].concat(), true);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 

@@ -486,7 +486,10 @@ fn expected<'a>(world: &World, items: &'a [Activity]) -> impl Iterator<Item = &'
     let is_lost = |it: &&Activity| {
         is_refused_swap(it) || is_overtaken(it) || it.fee.is_none() || it.paused.is_some()
     };
-    let lost: BTreeSet<_> = orders().filter(is_lost).filter_map(|it| it.txid).collect();
+    // A buyer can outbid the cancellation of an offer, so a refused one counts as little as a swap.
+    let offers = items.iter().filter(|it| it.offer.is_some() && it.rejected.is_some());
+    let lost = orders().filter(is_lost).chain(offers);
+    let lost: BTreeSet<_> = lost.filter_map(|it| it.txid).collect();
     let chains = orders().map(|item| world.ancestry(item.txid.unwrap()));
     let counted: BTreeSet<_> = chains.filter(|it| it.is_disjoint(&lost)).flatten().collect();
     items.iter().filter(is_open).filter(move |it| counted.contains(&it.txid.unwrap()))
