@@ -1,7 +1,13 @@
 # hidden-sweep-reads-as-receipt: another copy's sweep can read as a receipt while liars hide its deposit
 
-- **State:** open
-- **Test:** none yet
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures.rs::a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt`
 - **Found by:** a model that judged the arguments
 
-[The search](../whole-blocks.md) describes it. The legs still add up, and the item is put right once its block is whole. No fix has been tried.
+The wallet took an input with an unknown parent for a stranger's once most providers had been searched, unless the transaction paid a change address. A sweep to a receiving address has no change.
+
+A plain transaction that pays only the wallet now has an unknown kind and amount until its block is [whole](../whole-blocks.md). With the rule for change, that covers every transaction that a copy of the wallet makes, and every sweep.
+It costs the same wait for a deposit that has no change, such as a payer's whole balance.
+
+One shape is left: other software with the same words pays a stranger and one of the wallet's receiving addresses at once, with no change, while most providers hide its coin. That looks like every ordinary deposit.
+To wait for those too would let one stalling provider blank the amount of each deposit in every wallet, which is worse. The item is put right once its block is whole.

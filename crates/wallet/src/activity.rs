@@ -220,7 +220,7 @@ impl Wallet {
     /// Announces an item whose state is the same, since clients read it again only when they hear of it.
     pub(crate) fn announce_again(&mut self, id: u64) {
         if let Some(state) = self.activities.get(id).ok().and_then(|item| item.state) {
-            self.record(Record::Changed { id, state, block: self.search.tip() });
+            self.record(Record::Changed { id, state, block: self.history_block() });
         }
     }
 
@@ -243,7 +243,7 @@ impl Wallet {
             let is_live = is_live.map(|(lot, _)| self.entries.contains_key(lot));
             let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));
             if activity.state != Some(state) {
-                self.record(Record::Changed { id, state, block: self.search.tip() });
+                self.record(Record::Changed { id, state, block: self.history_block() });
             }
             if let Some(is_live) = is_live {
                 self.record(Record::Stocked { id, is_live });
@@ -286,9 +286,14 @@ impl Wallet {
 
     /// The transactions of an item whose fees are paid, are expected to be, or can't be told.
     pub(crate) fn counted<'a>(&'a self, activity: &Activity) -> impl Iterator<Item = &'a Known> {
-        let all = activity.txs.iter().map(|(txid, _)| &self.graph.txs[txid]);
+        let is_of_old_chain = self.old_deal(activity).is_some();
         let is_unknown = |known: &Known| !known.dead && self.fee(known).is_none();
-        all.filter(move |it| it.block.is_some() || self.is_expected(it) || is_unknown(it))
+        let all = activity.txs.iter().map(|(txid, _)| (*txid, &self.graph.txs[txid]));
+        let counted = all.filter(move |(txid, it)| match is_of_old_chain {
+            true => self.listed_block(State::Confirmed, *txid).is_some(),
+            false => it.block.is_some() || self.is_expected(it) || is_unknown(it),
+        });
+        counted.map(|(_, known)| known)
     }
 
     /// An item's state, and the transaction that decides it.

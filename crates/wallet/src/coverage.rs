@@ -6,6 +6,7 @@
 //! which waits for every provider that the node hears. Orders go by the *seen* height, which no
 //! single provider can hold back: spending a coin that is gone only gets the order refused.
 
+use kestrel_ledger::Payload;
 use serde::{Deserialize, Serialize};
 
 use crate::Wallet;
@@ -150,7 +151,17 @@ impl Wallet {
         // The blocks of a dead fork are never searched, so an unmined transaction's parents may be there.
         let is_corroborated = known.block.is_some_and(|it| it.height <= coverage.corroborated());
         let height = known.block.map_or(coverage.seen, |block| block.height);
-        !coverage.has_seen(height) || !is_corroborated && self.looks_own(known)
+        !coverage.has_seen(height)
+            || !is_corroborated && self.looks_own(known)
+            || height > coverage.whole && self.may_be_sweep(known)
+    }
+
+    /// Whether a copy of the wallet could have made a transaction that shows no sign of it: a plain
+    /// one that has no change, and so pays receiving addresses alone.
+    fn may_be_sweep(&self, known: &Known) -> bool {
+        self.is_to_self(known)
+            && !known.tx.is_coinbase()
+            && Payload::from_transaction(&known.tx).is_err()
     }
 
     /// Whether a transaction shows by itself that some copy of the wallet took part in it. Only the

@@ -208,10 +208,12 @@ impl Wallet {
         if !ledger.is_synced() || is_current {
             return;
         }
-        let fork = self.search.fork_height(ledger).or(self.search.step_back(shown));
+        let fork = self.search.fork_height(ledger);
+        let old_tip = fork.and(self.history_block());
+        let (fork, mut replaced) = (fork.or(self.search.step_back(shown)), Vec::new());
         if let Some((fork, from)) = fork.zip(tip) {
             self.record(Record::Reorganised { from, to: shown });
-            self.unplace(ledger, fork);
+            replaced = self.unplace(ledger, fork);
         }
         if fork.is_some() || tip.is_none_or(|tip| tip.height < shown.height) {
             self.search.move_to(ledger, fork);
@@ -229,13 +231,16 @@ impl Wallet {
             let listed =
                 fork.or(tip.map(|tip| tip.height)).max(kept).unwrap_or(self.search.front());
             if has_skipped || self.search.horizon().is_some() {
+                self.stay_on_old_chain(old_tip, replaced);
                 self.hold_history(ledger, listed);
             }
             if has_skipped && tip != Some(shown) {
                 self.search.skipped();
             }
             self.place_blocks(ledger);
-            if has_skipped && (self.belies_ledger() || self.awaits_branches()) {
+            if has_skipped
+                && (self.lacks_old_transactions() || self.belies_ledger() || self.awaits_branches())
+            {
                 self.search.missed();
             }
             // A hold that ends here must have announced nothing.
@@ -279,14 +284,16 @@ impl Wallet {
         self.entries.at(self.search.tip()?)
     }
 
-    fn unplace(&mut self, ledger: &dyn Ledger, fork: u32) {
+    /// Gives the blocks that have left the chain.
+    fn unplace(&mut self, ledger: &dyn Ledger, fork: u32) -> Vec<BlockId> {
         // The new chain may be shorter, so what was final just below the fork may not be now.
         let shaken = self.graph.placed_above(fork.saturating_sub(FINAL_DEPTH));
         for txid in shaken.flat_map(|(_, contents)| contents.txids.clone()).collect::<Vec<_>>() {
             self.unsettle(txid);
         }
-        let above: Vec<_> = self.graph.placed_above(fork).map(|(block, _)| block).collect();
-        for block in above.into_iter().filter(|&block| ledger.contains(block) != Some(true)) {
+        let above = self.graph.placed_above(fork).map(|(block, _)| block);
+        let replaced = Vec::from_iter(above.filter(|&block| ledger.contains(block) != Some(true)));
+        for &block in &replaced {
             self.record(Record::Placed { block, on_chain: false });
         }
         self.graph.reconsider_above(fork);
@@ -294,6 +301,7 @@ impl Wallet {
         for txid in self.graph.revive() {
             self.unsettle(txid);
         }
+        replaced
     }
 
     /// Places the blocks that are on the chain, and brings every state up to date.

@@ -63,11 +63,11 @@ impl Wallet {
     pub fn activity(&self, id: u64) -> Result<api::Activity, Error> {
         let activity = self.activities.get(id)?;
         let (state, txid) = self.state_of(activity);
-        let block = txid.and_then(|txid| self.graph.txs[&txid].block);
-        let block = block.filter(|&block| state != State::Signed && !self.is_past_horizon(block));
+        let block = txid.and_then(|txid| self.listed_block(state, txid));
         let (txid, refusal) = self.verdict(activity, txid);
         let listing = self.listing(activity);
         let deal = self.version(activity, Role::Deal).map(|(txid, _)| txid);
+        let deal = self.old_deal(activity).or(deal);
         let deal = deal.or(activity.txs.first().map(|(txid, _)| *txid));
         let fees = self.counted(activity).map(|known| self.fee(known));
         // Another copy's cancellation shows before the search has come to it and linked it.

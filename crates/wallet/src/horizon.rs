@@ -4,18 +4,60 @@
 //! run's proof, or resumes ahead of the wallet's file. If the ledger then holds the outcome of
 //! transactions that the wallet lacks, a history at the node's block would call a sold offer unsold.
 //! So the history stays at its *horizon*, the last block that it was right for, until the search has them.
+//!
+//! If those blocks have replaced some with the wallet's transactions, the wallet can't tell yet which of
+//! these the new chain holds. The history then stays on the *old chain* until the search has passed once.
 
 use bitcoin::Txid;
 use kestrel_chain::BlockId;
+use serde::{Deserialize, Serialize};
 
-use crate::activity::Activity;
+use crate::activity::{Activity, Role};
 use crate::api::State;
 use crate::{Ledger, Wallet};
+
+/// A chain that the node has left, and the history has not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OldChain {
+    tip: BlockId,
+    /// Its blocks above the horizon that hold transactions of the wallet's.
+    blocks: Vec<BlockId>,
+}
 
 impl Wallet {
     /// The block that the history is of.
     pub(crate) fn history_block(&self) -> Option<BlockId> {
-        self.search.horizon().or(self.search.tip())
+        self.search.old_chain().map(|old| old.tip).or(self.search.horizon()).or(self.search.tip())
+    }
+
+    /// The block in which the history shows the transaction that gives an item this state.
+    pub(crate) fn listed_block(&self, state: State, txid: Txid) -> Option<BlockId> {
+        let block = self.graph.txs[&txid].block;
+        let block = block.filter(|&it| state != State::Signed && !self.is_past_horizon(it));
+        block.or(self.old_block(txid).filter(|_| matches!(state, State::Confirmed | State::Final)))
+    }
+
+    fn old_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.search.old_chain().into_iter().flat_map(|old| old.blocks.iter().copied())
+    }
+
+    fn old_block(&self, txid: Txid) -> Option<BlockId> {
+        self.old_blocks().find(|&block| self.graph.holds(block, txid))
+    }
+
+    /// Keeps the history on the chain of `tip`, if some of the blocks that a fork has `replaced` are
+    /// in it. Call it before the horizon is lowered.
+    pub(crate) fn stay_on_old_chain(&mut self, tip: Option<BlockId>, replaced: Vec<BlockId>) {
+        let listed = replaced.into_iter().filter(|&block| !self.is_past_horizon(block));
+        let blocks = Vec::from_iter(self.old_blocks().chain(listed));
+        let tip = self.search.old_chain().map(|old| old.tip).or(tip).filter(|_| !blocks.is_empty());
+        self.search.set_old_chain(tip.map(|tip| OldChain { tip, blocks }));
+    }
+
+    /// Whether the old chain holds a transaction that the wallet has not seen on the new one.
+    pub(crate) fn lacks_old_transactions(&self) -> bool {
+        let mut old = self.old_blocks().flat_map(|block| &self.graph.blocks[&block].txids);
+        old.any(|txid| self.graph.txs[txid].block.is_none())
     }
 
     pub(crate) fn is_past_horizon(&self, block: BlockId) -> bool {
@@ -36,14 +78,21 @@ impl Wallet {
 
     /// Lets the history go on once the search has found what was missing, or nobody is left to show it.
     pub(crate) fn release_history(&mut self) {
-        let Some(horizon) = self.search.horizon() else { return };
         let coverage = self.coverage();
         let missed_by = coverage.missed_by.min(coverage.tip.unwrap_or(0));
         let is_found = || self.has_entries_at_tip() && !self.belies_ledger();
-        if coverage.is_rescanning
-            || coverage.whole >= missed_by
-            || coverage.seen >= missed_by && (self.search.lost_below().is_some() || is_found())
-        {
+        let released = self.search.horizon().filter(|_| {
+            coverage.is_rescanning
+                || coverage.whole >= missed_by
+                || coverage.seen >= missed_by && (self.search.lost_below().is_some() || is_found())
+        });
+        // One provider moves the front, so no others can put off the news of a payment that is gone.
+        let is_held = self.search.horizon().is_some() && released.is_none();
+        if self.search.old_chain().is_some() && (!is_held || self.search.front() >= missed_by) {
+            self.search.set_old_chain(None);
+            self.activities.unsettle_all();
+        }
+        if let Some(horizon) = released {
             self.search.set_horizon(None);
             self.reviewed = None;
             for block in Vec::from_iter(self.graph.placed_between(horizon.height, u32::MAX)) {
@@ -55,6 +104,9 @@ impl Wallet {
 
     /// An item's state at the history's block, and the transaction that decides it.
     pub(crate) fn state_of(&self, activity: &Activity) -> (State, Option<Txid>) {
+        if let Some(txid) = self.old_deal(activity) {
+            return (activity.state.expect("it was announced"), Some(txid));
+        }
         let (state, txid) = self.assess(activity);
         let block = txid.and_then(|txid| self.graph.txs[&txid].block);
         let has_ended_later = match state {
@@ -70,5 +122,16 @@ impl Wallet {
             Some(State::Cancelled) => (State::Cancelling, txid),
             earlier => (earlier.unwrap_or(state), txid),
         }
+    }
+
+    /// The transaction that has completed an item in the old chain's own blocks.
+    pub(crate) fn old_deal(&self, activity: &Activity) -> Option<Txid> {
+        self.search.old_chain()?;
+        matches!(activity.state, Some(State::Confirmed | State::Final)).then_some(())?;
+        let sales = activity.offers.iter().flat_map(|(lot, _)| {
+            self.graph.spenders(lot).filter(move |(_, spender)| self.takes(spender, lot))
+        });
+        let mut deals = sales.chain(self.versions(activity, Role::Deal)).map(|(txid, _)| txid);
+        deals.find(|&txid| self.old_block(txid).is_some())
     }
 }

@@ -265,10 +265,12 @@ impl Wallet {
     }
 
     /// The height that the search is about to reach, which makes every figure whole. None if it is
-    /// there, or has so far to go that no reader should wait.
+    /// there, or has so far to go that no reader should wait. A history of a replaced chain is always
+    /// worth the wait.
     pub fn nearly_searched(&self) -> Option<u32> {
         let coverage = self.coverage();
-        let is_near = (1..=MAX_SIGNING_LAG_BLOCKS).contains(&coverage.lag());
+        let is_near = (1..=MAX_SIGNING_LAG_BLOCKS).contains(&coverage.lag())
+            || self.search.old_chain().is_some();
         coverage.tip.filter(|_| is_near && !coverage.is_rescanning)
     }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Ledger;
 use crate::coverage::{Coverage, Gap};
 use crate::filter::FilterHash;
+use crate::horizon::OldChain;
 use crate::limits::{FINAL_DEPTH, MAX_MATCHED_FILTERS, QUIET_SAVE_BLOCKS};
 use crate::lookup::Fingerprint;
 use crate::record::Record;
@@ -50,7 +51,7 @@ pub(crate) struct Findings {
 }
 
 /// How much of the chain the wallet can answer for. It is saved with each position.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Completeness {
     /// Every [witness](Witnesses) has been searched up to this height.
     whole: u32,
@@ -60,6 +61,8 @@ pub(crate) struct Completeness {
     read_above: u32,
     /// The block at which the history is [held](crate::horizon) until those are found.
     horizon: Option<BlockId>,
+    /// While the history is of a chain that the node has left, the horizon is at the fork.
+    old_chain: Option<OldChain>,
 }
 
 /// The providers without whose answers no block is whole. Any of them may be the only honest one.
@@ -137,7 +140,7 @@ impl Search {
     }
 
     pub fn load_completeness(&mut self, completeness: Completeness) {
-        (self.saved.2, self.completeness) = (Some(completeness), completeness);
+        (self.saved.2, self.completeness) = (Some(completeness.clone()), completeness);
     }
 
     pub fn load_enrolled(&mut self, providers: Vec<ProviderKey>) {
@@ -178,14 +181,17 @@ impl Search {
         let is_due = is_writing
             || self.findings != *findings
             || now.front.abs_diff(saved.front) >= QUIET_SAVE_BLOCKS
-            || completeness.is_none_or(|it| it.horizon != self.horizon())
+            || completeness.as_ref().is_none_or(|it| {
+                it.horizon != self.horizon() || it.old_chain.as_ref() != self.old_chain()
+            })
             || now.rescanning_from != saved.rescanning_from
             || saved.trail.is_empty() != now.trail.is_empty();
         let position = (is_due && now != saved).then(|| Record::Followed(now.clone()));
         let findings =
             (self.findings != *findings).then(|| Record::Reviewed(self.findings.clone()));
-        let completeness = (is_due && (now != saved || *completeness != Some(self.completeness)))
-            .then_some(Record::Completed(self.completeness));
+        let completeness = (is_due
+            && (now != saved || completeness.as_ref() != Some(&self.completeness)))
+        .then(|| Record::Completed(self.completeness.clone()));
         position.into_iter().chain(findings).chain(completeness).collect()
     }
 
@@ -199,6 +205,14 @@ impl Search {
 
     pub fn set_horizon(&mut self, horizon: Option<BlockId>) {
         self.completeness.horizon = horizon;
+    }
+
+    pub fn old_chain(&self) -> Option<&OldChain> {
+        self.completeness.old_chain.as_ref()
+    }
+
+    pub fn set_old_chain(&mut self, chain: Option<OldChain>) {
+        self.completeness.old_chain = chain;
     }
 
     pub fn saved_front(&self) -> u32 {
@@ -335,7 +349,7 @@ impl Search {
         self.completeness.read_above = self.tip().map_or(0, |tip| tip.height);
     }
 
-    /// Notes that the wallet has missed token transactions of its own, at or below the tip.
+    /// Notes that the wallet may have missed transactions of its own, at or below the tip.
     pub fn missed(&mut self) {
         self.completeness.missed_by = self.tip().map_or(0, |tip| tip.height);
     }

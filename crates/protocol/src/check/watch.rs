@@ -103,12 +103,16 @@ impl Watch {
 
     /// Whether it has been heard, and has since fallen silent or failed to keep up. Unlike its standing,
     /// this gives a provider that was far behind no new grace when the target changes branch.
-    pub fn is_stuck(&self, now: Duration) -> bool {
+    /// A dissenter keeps its standing, but is stuck as soon as the node shows a block that it refuses.
+    pub fn is_stuck(&self, now: Duration, shown: &Chain) -> bool {
+        let is_overruled = self.dissents().any(|block| shown.contains(block));
         let unplaced_since = self.unresolved_since.filter(|_| self.tip.is_none());
         let is_far =
             self.far_since.or(unplaced_since).is_some_and(|since| now >= since + FAR_GRACE);
         self.heard.is_some()
-            && (is_far || matches!(self.standing, Standing::Silent | Standing::Late))
+            && (is_far
+                || is_overruled
+                || matches!(self.standing, Standing::Silent | Standing::Late))
     }
 
     pub fn is_absent(&self) -> bool {

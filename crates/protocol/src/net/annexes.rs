@@ -64,7 +64,7 @@ impl Annexes {
         let stuck_at = check.roster.iter().map(|(_, watch)| {
             // One that is below all the headers that the node holds has no recent block either.
             let fork = || watch.tip.as_ref().and_then(|tip| target.fork_point(tip));
-            watch.is_stuck(now).then(|| fork().map_or(0, Chain::height))
+            watch.is_stuck(now, check.shown()).then(|| fork().map_or(0, Chain::height))
         });
         let members = peers.iter().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut members: Vec<_> = members.collect();

@@ -80,7 +80,6 @@ fn a_provider_that_is_too_far_behind_to_be_placed_is_stuck() {
 }
 
 #[test]
-#[should_panic(expected = "open bug frozen-provider-holds-totals-six-blocks")]
 fn a_frozen_provider_whose_dissent_is_overruled_is_stuck() {
     let mut bench = Bench::synced(3);
     bench.change(0..1, |script| script.dissent = Some("a2".into()));
@@ -88,5 +87,5 @@ fn a_frozen_provider_whose_dissent_is_overruled_is_stuck() {
     bench.wait(130);
     assert_eq!(bench.shows(), Ok("a5"));
     let stuck_at = bench.machine.frontier().stuck_at[0];
-    assert_eq!(stuck_at, Some(1), "open bug frozen-provider-holds-totals-six-blocks");
+    assert_eq!(stuck_at, Some(1));
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use kestrel_wallet::api::{Change, Kind, State, Units};
+use kestrel_wallet::api::{Change, History, Kind, State, Units};
 use kestrel_wallet::query::Answer;
 use kestrel_wallet::{Action, Annex, Archive, Ledger, Origin, backup};
 
 use crate::providers::{Line, Provider};
-use crate::trader::{COIN, Trader, market, send};
+use crate::trader::{COIN, HONEST, LIAR, Trader, market, send};
 use crate::truth::Truth;
 use crate::world::World;
 
@@ -402,7 +402,6 @@ fn told(trader: &Trader, after: u64) -> Vec<(u64, State)> {
 }
 
 #[test]
-#[should_panic(expected = "open bug deep-fork-announces-kept-deposit-reorged")]
 fn a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks() {
     let (mut world, mut trader, mut payer) = market();
     let paid = payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 5_000));
@@ -417,5 +416,111 @@ fn a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of
     let mut events = trader.wallet.events(before).unwrap().into_iter();
     let event =
         events.find(|it| matches!(it.change, Change::Activity { id: its, .. } if its == id));
-    assert_eq!(event, None, "open bug deep-fork-announces-kept-deposit-reorged");
+    assert_eq!(event, None);
+}
+
+/// A wallet with three final deposits and a payment, whose node has skipped a fork that keeps all but
+/// the deposit of 7,000.
+fn after_an_unread_fork() -> (World, Trader, History) {
+    let (mut world, mut trader, mut payer) = market();
+    let to = trader.wallet.receive(false);
+    let orders = [(&to.token_address, 70), (&to.coin_address, 5_000), (&to.coin_address, 7_000)];
+    let paid = orders.map(|(to, amount)| payer.place(&mut world, send(to, amount)).txid.unwrap());
+    let own = trader.place(&mut world, send(&payer.wallet.receive(false).coin_address, 9_000));
+    world.mine(20);
+    trader.sync(&mut world);
+    let before = trader.wallet.history(None, 99, false);
+    let kept = [paid[0], paid[1], own.txid.unwrap()];
+    let kept = kept.map(|txid| world.transaction(txid).unwrap().clone()).to_vec();
+    world.reorganise(20, kept);
+    trader.skip(&world);
+    trader.wallet.follow(&world.shown());
+    (world, trader, before)
+}
+
+#[test]
+fn a_history_stays_on_the_old_chain_until_the_search_has_told_what_an_unread_fork_removed() {
+    let (world, mut trader, before) = after_an_unread_fork();
+    for _ in 0..2 {
+        let held = trader.wallet.history(None, 99, false);
+        assert_eq!((held.block, &held.items[..4]), (before.block, &before.items[..4]));
+        assert!(held.incomplete.is_some() && trader.wallet.csv().is_err());
+        trader.save();
+        trader.restart(&world);
+    }
+    let mut line = Line::to([Provider::hiding(), Provider::honest(), failing()]);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 10);
+    let removed = before.items.iter().find(|it| it.coin == Some(Units(7_000))).unwrap();
+    assert_eq!(told(&trader, before.event), [(removed.id, State::Reorged)]);
+    assert_eq!(trader.wallet.history(None, 1, false).block, Some(world.shown().block()));
+    trader.audit_events();
+}
+
+#[test]
+fn slow_providers_do_not_put_off_the_news_that_an_unread_fork_has_removed_a_deposit() {
+    let (world, mut trader, before) = after_an_unread_fork();
+    let slow = || Provider { delay: 19 * SECOND, ..Provider::hiding() };
+    let mut line = Line::to([slow(), Provider::honest(), slow()]);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 10);
+    let removed = before.items.iter().find(|it| it.coin == Some(Units(7_000))).unwrap();
+    assert!(told(&trader, before.event).contains(&(removed.id, State::Reorged)));
+    trader.audit_events();
+}
+
+#[test]
+fn an_event_of_a_history_that_is_held_names_the_block_at_which_its_state_is_true() {
+    let (mut world, mut trader) = missed(false, 1);
+    trader.wallet.follow(&world.shown());
+    let (held_at, before) = (world.shown().block(), trader.wallet.last_event());
+    world.pay(&trader.wallet.receive(false).token_script, 546, 5);
+    world.mine(30);
+    trader.skip(&world);
+    trader.wallet.follow(&world.shown());
+    trader.search_to(&world, HONEST, true, held_at.height);
+    let events = trader.wallet.events(before).unwrap();
+    let Change::Activity { state, block, .. } = events[0].change else { panic!("{events:?}") };
+    assert_eq!((state, block), (State::Confirmed, Some(held_at)));
+}
+
+#[test]
+fn a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt() {
+    let (mut world, mut payer, _) = market();
+    let mut trader = Trader::new(&mut world, 3);
+    let mut copy = trader.copied(&world);
+    payer.place(&mut world, send(&copy.wallet.receive(false).coin_address, 50_000));
+    world.mine(1);
+    copy.sync(&mut world);
+    let to = copy.wallet.receive(true).coin_address;
+    let sweep = copy.place(&mut world, Action::Send { to, amount: None });
+    world.mine(1);
+    trader.observe(&world, &world.shown());
+    trader.wallet.follow(&world.shown());
+    let all = [HONEST, LIAR, [3; 32]];
+    for liar in &all[1..] {
+        trader.search_some(&world, *liar, |height| height == world.height(), u32::MAX);
+    }
+    trader.wallet.conclude(&all, &[], &all, u32::MAX);
+    let read = |trader: &Trader| {
+        let item = trader.items().into_iter().find(|it| it.txid == sweep.txid).unwrap();
+        (item.kind, item.coin, item.fee)
+    };
+    assert_eq!(read(&trader), (Kind::Unknown, None, None));
+    trader.search(&world, HONEST, true);
+    trader.wallet.conclude(&all, &[], &all, u32::MAX);
+    assert_eq!(read(&trader), (Kind::Send, Some(Units(0)), sweep.fee));
+}
+
+#[test]
+fn a_second_fork_leaves_a_history_on_the_old_chain_as_it_is() {
+    let (mut world, mut trader, before) = after_an_unread_fork();
+    let removed = before.items.iter().find(|it| it.coin == Some(Units(7_000))).unwrap();
+    for depth in [0, 1] {
+        world.reorganise(depth, vec![world.transaction(removed.txid.unwrap()).unwrap().clone()]);
+        trader.observe(&world, &world.shown());
+        trader.wallet.follow(&world.shown());
+        let held = trader.wallet.history(None, 99, false);
+        assert_eq!((held.block, &held.items[..4]), (before.block, &before.items[..4]));
+    }
+    trader.audit(&mut world);
+    assert_eq!(told(&trader, before.event), [(removed.id, State::Confirmed)]);
 }

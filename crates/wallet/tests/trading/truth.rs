@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
+use kestrel_chain::BlockId;
 use kestrel_wallet::api::{Activity, Kind, State, Units};
 use kestrel_wallet::{Asset, Ledger};
 
@@ -26,10 +27,16 @@ pub fn has_moved(item: &Activity) -> bool {
 
 impl Truth {
     pub fn of(world: &World, trader: &Trader) -> Self {
+        Self::at(world, trader, world.shown().block())
+    }
+
+    /// Of the chain that ends at `tip`, which may have been replaced.
+    fn at(world: &World, trader: &Trader, tip: BlockId) -> Self {
         let (scripts, mut effects) = (trader.scripts(), BTreeMap::new());
         let mut held = BTreeMap::<OutPoint, (i128, i128)>::new();
-        for height in 2..=world.shown().block().height {
-            let block = world.shown_at(height).at;
+        for height in 2..=tip.height {
+            let hash = world.blocks[&tip.hash].chain.ancestor(height).unwrap().hash();
+            let block = &world.blocks[&hash];
             let entries = block.delta.created.iter().chain(&block.delta.transient);
             let made: BTreeMap<_, _> = entries.map(|(at, entry)| (*at, entry.amount.0)).collect();
             for tx in &block.transactions {
@@ -94,8 +101,15 @@ impl Truth {
         assert_eq!(history.incomplete_from.is_some(), history.incomplete.is_some());
         assert!(coin.total.is_none_or(|it| it == self.holdings(coin.block.height).1), "{context}");
         let complete = history.incomplete_from.unwrap_or(u32::MAX);
+        // A history is held to the chain that it names, and names a replaced one only until a search.
+        let old_tip = history.block.filter(|&it| world.shown().contains(it) != Some(true));
+        assert!(
+            old_tip.is_none() || coin.block != balance.block && complete < u32::MAX,
+            "{context}"
+        );
+        let replaced = old_tip.map(|tip| Self::at(world, copy, tip));
         for item in history.items.iter().filter(|item| has_moved(item)) {
-            let effect = &self.0[&item.txid.unwrap()];
+            let effect = &replaced.as_ref().unwrap_or(self).0[&item.txid.unwrap()];
             assert_eq!(item.block.unwrap().height, effect.height, "{context}");
             assert!(item.tokens.is_none_or(|it| it.0 == effect.tokens), "{} in {context}", item.id);
             // An offer's fee was paid by the transaction that opened it.
