@@ -116,7 +116,9 @@ impl Wallet {
             State::Conflicted => self.search.horizon().is_some(),
             _ => false,
         };
-        match activity.state.filter(|_| has_ended_later) {
+        // The search may find an offer's opening after a replay has shown its end.
+        let earlier = activity.state.or(self.listing(activity).map(|_| State::Signed));
+        match earlier.filter(|_| has_ended_later) {
             // It was mined in a block that has since been replaced.
             Some(State::Confirmed | State::Final) => (State::Reorged, txid),
             Some(State::Cancelled) => (State::Cancelling, txid),

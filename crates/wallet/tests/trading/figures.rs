@@ -524,3 +524,31 @@ fn a_second_fork_leaves_a_history_on_the_old_chain_as_it_is() {
     trader.audit(&mut world);
     assert_eq!(told(&trader, before.event), [(removed.id, State::Confirmed)]);
 }
+
+#[test]
+fn an_offer_that_is_found_in_a_held_history_is_not_sold_there_by_a_later_block() {
+    let (mut world, mut seller, mut buyer) = market();
+    let mut copy = seller.copied(&world);
+    let (_, offer) = seller.list(&mut world, 400, 50_000);
+    let opened = world.height();
+    copy.skip(&world);
+    copy.wallet.follow(&world.shown());
+    // A rescan ends that hold, and the next one begins above the opening, which is still not found.
+    copy.wallet.rescan(opened);
+    copy.search(&world, LIAR, false);
+    copy.wallet.conclude(&[HONEST, LIAR], &[], &[LIAR], u32::MAX);
+    world.mine(1);
+    copy.skip(&world);
+    copy.wallet.follow(&world.shown());
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(offer));
+    world.mine(1);
+    copy.observe(&world, &world.shown());
+    copy.wallet.follow(&world.shown());
+    copy.search_to(&world, HONEST, true, opened);
+    assert_eq!(copy.wallet.history(None, 1, false).block.unwrap().height, opened);
+    assert_eq!((copy.items()[0].kind, copy.items()[0].state), (Kind::Sell, State::Signed));
+    copy.audit_events();
+    copy.audit(&mut world);
+    assert_eq!(copy.items()[0].state, State::Confirmed);
+}
