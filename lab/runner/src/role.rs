@@ -110,20 +110,19 @@ impl Role {
         Self { host, launch, start, needs_backup: false, awaits_wallet: timeline.awaits_wallets() }
     }
 
-    /// Gives it the data folder that it has at time zero.
+    /// Gives it the data folder that it has at time zero. A fresh host installs the release itself.
     pub fn install(&self, stage: &Stage) -> Result<()> {
         let folder = &self.launch.folder;
-        let release = self.launch.release_snapshot.as_ref().map(|_| stage.world.release_template());
         let fill = || {
-            std::fs::create_dir_all(folder)?;
-            let templates = stage.world.template(self.start).into_iter().chain(release);
-            templates.map(|template| clone_tree(&template, folder)).try_for_each(|cloned| {
-                match cloned {
-                    // A template from after the release has it already.
-                    Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
-                    cloned => cloned,
-                }
-            })
+            let Some(template) = stage.world.template(self.start) else {
+                return std::fs::create_dir_all(folder);
+            };
+            clone_tree(&template, folder)?;
+            match clone_tree(&stage.world.release_template(), folder) {
+                // A template from after the release has it already.
+                Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
+                cloned => cloned,
+            }
         };
         fill().with_context(|| format!("cannot fill {}", folder.display()))
     }

@@ -162,7 +162,7 @@ impl Prepared {
         self.folder.join(RELEASE_FILE)
     }
 
-    /// A data folder that holds only the release. Hosts link to its copy, and so need none of their own.
+    /// A data folder that holds only the release. Hosts that start from a template link to its copy.
     pub fn release_template(&self) -> PathBuf {
         self.folder.join(RELEASE_TEMPLATE)
     }
