@@ -84,6 +84,10 @@ impl Miners {
         if let Some(last) = blocks.last() {
             self.script.mined(&order, last.id(), before, self.full_node.tip().id());
             self.spread(&last.chain, !order.invalid);
+            // Backers sign each scripted rival of equal work in turn, which is the worst that they can do.
+            if order.invalid && last.chain.work() == self.lenient.0.work() {
+                self.lenient = (last.chain.clone(), false);
+            }
         }
         Ok(blocks)
     }

@@ -240,7 +240,6 @@ fn silenced(storm: &mut Storm) {
     let honest: Vec<Host> = storm.providers().skip(backers).collect();
     storm.providers().take(backers).for_each(|it| storm.tell_all(0, it, Lie::InvalidBlocks, 0));
     storm.start_the_rest();
-    storm.calm += 30_000;
     let strikes = storm.calm + HEARTBEAT + 1_000;
     let (began, ended) = (storm.rng.random_range(0..storm.calm / 2), storm.calm);
     for _ in 0..storm.rng.random_range(1..3) {
@@ -277,8 +276,12 @@ fn silenced(storm: &mut Storm) {
         }
     }
     storm.mine(ended - 2_000, 1, BlockSize::Mean);
-    let blocks = storm.pick(&[1, 1, 2, 4, 7]);
-    storm.chain(strikes, ChainEvent::MineInvalid { blocks });
+    // Rivals on one parent overflow a list of dissents, and then a provider's unsigned branches.
+    let lengths = storm.pick(&[&[1][..], &[2], &[1, 1, 2, 4, 7], &[1, 1, 2, 4, 7]]);
+    for rival in 0..storm.pick(&[1, 1, 5, 10]) {
+        let blocks = storm.pick(lengths);
+        storm.chain(strikes + 1_500 * rival, ChainEvent::MineInvalid { blocks });
+    }
     storm.calm = strikes + STANDSTILL;
     let at = storm.rng.random_range(strikes..storm.calm);
     storm.absence(at, 1..20_000);
