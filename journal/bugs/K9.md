@@ -1,15 +1,17 @@
 # K9: a slow honest provider has no say at a start after 10 s, or 1.5 s if most of the roster agree
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow`
+- **State:** no fix possible
+- **Test:** `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow`
 - **Found by:** a model that read the project's journal and docs
 
-Take any wait. In one world the providers that have answered are honest, and the missing one is dead or is a liar that stalls. In the other they are stale, and the missing one is honest and answers just after that wait.
-Until then the node has the same bytes in both. The brief requires it to be synced in the first, and one bad source must not stop it. So every finite wait has this fault, and only its length can be chosen.
+**Fixed.** A round ended after 1.5 s if most of the roster agreed, so a stale majority shut out an honest provider that was a little slower. That limit is gone, and a round now waits for every visit that is still open.
+After an outage, the failure of a visit that was lost in that outage also let the round end. Only visits of the round itself count now.
+A provider that missed a round used to have no say on later blocks either: see [N4](N4.md).
 
-The 1.5 s apply only when most of the roster are stale together. Waiting the full 10 s there would let one hung provider delay every start and wake by that much, and would only move the limit.
-The node does use what it can know: a relayed statement of a higher block moves its target, so the stale majority no longer ends the round. It corrects itself as soon as the slow provider answers.
+**The cost.** One provider that hangs, drops packets or signs a block without giving its header now delays every start and wake by 8 to 10 s, where it took 1.5 s. One that refuses calls delays none.
 
-What the argument does not cover is fixed. A provider that missed a round used to have no say on later blocks either: see [N4](N4.md). The test is the expected failure.
+**What remains** is a provider that can't be dialled in 8 s, or does not answer in 10 s. Take any wait. In one world the providers that have answered are honest, and the missing one is dead or is a liar that stalls.
+In the other they are stale, and the missing one is honest and answers just after that wait. Until then the node has the same bytes in both.
+The brief requires it to be synced in the first, and one bad source must not stop it. So every finite wait has this fault.
 
-An [independent reading](../changed-checks.md) found that the argument does not cover all of it: a start could wait the full 10 s in place of 1.5 s. That has not been tried.
+The node does use what it can know: a relayed statement of a higher block moves its target, and it corrects itself as soon as the slow provider answers. The last test named above is the expected failure.

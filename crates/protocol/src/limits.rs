@@ -80,8 +80,8 @@ pub const ASK_DIRECTLY: Duration = secs(15);
 pub const SILENCE: Duration = secs(45);
 /// A node that has heard no provider at all for this long is unsynced. It has asked each by then.
 pub(crate) const OUT_OF_TOUCH: Duration = secs(19);
-/// How long a round waits for the rest, once most of the roster agree.
-pub const QUORUM_WAIT: Duration = ms(1_500);
+/// A provider that is in reach usually answers a new visit in this time.
+pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
 /// A provider that has not answered a round in this time has no vote until it is heard again.
 /// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);
@@ -148,6 +148,8 @@ pub const DISSENT_AFTER: Duration = secs(10);
 
 /// Hashes in one `PastHashes`. Two such answers find a block among 65,000, and three among 16 million.
 pub const PAST_HASHES: u32 = 256;
+/// How long a provider has for each bundle, while the node checks all its proven blocks.
+pub(crate) const SWEEP_TIMEOUT: Duration = secs(30);
 /// The least time between two requests for the evidence of a false proof.
 pub const EVIDENCE_GAP: Duration = secs(1);
 

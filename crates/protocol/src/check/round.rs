@@ -1,7 +1,7 @@
 //! One round: the node asks the providers that are missing, and then decides without the rest.
 //!
-//! A round ends when all have answered, after [`QUORUM_WAIT`] if most of the roster agree, and
-//! otherwise at its deadline. Each provider answers once, so nothing that it sends later can hold
+//! A round ends when all have answered, when most of the roster agree and the others' visits have
+//! failed, and otherwise at its deadline. Each provider answers once, so nothing that it sends later can hold
 //! the round open. The deadline counts only if some provider was heard after the others were
 //! asked, because otherwise the silence may be the node's own. It doubles if most of the roster
 //! show signs that the minority which answered is stale. A provider that missed an earlier deadline,
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::provider_set::ProviderSet;
 use crate::ProviderId;
-use crate::limits::{LATE_AFTER, QUORUM_WAIT, ROUND_DEADLINE};
+use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
@@ -98,7 +98,10 @@ impl Round {
 
     /// A visit that began at `began` has ended with no answer.
     pub fn on_visit_failed(&mut self, now: Duration, provider: ProviderId, began: Duration) {
-        self.failed.insert(provider);
+        // An older visit was lost in the very sleep or outage that the round is about.
+        if began >= self.opened {
+            self.failed.insert(provider);
+        }
         if self.called_at.is_some_and(|at| began >= at) && now < began + LATE_AFTER {
             self.refused.insert(provider);
         }
@@ -114,7 +117,7 @@ impl Round {
             Stage::Listening => self.opened + LATE_AFTER,
             Stage::Asked(_) => Duration::MAX,
             // This is late enough for an outage to have ended, and early enough for an answer to count.
-            Stage::Closing => self.opened + ROUND_DEADLINE - QUORUM_WAIT,
+            Stage::Closing => self.opened + ROUND_DEADLINE - ANSWER_TAKES,
             Stage::LastCall if tally.looks_stale => self.opened + 2 * ROUND_DEADLINE,
             Stage::LastCall => self.opened + ROUND_DEADLINE,
         }
@@ -147,20 +150,17 @@ impl Round {
             _ => {}
         }
 
-        let quorum_at = match tally.most_agree {
-            true if self.missing.without(self.failed).is_empty() => now,
-            true => self.opened + QUORUM_WAIT,
-            false => Duration::MAX,
-        };
         let stage_ends = self.stage_ends(tally);
-        if self.missing.is_empty() || now >= quorum_at {
+        if self.missing.is_empty()
+            || tally.most_agree && self.missing.without(self.failed).is_empty()
+        {
             Decision::End { absent: ProviderSet::default() }
         } else if self.stage == Stage::LastCall && now >= stage_ends
             || present.is_empty() && self.missing.without(self.refused).is_empty()
         {
             Decision::End { absent: self.missing }
         } else {
-            Decision::Continue { round: self, ask, until: quorum_at.min(stage_ends) }
+            Decision::Continue { round: self, ask, until: stage_ends }
         }
     }
 }

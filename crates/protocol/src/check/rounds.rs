@@ -10,7 +10,7 @@ use super::roster::Roster;
 use super::round::{Decision, Round, Tally};
 use super::vote::voters;
 use super::watch::Watch;
-use crate::limits::{ASK_DIRECTLY, HEARTBEAT, MAX_LAG, QUORUM_WAIT};
+use crate::limits::{ANSWER_TAKES, ASK_DIRECTLY, HEARTBEAT, MAX_LAG};
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
 use crate::{ProviderId, Standing};
@@ -133,7 +133,7 @@ impl Rounds {
     /// Whether the nonces of a start or a wake are too new for any answer to be overdue.
     pub fn has_just_asked(&self, now: Duration, alarm: &mut Alarm) -> bool {
         let asked = self.open.as_ref().and_then(|open| open.round.unanswered_since());
-        asked.is_some_and(|at| !alarm.reached(now, at + QUORUM_WAIT))
+        asked.is_some_and(|at| !alarm.reached(now, at + ANSWER_TAKES))
     }
 
     pub fn on_visit_failed(&mut self, now: Duration, provider: ProviderId, began: Duration) {

@@ -22,13 +22,56 @@ fn sleep(bench: &mut Bench, seconds: u64) {
 }
 
 #[test]
-fn a_start_waits_for_a_mute_provider_only_until_most_agree() {
+fn a_start_waits_for_a_mute_provider_only_until_the_deadline() {
     let mut bench = Bench::new(3);
     bench.providers[2].mute = true;
-    bench.wait(1);
-    assert!(bench.shows().is_err());
-    bench.wait(1);
+    bench.wait(10);
     assert_eq!(bench.shows(), Ok("a1"));
+}
+
+#[test]
+fn a_start_does_not_wait_for_a_minority_that_refuses_the_call() {
+    let mut bench = Bench::new(3);
+    bench.providers[2].refuses = true;
+    bench.wait(0);
+    assert_eq!(bench.shows(), Ok("a1"));
+}
+
+#[test]
+fn a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake() {
+    let (slow, prompt) = (Duration::from_millis(4_900), Duration::ZERO);
+    for (dial_takes, answer_takes) in [(slow, prompt), (prompt, slow), (prompt, slow * 2)] {
+        for wakes in [false, true] {
+            let mut bench = if wakes { Bench::synced(14) } else { Bench::new(14) };
+            let honest = &mut bench.providers[0];
+            (honest.tip, honest.is_unrelayed) = ("a9".into(), true);
+            (honest.dial_takes, honest.answer_takes) = (dial_takes, answer_takes);
+            if wakes {
+                sleep(&mut bench, 90);
+            }
+            while bench.standing(0) == Standing::Silent {
+                assert_eq!(bench.shows(), Err(Reason::Starting));
+                bench.wait(1);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it() {
+    for outage in 30..60 {
+        let mut bench = Bench::synced(3);
+        bench.change(0..3, |script| script.mute = true);
+        bench.wait(outage);
+        bench.change(0..2, |script| script.mute = false);
+        let honest = &mut bench.providers[2];
+        (honest.tip, honest.mute, honest.is_unrelayed) = ("a9".into(), false, true);
+        honest.dial_takes = Duration::from_secs(4);
+        for _ in 0..20 {
+            assert_ne!(bench.shows(), Ok("a1"), "after an outage of {outage} s");
+            bench.wait(1);
+        }
+    }
 }
 
 #[test]
@@ -131,10 +174,10 @@ fn a_liar_that_keeps_naming_unknown_blocks_extends_no_round() {
             sleep(&mut bench, 5);
         }
         bench.wait(1);
-        for _ in 0..30 {
+        for second in 2..40 {
             bench.tease(0);
             bench.wait(1);
-            assert_eq!(bench.shows(), Ok("a1"));
+            assert!(second < 10 || bench.shows() == Ok("a1"), "after {second} s");
         }
     }
 }
@@ -411,7 +454,9 @@ fn a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers(
 #[should_panic(expected = "open bug K9")]
 fn a_node_that_starts_waits_for_the_one_honest_provider_however_slow() {
     let mut bench = Bench::new(3);
-    (bench.providers[2].tip, bench.providers[2].dial_takes) = ("a9".into(), Duration::from_secs(5));
-    bench.wait(2);
+    let honest = &mut bench.providers[2];
+    (honest.tip, honest.is_unrelayed) = ("a9".into(), true);
+    honest.answer_takes = Duration::from_secs(11);
+    bench.wait(10);
     assert_ne!(bench.shows(), Ok("a1"), "open bug K9");
 }
