@@ -18,6 +18,8 @@ use crate::{Heights, PastBlock, PastHashes, ProviderId};
 pub(crate) enum Question {
     PastHashes(Heights),
     Bundle(BlockId),
+    /// Bundles of these heights, once the node has read which of its blocks there came by proof.
+    OwnBlocks(Heights),
 }
 
 enum Stage {
@@ -55,8 +57,8 @@ pub(super) enum Wait {
 }
 
 pub(super) struct Dispute {
-    /// The highest proven block when it opened.
-    pub through: u32,
+    /// The proven heights when it opened.
+    pub heights: Heights,
     /// Whether the node confirms nothing until it ends.
     pub holds_ledger: bool,
     /// The height up to which the two sides must agree.
@@ -69,7 +71,7 @@ impl Dispute {
     pub fn open(now: Duration, provider: ProviderId, heights: Heights, holds_ledger: bool) -> Self {
         let round = Round::listening(now, ProviderSet::from_iter([provider]));
         let stage = Stage::Asking(Question::PastHashes(heights));
-        Self { through: heights.to, holds_ledger, asked_from: heights.from, stage, round }
+        Self { heights, holds_ledger, asked_from: heights.from, stage, round }
     }
 
     pub fn question(&self) -> Option<Question> {

@@ -20,6 +20,7 @@ pub(crate) mod roster;
 mod round;
 mod rounds;
 mod showing;
+mod sweep;
 mod vote;
 pub(crate) mod watch;
 
@@ -286,8 +287,12 @@ impl CrossCheck {
         self.proofs.on_bundle(provider);
     }
 
-    pub fn on_dispute_lost(&mut self, provider: ProviderId, block: BlockId) {
-        self.proofs.convict(provider, block);
+    pub fn on_disputed_bundle_refused(&mut self, provider: ProviderId) {
+        self.proofs.on_bundle_refused(provider);
+    }
+
+    pub fn on_rechecked(&mut self, provider: ProviderId, block: BlockId, is_bundle: bool) {
+        self.proofs.on_rechecked(provider, block, is_bundle);
         self.alarm.ring();
     }
 

@@ -3,7 +3,7 @@
 //! Elsewhere a provider that contradicts the replay is simply wrong. Here it may be the only one that is
 //! right, however many agree with the node. So it gets a [`Dispute`] before it is blamed, and the ledger
 //! is shown only once every provider that is heard has agreed with it or lost. If a dispute settles
-//! nothing, the node takes the blocks again without proofs.
+//! nothing, the node takes the blocks again without proofs, or [sweeps](Sweep) those that it has shown.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use kestrel_ledger::Proven;
 use super::audit::Comparison;
 use super::dispute::{Dispute, Outcome, Question, Wait};
 use super::roster::Roster;
+use super::sweep::Sweep;
 use super::watch::Watch;
 use crate::limits::ROUND_DEADLINE;
 use crate::timing::Alarm;
@@ -39,6 +40,7 @@ struct Party {
     /// The objection that it last had a dispute about.
     disputed: Option<BlockId>,
     dispute: Option<Dispute>,
+    sweep: Option<Sweep>,
     /// What it will be blamed for, if its dispute does not show a proof to be false.
     suspended_blame: Option<Evidence>,
 }
@@ -58,7 +60,7 @@ impl Party {
     }
 
     fn is_contesting(&self, proven: Proven) -> bool {
-        self.dispute.is_some() || self.objects(proven)
+        self.dispute.is_some() || self.objects(proven) || self.sweep.iter().any(Sweep::is_running)
     }
 
     /// Whether it is heard, and has proven blocks on which the node has yet to hear it. Its statements
@@ -72,16 +74,34 @@ impl Party {
     }
 
     fn end_dispute(&mut self, outcome: Outcome) {
-        let Some(Dispute { through, .. }) = self.dispute.take() else { return };
-        (self.heard_through, self.disputed) = (self.heard_through.max(through), self.objection);
+        let Some(Dispute { heights, .. }) = self.dispute.take() else { return };
+        (self.heard_through, self.disputed) = (self.heard_through.max(heights.to), self.objection);
         self.cannot_tell = outcome == Outcome::CannotTell
             || outcome == Outcome::NoHashes && self.objection.is_some();
         self.has_forfeited = outcome == Outcome::Forfeited;
         match outcome {
             Outcome::Agreed { through } => self.agreed_through = self.agreed_through.max(through),
-            Outcome::Convicted => self.convicted_through = u32::MAX,
+            Outcome::Convicted => self.convict(),
             Outcome::NoHashes | Outcome::CannotTell | Outcome::Forfeited | Outcome::Dropped => {}
         }
+        if self.is_unsettled() && self.objection.is_some() {
+            self.sweep.get_or_insert_with(|| Sweep::new(heights)).resume();
+        } else {
+            self.rest_sweep();
+        }
+    }
+
+    fn convict(&mut self) {
+        (self.convicted_through, self.sweep) = (u32::MAX, None);
+        (self.cannot_tell, self.has_forfeited) = (false, false);
+    }
+
+    fn rest_sweep(&mut self) {
+        self.sweep.iter_mut().for_each(Sweep::rest);
+    }
+
+    fn question(&self) -> Option<Question> {
+        self.dispute.as_ref().map_or_else(|| self.sweep.as_ref()?.question(), Dispute::question)
     }
 }
 
@@ -130,9 +150,9 @@ impl ProofGuard {
         self.false_proof.as_ref().filter(|evidence| !evidence.is_empty())
     }
 
-    /// What each provider in a dispute must supply next.
+    /// What each provider in a dispute or a sweep must supply next.
     pub fn questions(&self) -> impl Iterator<Item = (ProviderId, Question)> {
-        self.parties.iter().filter_map(|(&id, it)| Some((id, it.dispute.as_ref()?.question()?)))
+        self.parties.iter().filter_map(|(&id, it)| Some((id, it.question()?)))
     }
 
     pub(super) fn must_go_back(&self) -> bool {
@@ -163,6 +183,7 @@ impl ProofGuard {
         let has_gone_back = before.is_some_and(|before| height <= before.last);
         for party in self.parties.values_mut() {
             (party.disputed, party.cannot_tell, party.has_forfeited) = (None, false, false);
+            party.sweep = None;
             // Blocks that are replayed again may come by other proofs, but a liar stays caught.
             if has_gone_back {
                 *party = Party { convicted_through: party.convicted_through, ..Party::default() };
@@ -193,6 +214,10 @@ impl ProofGuard {
                 true => {
                     party.heard_through = party.heard_through.max(block.height);
                     party.agreed_through = party.agreed_through.max(block.height);
+                    // It has been repaired, and no longer says that any block under this one is false.
+                    if party.objection.is_some_and(|it| it.height <= block.height) {
+                        party.rest_sweep();
+                    }
                 }
                 false => party.objection = Some(block),
             }
@@ -223,7 +248,8 @@ impl ProofGuard {
     /// No bundle has decided against a provider whose dispute is unsettled, and it may be the only
     /// honest one. So one is enough to have the blocks that the node has yet to show taken again
     /// without proofs. Those that it has shown may go back years, and one liar must not make every
-    /// node fetch them again. That takes as many providers as agree with the node.
+    /// node fetch them again. That takes as many providers as agree with the node, and fewer get
+    /// a sweep.
     fn weigh_objections(&mut self, proven: Proven) {
         if self.has_holding_dispute() {
             return;
@@ -261,8 +287,13 @@ impl ProofGuard {
         let mut needs_nonce = false;
         for (provider, watch) in roster.iter() {
             let party = self.parties.entry(provider).or_default();
+            if party.sweep.as_ref().is_some_and(Sweep::is_complete) {
+                party.convict();
+                alarm.ring();
+            }
+            let is_busy = party.sweep.as_mut().is_some_and(|sweep| sweep.is_busy(now, alarm));
             let is_due = party.objects(proven) || party.owes_word(now, watch, proven);
-            if is_due && party.dispute.is_none() {
+            if is_due && party.dispute.is_none() && !is_busy {
                 let holds_ledger = is_timely && party.heard_through < proven.last;
                 party.dispute = Some(Dispute::open(now, provider, heights, holds_ledger));
             }
@@ -276,6 +307,10 @@ impl ProofGuard {
             }
         }
         self.weigh_objections(proven);
+        if proven.last <= self.verified && !self.must_go_back() {
+            let idle = self.parties.values_mut().filter(|party| party.dispute.is_none());
+            idle.flat_map(|party| &mut party.sweep).for_each(|sweep| sweep.go_on(now, alarm));
+        }
         let is_bystander = |id: &ProviderId| self.parties[id].dispute.is_none();
         let newest = roster.iter().max_by_key(|(id, watch)| (is_bystander(id), watch.heard));
         newest.map(|(provider, _)| provider).filter(|_| needs_nonce)
@@ -304,33 +339,43 @@ impl ProofGuard {
         answer.inspect_err(|outcome| party.end_dispute(*outcome)).ok()
     }
 
-    /// Takes the node's own blocks at these heights, for every dispute that awaits them.
+    /// Takes the node's own blocks at these heights, for every dispute and sweep that awaits them.
     pub(super) fn on_own_past(&mut self, heights: Heights, own: &[PastBlock]) {
         let is_whole = own.iter().map(|it| it.block.height).eq(heights.samples());
         for party in self.parties.values_mut() {
-            let Some(dispute) = party.dispute.as_mut().filter(|it| it.is_comparing(heights)) else {
-                continue;
-            };
+            let dispute = party.dispute.as_mut().filter(|it| it.is_comparing(heights));
+            let sweep = party.sweep.as_mut().filter(|it| it.is_reading(heights));
             // A node that cannot read what it replayed cannot defend it.
-            if !is_whole {
+            if !is_whole && (dispute.is_some() || sweep.is_some()) {
                 self.ceiling = Some(0);
-            } else if let Some(outcome) = dispute.compare(own) {
+            } else if let Some(sweep) = sweep {
+                sweep.on_own_blocks(heights, own);
+            } else if let Some(outcome) = dispute.and_then(|dispute| dispute.compare(own)) {
                 party.end_dispute(outcome);
             }
         }
     }
 
     pub(super) fn on_bundle(&mut self, provider: ProviderId) {
-        let party = self.parties.get_mut(&provider);
-        party.and_then(|party| party.dispute.as_mut()).into_iter().for_each(Dispute::on_bundle);
+        let Some(party) = self.parties.get_mut(&provider) else { return };
+        party.dispute.iter_mut().for_each(Dispute::on_bundle);
+        party.sweep.iter_mut().for_each(Sweep::on_bundle);
     }
 
-    /// The block's bundle is as the node replayed it, or what the provider sent is not that bundle.
-    pub(super) fn convict(&mut self, provider: ProviderId, block: BlockId) {
-        let is_awaited =
-            |party: &&mut Party| party.dispute.iter().any(|it| it.is_rechecking(block));
-        if let Some(party) = self.parties.get_mut(&provider).filter(is_awaited) {
+    /// A dispute asks again until its deadline. A sweep can wait for the provider's next objection.
+    pub(super) fn on_bundle_refused(&mut self, provider: ProviderId) {
+        let idle = self.parties.get_mut(&provider).filter(|party| party.dispute.is_none());
+        idle.into_iter().for_each(Party::rest_sweep);
+    }
+
+    /// What the provider sent for this block shows no proof to be false. If `is_bundle`, it is the
+    /// block's bundle, and as the node replayed it.
+    pub(super) fn on_rechecked(&mut self, provider: ProviderId, block: BlockId, is_bundle: bool) {
+        let Some(party) = self.parties.get_mut(&provider) else { return };
+        if party.dispute.iter().any(|it| it.is_rechecking(block)) {
             party.end_dispute(Outcome::Convicted);
+        } else if let Some(sweep) = party.sweep.as_mut().filter(|it| it.is_rechecking(block)) {
+            if is_bundle { sweep.on_passed() } else { party.convict() }
         }
     }
 

@@ -65,11 +65,15 @@ impl Machine {
             let is_up = |peer: &PeerId| self.peers[peer].phase != Phase::Dialling;
             if let Some(peer) = exchange.peer.filter(is_up).filter(|_| !exchange.is_sent) {
                 exchange.is_sent = true;
-                let message = match question {
-                    Question::PastHashes(heights) => Message::GetPastHashes(heights),
-                    Question::Bundle(block) => Message::GetBundle { block, waited_ms: 0 },
-                };
-                self.out.send(peer, message);
+                match question {
+                    Question::PastHashes(asked) => {
+                        self.out.send(peer, Message::GetPastHashes(asked))
+                    }
+                    Question::Bundle(block) => {
+                        self.out.send(peer, Message::GetBundle { block, waited_ms: 0 });
+                    }
+                    Question::OwnBlocks(heights) => self.out.job(Job::ReadPast { peer, heights }),
+                }
             }
             self.exchanges.0.insert(provider, exchange);
         }
@@ -113,14 +117,18 @@ impl Machine {
             self.out.job(Job::Recheck { provider, block, parts: std::mem::take(held) });
             self.stats.disputed_bundles += 1;
             self.exchanges.0.remove(&provider);
+            self.linger(id);
             self.check.on_disputed_bundle(provider);
         }
     }
 
-    /// The provider may have no place for another visitor, so it is asked again until the deadline.
+    /// The provider may have no place for another visitor, so a refusal decides nothing.
     pub(crate) fn on_disputed_bundle_refused(&mut self, id: PeerId) {
-        let refused = self.exchanges.0.values_mut().filter(|it| it.peer == Some(id));
-        refused.for_each(|exchange| exchange.peer = None);
+        for (&provider, exchange) in &mut self.exchanges.0 {
+            if exchange.peer.take_if(|peer| *peer == id).is_some() {
+                self.check.on_disputed_bundle_refused(provider);
+            }
+        }
         self.linger(id);
         self.alarms.disputes.ring();
     }
@@ -134,7 +142,7 @@ impl Machine {
             }
             Finding::AsReplayed => {}
         }
-        self.check.on_dispute_lost(provider, block);
+        self.check.on_rechecked(provider, block, finding == Finding::AsReplayed);
     }
 
     pub(crate) fn on_get_past_hashes(&mut self, id: PeerId, heights: Heights) {

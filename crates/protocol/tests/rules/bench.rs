@@ -24,6 +24,8 @@ pub struct Script {
     pub wrong_from: Option<u32>,
     /// It has past hashes only from this height on.
     pub started_at: u32,
+    /// It has bundles only from this height on.
+    pub pruned_below: u32,
     /// It signs no past hashes.
     pub shuns_disputes: bool,
     /// What it gives when it is asked for evidence of a false proof.
@@ -367,7 +369,9 @@ impl Bench {
             }
             Message::GetHeaders { .. } if script.teases => vec![],
             Message::GetHeaders { want, locator } => vec![self.blocks.headers(want, &locator)],
-            Message::GetBundle { block, .. } if tip.contains(block) => {
+            Message::GetBundle { block, .. }
+                if tip.contains(block) && block.height >= script.pruned_below =>
+            {
                 let bytes =
                     Bytes::from_static(if script.bad_bundles { b"false" } else { TRUE_BUNDLE });
                 vec![Message::Bundle { block, part: 0, parts: 1, bytes }]

@@ -402,16 +402,70 @@ fn one_liar_cannot_turn_proofs_off() {
     assert_eq!(bench.rollbacks, [], "open bug N30");
 }
 
-/// `journal/bugs/K12.md` says why the node does not go back here.
-#[test]
-#[should_panic(expected = "open bug K12")]
-fn an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins() {
-    let mut bench = deceived(300);
-    (bench.providers[0].mute, bench.providers[0].started_at) = (true, 400);
+/// Provider 0 is first heard long after the node has shown the proven blocks.
+fn return_late(bench: &mut Bench) {
+    bench.providers[0].mute = true;
     bench.wait(100);
+    assert_eq!(bench.shows(), Ok(TIP));
     bench.providers[0].mute = false;
     bench.wait(60);
-    assert_eq!(bench.rollbacks, [RollbackCause::Proofs], "open bug K12");
+}
+
+#[test]
+fn an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins() {
+    let changes: [fn(&mut Script); 3] = [
+        |script| script.started_at = PROVEN.to,
+        |script| script.started_at = PROVEN.to + 20,
+        |script| script.shuns_disputes = true,
+    ];
+    for change in changes {
+        for height in [PROVEN.from, 300, 344, 345, PROVEN.to] {
+            let mut bench = deceived(height);
+            change(&mut bench.providers[0]);
+            return_late(&mut bench);
+            bench.false_statuses = 0;
+            bench.wait(60);
+            assert_recovered(&bench);
+        }
+    }
+}
+
+#[test]
+fn a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stops_nothing() {
+    let mut bench = returning();
+    let liar = &mut bench.providers[0];
+    (liar.wrong_from, liar.started_at) = (Some(300), 400);
+    liar.answer_takes = Duration::from_millis(200);
+    return_late(&mut bench);
+    for height in 641..=650 {
+        let tip = format!("a{height}");
+        bench.reach(0..14, &tip);
+        for _ in 0..30 {
+            bench.wait(1);
+            assert_eq!(bench.shows(), Ok(&*tip));
+        }
+    }
+    assert_eq!(
+        (bench.ledger.rechecks as u32, bench.rollbacks.len()),
+        (PROVEN.to - PROVEN.from + 1, 0)
+    );
+    assert_eq!(blamed(&bench), [0]);
+}
+
+#[test]
+fn a_check_of_old_blocks_that_is_refused_goes_on_from_there_at_the_next_block() {
+    let mut bench = deceived(300);
+    (bench.providers[0].started_at, bench.providers[0].pruned_below) = (400, 501);
+    return_late(&mut bench);
+    let is_refused =
+        |it: &&Message| matches!(it, Message::GetBundle { block, .. } if block.height == 500);
+    bench.sent.clear();
+    bench.wait(60);
+    assert_eq!((bench.ledger.rechecks, bench.sent.iter().filter(is_refused).count()), (100, 0));
+    bench.providers[0].pruned_below = 0;
+    bench.reach(0..14, "a641");
+    bench.wait(20);
+    assert_eq!((bench.ledger.rechecks, &bench.rollbacks[..]), (301, &[RollbackCause::Proofs][..]));
 }
 
 #[test]
