@@ -87,4 +87,4 @@ A second model that wrote none of the changes gave the same verdicts on the seed
 
 - Restored: the wallet's random tests have no fixed seed, the page's tests have no bid of their own, and [that excuse is gone](bugs/unbudgeted-fill-stays-open.md). No random case ends early.
 - Restored: `Trader::audit` is exact when nothing is pending. `assert_agrees` excuses only a payment that spends an input of a cancelled item, whose fee covers both cancellations.
-- Still to restore: the install of the release on the lab's fresh hosts, and the family `silenced`.
+- Restored: the lab's fresh hosts install the release themselves. The family `silenced` mines up to 10 rivals again, and the backers sign those of equal work in turn. Its delay of 30 s is gone, and no seed needed it.

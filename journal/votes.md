@@ -41,4 +41,4 @@ These cases remain. In each, two worlds give the node the same bytes and need op
 ## The check
 
 The random family `silenced` makes honest providers blamed, overruled, just back from a partition, or slow of clock, and then has up to half of the roster back an invalid block.
-Under today's checker, 7457b59 fails 65 of its first 120 seeds, and the present code none of 1,000. The model cannot play five rivals of equal work, so only the scripted bench and the real case cover a full list of dissents.
+The backers sign up to 10 rival branches in turn, which fills a list of dissents. 7457b59 failed 65 of 120 seeds of the family's first form, which had no rivals of equal work. The present code fails none of 5,300.

@@ -15,4 +15,16 @@ The bytes are again the same, and the brief requires that one honest provider be
 
 The last test named above is the expected failure.
 
-An [independent reading](../changed-checks.md) found that the argument does not cover all of it: backers could supply the witnesses and spent outputs, so that a node checks a disputed block's scripts itself. That has not been tried.
+## Why evidence does not close the first case
+
+An [independent reading](../changed-checks.md) proposed that backers show a disputed block's witnesses and spent outputs, and that a dissenter prove a double spend. A liar then does one of two things, for the same work.
+
+- **It double-spends.** Every script is then valid and every spent output real, so the backers' evidence is whole. Only a dissenter can show the fault.
+- **It also withholds the block.** A bundle has only the txid of a plain transaction, so nodes can replay a block that no honest full node has seen. The honest provider dissents after 10 s, and has nothing to prove.
+
+In one world that has happened. In the other the block is valid and public, and one liar says that it can't get it. The node has the same bytes, and can settle it only by fetching the whole block and handing it to the dissenter.
+If the dissenter then signs the block, it can't be blamed, because an honest provider from which a valid block was withheld does just the same. If it lost its say for that, the backers would first withhold a valid block.
+So the liar does it again at every block, and every node downloads the whole base chain from then on. The brief rules that out twice: users never download the whole chain, and one lying provider must not make every node revalidate again and again.
+
+**What is still open** is a block that is published, with a fault that the dissenter could prove in a few kilobytes. That would help when most providers run a faulty full node, and not against liars. It was not built, for two reasons.
+A full node gives only a word for its verdict and has no index of spends, so a provider would need a validator and an index of its own. And the node would need a script interpreter that agrees with the base chain's in every case, or one liar could keep it off the valid chain for good.

@@ -1,6 +1,6 @@
 # K13: a provider that is far behind has no vote against an invalid block
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown`
 - **Found by:** a model that read the project's journal and docs
 
@@ -12,4 +12,10 @@ A provider whose headers are merely slow is no different, since a liar can claim
 
 The second test named above is the expected failure.
 
-An [independent reading](../changed-checks.md) found that the argument does not cover all of it: backers could supply what a node needs to check a disputed block's scripts. That has not been tried.
+## Why evidence does not help
+
+An [independent reading](../changed-checks.md) proposed that the backers of a thinly signed block show its witnesses and spent outputs, so that the node runs the scripts itself.
+
+- **The liar double-spends instead,** for the same work. It spends a plain output that an earlier plain transaction has spent. The scripts are valid and the output is real, so its evidence is as whole as an honest provider's.
+  The node has only the txid of the earlier spend, no header commits to the unspent outputs, and nobody dissents. To tell the worlds apart it must read every transaction since that output, whose age the liar chooses. That is the whole chain, which the brief says that users never download.
+- **The check of scripts alone is ruled out too.** Nobody names the bad transaction, so the node must fetch the whole block and the parent of each input. It would do so for every block while half of the providers are down, and the brief requires it to follow the chain with one.
