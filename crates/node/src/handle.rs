@@ -46,6 +46,8 @@ pub(crate) struct Shared {
     pub storage: watch::Sender<Storage>,
     /// The pinned release snapshot, while the store holds it whole.
     pub release: watch::Sender<Option<kestrel_store::Release>>,
+    /// The ledger was opened without the node's own newest snapshot, for lack of that release.
+    pub awaits_release: AtomicBool,
     pub stopping: watch::Sender<bool>,
     pub metrics: Metrics,
     requests: mpsc::Sender<Request>,
@@ -103,6 +105,7 @@ impl Handle {
             events: broadcast::Sender::new(EVENT_QUEUE),
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
+            awaits_release: AtomicBool::new(false),
             stopping: watch::Sender::new(false),
             metrics: Metrics::default(),
             requests,

@@ -15,7 +15,7 @@ use crate::error::{During, Error, Result};
 use crate::files::{Files, RELEASE_PREFIX, SCRATCH_SUFFIX, is_release_file, snapshot_height};
 use crate::layer::Layer;
 use crate::limits::{ANCESTOR_BLOCKS, Limits};
-use crate::release::{Pin, Refutation, Release, sweep_steps};
+use crate::release::{Pin, Refutation, Release, is_first_hand, sweep_steps};
 use crate::view::{holds_block, read_headers};
 
 /// The layers of a snapshot, from a whole ledger up.
@@ -28,6 +28,8 @@ pub struct Resumed {
     pub release: Option<Arc<Layer>>,
     /// Whether the chain passes through that release's block.
     pub on_release: bool,
+    /// Whether a snapshot with more work must first be compared with that release.
+    pub awaits_release: bool,
 }
 
 /// Picks the snapshot with the most work among those whose block is `acceptable`, and removes the
@@ -59,6 +61,12 @@ pub fn resume(
             usable.retain(|layer| !refutation.covers(layer));
             stacks = snapshots(genesis, &usable);
         }
+        // A missing release may be the correction of an earlier one, from which the ledger descends.
+        let may_be_refuted = files.pin.is_some()
+            && release.is_none()
+            && tables.iter().any(|layer| layer.file_name().is_some_and(is_release_file));
+        let awaits_release = may_be_refuted && !is_first_hand(&stacks[0]);
+        stacks.retain(|stack| !may_be_refuted || is_first_hand(stack));
         let newest = stacks.iter().find_map(|layers| {
             let block = top(layers).id;
             (block == genesis.span().to.id || acceptable(block)).then_some(())?;
@@ -90,7 +98,7 @@ pub fn resume(
         for note in notes.iter().filter(|note| Some(note.through) < pinned_height) {
             note.withdraw(&*files.disk);
         }
-        return Ok(Resumed { layers: layers.clone(), chain, release, on_release });
+        return Ok(Resumed { layers: layers.clone(), chain, release, on_release, awaits_release });
     }
 }
 
@@ -158,10 +166,11 @@ fn open_tables(
     Ok(tables)
 }
 
-/// Every snapshot, as the shortest stack that leads to it, with the most work first.
+/// Every snapshot, as the shortest stack that leads to it, with the most work first. Of equally short
+/// ones, it takes one that rests on no run proof.
 fn snapshots(genesis: &Arc<Layer>, tables: &[Arc<Layer>]) -> Vec<Vec<Arc<Layer>>> {
     let mut tables: Vec<_> = std::iter::once(genesis).chain(tables).collect();
-    tables.sort_by_key(|layer| layer.span().height());
+    tables.sort_by_key(|layer| (layer.span().height(), layer.span().proven.is_some()));
     let mut stacks: BTreeMap<_, Vec<Arc<Layer>>> = BTreeMap::new();
     for table in tables {
         let below =

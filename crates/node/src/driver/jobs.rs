@@ -1,5 +1,6 @@
 //! Runs each job on the thread that suits it.
 
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc as sync_mpsc};
 use std::task::{Context, Poll};
@@ -66,7 +67,12 @@ impl Ledger {
         {
             tracing::warn!(file = %shipped.display(), %error, "cannot use the release snapshot; going on without it");
         }
-        let store = Store::open(disk.clone(), options)?;
+        let mut store = Store::open(disk.clone(), options)?;
+        // The folder may have been a lite node's, and a provider signs only what it has replayed itself.
+        if config.provider_key.is_some() {
+            store.drop_proven(0)?;
+        }
+        handle.0.awaits_release.store(store.awaits_release(), Ordering::Relaxed);
         handle.0.release.send_replace(store.release());
         let resumed =
             Resumed { block: store.view().block().into(), ledger_hash: store.ledger_hash() };

@@ -168,6 +168,48 @@ fn a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_ne
     assert_eq!(status(&bench.node("wary")).storage.resumed.unwrap().block.height, 100);
 }
 
+#[test]
+fn a_node_that_is_given_only_the_pin_of_a_correction_fetches_it_before_it_shows_its_ledger() {
+    for history in [HistoryPolicy::default(), everything()] {
+        let mut bench = Bench::new(1);
+        let snapshot = Some(pin_release(&mut bench, true));
+        let provider = archive(&bench);
+        let node = Node::start(Config { snapshot, ..bench.config("late") }, bench.hooks()).unwrap();
+        eventually(|| {
+            status(&node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into())
+        });
+        drop(node);
+        bench.stop(provider);
+
+        let corrected = pin_release(&mut bench, false);
+        let node = Node::start(Config { history, ..bench.config("late") }, bench.hooks()).unwrap();
+        assert_eq!(node.handle().view().block(), bench.network.genesis.block);
+        let _provider = provider_from(&bench, corrected.clone());
+        expect_whole(&bench, "late", &std::fs::read(corrected).unwrap());
+        bench.expect_current(&node);
+    }
+}
+
+#[test]
+fn a_provider_in_a_lite_nodes_folder_replays_the_blocks_that_came_by_proof() {
+    let bench = Bench::new(1);
+    let folder = Folder::open(bench.config("p0").folder).unwrap();
+    let mut store = Store::open(Arc::new(folder), store_options(&bench.network)).unwrap();
+    for block in World::new(&bench.history).blocks().skip(2).take(100) {
+        let (height, bundle) = (block.id().height, block.bundle(bench.network.mark).unwrap());
+        let delta = store.read(|view| kestrel_ledger::apply(view, height, &bundle));
+        let marked = bundle.marked().map(|tx| tx.txid());
+        store.commit_proven(&block.chain, &delta.unwrap().unwrap(), marked).unwrap();
+        store.run_tasks().unwrap();
+    }
+    assert_eq!(store.snapshots().last().map(|block| block.height), Some(100));
+    drop(store);
+
+    let provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), bench.hooks());
+    bench.expect_current(&provider);
+    assert_eq!(provider.handle().view().ledger.proven(), None);
+}
+
 /// A folder that holds a true release with undo steps, and the file of its verdict.
 fn audited_folder(bench: &mut Bench) -> (Release, PathBuf) {
     let shipped = pin_undoable_release(bench, false, &[1]);

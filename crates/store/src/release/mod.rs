@@ -17,7 +17,7 @@ use same_file::is_same_file;
 use serde::{Deserialize, Serialize};
 
 pub use download::{Download, Piece};
-pub use refutation::{Refutation, discard_ledger};
+pub use refutation::{Refutation, discard_ledger, is_first_hand};
 pub use undo::{Stage, Undo, UndoStep, sweep_steps};
 
 use crate::disk::{Disk, Folder, discard, publish};

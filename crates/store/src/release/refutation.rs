@@ -99,7 +99,7 @@ fn remove_all<'a>(disk: &dyn Disk, names: impl Iterator<Item = &'a str>) -> Resu
     Ok(())
 }
 
-fn is_first_hand(stack: &[Arc<Layer>]) -> bool {
+pub fn is_first_hand(stack: &[Arc<Layer>]) -> bool {
     let genesis = stack[0].table().header_heights().start;
     u64::from(trail_start(stack)) <= genesis + 1
         && !stack[0].file_name().is_some_and(is_release_file)

@@ -56,6 +56,7 @@ pub struct Store {
     release: Option<Arc<Layer>>,
     /// Whether the applied chain passes through the release's block.
     on_release: bool,
+    awaits_release: bool,
     /// The views of the last blocks, oldest first. The last is the tip.
     recent: VecDeque<LedgerView>,
     /// How many of the tip's layers survive a crash.
@@ -96,6 +97,7 @@ impl Store {
             genesis: merge_in_memory(&[first])?,
             release: None,
             on_release: false,
+            awaits_release: false,
             recent: VecDeque::new(),
             durable: 0,
             overlay: Overlay::default(),
@@ -173,6 +175,12 @@ impl Store {
     /// The pinned release snapshot, unless it is missing or was found damaged.
     pub fn release(&self) -> Option<Release> {
         self.release.clone().map(Release::new)
+    }
+
+    /// Whether the newest snapshot was passed over, because it may descend from an earlier release and
+    /// the pinned one is not there to compare it with.
+    pub fn awaits_release(&self) -> bool {
+        self.awaits_release
     }
 
     /// The blocks that the store could resume from after a crash, oldest first.
@@ -284,9 +292,10 @@ impl Store {
         condemned: &BTreeSet<String>,
         acceptable: impl Fn(BlockId) -> bool,
     ) -> Result<()> {
-        let Resumed { layers, chain, release, on_release } =
+        let Resumed { layers, chain, release, on_release, awaits_release } =
             resume(&self.files, &self.params, &self.limits, &self.genesis, condemned, acceptable)?;
-        (self.release, self.on_release) = (release, on_release);
+        (self.release, self.on_release, self.awaits_release) =
+            (release, on_release, awaits_release);
         self.durable = layers.len();
         self.recent = [LedgerView::new(chain, self.supply, layers)].into();
         self.overlay = Overlay::default();

@@ -33,18 +33,26 @@ impl Store {
     }
 
     /// Goes back to the newest state that rests on no run proof of a block above this height, and
-    /// removes the snapshots that do.
+    /// removes the snapshots that do. That may be a release above those proofs.
     pub fn drop_proven(&mut self, above: u32) -> Result<()> {
         self.finish_flushes(0);
         // A fall-back from damage may end in another snapshot that rests on proofs.
         while let Some(proven) = self.view().proven().filter(|proven| proven.last > above) {
             let (tip, height) = (self.chain().clone(), proven.first.saturating_sub(1).max(above));
-            self.go_back_to(&Fork { height, replaced: None }, &tip)?;
+            match self.floor() > height {
+                true => self.go_back_to_release()?,
+                false => self.go_back_to(&Fork { height, replaced: None }, &tip)?,
+            }
             if self.chain().height() >= tip.height() {
                 break;
             }
         }
         Ok(())
+    }
+
+    fn go_back_to_release(&mut self) -> Result<()> {
+        let release = self.release.as_ref().map(|release| release.span().to.id);
+        self.resume_lower(|block| Some(block) == release)
     }
 
     fn go_back_to(&mut self, fork: &Fork, toward: &Chain) -> Result<()> {
@@ -126,8 +134,6 @@ impl Store {
             return Ok(());
         }
 
-        // A snapshot of the old branch that came after the sweep would win the next start.
-        self.running.take().inspect(|snapshot| snapshot.cancel());
         let is_on_branch = |block: BlockId| match block.height <= fork.height {
             true => old.contains(block).unwrap_or(false),
             false => !old.contains(block).unwrap_or(true) && toward.contains(block),
@@ -141,11 +147,18 @@ impl Store {
         {
             Abandoned { first: release.id, through }.save(&*disk);
         }
-        self.resume(&BTreeSet::new(), is_on_branch)?;
+        self.resume_lower(is_on_branch)
+    }
+
+    /// Goes to the newest snapshot whose block is `acceptable`, and sees that the next start does too.
+    fn resume_lower(&mut self, acceptable: impl Fn(BlockId) -> bool) -> Result<()> {
+        // A snapshot of the old branch that came after the sweep would win the next start.
+        self.running.take().inspect(|snapshot| snapshot.cancel());
+        self.resume(&BTreeSet::new(), acceptable)?;
         self.retire_orphans();
         // The notes and removals decide which branch the next start takes, and the next snapshot
         // may be far off. If the sync fails, a power cut costs only this rollback over again.
-        if let Err(error) = disk.sync_names() {
+        if let Err(error) = self.files.disk.sync_names() {
             tracing::warn!(%error, "cannot make the change of branch durable");
         }
         Ok(())

@@ -84,6 +84,32 @@ fn a_ledger_that_the_corrected_release_refutes_is_discarded() {
 }
 
 #[test]
+fn a_ledger_that_descends_from_an_earlier_release_waits_for_the_pinned_one() {
+    for (flaw, resumed) in [(Some(Flaw::InHash), 15), (None, 80)] {
+        let ((mut world, main), disk) = (world(), MemoryDisk::new());
+        match flaw {
+            Some(flaw) => ship_false(&mut world, &main, flaw, &disk),
+            None => world.ship(main.ancestor(10).unwrap(), &disk),
+        };
+        let mut store = world.open(&disk);
+        while store.chain() != &main {
+            commit_next(&world, &mut store, &main, None);
+        }
+        drop(store);
+
+        let next = main.ancestor(15).unwrap();
+        world.ship(next, &MemoryDisk::new());
+        let store = world.open(&disk);
+        assert_eq!((store.chain(), store.awaits_release()), (&world.genesis(), true));
+        drop(store);
+        world.ship(next, &disk);
+        let store = world.open(&disk);
+        assert_eq!((store.chain().height(), store.awaits_release()), (resumed, false));
+        world.check(store.view()).unwrap();
+    }
+}
+
+#[test]
 fn a_ledger_that_was_replayed_from_the_genesis_outranks_a_false_release() {
     let ((mut world, main), disk) = (world(), MemoryDisk::new());
     drop(world.synced(&disk, &main));

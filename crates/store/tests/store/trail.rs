@@ -86,6 +86,24 @@ fn dropping_the_proofs_leaves_no_snapshot_that_rests_on_them() {
 }
 
 #[test]
+fn dropping_the_proofs_goes_back_no_further_than_a_later_release() {
+    for release in (20..=90).step_by(2) {
+        let (mut world, disk) = (World::new(1, SMALL), MemoryDisk::new());
+        let branch = world.grow(&world.genesis(), 200);
+        let released = branch.ancestor(release).unwrap();
+        catch_up(&world, &mut world.open(&disk), branch.ancestor(100).unwrap());
+        world.ship(released, &disk);
+        let mut store = world.open(&disk);
+        store.drop_proven(0).unwrap();
+        for view in [store.view(), world.open(&disk.fork()).view()] {
+            assert_eq!((view.proven(), view.block()), (None, released.id()));
+        }
+        world.follow(&mut store, &branch);
+        world.check(store.view()).unwrap();
+    }
+}
+
+#[test]
 fn a_ledger_that_rests_on_proofs_is_verified_only_once_they_are_confirmed() {
     for height in [16, 200] {
         let (mut world, disk) = (World::new(2, SMALL), MemoryDisk::new());
