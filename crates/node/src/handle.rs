@@ -205,7 +205,7 @@ impl Handle {
         report.await.ok()
     }
 
-    /// Returns once a provider has signed since this call, or the node is not synced. Call it before
+    /// Returns once a current provider has signed since this call, or the node is not synced. Call it before
     /// signing a swap, since heartbeats take up to 19 s to show that every provider is lost. A
     /// provider follows its own full node, and does not wait.
     pub async fn hear_provider(&self) {
@@ -216,7 +216,8 @@ impl Handle {
             tokio::time::sleep(POLL).await;
             let waited = self.clock().elapsed() - began;
             let is_new = |it: &ProviderReport| {
-                it.heard_ms_ago.is_some_and(|ago| Duration::from_millis(ago) < waited)
+                it.up_to_date
+                    && it.heard_ms_ago.is_some_and(|ago| Duration::from_millis(ago) < waited)
             };
             if self.report().await.is_none_or(|it| it.providers.iter().any(is_new)) {
                 return;

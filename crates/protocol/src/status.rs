@@ -123,6 +123,8 @@ pub enum Evidence {
 pub struct ProviderReport {
     pub provider: ProviderId,
     pub standing: Standing,
+    /// It counts as current, and the node has the header of its tip.
+    pub up_to_date: bool,
     pub tip: Option<BlockId>,
     /// It has yet to give its ledger hash at that tip.
     pub replaying: bool,

@@ -111,6 +111,7 @@ mod tests {
             let report = ProviderReport {
                 provider: 0,
                 standing,
+                up_to_date: false,
                 tip: None,
                 replaying: false,
                 fork_height: Some(shared),

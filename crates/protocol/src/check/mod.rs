@@ -352,8 +352,6 @@ impl CrossCheck {
     pub fn review(&mut self, view: &View) -> Verdict {
         self.begin_review(view);
         let (now, applied) = (view.now.elapsed, &view.replay.tip);
-        let ask = self.contact.review(now, &mut self.alarm, &self.roster);
-        self.events.extend(ask.iter().map(CheckEvent::Ask));
         if self.is_out_of_touch(view) {
             self.rounds.forget_tip();
         }
@@ -370,6 +368,8 @@ impl CrossCheck {
                 break (choice, wanted);
             }
         };
+        let ask = self.contact.review(now, &mut self.alarm, &self.roster);
+        self.events.extend(ask.iter().map(CheckEvent::Ask));
         for provider in self.vote(now, &choice).laggards_in_the_way().iter() {
             let is_due = self.roster[provider].inquiry.ask(now, &mut self.alarm);
             self.events.extend(is_due.then_some(CheckEvent::Ask(provider)));

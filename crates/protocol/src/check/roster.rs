@@ -96,6 +96,11 @@ impl Roster {
         self.watches.iter().filter(move |watch| watch.standing == counted)
     }
 
+    /// Whether it counts as current, and its latest statement is of no block that the node has yet to see.
+    pub(super) fn is_up_to_date(&self, watch: &Watch) -> bool {
+        watch.standing == self.pacemaker() && watch.unresolved_since.is_none()
+    }
+
     /// When the newest statement of a current provider was signed.
     pub fn last_heard(&self) -> Option<Duration> {
         self.current().filter_map(|watch| watch.heard).max()
@@ -276,6 +281,7 @@ impl Roster {
         let report = |(provider, watch): (ProviderId, &Watch)| ProviderReport {
             provider,
             standing: watch.standing,
+            up_to_date: self.is_up_to_date(watch),
             tip: watch.latest.as_ref().map(|latest| latest.claim.block),
             replaying: watch.is_replaying(),
             fork_height: watch

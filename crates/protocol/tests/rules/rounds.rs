@@ -449,6 +449,24 @@ fn a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers(
     }
 }
 
+#[test]
+fn a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign() {
+    let mut bench = Bench::synced(3);
+    bench.reach(0..2, "a9");
+    bench.wait(29);
+    assert_eq!((bench.shows(), bench.standing(2)), (Ok("a9"), Standing::Behind));
+    bench.change(0..2, |script| script.mute = true);
+    bench.give(Input::Command(Command::HearProvider));
+    bench.wait(10);
+    let is_up_to_date = bench.machine.providers()[2].up_to_date;
+    assert_eq!((bench.shows(), is_up_to_date), (Err(Reason::NoProvider), false));
+    bench.wait(60);
+    assert_eq!(bench.shows(), Err(Reason::NoCurrentProvider));
+    bench.change(0..2, |script| script.mute = false);
+    bench.wait(30);
+    assert_eq!(bench.shows(), Ok("a9"));
+}
+
 /// `journal/bugs/K9.md` says why no node can do this.
 #[test]
 #[should_panic(expected = "open bug K9")]
