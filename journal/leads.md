@@ -5,7 +5,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - After a folder is put back, a retry with an order's key may pay twice, since the older copy has forgotten the key.
 - A locked wallet that is upgraded while an offer is being cancelled has no cancellation signed ahead, if a fork then takes the fee's coin.
 - A recorded load under faults ended with 9 items under way, some `cancelling`, and 8 of 14 wallets unsettled. 22 items rested on dead ancestors ([K16](bugs/K16.md)).
-- Coin that is sent to a token key's base address is `stranded`, and no command seems to spend it.
 - `token issue` saves its deposit before a broadcast that may be refused.
 - A repaired, blamed provider took up to 57 s to bring nodes back, where the manual allows 55 s.
 - With one of two providers down and a block every 4 s, a node is often unsynced.

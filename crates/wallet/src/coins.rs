@@ -34,6 +34,11 @@ impl Spendable {
         if side == Side::Sell { self.tokens } else { self.value }
     }
 
+    /// Whether it is base coin alone, on a token key.
+    pub fn is_stranded(&self) -> bool {
+        self.tokens == 0 && !self.key.branch.is_coin()
+    }
+
     fn is_plain(&self) -> bool {
         self.tokens == 0 && self.key.branch.is_coin()
     }

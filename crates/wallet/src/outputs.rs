@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use bitcoin::OutPoint;
+use kestrel_ledger::Payload;
 
 use crate::api::{Holding, Kind, Output, OutputState, Outputs};
 use crate::coins::{Coins, Line, Spendable};
@@ -24,7 +25,7 @@ impl Wallet {
             coin: output.value.into(),
             confirmed: output.confirmed,
             state: match line {
-                _ if output.tokens == 0 && !output.key.branch.is_coin() => OutputState::Stranded,
+                _ if output.is_stranded() => OutputState::Stranded,
                 Line::Spendable => OutputState::Spendable,
                 Line::Contested => OutputState::Swappable,
                 Line::Offered => OutputState::Offered,
@@ -100,15 +101,17 @@ impl Wallet {
         named: &[OutPoint],
         fee: Fee,
     ) -> Result<Plan, Error> {
-        let mut outputs = self.spendable(asset, named)?;
+        let (mut outputs, stranded) = (self.spendable(asset, named)?, self.stranded());
         if named.is_empty() {
             outputs.retain(|output| output.tokens > 0 || output.value > fee.of(INPUT_VBYTES));
             outputs.sort_by_key(|output| (!output.confirmed, output.tokens, output.value));
             outputs.truncate(MAX_INPUTS);
         }
+        let frees_coin =
+            outputs.iter().any(|it| stranded.iter().any(|its| its.outpoint == it.outpoint));
         match outputs.len() {
-            0 | 1 => Err(too_few("two outputs", asset)),
-            2..=MAX_INPUTS => self.merge(&outputs, self.funds().coin, fee),
+            0 | 1 if !frees_coin => Err(too_few("two outputs", asset)),
+            ..=MAX_INPUTS => self.merge(&outputs, self.funds().coin, fee),
             _ => Err(Error::TooManyInputs),
         }
     }
@@ -128,10 +131,25 @@ impl Wallet {
         Ok(Plan::new(Kind::Send, None, self.fund(draft, coins, fee)?, 0, 0))
     }
 
-    /// The `named` outputs, or all that a payment could spend.
+    /// The base coin that plain transactions have sent to token keys. It can hold no tokens on any
+    /// fork, so spending it detaches none.
+    fn stranded(&self) -> Vec<Spendable> {
+        let coins = Coins::of(self);
+        let free = coins.outputs().iter().filter(|(_, line)| *line == Line::Spendable);
+        let is_plain = |it: &Spendable| {
+            Payload::from_transaction(&self.graph.txs[&it.outpoint.txid].tx).is_err()
+        };
+        free.map(|it| it.0).filter(|it| it.is_stranded() && it.confirmed && is_plain(it)).collect()
+    }
+
+    /// The `named` outputs, or all that a payment could spend and the stranded coin.
     fn spendable(&self, asset: Holding, named: &[OutPoint]) -> Result<Vec<Spendable>, Error> {
         let funds = self.funds();
-        let mut outputs = if asset == Holding::Tokens { funds.tokens } else { funds.coin };
+        let mut outputs = if asset == Holding::Tokens {
+            funds.tokens
+        } else {
+            [funds.coin, self.stranded()].concat()
+        };
         if !named.is_empty() {
             let wanted = std::collections::BTreeSet::from_iter(named);
             outputs.retain(|output| wanted.contains(&output.outpoint));

@@ -1,10 +1,10 @@
 //! Listing, splitting and merging outputs.
 
-use kestrel_wallet::api::{Holding, Output, OutputState, Units};
+use kestrel_wallet::api::{Holding, Kind, Output, OutputState, Units};
 use kestrel_wallet::{Action, Error};
 
 use crate::orders::agree;
-use crate::trader::{COIN, TOKENS, Trader, market, sell};
+use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
 fn held(trader: &mut Trader, world: &World, asset: Holding) -> Vec<Output> {
@@ -80,4 +80,26 @@ fn each_fresh_address_is_new_and_is_found_by_a_restore() {
     world.pay(&all[39], 5_000, 0);
     world.mine(1);
     assert_eq!(shop.restored(&mut world, 0).audit(&mut world).1, COIN as i128 + 5_000);
+}
+
+#[test]
+fn base_coin_that_was_sent_to_a_token_key_is_freed_by_a_merge() {
+    for has_coin in [false, true] {
+        let (mut world, mut payer, funded) = market();
+        let mut trader = if has_coin { funded } else { Trader::new(&mut world, 3) };
+        let key = trader.wallet.receive(true).token_script;
+        let to = bitcoin::Address::from_script(&key, bitcoin::Network::Regtest).unwrap();
+        payer.place(&mut world, send(&to.to_string(), 50_000));
+        world.mine(1);
+        let (tokens, coin) = trader.audit(&mut world);
+        let before = trader.balance(&world).coin.spendable.0;
+        let merge = Action::Merge { asset: Holding::Coin, outputs: vec![] };
+        let fee = agree(&mut trader, &mut world, merge).0.fee.0;
+        world.mine(1);
+        for mut copy in [trader.restored(&mut world, 0), trader] {
+            assert_eq!(copy.audit(&mut world), (tokens, coin - fee));
+            assert_eq!(copy.balance(&world).coin.spendable, Units(before + 50_000 - fee));
+            assert_eq!(copy.items()[0].kind, Kind::Send);
+        }
+    }
 }
