@@ -9,8 +9,8 @@ After forks of 20, 21 and 40 blocks on `litecoind`, deposits of KST and coin tha
 A node may take that many blocks by a run's proof, which places none of the wallet's transactions. The wallet called each one `reorged` before it had looked for it on the new chain.
 
 The history now stays at the old chain's tip, with its confirmed items as they were, until the search has passed the new blocks. The `reorganisation` event and the balance don't wait.
-The hold ends when the search's front arrives, which one provider is enough for, so slow liars can't keep a removed deposit `final`. If half of those that answer are that slow, the history falls to
-the fork as before, and kept deposits still get the event.
+If a transaction is still missing when the search's front arrives, which one provider is enough for, the history leaves the old chain at once, so slow liars can't keep a removed deposit `final`.
+Should half of those that answer be behind the front then, the history falls to the fork, and the kept deposits get the event too.
 
 It costs time: after such a fork, or one while the node was off, a removed deposit's `reorged` event and all signing wait for that search. Calls for the history wait for it briefly too.
 

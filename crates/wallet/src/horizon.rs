@@ -88,7 +88,8 @@ impl Wallet {
         });
         // One provider moves the front, so no others can put off the news of a payment that is gone.
         let is_held = self.search.horizon().is_some() && released.is_none();
-        if self.search.old_chain().is_some() && (!is_held || self.search.front() >= missed_by) {
+        let has_news = self.search.front() >= missed_by && self.lacks_old_transactions();
+        if self.search.old_chain().is_some() && (!is_held || has_news) {
             self.search.set_old_chain(None);
             self.activities.unsettle_all();
         }

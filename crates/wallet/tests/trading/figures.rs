@@ -552,3 +552,18 @@ fn an_offer_that_is_found_in_a_held_history_is_not_sold_there_by_a_later_block()
     copy.audit(&mut world);
     assert_eq!(copy.items()[0].state, State::Confirmed);
 }
+
+#[test]
+fn slow_providers_cause_no_event_after_an_unread_fork_that_has_removed_nothing() {
+    let (mut world, mut trader, mut payer) = market();
+    let paid = payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 5_000));
+    world.mine(20);
+    trader.sync(&mut world);
+    let before = trader.wallet.last_event();
+    world.reorganise(20, vec![world.transaction(paid.txid.unwrap()).unwrap().clone()]);
+    trader.skip(&world);
+    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    pass(&mut Line::to([Provider::honest(), slow]), &world, &mut trader, &[0, 1], 90);
+    assert_eq!(trader.wallet.history(None, 1, false).block, Some(world.shown().block()));
+    assert_eq!(told(&trader, before), []);
+}
