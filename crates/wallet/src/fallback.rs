@@ -1,8 +1,8 @@
 //! Cancellations that are signed ahead, for a wallet that is locked when it needs one.
 //!
 //! An offer's cancellation is lost if a race or a fork takes the coin for its fee. So unless that
-//! coin is final, the wallet signs one more for each coin that it would have then. It keeps them to
-//! itself, and they tie up nothing until one is needed.
+//! coin is final and has no other spender, the wallet signs one more for each coin that it would have
+//! then. It keeps them to itself, and they tie up nothing until one is needed.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -15,7 +15,6 @@ use crate::draft::Fee;
 use crate::graph::{Made, Moved, spends};
 use crate::limits::FALLBACK_COINS;
 use crate::order::Item;
-use crate::pending::txid_of;
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::{Error, Ledger, Wallet};
@@ -47,31 +46,31 @@ impl Wallet {
     }
 
     /// The coins that the wallet would have if the cancellation of `lot` lost the one for its fee:
-    /// those that its ancestors spend, the change of their rivals and of all that rests on those,
-    /// and the free ones.
+    /// those that its ancestors spend, the change of its rivals and theirs and of all that rests on
+    /// those, and the free ones.
     fn coins_without(&self, cancellation: Txid, lot: OutPoint) -> Vec<OutPoint> {
         let parents = self.graph.txs[&cancellation].spends().map(|from| from.txid);
         // The offer is lost with its own ancestors.
         let shaky = &self.unfinal_ancestry(parents) - &self.unfinal_ancestry([lot.txid]);
+        let rivals = shaky.iter().chain([&cancellation]).flat_map(|&txid| {
+            let spenders = self.graph.txs[&txid].spends().flat_map(|it| self.graph.spenders(&it));
+            // Another spender of the offer's output ends the offer too.
+            spenders.filter(move |it| it.0 != txid && it.1.input_of(&lot).is_none()).map(|it| it.0)
+        });
+        let rivals = self.with_descendants(rivals);
+        if shaky.is_empty() && rivals.is_empty() {
+            return Vec::new();
+        }
+        let free = self.funds().coin.into_iter().map(|it| it.outpoint);
+        let mut groups = vec![Vec::from_iter(free.filter(|it| it.txid != cancellation))];
+        groups.extend(shaky.iter().map(|txid| self.graph.txs[txid].spends().collect()));
+        groups.extend(rivals.iter().map(|txid| self.graph.txs[txid].outpoints(*txid).collect()));
         let largest = |mut coins: Vec<OutPoint>| {
             coins.retain(|it| self.own_key(it).is_some() && !self.may_hold_tokens(it));
             coins.sort_by_key(|it| Reverse(self.graph.output(it).map(|output| output.value)));
             coins.into_iter().take(FALLBACK_COINS)
         };
-        let mut coins = Vec::new();
-        for known in shaky.iter().map(|txid| &self.graph.txs[txid]) {
-            coins.extend(largest(known.spends().collect()));
-            let spenders = known.spends().flat_map(|from| self.graph.spenders(&from));
-            let rivals = spenders.map(|it| it.0).filter(|it| *it != txid_of(&self.graph, known));
-            for txid in self.with_descendants(rivals) {
-                coins.extend(largest(self.graph.txs[&txid].outpoints(txid).collect()));
-            }
-        }
-        if !shaky.is_empty() {
-            let free = self.funds().coin.into_iter().filter(|it| it.outpoint.txid != cancellation);
-            coins.extend(largest(free.map(|it| it.outpoint).collect()));
-        }
-        coins
+        groups.into_iter().flat_map(largest).collect()
     }
 
     /// `txids` and all that rests on them, also where it is dead, since a fork may bring it back.

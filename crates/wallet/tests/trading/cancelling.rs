@@ -565,3 +565,23 @@ fn cancelling_a_lost_purchase_does_not_evict_the_payment_that_has_its_coin() {
     wait(&mut world, &mut buyer, 1);
     assert_eq!((buyer.state(id), world.payments_to(&payee)), (State::Conflicted, 1));
 }
+
+#[test]
+fn a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_fee() {
+    let (mut world, ..) = market();
+    let mut seller = Trader::lockable(&mut world, 3);
+    world.replaces = false;
+    let bill = seller.place(&mut world, send(&stranger(1).0, 100_000)).id;
+    let id = seller.place(&mut world, sell(100, 9_000)).id;
+    seller.place(&mut world, send(&stranger(2).0, 100_000));
+    let paid = world.pay(&seller.wallet.receive(true).coin_script, 50_000, 0).txid;
+    world.mine_only(Vec::from_iter(world.transaction(paid).cloned()));
+    seller.sync(&mut world);
+    for id in [bill, id] {
+        attempt(&mut world, &mut seller, Action::Cancel(id));
+    }
+    seller.restart(&world);
+    (0..2).for_each(|_| tend(&mut world, &mut seller));
+    assert_eq!((seller.wallet.info().locked, seller.state(id)), (true, State::Cancelled));
+    assert_all_free(&mut world, &mut seller);
+}

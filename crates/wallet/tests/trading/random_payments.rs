@@ -34,6 +34,8 @@ enum Move {
     MineAny,
     Reorganise,
     FeeFloor,
+    /// Whether the mempool lets a transaction replace another.
+    Replacement,
     ForgetMempool,
     Restart,
     /// Until the next order. The wallet is otherwise locked between orders, as commands leave it.
@@ -44,8 +46,18 @@ fn moves() -> impl Strategy<Value = Vec<(Move, u64)>> {
     use Move::*;
     let orders =
         prop::sample::select(vec![Pay, Pay, PayNearlyAll, Sell, Bump, Bump, Cancel, Cancel]);
-    let events =
-        vec![Deposit, Mine, MineAny, MineAny, Reorganise, FeeFloor, ForgetMempool, Restart, Unlock];
+    let events = vec![
+        Deposit,
+        Mine,
+        MineAny,
+        MineAny,
+        Reorganise,
+        FeeFloor,
+        Replacement,
+        ForgetMempool,
+        Restart,
+        Unlock,
+    ];
     prop::collection::vec((prop_oneof![orders, prop::sample::select(events)], 1..300u64), 5..40)
 }
 
@@ -147,6 +159,7 @@ impl Desk {
                 }
             }
             Move::FeeFloor => self.world.fee_floor = [0, 5, 20][size as usize % 3],
+            Move::Replacement => self.world.replaces = !self.world.replaces,
             Move::ForgetMempool => self.world.base.forget_pending(),
             Move::Restart => self.me.restart(&self.world),
             Move::Unlock if self.may_fork => self.me.unlock(),
@@ -285,6 +298,9 @@ fn nothing_is_pending_if_a_payment_rests_on_a_refused_cancellation_of_an_offer()
     use Move::*;
     let paid = [(Sell, 1), (Cancel, 84), (FeeFloor, 151), (Deposit, 1), (Pay, 10)];
     pay(&[&paid[..], &[(Reorganise, 47), (ForgetMempool, 1), (MineAny, 1)]].concat(), true);
+    let cancelled = [(Sell, 1), (Pay, 1), (MineAny, 1), (Cancel, 177), (MineAny, 1), (FeeFloor, 4)];
+    let removed = [(Mine, 1), (Pay, 140), (Reorganise, 159), (ForgetMempool, 1), (Restart, 1)];
+    pay(&[&cancelled[..], &removed, &[(Cancel, 29)]].concat(), true);
 }
 
 proptest! {

@@ -487,10 +487,15 @@ fn expected<'a>(world: &World, items: &'a [Activity]) -> impl Iterator<Item = &'
         is_refused_swap(it) || is_overtaken(it) || it.fee.is_none() || it.paused.is_some()
     };
     // A buyer can outbid the cancellation of an offer, so a refused one counts as little as a swap.
-    let offers = items.iter().filter(|it| it.offer.is_some() && it.rejected.is_some());
-    let lost = orders().filter(is_lost).chain(offers);
-    let lost: BTreeSet<_> = lost.filter_map(|it| it.txid).collect();
+    let lots: Vec<_> = items.iter().filter_map(|it| Some(it.offer.as_ref()?.outpoint)).collect();
+    let is_refused_withdrawal = |txid: &Txid| {
+        let is_unspent = |lot: &OutPoint| world.base.utxo(lot, true).is_some();
+        world.inputs(*txid).iter().any(|from| lots.contains(from) && is_unspent(from))
+    };
+    let lost: BTreeSet<_> = orders().filter(is_lost).filter_map(|it| it.txid).collect();
     let chains = orders().map(|item| world.ancestry(item.txid.unwrap()));
-    let counted: BTreeSet<_> = chains.filter(|it| it.is_disjoint(&lost)).flatten().collect();
+    let is_sound =
+        |it: &BTreeSet<_>| it.is_disjoint(&lost) && !it.iter().any(is_refused_withdrawal);
+    let counted: BTreeSet<_> = chains.filter(is_sound).flatten().collect();
     items.iter().filter(is_open).filter(move |it| counted.contains(&it.txid.unwrap()))
 }

@@ -87,6 +87,8 @@ pub struct World {
     pub proposed: Vec<Transaction>,
     /// The least that the mempool takes for a virtual byte, as when it is full.
     pub fee_floor: u64,
+    /// Whether the mempool lets a transaction replace another, which Litecoin Core's default does not.
+    pub replaces: bool,
     time: u32,
 }
 
@@ -107,6 +109,7 @@ impl World {
             offered: Vec::new(),
             proposed: Vec::new(),
             fee_floor: 0,
+            replaces: true,
             time: end_time,
         };
         while let Some(block) = world.builder.next_in_history() {
@@ -149,12 +152,21 @@ impl World {
         self.offered.push(tx.clone());
         if self.base.pending(&txid).is_none() {
             self.check_fee_rate(&tx)?;
+            if !self.replaces && self.has_pending_rival(&tx) {
+                return Err("txn-mempool-conflict".into());
+            }
             self.base.send_transaction(tx.clone()).map_err(|reject| reject.to_string())?;
         }
         if self.transaction(txid).is_none() {
             self.sent.push(tx);
         }
         Ok(())
+    }
+
+    fn has_pending_rival(&self, tx: &Transaction) -> bool {
+        let pending = self.sent.iter().filter_map(|it| self.base.pending(&it.compute_txid()));
+        let mut spent = pending.flat_map(|it| &it.input);
+        spent.any(|it| tx.input.iter().any(|own| own.previous_output == it.previous_output))
     }
 
     /// Applies the floor, and the default `maxfeerate` of `sendrawtransaction`.
