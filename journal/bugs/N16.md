@@ -1,7 +1,14 @@
-# N16: a large backup takes a gigabyte of memory
+# N16: strangers' large transactions swell a wallet and its backup
 
 - **State:** open
 - **Test:** `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup`
 - **Found by:** a model that read the code
 
-A backup is built and read whole in memory, at about four times its size. Its size has the cause of [strangers-make-backup-impossible](strangers-make-backup-impossible.md).
+A node built a backup whole in memory, at about four times its size. It now streams it from the mapped journal. The command and a restore still hold several times a backup's size, and the journal takes at most 4 GiB in one write.
+
+The wallet keeps each whole transaction that pays it, so a stranger can add 100 KB for the fee of one. Cutting those down was worked through, and not built:
+
+- A foreign output can't be dropped safely, since a restored wallet derives more keys as it finds payments, and never reads a known transaction again.
+- An input can't be dropped until all before it has been searched, since its parent may prove to be the wallet's. Inputs can fill a transaction as well as outputs can.
+
+A fix must therefore rewrite the journal once a transaction is final and the search is whole. No answer is wrong meanwhile.

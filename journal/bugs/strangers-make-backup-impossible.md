@@ -1,9 +1,12 @@
 # strangers-make-backup-impossible: strangers' large transactions push a backup past its limit
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup`
+- **State:** fixed
+- **Test:** `tests/market/limits.rs::a_restore_takes_the_backup_of_a_swollen_wallet`, `src/trade/secret.rs::a_backup_of_any_size_is_read`
 - **Found by:** a model that tested the API
 
-2,100 transactions of 98 KB, each paying the wallet a little, made a backup of 279 MB. The command and `/restore` take 256 MiB, and the owner can't shrink the wallet. The words still restore it.
+2,100 transactions of 98 KB, each paying the wallet a little, made a backup of 279 MB. The command and `/restore` took 256 MiB, and the owner can't shrink the wallet.
 
-The wallet keeps each whole transaction that pays it, in memory and in the journal, and a backup is the whole journal. No fix has been tried. A mined stranger's transaction could be cut down to the outputs that concern the wallet, if a recovery can fetch the rest again.
+Anyone can add to a wallet by paying it, so the fault was a limit far below what a wallet can hold. The command now has none, `/restore` takes all that a journal does, and the node streams a backup from the journal's files. The format is the same.
+A program with the API's token can now make the node hold 6 GiB. The page still takes 256 MiB, and names the command for more.
+
+[N16](N16.md) has what remains: the wallet still keeps those transactions whole.

@@ -14,7 +14,6 @@ use ureq::{Agent, Body, RequestBuilder};
 
 /// Longer than any long poll or swap negotiation.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_REPLY_BYTES: u64 = 256 << 20;
 
 pub struct Client {
     agent: Agent,
@@ -55,7 +54,7 @@ impl Client {
     pub fn find(folder: &Path, address: Option<SocketAddr>) -> anyhow::Result<Self> {
         let address = address.or_else(|| read_address(folder)).with_context(|| match kestrel_node::folder::is_in_use(folder) {
             true => format!(
-                "the node in {} is starting, or its disk is too full to note its address; name the one in its log with --api",
+                "the node in {} is starting, or could not note its address; name the one in its log with --api",
                 folder.display()
             ),
             false => format!("no node is running in {}; start one with `kestrel node`", folder.display()),
@@ -145,7 +144,8 @@ impl Client {
         let bytes = reply
             .body_mut()
             .with_config()
-            .limit(MAX_REPLY_BYTES)
+            // A backup and a history are as large as the wallet is.
+            .limit(u64::MAX)
             .read_to_vec()
             .with_context(no_answer)?;
         if !reply.status().is_success() {

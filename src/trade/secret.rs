@@ -5,7 +5,6 @@ use std::io::{IsTerminal, Read, stdin};
 use std::path::Path;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
-use kestrel_node::api::BACKUP_BYTES;
 use zeroize::Zeroizing;
 
 pub const PASSPHRASE_VARIABLE: &str = "KESTREL_PASSPHRASE";
@@ -113,15 +112,26 @@ impl Protection {
     }
 }
 
+/// The limit on any text but a backup, which is as large as its wallet.
+const MAX_TEXT_BYTES: u64 = 1 << 20;
+
 /// The text of a file, or of standard input for `-`.
 pub fn read_text(path: &Path) -> anyhow::Result<Zeroizing<String>> {
     let read = || {
         let source: Box<dyn Read> =
             if path == Path::new("-") { Box::new(stdin()) } else { Box::new(File::open(path)?) };
-        let mut source = source.take(BACKUP_BYTES as u64 + 1);
-        let text = std::io::read_to_string(&mut source).map(Zeroizing::new);
-        ensure!(source.limit() > 0, "it is over the limit of {} MiB", BACKUP_BYTES >> 20);
-        Ok(text?)
+        let (mut source, mut bytes) = (source.take(MAX_TEXT_BYTES + 1), Zeroizing::new(Vec::new()));
+        source.read_to_end(&mut bytes)?;
+        if source.limit() == 0 {
+            let start = bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+            ensure!(
+                kestrel_wallet::backup::is_one(start),
+                "it is no backup, and is over the limit of {} MiB",
+                MAX_TEXT_BYTES >> 20
+            );
+            source.into_inner().read_to_end(&mut bytes)?;
+        }
+        Ok(Zeroizing::new(String::from_utf8(std::mem::take(&mut *bytes))?))
     };
     read().with_context(|| format!("cannot read {}", path.display()))
 }
@@ -133,9 +143,17 @@ mod tests {
     #[test]
     fn a_file_past_the_limit_is_refused_by_name() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        file.as_file().set_len(BACKUP_BYTES as u64 + 1).unwrap();
+        file.as_file().set_len(MAX_TEXT_BYTES + 1).unwrap();
         let refusal = read_text(file.path()).map(drop).unwrap_err();
-        assert!(format!("{refusal:#}").contains("limit of 256 MiB"));
+        assert!(format!("{refusal:#}").contains("limit of 1 MiB"));
+    }
+
+    #[test]
+    fn a_backup_of_any_size_is_read() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, kestrel_wallet::backup::encode(&[])).unwrap();
+        file.as_file().set_len(300 << 20).unwrap();
+        assert_eq!(read_text(file.path()).unwrap().len(), 300 << 20);
     }
 
     #[test]

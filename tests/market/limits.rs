@@ -60,6 +60,15 @@ fn a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented() 
 }
 
 #[test]
+fn a_restore_takes_the_backup_of_a_swollen_wallet() {
+    let floor = Floor::new();
+    let trader = floor.newcomer("trader");
+    let call = request(&trader, "POST /v1/wallet/restore", "Expect: 100-continue\r\n", "");
+    let call = call.replace("Content-Length: 0", "Content-Length: 300000000");
+    assert_eq!(status(&mut connect(&trader), &call), Some(100));
+}
+
+#[test]
 fn a_preview_warns_of_an_order_that_is_under_way() {
     let floor = Floor::new();
     let [maker, taker] = floor.traders(["maker", "taker"]);

@@ -13,6 +13,8 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use crate::disk::{Appender, Disk, discard};
 use crate::error::{During, Result};
 use batch::BatchId;
@@ -105,7 +107,7 @@ impl Journal {
         {
             tracing::warn!(%error, "could not renew the journal's files");
         }
-        Ok((journal, chain.records))
+        Ok((journal, copied(chain.records)))
     }
 
     /// The first record of a journal that may be too damaged to open, unless its files disagree.
@@ -137,6 +139,11 @@ impl Journal {
 
     /// Reads the acknowledged records again. It changes no file.
     pub fn read(&mut self) -> Result<Vec<Vec<u8>>> {
+        self.map().map(copied)
+    }
+
+    /// The same, where they lie in their files.
+    pub fn map(&mut self) -> Result<Vec<Bytes>> {
         let Some(last) = self.last else { return Ok(Vec::new()) };
         let mut segments = segment::read_all(&*self.disk, &self.name)?;
         let chain = chain::ending_in(&self.name, &mut segments, last)?;
@@ -154,15 +161,15 @@ impl Journal {
         if !self.is_fragile && !self.was_put_back() {
             return self.write(records, false);
         }
-        let earlier = self.read()?;
-        let all = earlier.iter().map(Vec::as_slice).chain(records.iter().map(AsRef::as_ref));
+        let earlier = self.map()?;
+        let all = earlier.iter().map(|record| &record[..]).chain(records.iter().map(AsRef::as_ref));
         self.restart(&all.collect::<Vec<_>>(), &earlier)
     }
 
     /// Makes sure that the next start finds the acknowledged records, and no others.
     pub fn secure(&mut self) -> Result<()> {
         if self.is_fragile || self.was_put_back() {
-            self.read().and_then(|records| self.fold(&records))
+            self.map().and_then(|records| self.fold(&records))
         } else if self.is_in_doubt {
             self.write(&[[0; 0]; 0], false)
         } else {
@@ -172,20 +179,20 @@ impl Journal {
 
     /// Replaces every record in one atomic step, and removes the files that held the old ones.
     pub fn rewrite(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
-        let old = self.read()?;
+        let old = self.map()?;
         self.restart(records, &old)
     }
 
     /// Writes the present records anew. They are the same whether or not a failed try takes effect.
-    fn fold(&mut self, records: &[Vec<u8>]) -> Result<()> {
+    fn fold(&mut self, records: &[Bytes]) -> Result<()> {
         let was_in_doubt = self.is_in_doubt;
         self.restart(records, records).inspect_err(|_| self.is_in_doubt = was_in_doubt)
     }
 
-    fn restart(&mut self, records: &[impl AsRef<[u8]>], old: &[Vec<u8>]) -> Result<()> {
+    fn restart(&mut self, records: &[impl AsRef<[u8]>], old: &[Bytes]) -> Result<()> {
         self.open.take_if(|open| open.acknowledged_bytes > 0);
         self.write(records, true)?;
-        if let Err(error) = self.retire(&old.iter().map(Vec::as_slice).collect()) {
+        if let Err(error) = self.retire(&old.iter().map(|record| &record[..]).collect()) {
             tracing::warn!(%error, "could not clear away the journal's older files");
         }
         (self.is_fragile, self.orphans, self.lost) = Default::default();
@@ -277,6 +284,10 @@ impl Journal {
         let remove = |_: &io::Error| names.iter().for_each(|name| discard(&*self.disk, name));
         create().inspect_err(remove).during("create", &self.name)
     }
+}
+
+fn copied(records: Vec<Bytes>) -> Vec<Vec<u8>> {
+    records.iter().map(|record| record.to_vec()).collect()
 }
 
 impl OpenSegment {

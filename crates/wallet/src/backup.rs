@@ -1,28 +1,72 @@
 //! A wallet's writes as text, which survives mail, editors and other systems' line ends.
 
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
-use kestrel_ledger::unpaste;
+use kestrel_ledger::{trim_paste, unpaste};
 
 use crate::record::{self, Record};
 use crate::{Error, Vault};
 
 const TITLE: &str = "Kestrel wallet backup, version 1.";
+const LINE_BYTES: usize = 57;
+/// How many characters are decoded at a time. It is a multiple of four.
+const BATCH_CHARS: usize = 1 << 16;
 
 pub fn encode(writes: &[Vec<u8>]) -> String {
-    let mut bytes = postcard::to_stdvec(writes).expect("plain data always encodes");
-    bytes.extend(blake3::hash(&bytes).as_bytes());
-    let lines = bytes.chunks(57).map(|line| BASE64_STANDARD.encode(line) + "\n");
-    std::iter::once(format!("{TITLE}\n")).chain(lines).collect()
+    pieces(writes.iter()).collect()
+}
+
+/// The same text, a write at a time, so that a large backup need not be in memory. Its bytes are the
+/// Postcard of the writes, and then their hash.
+pub fn pieces(
+    writes: impl ExactSizeIterator<Item = impl AsRef<[u8]>>,
+) -> impl Iterator<Item = String> {
+    let length = |count: usize| postcard::to_stdvec(&count).expect("a number always encodes");
+    let mut bytes = length(writes.len());
+    let mut sum = blake3::Hasher::new();
+    sum.update(&bytes);
+    let body = writes.map(Some).chain([None]).map(move |write| {
+        let ready = if let Some(write) = write {
+            for part in [&length(write.as_ref().len()), write.as_ref()] {
+                sum.update(part);
+                bytes.extend_from_slice(part);
+            }
+            bytes.len() - bytes.len() % LINE_BYTES
+        } else {
+            bytes.extend(sum.finalize().as_bytes());
+            bytes.len()
+        };
+        let lines = bytes[..ready].chunks(LINE_BYTES);
+        let text = lines.map(|line| BASE64_STANDARD.encode(line) + "\n").collect();
+        bytes.drain(..ready);
+        text
+    });
+    std::iter::once(format!("{TITLE}\n")).chain(body)
+}
+
+/// The lines of a pasted text, without their blanks.
+fn lines(text: &str) -> impl Iterator<Item = String> {
+    trim_paste(text).lines().map(unpaste)
+}
+
+/// Takes lines until they are as long as the title, without its blanks.
+fn head(lines: &mut impl Iterator<Item = String>) -> String {
+    let (mut head, title) = (String::new(), unpaste(TITLE));
+    while head.len() < title.len()
+        && let Some(line) = lines.next()
+    {
+        head += &line;
+    }
+    head
 }
 
 /// Whether `text` means to be a backup, whole or not.
 pub fn is_one(text: &str) -> bool {
-    unpaste(text).starts_with("Kestrelwalletbackup")
+    head(&mut lines(text)).starts_with("Kestrelwalletbackup")
 }
 
 /// The seed that a backup holds.
 pub fn vault(text: &str) -> Result<Vault, Error> {
-    vault_in(decode(text)?.first().ok_or(Error::NoWallet)?)
+    vault_in(writes_in(&bytes_of(text)?)?.first().ok_or(Error::NoWallet)?)
 }
 
 /// The seed in a wallet's first write.
@@ -34,13 +78,31 @@ pub fn vault_in(write: &[u8]) -> Result<Vault, Error> {
 }
 
 pub fn decode(text: &str) -> Result<Vec<Vec<u8>>, Error> {
-    let bad = |cause: &str| Error::BadFile(cause.into());
-    let text = unpaste(text);
-    let body = text.strip_prefix(&unpaste(TITLE));
-    let body = body.ok_or_else(|| bad("it is not a backup that this version can read"))?;
-    let bytes = BASE64_STANDARD.decode(body).unwrap_or_default();
+    Ok(writes_in(&bytes_of(text)?)?.into_iter().map(<[u8]>::to_vec).collect())
+}
+
+fn bytes_of(text: &str) -> Result<Vec<u8>, Error> {
+    let mut lines = lines(text);
+    let mut undecoded = head(&mut lines)
+        .strip_prefix(&unpaste(TITLE))
+        .ok_or_else(|| Error::BadFile("it is not a backup that this version can read".into()))?
+        .as_bytes()
+        .to_vec();
+    let mut bytes = Vec::new();
+    for line in lines {
+        undecoded.extend_from_slice(line.as_bytes());
+        let ready = undecoded.len() - undecoded.len() % BATCH_CHARS;
+        BASE64_STANDARD.decode_vec(undecoded.drain(..ready), &mut bytes).map_err(|_| damaged())?;
+    }
+    BASE64_STANDARD.decode_vec(undecoded, &mut bytes).map_err(|_| damaged())?;
+    Ok(bytes)
+}
+
+fn writes_in(bytes: &[u8]) -> Result<Vec<&[u8]>, Error> {
     let whole = bytes.split_last_chunk::<32>().filter(|(body, sum)| blake3::hash(body) == **sum);
-    whole
-        .and_then(|(body, _)| postcard::from_bytes(body).ok())
-        .ok_or_else(|| bad("the backup is damaged or cut short"))
+    whole.and_then(|(body, _)| postcard::from_bytes(body).ok()).ok_or_else(damaged)
+}
+
+fn damaged() -> Error {
+    Error::BadFile("the backup is damaged or cut short".into())
 }

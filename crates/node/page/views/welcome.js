@@ -11,7 +11,7 @@ import { extensionFields, readExtension, seedStep, showSeed } from "./seed.js";
 /** @typedef {Record<string, string>} Values */
 
 const WAYS = { create: "New wallet", words: "From seed words", file: "From a backup" };
-/** The node hangs up on a longer body, and a browser can't tell why. */
+/** A browser may have no room for a longer text, and would then read an empty one. */
 const BACKUP_MIB = 256;
 
 /** @type {keyof typeof WAYS} */
@@ -141,7 +141,7 @@ function fileForm(task) {
   ) => {
     const file = /** @type {File} */ (new FormData(element).get("file"));
     if (file.size > BACKUP_MIB * 2 ** 20) {
-      throw new Error(`That file is over ${BACKUP_MIB} MiB, which is the limit for a backup.`);
+      throw new Error(`That file is over ${BACKUP_MIB} MiB, which is too large for this page. Use "kestrel wallet restore FILE".`);
     }
     await restore({ backup: await file.text(), passphrase: secret });
   };

@@ -21,8 +21,6 @@ use utoipa_axum::router::OpenApiRouter;
 pub use error::{ApiError, ErrorBody};
 pub use types::*;
 
-pub use crate::limits::BACKUP_BYTES;
-
 use self::tokens::Tokens;
 use crate::Handle;
 use crate::net::Bound;

@@ -1,10 +1,13 @@
 //! Making, restoring, backing up and unlocking the wallet, over HTTP.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
 use kestrel_wallet::api::{
     Backup, Create, Created, Info, Lock, Nothing, Rescan, Restore, Reveal, Units, Unlock,
 };
@@ -21,6 +24,7 @@ use zeroize::Zeroizing;
 
 use super::Purse;
 use super::http::{Body, Refusal, Reply, bad_request};
+use crate::api::ApiError;
 use crate::limits::BACKUP_BYTES;
 
 /// How long a wallet that has just been made or restored stays unlocked, unless the call says.
@@ -288,11 +292,15 @@ async fn extension(State(purse): State<Purse>, Body(body): Body<Extension>) -> R
 
 /// The whole wallet as text: the seed under its passphrase, the history and signed offers.
 #[utoipa::path(get, path = "/v1/wallet/backup", tag = "wallet", security(("token" = [])), responses((status = OK, body = Backup), Refusal))]
-async fn export(State(purse): State<Purse>) -> Reply<Backup> {
+async fn export(State(purse): State<Purse>) -> Result<Response, ApiError> {
     purse.consult(|_, _| Ok(())).await?;
-    let backup =
-        purse.with_file(|_, file| file.read().map(|writes| backup::encode(&writes))).await?;
-    Ok(Json(Backup { backup }))
+    let writes = purse.with_file(|_, file| file.map()).await?;
+    // Of a backup's characters, JSON escapes only the line ends.
+    let text = backup::pieces(writes.into_iter()).map(|piece| piece.replace('\n', "\\n"));
+    let json = [r#"{"backup":""#.into()].into_iter().chain(text).chain([r#""}"#.into()]);
+    let body =
+        axum::body::Body::from_stream(futures_util::stream::iter(json.map(Ok::<_, Infallible>)));
+    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 /// The seed's words. It takes the passphrase even while the wallet is unlocked.

@@ -170,7 +170,7 @@ fn a_request_past_a_limit_is_refused_before_it_has_all_come() {
     let node = bench.node("trader");
     let head = format!("GET /v1/status HTTP/1.1\r\nX: {}", "x".repeat(70_000));
     assert!(status_line(&send(&node, &head)).starts_with("HTTP/1.1 431"));
-    for (route, bytes) in [("restore", 600 << 20), ("send", 1 << 20)] {
+    for (route, bytes) in [("restore", 7_u64 << 30), ("send", 1 << 20)] {
         let head = with_token(&node, &format!("POST /v1/wallet/{route}"));
         let stream = send(&node, &format!("{head}Content-Length: {bytes}\r\n\r\n"));
         assert!(status_line(&stream).starts_with("HTTP/1.1 413"), "{route}");

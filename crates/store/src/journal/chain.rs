@@ -6,6 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
+
 use super::batch::BatchId;
 use super::segment::{COPIES, MISSING, Segment};
 use crate::error::{Error, Result};
@@ -13,7 +15,7 @@ use crate::error::{Error, Result};
 #[derive(Default)]
 pub(super) struct Chain {
     /// Oldest first.
-    pub records: Vec<Vec<u8>>,
+    pub records: Vec<Bytes>,
     pub last: Option<BatchId>,
     /// The segments that its batches lie in.
     pub segments: BTreeSet<u32>,
@@ -125,7 +127,7 @@ fn walk(name: &str, segments: &mut [Segment], last: BatchId) -> Result<Walk> {
             .filter(|(batch, _)| sum.is_none_or(|sum| sum == batch.id.sum))
         {
             segment.flaw.take().map_or(Ok(()), Err)?;
-            chain.records.extend(batch.records.iter().rev().map(|record| record.to_vec()));
+            chain.records.extend(batch.records.iter().rev().cloned());
             chain.segments.insert(segment.number);
             chain.is_fragile |= *copies < COPIES.len();
             chain.sums.insert(number, batch.id.sum);

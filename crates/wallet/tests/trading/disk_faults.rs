@@ -212,7 +212,7 @@ fn a_wallet_whose_later_records_are_lost_still_gives_its_seed() {
 }
 
 #[test]
-#[should_panic(expected = "open bug strangers-make-backup-impossible")]
+#[should_panic(expected = "open bug N16")]
 fn a_strangers_large_transaction_adds_little_to_a_backup() {
     let (mut world, mut trader, _) = market();
     let (before, items) = (backup::encode(&trader.writes).len(), trader.items().len());
@@ -225,5 +225,5 @@ fn a_strangers_large_transaction_adds_little_to_a_backup() {
     trader.sync(&mut world);
     assert_eq!(trader.items().len(), items + 1);
     let growth = backup::encode(&trader.writes).len() - before;
-    assert!(growth < 10_000, "open bug strangers-make-backup-impossible: {growth} bytes");
+    assert!(growth < 10_000, "open bug N16: {growth} bytes");
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
@@ -102,6 +103,12 @@ impl WalletFile {
                 writes
             }),
         };
+        writes.map_err(|error| self.refusal(error))
+    }
+
+    /// The same with no copy, for a wallet that is loaded.
+    pub fn map(&mut self) -> Result<Vec<Bytes>, Error> {
+        let writes = self.journal.as_mut().ok_or(Error::NoWallet)?.map();
         writes.map_err(|error| self.refusal(error))
     }
 
