@@ -9,6 +9,7 @@ use crate::abandoned::Abandoned;
 use crate::disk::{Disk, discard, is_unreadable};
 use crate::error::{During, Error, Result};
 use crate::layer::{Layer, combine};
+use crate::limits::OPEN_TRIES;
 use crate::release::Pin;
 use crate::table::{Draft, Span, SumKind, Table};
 
@@ -59,7 +60,9 @@ impl Files {
     }
 
     pub fn open(&self, name: &str) -> Result<Table> {
-        match self.disk.map(name) {
+        // Passing over a table costs a replay, so a fault must repeat before it counts.
+        let again = |bytes: std::io::Result<_>, _| bytes.or_else(|_| self.disk.map(name));
+        match (1..OPEN_TRIES).fold(self.disk.map(name), again) {
             Err(error) if is_unreadable(&error) => {
                 Err(Error::damaged(name, "the device can't read all of it"))
             }

@@ -24,6 +24,8 @@ pub(crate) const MAX_SCRATCH_TABLES: usize = 32;
 pub(crate) const MAX_UNSAVED_BYTES: u64 = 64 << 20;
 /// A failed snapshot or compaction is tried again after this many blocks.
 pub(crate) const RETRY_BLOCKS: u64 = 10;
+/// How often a table's file is tried before it counts as unreadable.
+pub(crate) const OPEN_TRIES: u32 = 3;
 
 /// Tables keep checkpoints at multiples of this height, from which a chain can be rebuilt.
 pub(crate) const MARK_BLOCKS: u32 = 1024;

@@ -19,6 +19,8 @@ pub struct Overlay {
     /// Runs on their way to becoming tables, oldest first.
     closed: VecDeque<(Run, Arc<Work>)>,
     open: Run,
+    /// A block that only earlier views still read, on its way to a table of its own.
+    pub shedding: Option<Arc<Work>>,
 }
 
 /// Consecutive blocks. An outpoint's last change is found in one step, however many they are.

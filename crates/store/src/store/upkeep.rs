@@ -20,9 +20,15 @@ impl Store {
     /// task has run; the result is picked up without being handed back.
     pub fn next_task(&mut self) -> Option<Task> {
         self.collect();
-        if let Some(flush) = self.overlay.flushes().find(|work| is_unclaimed(work) && work.is_due())
-        {
-            return Some(Task(Chore::Merge(flush.clone())));
+        if self.burst_blocks == 0 && self.overlay.shedding.is_none() {
+            let work = |block| Work::new(&self.files, &[block], Target::Scratch);
+            self.overlay.shedding = self.excess_undo().into_iter().next().map(work);
+        }
+        // Each sort takes memory, so only the oldest flushes run side by side.
+        let flushes = self.overlay.flushes().take(self.limits.queued_flushes + 1);
+        let mut sorts = flushes.chain(&self.overlay.shedding);
+        if let Some(sort) = sorts.find(|work| is_unclaimed(work) && work.is_due()) {
+            return Some(Task(Chore::Merge(sort.clone())));
         }
         if let Some(unread) = self.retired.iter().position(|table| Arc::strong_count(table) == 1) {
             return Some(Task(Chore::Free(self.retired.swap_remove(unread))));
@@ -47,15 +53,17 @@ impl Store {
     }
 
     /// Gives up the memory of a burst. Call it when no block has come for a while, then ask for tasks.
+    /// They do the sorting, so that the next block does not wait for it.
     pub fn rest(&mut self) {
         self.abandoned.clear();
         self.rows.close();
-        if std::mem::take(&mut self.burst_blocks) > 0 && self.limits.burst_changes > 0 {
-            if self.overlay.open_changes() >= self.limits.overlay_changes {
-                self.split_run();
-                self.finish_flushes(0);
-            }
-            self.economise();
+        // One that the disk has refused is tried again.
+        self.overlay.shedding.take_if(|work| !work.is_due() && work.output().is_none());
+        if std::mem::take(&mut self.burst_blocks) > 0
+            && self.limits.burst_changes > 0
+            && self.overlay.open_changes() >= self.limits.overlay_changes
+        {
+            self.split_run();
         }
     }
 
@@ -141,6 +149,9 @@ impl Store {
                 None => self.retry_in = RETRY_BLOCKS,
             }
         }
+        if let Some(work) = self.overlay.shedding.take_if(|work| work.output().is_some()) {
+            work.output().inspect(|output| self.replace(&work.inputs, output));
+        }
         let mut flushed = false;
         while let Some((work, output)) = self.overlay.pop_flushed() {
             self.replace(&work.inputs, &output);
@@ -179,20 +190,24 @@ impl Store {
         names.filter(|name| !in_use(name)).for_each(|name| self.files.retire(name));
     }
 
-    /// A flush of several blocks is of no use to the views between them, which keep those blocks
-    /// in memory. Past their allowance, the largest get a scratch table each.
+    /// While blocks keep coming, memory can't wait for a task.
     fn shed_undo(&mut self) -> Result<()> {
+        let blocks = if self.burst_blocks > 0 { self.excess_undo() } else { Vec::new() };
+        blocks.into_iter().try_for_each(|block| self.merge_now(&[block], Target::Scratch))
+    }
+
+    /// A flush of several blocks is of no use to the views between them, which keep those blocks
+    /// in memory. Past their allowance, the largest need a scratch table each.
+    fn excess_undo(&self) -> Vec<Arc<Layer>> {
         let flushed = self.recent.iter().rev().skip(self.overlay.blocks());
         let mut blocks: Vec<_> = flushed.filter_map(|view| view.layers().last().cloned()).collect();
         blocks.sort_by_key(|layer| layer.unsorted_changes());
         let mut changes = 0;
-        for block in blocks {
+        blocks.retain(|block| {
             changes += block.unsorted_changes();
-            if changes > self.allowance(self.limits.undo_changes) {
-                self.merge_now(&[block], Target::Scratch)?;
-            }
-        }
-        Ok(())
+            changes > self.allowance(self.limits.undo_changes)
+        });
+        blocks
     }
 
     /// Keeps reads short when tasks have fallen far behind.

@@ -109,6 +109,25 @@ fn an_unreadable_table_or_release_is_taken_out_of_use() {
 }
 
 #[test]
+fn a_passing_fault_at_a_start_costs_no_snapshot() {
+    const EIO: i32 = 5;
+    let (world, disk, _) = node();
+    let sound = disk.fork();
+    let newest = world.open(&sound).snapshots();
+    let mut starts = 0;
+    for call in 0..sound.calls() - disk.calls() {
+        let disk = disk.fork();
+        disk.fail_calls(call..call + 2, EIO);
+        // A start that can't list the folder fails, and the next one finds everything.
+        if let Ok(store) = Store::open(Arc::new(disk), world.options.clone()) {
+            assert_eq!(store.snapshots(), newest, "call {call}");
+            starts += 1;
+        }
+    }
+    assert!(starts > newest.len());
+}
+
+#[test]
 fn the_files_of_one_snapshot_cannot_disagree() {
     // Tables from a dead fork, from earlier days and from another network, under any name.
     let (mut world, disk, main) = node();
@@ -242,7 +261,7 @@ fn a_misread_row_of_a_mapped_block_is_never_served_or_saved() {
         *disk.1.lock().unwrap() = None;
         if !is_asked {
             store.rest();
-            store.run_tasks().unwrap();
+            assert!(matches!(store.run_tasks(), Err(Error::Damaged { .. })), "{at}");
         } else {
             assert!(matches!(world.check(store.view()), Err(Error::Damaged { .. })), "{at}");
         }

@@ -195,6 +195,7 @@ fn a_burst_writes_nothing_until_the_store_rests_and_then_each_block_once() {
         world.follow(&mut store, &main);
         let before_rest = disk.operations() - start;
         store.rest();
+        store.run_tasks().unwrap();
         store.recent().for_each(|view| world.check(view).unwrap());
         (before_rest, disk.operations() - start)
     };
@@ -205,7 +206,6 @@ fn a_burst_writes_nothing_until_the_store_rests_and_then_each_block_once() {
 
 /// No block can be applied while the store rests, so a rest must leave long work to a task.
 #[test]
-#[should_panic(expected = "open bug N19")]
 fn a_rest_after_a_burst_leaves_its_sorting_to_a_task() {
     let limits = kestrel_store::Limits { snapshot_blocks: 1_000, burst_changes: 9_999, ..SMALL };
     let (mut world, disk) = (World::new(1, limits), MemoryDisk::new());
@@ -215,7 +215,13 @@ fn a_rest_after_a_burst_leaves_its_sorting_to_a_task() {
     while store.chain() != &main {
         world.step(&mut store, &main).unwrap();
     }
-    let before = disk.operations();
+    let (mut before, mut tasks) = (disk.operations(), 0);
     store.rest();
-    assert_eq!(disk.operations(), before, "open bug N19");
+    while let Some(task) = store.next_task() {
+        assert_eq!(disk.operations(), before, "only tasks sort");
+        task.run().unwrap();
+        (before, tasks) = (disk.operations(), tasks + 1);
+    }
+    assert!(tasks > 1 && disk.operations() == before);
+    store.recent().for_each(|view| world.check(view).unwrap());
 }
