@@ -165,10 +165,9 @@ impl Settings {
         } else if self.provider.rpc_user.is_some() {
             file.provider.rpc_cookie = None;
         }
-        // A saved snapshot goes with the network file that was named then.
-        if self.shipped_snapshot().is_some() {
-            file.snapshot = None;
-        }
+        // A saved snapshot goes with the network file that was named then. If it has been deleted
+        // since, other nodes have it.
+        file.snapshot.take_if(|saved| self.shipped_snapshot().is_some() || !saved.exists());
         self.api = context.api;
         self.fill_from(&file);
         self.provider.fill_from(&file.provider);

@@ -5,7 +5,7 @@ use std::fs;
 use crate::{Site, eventually, kestrel};
 
 #[test]
-#[should_panic(expected = "open bug full-disk-start-hides-node")]
+#[cfg(target_os = "linux")]
 fn commands_find_a_node_that_could_not_note_its_address() {
     let site = Site::new();
     fs::create_dir_all(site.path("t/api.address.draft")).unwrap();
@@ -14,8 +14,6 @@ fn commands_find_a_node_that_could_not_note_its_address() {
         let log = fs::read_to_string(site.path("node.log")).unwrap();
         if log.contains("started") { Ok(()) } else { Err(log) }
     });
-    if let Err(refusal) = kestrel(site.folder.path(), "providers --data-dir t") {
-        assert!(refusal.contains("--api"), "{refusal}");
-        panic!("open bug full-disk-start-hides-node");
-    }
+    eventually(|| kestrel(site.folder.path(), "providers --data-dir t"));
+    assert!(!site.path("t/api.address").exists());
 }

@@ -49,6 +49,10 @@ fn a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_n
         crate::eventually(|| crate::kestrel(site.folder.path(), "status --data-dir p --wait"));
         assert!(fs::read(site.path("p").join(Pin(hash).file_name())).unwrap() == shipped);
     }
+
+    fs::remove_file(site.path("p").join(Pin(hash).file_name())).unwrap();
+    let _provider = site.start("provider run --data-dir p", "provider.log");
+    crate::eventually(|| crate::kestrel(site.folder.path(), "status --data-dir p --wait"));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use kestrel_store::{Disk, Folder, replace_file};
 
 use crate::Error;
 use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
+use crate::platform::beacon::{self, Beacon};
 
 pub const ADDRESS_FILE: &str = "api.address";
 pub const TOKEN_FILE: &str = "api.token";
@@ -19,6 +20,8 @@ const TOKEN_BYTES: usize = 32;
 /// A data folder that no other process may open while this value lives.
 pub struct LockedFolder {
     folder: Folder,
+    /// Stands in for the address file if the disk has refused that.
+    beacon: Option<Beacon>,
     _lock: File,
 }
 
@@ -32,7 +35,7 @@ impl LockedFolder {
         for _ in 0..LOCK_TRIES {
             match lock.try_lock() {
                 Ok(()) => {
-                    let locked = Self { folder, _lock: lock };
+                    let locked = Self { folder, beacon: None, _lock: lock };
                     locked.withdraw_address();
                     return Ok(locked);
                 }
@@ -67,25 +70,24 @@ impl LockedFolder {
             return Ok(token);
         }
         let token = hex::encode(crate::platform::random::<TOKEN_BYTES>()?);
-        self.write(TOKEN_FILE, &token);
+        self.write(TOKEN_FILE, &token).unwrap_or_else(|error| report(TOKEN_FILE, error));
         Ok(token)
     }
 
-    pub(crate) fn announce(&self, api: SocketAddr) {
-        self.write(ADDRESS_FILE, &api.to_string());
+    pub(crate) fn announce(&mut self, api: SocketAddr) {
+        if let Err(error) = self.write(ADDRESS_FILE, &api.to_string()) {
+            self.beacon = beacon::light(self.folder.path(), api.to_string()).ok();
+            if self.beacon.is_none() {
+                report(ADDRESS_FILE, error);
+            }
+        }
     }
 
     /// For files that the next start makes again, and that therefore need not survive a power cut.
-    fn write(&self, name: &str, line: &str) {
+    fn write(&self, name: &str, line: &str) -> io::Result<()> {
         let draft = format!("{name}.draft");
-        let write = || -> io::Result<()> {
-            self.folder.create(&draft)?.append(format!("{line}\n").as_bytes())?;
-            self.folder.rename(&draft, name)
-        };
-        // A full disk must not keep the node from following the chain.
-        if let Err(error) = write() {
-            tracing::error!(file = name, %error, "cannot write to the data folder, so commands may not reach this node");
-        }
+        self.folder.create(&draft)?.append(format!("{line}\n").as_bytes())?;
+        self.folder.rename(&draft, name)
     }
 
     fn withdraw_address(&self) {
@@ -97,6 +99,11 @@ impl Drop for LockedFolder {
     fn drop(&mut self) {
         self.withdraw_address();
     }
+}
+
+/// A full disk must not keep the node from following the chain.
+fn report(file: &str, error: io::Error) {
+    tracing::error!(file, %error, "cannot write to the data folder, so commands may not reach this node");
 }
 
 /// Synced, because a start with no argument has no other copy to turn to.
@@ -114,7 +121,9 @@ pub fn is_in_use(folder: &Path) -> bool {
 
 /// Where the folder's node serves its API. An address that a crash left behind may be another node's by now.
 pub fn read_address(folder: &Path) -> Option<SocketAddr> {
-    read_line(folder, ADDRESS_FILE)?.parse().ok().filter(|_| is_in_use(folder))
+    // A read-only disk keeps the file of an earlier run.
+    let address = beacon::ask(folder).or_else(|| read_line(folder, ADDRESS_FILE));
+    address?.parse().ok().filter(|_| is_in_use(folder))
 }
 
 pub fn read_token(folder: &Path) -> Option<String> {
