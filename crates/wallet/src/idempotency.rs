@@ -62,6 +62,11 @@ impl Wallet {
         key.map_or(Ok(None), |key| self.requests.find(key, fingerprint(request)))
     }
 
+    /// Whether an earlier call with this idempotency key made an item.
+    pub fn has_served(&self, key: &str) -> bool {
+        self.requests.done.contains_key(key)
+    }
+
     /// Names all the orders that are at work, so that no other order can take one of their keys.
     pub fn reserve_keys(&mut self, orders: impl Iterator<Item = (String, impl Serialize)>) {
         self.requests.reserved = orders.map(|(key, order)| (key, fingerprint(&order))).collect();

@@ -55,7 +55,10 @@ impl Desk {
         // Such an order is only tried, so that a fault of its own is named first.
         let order = Order { dry_run: dry_run || is_unheard, ..order };
         let time = purse.time();
-        let outcome = purse.reply(move |wallet, ledger| wallet.place(ledger, time, &order)).await?;
+        let key = order.key.clone().filter(|_| !order.dry_run);
+        let place =
+            purse.reply_to_order(key, move |wallet, ledger| wallet.place(ledger, time, &order));
+        let outcome = place.await?;
         if is_unheard {
             return Err(kestrel_wallet::Error::Unsynced.into());
         }

@@ -33,7 +33,7 @@ async fn quote(
     let (key, posting, purse) = (idempotency_key(&headers)?, quote.posting()?, &market.0.purse);
     purse.let_search_catch_up().await;
     let time = purse.time();
-    let post = purse.reply(move |wallet, ledger| match quote.dry_run {
+    let post = purse.reply_to_order(key.clone(), move |wallet, ledger| match quote.dry_run {
         true => wallet.preview_quote(ledger, time, &posting).map(Outcome::Preview),
         false if let Ok(Some(id)) = wallet.recall(key.as_deref(), &quote.first_identity()) => {
             wallet.activity(id).map(Outcome::Placed)
@@ -60,7 +60,7 @@ async fn change(
         (id.map_err(bad_request)?.0, idempotency_key(&headers)?, &market.0.purse);
     purse.let_search_catch_up().await;
     let time = purse.time();
-    let post = purse.reply(move |wallet, ledger| match change.dry_run {
+    let post = purse.reply_to_order(key.clone(), move |wallet, ledger| match change.dry_run {
         true => wallet.preview_requote(ledger, time, id, &change).map(Outcome::Preview),
         false => wallet.once(key.as_deref(), &(id, change.identity()), |it| {
             it.requote(ledger, time, id, &change)

@@ -108,7 +108,16 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
     let (key, dry_run, purse) = (idempotency_key(headers)?, order.dry_run, &market.0.purse);
     let (slot, earlier) = (market.0.under_way.admit(side, &order)?, market.0.under_way.warning());
     purse.let_search_catch_up().await;
-    let result = market.order(side, order, key, slot).await.ok_or_else(ApiError::stopping)?;
+    let result = market.order(side, order, key.clone(), slot).await;
+    let result = match result.ok_or_else(ApiError::stopping)? {
+        Err(OrderError::Wallet(fault)) => {
+            let cause = "this key has placed an order before, and the history has its items";
+            let placed =
+                purse.repeat(key, fault, |_, _| Err(kestrel_wallet::Error::InDoubt(cause.into())));
+            placed.await.map_err(OrderError::Wallet)
+        }
+        result => result,
+    };
     let mut traded = result.map_err(|error| match error {
         OrderError::Wallet(error) => purse.refusal(error),
         OrderError::InProgress => ApiError::new(StatusCode::CONFLICT, "in_progress", error),

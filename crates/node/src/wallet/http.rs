@@ -73,7 +73,9 @@ async fn read(body: axum::body::Body, limit: usize) -> Result<Vec<u8>, ApiError>
         true => Ok(bytes as usize),
         false => Err(ApiError::too_large("this route takes a body", limit)),
     };
-    let mut bytes = Vec::with_capacity(within_limit(body.size_hint().lower())?);
+    let mut bytes = Vec::new();
+    (bytes.try_reserve_exact(within_limit(body.size_hint().lower())?))
+        .map_err(|_| bad_request("the node has no memory for so large a body"))?;
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.try_next().await.map_err(bad_request)? {
         within_limit((bytes.len() + chunk.len()) as u64)?;
@@ -107,6 +109,36 @@ impl Purse {
         work: impl FnOnce(&mut Wallet, &dyn Ledger) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {
         self.serve(work).await.map(Json).map_err(|error| self.refusal(error))
+    }
+
+    /// The same for an order. A repeat gets its first item even if nothing can be saved.
+    pub(crate) async fn reply_to_order<T: Send + 'static>(
+        &self,
+        key: Option<String>,
+        work: impl FnOnce(&mut Wallet, &dyn Ledger) -> Result<T, Error> + Clone + Send + 'static,
+    ) -> Reply<T> {
+        let result = match self.serve(work.clone()).await {
+            Err(fault) => self.repeat(key, fault, work).await,
+            placed => placed,
+        };
+        result.map(Json).map_err(|error| self.refusal(error))
+    }
+
+    /// A fault of the disk means that an order is never sent, which is false of one that its key has
+    /// placed before. For such a one, this runs `recall` on a copy of the saved wallet.
+    pub(crate) async fn repeat<T: Send + 'static>(
+        &self,
+        key: Option<String>,
+        fault: Error,
+        recall: impl FnOnce(&mut Wallet, &dyn Ledger) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (Some(key), Error::Storage(cause)) = (key, fault.clone()) else { return Err(fault) };
+        let repeat = self.with_file(move |purse, file| {
+            let mut saved = file.last_saved().map_err(|_| Error::InDoubt(cause))?;
+            saved.has_served(&key).then_some(()).ok_or(fault)?;
+            purse.with_ledger(|ledger| recall(&mut saved, ledger))
+        });
+        repeat.await
     }
 
     pub(crate) fn refusal(&self, error: Error) -> ApiError {

@@ -107,6 +107,27 @@ fn a_full_disk_still_gives_the_words_a_backup_and_the_history() {
 }
 
 #[test]
+fn a_repeated_order_gets_its_item_on_a_full_disk() {
+    let (bench, disk) = (Bench::new(1), MemoryDisk::new());
+    let _provider = bench.provider(0);
+    let trader = Trader::funded(&bench, "trader", &disk, "");
+    let payment = json!({ "to": trader.addresses().token_address, "amount": "5" });
+    let (status, first) = trader.post("/send", Some("rent"), payment.clone());
+    assert_eq!(status, 200, "{first}");
+    let script = trader.addresses().token_script;
+    disk.set_capacity(Some(0));
+    bench.base.client().faucet(&[Payment { script, sats: 1_000, tokens: 7 }]).unwrap();
+    bench.mine(Order::extend(1, LOAD));
+    eventually(|| {
+        (trader.get("/balance")["code"] == "storage").then_some(()).ok_or("saved".into())
+    });
+
+    let (status, again) = trader.post("/send", Some("rent"), payment.clone());
+    assert_eq!((status, &again["id"]), (200, &first["id"]), "{again}");
+    assert_eq!(trader.post("/send", Some("tax"), payment).1["code"], "storage");
+}
+
+#[test]
 fn a_stream_of_events_does_not_resume_on_a_restored_wallet() {
     let bench = Bench::new(1);
     let _provider = bench.provider(0);
