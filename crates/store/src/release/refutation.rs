@@ -43,11 +43,20 @@ impl Refutation {
 
         let contents = |layer: &Arc<Layer>| Release::new(layer.clone()).pin_with_steps(0);
         let releases = tables.iter().filter(|it| it.file_name().is_some_and(is_release_file));
+        // Release 5b2e521 kept no trail, so a ledger that it built on another release can't be judged.
+        let had_other = releases.clone().any(|it| contents(it) != contents(pinned));
+        let is_unknown = |stack: &[Arc<Layer>]| {
+            had_other
+                && trail_start(stack) > block.height + 1
+                && holds(stack)
+                && matches!(replayed(stack, block.height), Ok(None))
+        };
         let withdrawn: Vec<_> = releases
             .filter(|it| holds(std::slice::from_ref(it)) && contents(it) != contents(pinned))
             .cloned()
             .collect();
-        if withdrawn.is_empty() && !others.iter().any(|stack| disagrees(stack)) {
+        if withdrawn.is_empty() && !others.iter().any(|stack| disagrees(stack) || is_unknown(stack))
+        {
             return None;
         }
         // Those that end below the release can't be judged, and may share the fault.

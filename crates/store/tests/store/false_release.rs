@@ -110,6 +110,29 @@ fn a_ledger_that_descends_from_an_earlier_release_waits_for_the_pinned_one() {
 }
 
 #[test]
+fn a_ledger_with_no_trail_that_stood_on_another_release_gives_way_to_the_pinned_one() {
+    let ((mut world, main), first, disk) = (world(), MemoryDisk::new(), MemoryDisk::new());
+    let false_pin = ship_false(&mut world, &main, Flaw::InHash, &first);
+    let mut store = world.open(&first);
+    while store.chain().height() < 40 {
+        commit_next(&world, &mut store, &main, None);
+    }
+    // Like a table of release 5b2e521, a release has no trail.
+    let name = format!("00000040-{}-whole.table", store.chain().hash());
+    replace_file(&disk, &name, &release_of(store.view()).unwrap().1).unwrap();
+    let false_release = first.map(&false_pin.file_name()).unwrap();
+    replace_file(&disk, &false_pin.file_name(), &false_release).unwrap();
+    assert_eq!(world.open(&disk).chain().height(), 40);
+
+    world.ship(main.ancestor(15).unwrap(), &disk);
+    let mut store = world.open(&disk);
+    assert_eq!(store.chain().height(), 15);
+    world.follow(&mut store, &main);
+    world.check(store.view()).unwrap();
+    assert_eq!(world.open(&disk).chain(), &main);
+}
+
+#[test]
 fn a_ledger_that_was_replayed_from_the_genesis_outranks_a_false_release() {
     let ((mut world, main), disk) = (world(), MemoryDisk::new());
     drop(world.synced(&disk, &main));
