@@ -8,3 +8,7 @@ A recovery carries the whole spender and the whole coinbase, and full nodes rela
 which would split released nodes from new ones, so none was tried. The first test shows it, and is expected to fail.
 
 The wallet used to sign such a recovery, which then held its fee coin and stood before every smaller entry. It now recovers the others first, and refuses this one with the reason.
+
+No fix can keep to the token rules. They move a detached entry only by a recovery, whose one output holds every byte of the spender and the coinbase, and a txid can't be checked from fewer.
+So each valid recovery is larger than the two together. A node that accepted anything shorter would move an entry that the reference validator leaves, and their ledger hashes would differ from that block on.
+What is left is a miner that takes the transaction by hand, or new rules from an agreed height, with a proof in parts. The bug stays open for the latter, which also needs a new version of the run proofs.

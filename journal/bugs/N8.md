@@ -1,13 +1,14 @@
 # N8: a release with the right ledger hash and wrong entries passes by default
 
-- **State:** open
-- **Test:** `crates/provider/tests/together/release.rs::a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries`
+- **State:** fixed
+- **Test:** `crates/provider/tests/together/release.rs::a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries`, `crates/provider/tests/together/release.rs::one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for`
 - **Found by:** a model that read the code
 
-The ledger hash chains each block's changes, so it can't be recomputed from a snapshot, and providers' statements say nothing of a snapshot's entries ([ledger-hash](../ledger-hash.md)). A node that starts from such a release confirms its wrong balances.
-`--verify-release` finds it, at the cost of the whole history.
+The ledger hash chains each block's changes, so providers' statements say nothing of a snapshot's entries ([ledger-hash](../ledger-hash.md)). A node that started from such a release confirmed its wrong balances.
 
-So far: a corrected release now replaces a false one, and a provider that replayed from the genesis keeps its own ledger ([false-release-outlives-its-fix](false-release-outlives-its-fix.md)).
+Once for each release, a node now [compares a digest of its entries](../../docs/storage.md#comparing-entries) with the providers' before it confirms anything. A provider that ran before the release has entries of its own making.
+The digest is of a recent block, since a provider no longer has its own ledger at the release's.
 
-Not tried yet: providers reproduce each release from their own full nodes and sign the pin that they get, and a node confirms nothing while a provider that it hears names another.
-That needs a rule for a liar that names a wrong pin, since a node can't settle that dispute without the history.
+It costs a pass over the ledger and a call to each provider at a release's first start, and up to 10 s if providers don't answer. A provider makes at most one pass for each block. None of that has been measured at full size.
+
+Providers that differ and are outnumbered are ignored, which leaves [outvoted-provider-misses-false-release](outvoted-provider-misses-false-release.md).

@@ -165,8 +165,8 @@ pub const HISTORY_PAGE: usize = 100;
 pub const LONGEST_HISTORY_PAGE: usize = 10_000;
 /// An order waits this long at most for a provider's new statement, should the node stay synced without one.
 pub const HEARING_TIMEOUT: Duration = Duration::from_secs(30);
-/// The largest request to restore a backup: about 350,000 swaps.
-pub const BACKUP_BYTES: usize = 256 << 20;
+/// The largest request to restore a backup. Its text is then longer than any that a journal takes.
+pub const BACKUP_BYTES: usize = (3_usize << 30).saturating_mul(2);
 /// The body of any other request to the API.
 pub const API_BODY_BYTES: usize = 256 << 10;
 /// A request's line and headers. A query for 500 balances takes 36 KB.
@@ -190,6 +190,15 @@ pub const UNDO_RECHECK: Duration = Duration::from_secs(3_600);
 /// The replay that reproduces the release snapshot keeps only what a restart needs.
 pub const AUDIT_BUNDLE_BYTES: u64 = 32 << 20;
 pub const AUDIT_POLL: Duration = Duration::from_secs(1);
+/// How long a node waits for the providers' digests of their entries, once it has its own.
+pub const DIGEST_PATIENCE: Duration = Duration::from_secs(10);
+/// The pause before it asks again. It doubles each time.
+pub const DIGEST_PAUSES: std::ops::RangeInclusive<Duration> =
+    Duration::from_secs(2)..=Duration::from_secs(600);
+/// The calls that may wait while a provider works out a digest.
+pub const DIGEST_CALLS: usize = 1024;
+/// A provider remembers a digest for each of its recent views.
+pub const KEPT_DIGESTS: usize = 17;
 
 /// Peers' notes that wait for the book. More are dropped, and a later comparison makes up for them.
 pub const MARKET_NOTES: usize = 128;

@@ -1,6 +1,7 @@
 //! The one published view, and the lease that keeps it from outliving a sleep.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
@@ -40,6 +41,8 @@ pub(crate) struct Board {
     latest: watch::Sender<(Status, LedgerView)>,
     /// The elapsed time, in microseconds, at which the driver must have run again.
     lease_end: AtomicU64,
+    /// Why the node confirms nothing even while its machine would.
+    held: Mutex<Option<Reason>>,
 }
 
 impl Board {
@@ -47,6 +50,7 @@ impl Board {
         Self {
             latest: watch::Sender::new((starting(&ledger), ledger)),
             lease_end: AtomicU64::new(0),
+            held: Mutex::default(),
         }
     }
 
@@ -90,7 +94,23 @@ impl Board {
         }
     }
 
+    /// Gives `reason` in place of `Current`, until it is called with none.
+    pub fn hold(&self, reason: Option<Reason>) {
+        let earlier = std::mem::replace(&mut *self.held(), reason);
+        self.latest.send_if_modified(|_| earlier != reason);
+    }
+
+    fn held(&self) -> MutexGuard<'_, Option<Reason>> {
+        self.held.lock().expect("nothing panics under this lock")
+    }
+
     pub fn read(&self, clock: &dyn Clock) -> View {
+        let view = self.read_unheld(clock);
+        View { reason: self.held().filter(|_| view.is_synced()).unwrap_or(view.reason), ..view }
+    }
+
+    /// The view as the machine has it.
+    pub fn read_unheld(&self, clock: &dyn Clock) -> View {
         // In this order, a renewed lease is never paired with a status from before the sleep,
         // and a sleep between two of the steps is seen.
         let lease_end = self.lease_end();

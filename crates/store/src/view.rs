@@ -11,7 +11,7 @@ use crate::error::{Error, Result};
 use crate::layer::Layer;
 use crate::lookahead::{Lookahead, search};
 use crate::overlay::Overlay;
-use crate::table::{Merge, Posting, Record, Replayed, Row, Span, Table, entry_key};
+use crate::table::{Balance, Merge, Posting, Record, Replayed, Row, Span, Table, entry_key};
 
 /// The ledger and the headers as they stood after one block, whatever the store does later.
 ///
@@ -129,6 +129,22 @@ impl LedgerView {
             visit(row.outpoint(), table.decode(row)?);
         }
         Ok(())
+    }
+
+    /// A hash of all entries and balances, which is the same on every node that has them right.
+    /// It reads the whole ledger.
+    pub fn digest(&self) -> Result<[u8; 32]> {
+        fn section<R: Record>(tables: &[&Table]) -> Result<[u8; 32]> {
+            let (mut records, mut hasher) = (Merge::<R>::new(tables, None)?, blake3::Hasher::new());
+            while let Some((record, _)) = records.next()? {
+                hasher.update(record.as_bytes());
+            }
+            Ok(hasher.finalize().into())
+        }
+        let tables = self.tables()?;
+        let sections =
+            [section::<Row>(&tables)?, section::<Balance>(&tables)?, section::<Posting>(&tables)?];
+        Ok(blake3::hash(sections.as_flattened()).into())
     }
 
     /// This chain's header at any height from the genesis block to the view's own.

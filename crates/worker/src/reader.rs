@@ -36,6 +36,11 @@ impl Reader {
         let _old = std::mem::replace(&mut *lock(&self.views), views);
     }
 
+    /// The recent view that has this ledger hash.
+    pub fn view_with(&self, hash: kestrel_ledger::LedgerHash) -> Option<LedgerView> {
+        lock(&self.views).iter().find(|view| view.ledger_hash() == hash).cloned()
+    }
+
     /// Runs a job that is not a ledger job.
     ///
     /// # Panics

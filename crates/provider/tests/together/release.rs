@@ -146,13 +146,16 @@ fn a_node_that_finds_its_snapshot_false_stops_and_will_not_start_on_it_again() {
 fn a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next() {
     let mut bench = Bench::new(1);
     let snapshot = Some(pin_release(&mut bench, true));
-    let provider = archive(&bench);
     let config = Config { snapshot, ..bench.config("wary") };
+    // This provider has the same false entries, so it disputes nothing.
+    let fellow = Config { snapshot: config.snapshot.clone(), ..bench.config("fellow") };
+    let fellow = bench.provider_with(0, fellow, rpc(&bench.base), bench.hooks());
     let node = Node::start(config.clone(), bench.hooks()).unwrap();
     eventually(|| {
         status(&node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into())
     });
-    drop(node);
+    drop((node, fellow));
+    let provider = archive(&bench);
     let node = Node::start(Config { verify_release: true, ..config }, bench.hooks()).unwrap();
     eventually(|| node.handle().is_stopping().then_some(()).ok_or("it is still running".into()));
     drop(node);
@@ -262,7 +265,6 @@ fn an_audit_goes_to_the_providers_of_the_newest_roster() {
 }
 
 #[test]
-#[should_panic(expected = "open bug N8")]
 fn a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries() {
     let mut bench = Bench::new(1);
     let snapshot = Some(pin_release(&mut bench, true));
@@ -277,7 +279,47 @@ fn a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entri
         view.is_synced().then(|| balances.collect::<Vec<_>>())
     };
     let truth = held(&provider).unwrap();
-    assert!(held(&node).is_none_or(|shown| shown == truth), "open bug N8");
+    assert!(held(&node).is_none_or(|shown| shown == truth));
+    drop(node);
+    let restart = Node::start(bench.config("trader"), bench.hooks());
+    assert!(matches!(restart, Err(Error::FalseRelease { .. })), "a replay has settled it");
+}
+
+#[test]
+#[should_panic(expected = "open bug outvoted-provider-misses-false-release")]
+fn one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share() {
+    let mut bench = Bench::new(3);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let _honest = archive(&bench);
+    let _others = [1, 2].map(|number| {
+        let config = Config { snapshot: snapshot.clone(), ..bench.config(&format!("p{number}")) };
+        bench.provider_with(number, config, rpc(&bench.base), bench.hooks())
+    });
+    let config = Config { snapshot, ..bench.config("trader") };
+    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
+    let node = Node::start(config, bench.hooks()).unwrap();
+    let is_settled = || note.exists() || node.handle().is_stopping();
+    eventually(|| is_settled().then_some(()).ok_or("it has not settled".into()));
+    assert!(!note.exists(), "open bug outvoted-provider-misses-false-release");
+}
+
+#[test]
+fn one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for() {
+    let mut bench = Bench::new(3);
+    let _odd = {
+        let forged = pin_release(&mut bench, true);
+        let provider = provider_from(&bench, forged);
+        bench.expect_current(&provider);
+        provider
+    };
+    let snapshot = Some(pin_release(&mut bench, false));
+    let _others = [1, 2].map(|number| bench.provider(number));
+    let config = Config { snapshot, ..bench.config("trader") };
+    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
+    let node = Node::start(config.clone(), bench.hooks()).unwrap();
+    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
+    bench.expect_current(&node);
+    assert!(!config.folder.join("audit").exists());
 }
 
 #[test]

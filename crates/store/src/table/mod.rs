@@ -21,13 +21,13 @@ pub use changes::Changes;
 pub use lookup::{BATCH, Batch, IndexChecks};
 pub use merge::Merge;
 pub use pages::{Footer, Pages, SumKind};
-pub use record::{Posting, Record, Row, entry_key};
+pub use record::{Balance, Posting, Record, Row, entry_key};
 pub use trail::Replayed;
 pub use write::{Draft, Source, build_in_memory};
 
 use crate::error::{Error, Result};
 use crate::limits::{MARK_BLOCKS, MARKS_PER_TABLE};
-use record::{Balance, Bucket, Indexed, SECTIONS, Section, owner_key};
+use record::{Bucket, Indexed, SECTIONS, Section, owner_key};
 use trail::TrailAnnex;
 
 /// Which blocks a table covers, and where the ledger stands after them.

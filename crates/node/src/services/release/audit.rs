@@ -6,11 +6,13 @@ use std::sync::{Arc, OnceLock};
 use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_network::Network;
-use kestrel_protocol::HistoryPolicy;
+use kestrel_protocol::{HistoryPolicy, Reason};
 use kestrel_store::{Disk, LedgerView, Limits, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_worker::Observer;
+use tokio::sync::Notify;
 
-use super::verdict::Verdict;
+use super::verdict::{self, Verdict};
+use super::{machine_is_synced, vouch};
 use crate::limits::{AUDIT_BUNDLE_BYTES, AUDIT_POLL, SNAPSHOT_RETRY};
 use crate::services::roster;
 use crate::{Config, Error, Handle, Hooks, Node, Setup, Transport, View, blocking, store_options};
@@ -139,40 +141,59 @@ impl Observer for Builder {
     fn rewound(&mut self, _: &LedgerView) {}
 }
 
-/// Refuses to start on a snapshot that was found false, and otherwise audits it if asked to.
+/// Refuses to start on a snapshot that was found false, and otherwise audits it if the owner asks
+/// for that, or providers dispute its entries.
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>, pin: Pin) -> Result<(), Error> {
     let (handle, disk) = (setup.handle(), setup.disk());
     let is_due = match Verdict::read(&*disk, pin)? {
         Some(Verdict::False { found }) => return Err(Error::FalseRelease { pin, found }),
-        Some(Verdict::True) => false,
+        Some(Verdict::True) => return Ok(()),
         Some(Verdict::Damaged) => true,
         None => handle.config().verify_release,
     };
-    if is_due {
-        setup.spawn(in_background(handle, disk, transport, pin));
-    }
+    let compares = handle.config().provider_key.is_none() && !verdict::is_vouched(&*disk, pin);
+    setup.held = compares.then_some(Reason::AwaitingProviders);
+    setup.spawn(async move {
+        let disputed = Notify::new();
+        let audit = async {
+            if !is_due {
+                disputed.notified().await;
+            }
+            in_background(&handle, disk.clone(), transport, pin).await
+        };
+        let compare = async {
+            if compares {
+                vouch::compare(&handle, disk.clone(), pin, || disputed.notify_one()).await;
+            }
+            std::future::pending().await
+        };
+        let is_true = tokio::select! {
+            is_true = audit => is_true,
+            never = compare => never,
+        };
+        handle.board().hold((!is_true).then_some(Reason::LedgerMismatch));
+    });
     Ok(())
 }
 
+/// Says whether the release is true.
 async fn in_background(
-    handle: Handle,
+    handle: &Handle,
     disk: Arc<dyn Disk>,
     transport: Arc<dyn Transport>,
     pin: Pin,
-) {
+) -> bool {
     let folder = handle.config().folder.join("audit");
     let block = handle.network().release.expect("only a release is audited").block;
     let found = loop {
         // Getting ready to trade comes first, and nothing rests on a release that is off the chain.
-        handle
-            .wait_for(|view| view.is_synced() && view.ledger.contains(block).unwrap_or(true))
-            .await;
+        machine_is_synced(handle, |view| view.ledger.contains(block).unwrap_or(true)).await;
         let hooks = Hooks {
             transport: transport.clone(),
             clock: handle.0.clock.clone(),
             ..Hooks::default()
         };
-        let outcome = replay(&handle, &folder, (block, pin), hooks).await;
+        let outcome = replay(handle, &folder, (block, pin), hooks).await;
         let finished = folder.clone();
         let _ = blocking(|| std::fs::remove_dir_all(finished)).await;
         match outcome {
@@ -194,6 +215,7 @@ async fn in_background(
         tracing::error!("{}", Error::FalseRelease { pin, found });
         handle.stop();
     }
+    found == pin
 }
 
 async fn replay(

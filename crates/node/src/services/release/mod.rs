@@ -5,22 +5,28 @@ pub mod audit;
 mod fetch;
 mod undo;
 mod verdict;
+mod vouch;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::Service;
 use kestrel_store::{Disk, Piece, Pin, Undo};
+use tokio::sync::mpsc;
 
-use crate::limits::SNAPSHOT_PATIENCE;
-use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
+use crate::limits::{DIGEST_CALLS, SNAPSHOT_PATIENCE};
+use crate::{Call, Error, Handle, Mail, Mailbox, Setup, Transport, View, blocking};
 
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     let handle = setup.handle();
     verdict::leave_false_releases(&*setup.disk(), handle.network().release.map(|it| Pin(it.hash)))?;
     let Some(release) = handle.network().release else { return Ok(()) };
     let mailbox = setup.mailbox(Service::Snapshot);
-    setup.spawn(serve(handle.clone(), setup.disk(), mailbox));
+    let (digests, calls) = mpsc::channel(DIGEST_CALLS);
+    if handle.config().provider_key.is_some() {
+        setup.spawn(vouch::serve(handle.clone(), calls));
+    }
+    setup.spawn(serve(handle.clone(), setup.disk(), mailbox, digests));
     setup.spawn(undo::keep_ready(handle.clone(), setup.disk()));
     setup.spawn(fetch::keep_whole(handle, setup.disk(), release));
     audit::attach(setup, transport, Pin(release.hash))
@@ -29,6 +35,18 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
 /// The last applied block's height. `None` while the ledger is being reopened.
 fn ledger_height(handle: &Handle) -> Option<u32> {
     handle.reader().map(|reader| reader.view().block().height)
+}
+
+/// The first view that `accept` takes and that the machine confirms, even if the node is held back.
+async fn machine_is_synced(handle: &Handle, accept: impl Fn(&View) -> bool) -> View {
+    let mut found = None;
+    let look = |_: &View| {
+        let view = handle.board().read_unheld(handle.clock());
+        found = Some(view).filter(|view| view.is_synced() && accept(view));
+        found.is_some()
+    };
+    handle.wait_for(look).await;
+    found.expect("the wait has ended")
 }
 
 /// The shown block would not tell: it stays on the old branch until the new one is verified.
@@ -52,9 +70,18 @@ fn request(pin: Pin, piece: Piece) -> Bytes {
 }
 
 /// One piece at a time, which keeps the disk free for the ledger. The machine paces the upload.
-async fn serve(handle: Handle, disk: Arc<dyn Disk>, mut mailbox: Mailbox) {
+async fn serve(
+    handle: Handle,
+    disk: Arc<dyn Disk>,
+    mut mailbox: Mailbox,
+    digests: mpsc::Sender<Call>,
+) {
     while let Some(mail) = mailbox.recv().await {
         let Mail::Call(call) = mail else { continue };
+        if vouch::subject(&call).is_some() {
+            let _ = digests.try_send(call);
+            continue;
+        }
         let Ok((pin, piece)) = postcard::from_bytes::<([u8; 32], Piece)>(&call.body) else {
             continue;
         };

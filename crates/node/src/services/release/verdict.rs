@@ -11,6 +11,8 @@ const PREFIX: &str = "audit-";
 const VERDICT_SUFFIX: &str = ".verdict";
 /// An empty file, which says that the ledger no longer descends from that release.
 const CLEARED_SUFFIX: &str = ".cleared";
+/// An empty file, which says that most providers had the node's entries while that release was pinned.
+const VOUCHED_SUFFIX: &str = ".vouched";
 
 pub enum Verdict {
     True,
@@ -65,6 +67,14 @@ pub fn leave_false_releases(disk: &dyn Disk, pinned: Option<Pin>) -> Result<(), 
         }
     }
     Ok(())
+}
+
+pub fn is_vouched(disk: &dyn Disk, pin: Pin) -> bool {
+    disk.map(&file_name(pin, VOUCHED_SUFFIX)).is_ok()
+}
+
+pub fn note_vouched(disk: &dyn Disk, pin: Pin) -> io::Result<()> {
+    disk.create(&file_name(pin, VOUCHED_SUFFIX)).map(drop)
 }
 
 fn file_name(pin: Pin, suffix: &str) -> String {
