@@ -8,6 +8,13 @@ A new cancellation needed a signature. The wallet now pays the fee from a final 
 that one were lost, keeps them to itself, and sends one when it is needed. That fixes the race and the fork, and costs about half a kilobyte of the wallet's file for each.
 
 What is left is a wallet none of whose coins survive, such as one whose only coin was a deposit that a fork kills. Coin that comes later can't be signed for while it is locked.
-The first test shows that, and is expected to fail.
+The first test shows that, and is expected to fail. The same holds for a cancellation that release 7457b59 made, until the upgraded wallet signs its next order.
 
-The offer's own output could carry the fee. But every node reads a sale's price from the chain as its payout less the usual carrier, so a larger carrier would misstate each such sale, on released nodes too.
+Such a wallet needs a cancellation that takes no coin. Each way to make one was worked through, and none is built:
+
+| Way | Why not |
+|---|---|
+| Spend the offer's output as plain coin, all of it for the fee | It detaches the tokens, which freezes them for 200 blocks, where unlocking would have ended the offer at once |
+| Pay the fee from the carrier of another token output | A transfer needs a second output for its remainder. That takes three token inputs, and gives about the least rate that full nodes relay |
+| Give the offer a larger carrier | Every node reads a sale's price as its payout less the usual carrier, so it would misstate each such sale, on released nodes too |
+| Have each opening set a coin apart for the fee | It shares the offer's fate, and so would fix new offers. But it ties up a fee for as long as each offer stands, and needs a new line in the balance |

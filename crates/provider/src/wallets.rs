@@ -15,7 +15,7 @@ use kestrel_wallet::limits::{
 };
 use kestrel_wallet::lookup::Lookup;
 use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::{Annex, Digest, Excerpt};
+use kestrel_wallet::{Ancestors, Annex, Digest, Excerpt};
 use tokio::time::{timeout, timeout_at};
 
 use crate::cache::Cache;
@@ -140,7 +140,25 @@ impl Caller {
                 Some(self.in_turn(&self.desk.indexing, prove).await)
             }
             Query::Lookup(lookup) => self.look_up(lookup).await,
+            Query::Ancestors { txid, block } => self.ancestors(Ancestors::of(txid, block)).await,
         }
+    }
+
+    async fn ancestors(&self, mut ancestors: Ancestors) -> Option<Answer> {
+        let started = Instant::now();
+        let is_on_chain =
+            |it: BlockId| self.desk.handle.view().ledger.block_at(it.height) == Some(it);
+        while let Some(next) = ancestors.next_block(is_on_chain) {
+            // The blocks that have been read stay in the cache, so the next call gets further.
+            (started.elapsed() <= INDEXING_BUDGET).then_some(())?;
+            let block = self.block(next.hash).await?;
+            let read = move |_: &Desk| {
+                ancestors.read(&block);
+                ancestors
+            };
+            ancestors = self.in_turn(&self.desk.indexing, read).await;
+        }
+        Some(ancestors.answer())
     }
 
     async fn look_up(&self, lookup: Lookup) -> Option<Answer> {

@@ -7,7 +7,7 @@ use kestrel_chain::BlockId;
 use crate::filter::{self, Indexed};
 use crate::limits::MAX_QUERY_BLOCKS;
 use crate::query::{Answer, Query};
-use crate::{Digest, Excerpt};
+use crate::{Ancestors, Digest, Excerpt};
 
 pub trait Archive {
     /// The height of the provider's tip.
@@ -64,6 +64,15 @@ pub trait Archive {
                 }
                 let listing = lookup.listing(hits, last, |height| self.block_at(height))?;
                 Answer::Listing { listing, fee_rate: None }
+            }
+            Query::Ancestors { txid, block } => {
+                let mut ancestors = Ancestors::of(*txid, *block);
+                while let Some(next) =
+                    ancestors.next_block(|it| self.block_at(it.height) == Some(it))
+                {
+                    ancestors.read(self.indexed(next.hash)?);
+                }
+                ancestors.answer()
             }
             _ => return None,
         })

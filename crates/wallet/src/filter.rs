@@ -174,6 +174,10 @@ impl Indexed {
         self.bundle.header().prev_blockhash
     }
 
+    pub(crate) fn transactions(&self) -> impl Iterator<Item = Tx<'_>> {
+        self.block.transactions()
+    }
+
     pub fn filter(&self) -> &[u8] {
         &self.filter
     }

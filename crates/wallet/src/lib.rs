@@ -9,6 +9,7 @@ mod activity;
 mod adopt;
 mod amount;
 mod amounts;
+mod ancestors;
 pub mod api;
 mod archive;
 pub mod backup;
@@ -71,6 +72,7 @@ mod voucher;
 mod wallet;
 
 pub use amount::Asset;
+pub use ancestors::Ancestors;
 pub use archive::Archive;
 pub use digest::{Annex, Digest, Excerpt};
 pub use error::Error;

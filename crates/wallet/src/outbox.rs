@@ -10,7 +10,7 @@ use crate::api::{Refused, RefusedPart};
 use crate::graph::is_complete;
 use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_REASON_CHARS};
 use crate::lineage::Lineage;
-use crate::pending::{progeny, txid_of};
+use crate::pending::{ancestry, progeny, txid_of};
 use crate::query::Query;
 use crate::record::Record;
 
@@ -51,7 +51,8 @@ impl Outbox {
     }
 }
 
-/// A transaction, after its unconfirmed ancestors: a provider may have missed or dropped those.
+/// A transaction, after its unconfirmed ancestors and whatever clears its way. A provider may have
+/// missed or dropped those, and parcels overtake each other.
 #[derive(Clone, Debug)]
 pub struct Parcel {
     pub txid: Txid,
@@ -75,7 +76,8 @@ impl Wallet {
                 && !self.is_withdrawn(txid)
             {
                 let tx = &self.graph.txs[&txid].tx;
-                let ancestors = Lineage::of(&self.graph, [OutPoint::new(txid, 0)], &[]);
+                let heads = self.evictors(txid).into_iter().chain([txid]);
+                let ancestors = Lineage::of(&self.graph, heads.map(|it| OutPoint::new(it, 0)), &[]);
                 let is_given_up =
                     |txid| self.graph.txs.get(&txid).is_some_and(|it| self.is_given_up(it));
                 let ancestors =
@@ -88,6 +90,15 @@ impl Wallet {
             }
         }
         None
+    }
+
+    /// The wallet's earlier transactions that clear the way for this one, by evicting a rival of its.
+    fn evictors(&self, txid: Txid) -> Vec<Txid> {
+        let (graph, known) = (&self.graph, &self.graph.txs[&txid]);
+        let rivals = ancestry(graph, graph.rivals(known).map(|it| txid_of(graph, it)));
+        let evictors = rivals.iter().flat_map(|rival| graph.rivals(&graph.txs[rival]));
+        let earlier = evictors.filter(|it| it.order < known.order && it.block.is_none());
+        earlier.map(|it| txid_of(graph, it)).filter(|it| !self.is_withdrawn(*it)).collect()
     }
 
     /// Saves the verdicts on what is no longer sent, since no start would learn them again.

@@ -1,7 +1,7 @@
 //! What wallets ask of providers and relays. No answer is trusted: each is proven, or only ever adds work.
 
-use bitcoin::{BlockHash, OutPoint, TxOut};
-use kestrel_chain::Header;
+use bitcoin::{BlockHash, OutPoint, TxOut, Txid};
+use kestrel_chain::{BlockId, Header};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,11 @@ pub enum Query {
     /// Whether all of these outputs are as described, and unspent in the chain and the mempool.
     Unspent(Vec<(OutPoint, TxOut)>),
     Lookup(Lookup),
+    /// A transaction's ancestors in its `block` and below, as far as the provider's chain lacks those blocks.
+    Ancestors {
+        txid: Txid,
+        block: BlockId,
+    },
 }
 
 /// Lists answer as many of the blocks as the provider could, in order.
@@ -63,6 +68,8 @@ pub enum Answer {
         listing: Listing,
         fee_rate: Option<u64>,
     },
+    /// Without witnesses.
+    Ancestors(Vec<Vec<u8>>),
 }
 
 /// The bytes of a [`Query`] or an [`Answer`].

@@ -123,6 +123,25 @@ fn a_node_cancels_again_when_a_cancellation_is_lost() {
 }
 
 #[test]
+fn a_payment_ends_once_a_fork_has_replaced_the_parent_of_its_deposit() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let [shop, other] = ["shop", "other"].map(|it| Trader::start(&bench, it, &MemoryDisk::new()));
+    // The faucet pays the shop from the change of its payment to the other.
+    for trader in [&other, &shop] {
+        trader.ok("", json!({ "passphrase": "" }));
+        let payment = Payment { script: trader.addresses().coin_script, sats: 500_000, tokens: 0 };
+        bench.base.client().faucet(&[payment]).unwrap();
+    }
+    bench.mine(Order::extend(1, LOAD));
+    shop.expect(|balance| balance.coin.spendable == Units(500_000));
+    let bill = shop.ok("/send", json!({ "to": other.addresses().coin_address, "amount": "9000" }));
+    bench.mine(Order { cancel: true, ..Order::reorganise(1, LOAD, 0) });
+    eventually(|| (shop.state(&bill) == "conflicted").then_some(()).ok_or("it is open".into()));
+    shop.expect(|it| (it.coin.total, it.coin.pending) == (Some(Units(0)), Units(0)));
+}
+
+#[test]
 fn an_order_that_cannot_be_saved_is_never_sent() {
     let (bench, disk) = (Bench::new(1), MemoryDisk::new());
     let _provider = bench.provider(0);

@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bitcoin::Txid;
+use kestrel_chain::BlockId;
+
 use super::{filters, pages};
 use crate::ProviderKey;
 use crate::query::{Answer, Query};
@@ -29,6 +32,8 @@ pub(super) enum Purpose {
     Pages(pages::Call),
     /// Whether a pruned provider has its blocks again.
     Probe,
+    /// Of a removed deposit, from the block that held it.
+    Ancestors(Txid, BlockId),
 }
 
 struct Call {

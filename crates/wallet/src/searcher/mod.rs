@@ -13,6 +13,7 @@ mod pool;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bitcoin::Txid;
 use kestrel_chain::BlockId;
 
 use self::calls::{Calls, Purpose};
@@ -97,6 +98,9 @@ struct Lane {
     absent_since: Option<Duration>,
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
     probe: (Duration, u32),
+    /// For each missing deposit, the tip at which the provider was last asked for its ancestors, or
+    /// None once it has shown some.
+    traced: BTreeMap<Txid, Option<BlockId>>,
 }
 
 /// Why a lane starts again.
@@ -298,7 +302,13 @@ impl Lane {
             self.silent_since.take_if(|_| answer.is_some());
             match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
-                (Purpose::Probe, _) => {}
+                (Purpose::Ancestors(txid, block), Some(Answer::Ancestors(shown))) => {
+                    if !shown.is_empty() {
+                        self.traced.insert(txid, None);
+                    }
+                    context.wallet.trace(txid, block, &shown);
+                }
+                (Purpose::Probe | Purpose::Ancestors(..), _) => {}
                 (Purpose::Filters(call), answer) => self.filters.take(call, answer, context)?,
                 (Purpose::Pages(call), answer) => self.pages.take(call, answer, context)?,
             }
@@ -312,6 +322,7 @@ impl Lane {
             return Ok(());
         }
         self.probe(context);
+        self.trace(context);
         let has_had_its_tries = !context.is_ready && self.setbacks >= EARLY_TRIES;
         if context.situation.now < self.paused_until || has_had_its_tries {
             return Ok(());
@@ -346,6 +357,24 @@ impl Lane {
             context.ask(Query::Lookup(Lookup::new(height..=height, 1, &[])), Purpose::Probe);
         }
         context.shared.calls.wake_at(*due);
+    }
+
+    /// Asks for the ancestors of missing deposits. It waits until the lane is at the tip, since a
+    /// lookup that is under way would not look for their rivals.
+    fn trace(&mut self, context: &mut Context) {
+        let tip = context.ledger.block();
+        if !context.is_ready || context.cursor() < tip.height {
+            return;
+        }
+        let missing: Vec<_> = context.wallet.missing_deposits().collect();
+        self.traced.retain(|txid, _| missing.contains(txid));
+        for txid in missing {
+            let is_due = self.traced.get(&txid).is_none_or(|at| at.is_some_and(|at| at != tip));
+            if is_due && let Some(block) = context.wallet.last_block_of(txid) {
+                self.traced.insert(txid, Some(tip));
+                context.ask(Query::Ancestors { txid, block }, Purpose::Ancestors(txid, block));
+            }
+        }
     }
 
     fn set_back(&mut self, setback: Setback, context: &mut Context) {

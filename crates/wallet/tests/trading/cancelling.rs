@@ -1,12 +1,17 @@
 //! What can still be mined: cancellations, and the versions that forks bring back.
 
+use std::time::Duration;
+
 use bitcoin::{Address, Network, OutPoint, ScriptBuf, Transaction};
+use kestrel_chain::Tx;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, RefusedPart, Requote, State, Units};
+use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Error, FeeLimit, Ledger, Order, Posting, Side, Stalled, Terms};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::orders::{agree, preview};
+use crate::providers::{Line, Provider};
 use crate::replacing::at;
 use crate::trader::{COIN, TOKENS, Trader, market, offer_of, sell, send};
 use crate::world::World;
@@ -81,9 +86,7 @@ fn a_cancellation_shuts_out_every_version_though_a_fork_has_removed_their_deposi
         fork(&mut world, &mut payer, 1, Vec::from_iter(is_deposit_lost.then_some(rival)));
         payer.place(&mut world, Action::Cancel(id));
         wait(&mut world, &mut payer, 3);
-        // The wallet can't tell that the deposit's parent has lost.
-        let state = if is_deposit_lost { State::Cancelling } else { State::Cancelled };
-        assert_eq!((payer.state(id), world.payments_to(&payee)), (state, 0));
+        assert_eq!((payer.state(id), world.payments_to(&payee)), (State::Cancelled, 0));
         assert_all_free(&mut world, &mut payer);
     }
 }
@@ -163,16 +166,18 @@ fn a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork() {
 }
 
 #[test]
-fn confirmed_tokens_come_free_of_a_deposit_whose_parent_has_lost() {
+fn confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped() {
     let (mut world, mut shop, mut other) = market();
     shop.place(&mut world, Action::Send { to: stranger(2).0, amount: None });
     wait(&mut world, &mut shop, 1);
     let script = shop.wallet.receive(true).coin_script;
-    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+    shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
     wait(&mut world, &mut shop, 1);
     let bill = shop.place(&mut world, send(&stranger(1).0, 100_000)).id;
     let tokens = shop.place(&mut world, send(&other.wallet.receive(false).token_address, 10)).id;
-    fork(&mut world, &mut shop, 1, vec![rival]);
+    world.reorganise(1, Vec::new());
+    world.base.forget_pending();
+    shop.sync(&mut world);
     assert_eq!(shop.balance(&world).coin.pending, Units(0));
     assert!(shop.wallet.activity(bill).unwrap().paused.unwrap().contains("providers lack"));
     deposit(&mut world, &mut shop, COIN);
@@ -472,16 +477,71 @@ fn a_cancellation_does_not_take_back_a_coin_that_has_passed_to_a_later_item() {
 }
 
 #[test]
-#[should_panic(expected = "open bug K16")]
 fn a_payment_from_a_deposit_whose_parent_has_lost_ends() {
-    let (mut world, mut shop, other) = market();
+    let (mut world, mut shop, mut other) = market();
+    shop.place(&mut world, Action::Send { to: stranger(2).0, amount: None });
+    wait(&mut world, &mut shop, 1);
     let script = shop.wallet.receive(true).coin_script;
     let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
     wait(&mut world, &mut shop, 1);
+    let received = shop.items()[0].id;
     let bill = shop.place(&mut world, send(&stranger(1).0, 100_000)).id;
+    let tokens = shop.place(&mut world, send(&other.wallet.receive(false).token_address, 10)).id;
     fork(&mut world, &mut shop, 1, vec![rival]);
-    wait(&mut world, &mut shop, 7);
-    assert_eq!(shop.state(bill), State::Conflicted, "open bug K16");
+    for _ in 0..2 {
+        assert_all_free(&mut world, &mut shop);
+        assert_eq!([received, bill, tokens].map(|id| shop.state(id)), [State::Conflicted; 3]);
+        shop.restart(&world);
+    }
+}
+
+#[test]
+fn a_provider_that_invents_or_withholds_ancestors_neither_ends_a_payment_nor_keeps_it_open() {
+    for is_lost in [false, true] {
+        let (mut world, mut shop, other) = market();
+        let script = shop.wallet.receive(true).coin_script;
+        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+        // The deposit's parent is a block below it.
+        world.mine_only(vec![world.sent[world.sent.len() - 2].clone()]);
+        wait(&mut world, &mut shop, 1);
+        let bill = shop.place(&mut world, send(&stranger(1).0, 100_000)).id;
+        let mut invented = world.sent[0].clone();
+        invented.output.pop();
+        world.reorganise(2, Vec::from_iter(is_lost.then_some(rival)));
+        world.base.forget_pending();
+        shop.sync(&mut world);
+        let liar = Provider::altering(move |answer| {
+            if let Answer::Ancestors(shown) = answer {
+                *shown = vec![Tx::strip(&invented), vec![1, 2, 3]];
+            }
+        });
+        let mut line = Line::to([liar, Provider::honest()]);
+        line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+        assert_eq!(line.count(|query| matches!(query, Query::Ancestors { .. })), 2);
+        assert_eq!(shop.state(bill), if is_lost { State::Conflicted } else { State::Pending });
+    }
+}
+
+#[test]
+fn a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first()
+{
+    let (mut world, mut seller, _) = market();
+    let (id, _) = seller.list(&mut world, 100, 9_000);
+    let bill = seller.place(&mut world, send(&stranger(1).0, 100_000)).id;
+    seller.place(&mut world, Action::Cancel(id));
+    let paid = world.pay(&seller.wallet.receive(true).coin_script, 50_000, 0).txid;
+    world.mine_only(Vec::from_iter(world.transaction(paid).cloned()));
+    seller.sync(&mut world);
+    let agreed = preview(&mut seller, &world, Action::Cancel(bill)).unwrap().agreed;
+    let order = Order { agreed, ..Action::Cancel(bill).into() };
+    seller.wallet.place(&world.shown(), 0, &order).unwrap();
+    seller.save();
+    let parcels: Vec<_> = std::iter::from_fn(|| seller.wallet.poll_send()).collect();
+    assert_eq!(parcels.len(), 2);
+    for parcel in parcels.into_iter().rev() {
+        let verdicts: Vec<_> = parcel.transactions.into_iter().map(|tx| world.send(tx)).collect();
+        assert_eq!(verdicts.last(), Some(&Ok(())));
+    }
 }
 
 #[test]

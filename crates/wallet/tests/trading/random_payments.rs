@@ -303,6 +303,14 @@ fn nothing_is_pending_if_a_payment_rests_on_a_refused_cancellation_of_an_offer()
     pay(&[&cancelled[..], &removed, &[(Cancel, 29)]].concat(), true);
 }
 
+#[test]
+fn nothing_is_pending_if_the_mempool_keeps_a_rival_of_the_only_payment() {
+    use Move::*;
+    let paid = [(Deposit, 285), (Pay, 168), (Mine, 1), (Sell, 1), (Replacement, 1)];
+    let stopped = [(Reorganise, 163), (Cancel, 8), (Bump, 129), (Cancel, 188), (Pay, 1)];
+    pay(&[paid, stopped].concat(), true);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 

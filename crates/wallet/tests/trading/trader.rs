@@ -482,20 +482,20 @@ fn expected<'a>(world: &World, items: &'a [Activity]) -> impl Iterator<Item = &'
         item.state == State::Signed
             && later.any(|it| inputs(it).iter().any(|from| inputs(item).contains(from)))
     };
+    // A refused payment counts, unless the mempool lacks its parent or holds its rival.
+    let is_shut_out = |item: &Activity| {
+        item.rejected.is_some() && inputs(item).iter().any(|it| world.base.utxo(it, true).is_none())
+    };
     // The fee is unknown if other software signed it. An item that is paused says why it is stuck.
     let is_lost = |it: &&Activity| {
-        is_refused_swap(it) || is_overtaken(it) || it.fee.is_none() || it.paused.is_some()
-    };
-    // A buyer can outbid the cancellation of an offer, so a refused one counts as little as a swap.
-    let lots: Vec<_> = items.iter().filter_map(|it| Some(it.offer.as_ref()?.outpoint)).collect();
-    let is_refused_withdrawal = |txid: &Txid| {
-        let is_unspent = |lot: &OutPoint| world.base.utxo(lot, true).is_some();
-        world.inputs(*txid).iter().any(|from| lots.contains(from) && is_unspent(from))
+        is_refused_swap(it)
+            || is_overtaken(it)
+            || is_shut_out(it)
+            || it.fee.is_none()
+            || it.paused.is_some()
     };
     let lost: BTreeSet<_> = orders().filter(is_lost).filter_map(|it| it.txid).collect();
     let chains = orders().map(|item| world.ancestry(item.txid.unwrap()));
-    let is_sound =
-        |it: &BTreeSet<_>| it.is_disjoint(&lost) && !it.iter().any(is_refused_withdrawal);
-    let counted: BTreeSet<_> = chains.filter(is_sound).flatten().collect();
+    let counted: BTreeSet<_> = chains.filter(|it| it.is_disjoint(&lost)).flatten().collect();
     items.iter().filter(is_open).filter(move |it| counted.contains(&it.txid.unwrap()))
 }
