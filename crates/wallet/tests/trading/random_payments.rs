@@ -291,6 +291,8 @@ fn a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cance
 fn nothing_is_pending_if_a_payment_spends_all_of_a_deposit_that_a_fork_has_removed() {
     use Move::*;
     pay(&[&[(Pay, 1); 5][..], &[(Deposit, 200), (Pay, 187), (Reorganise, 141)]].concat(), true);
+    let paid = [(FeeFloor, 161), (Sell, 1), (Deposit, 102), (Pay, 77), (PayNearlyAll, 1)];
+    pay(&[&paid[..], &[(Reorganise, 90), (Bump, 57), (ForgetMempool, 1)]].concat(), true);
 }
 
 #[test]

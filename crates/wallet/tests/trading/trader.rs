@@ -487,12 +487,11 @@ fn expected<'a>(world: &World, items: &'a [Activity]) -> impl Iterator<Item = &'
         item.rejected.is_some() && inputs(item).iter().any(|it| world.base.utxo(it, true).is_none())
     };
     // The fee is unknown if other software signed it. An item that is paused says why it is stuck.
+    // An item that lists a fee always counts.
     let is_lost = |it: &&Activity| {
-        is_refused_swap(it)
-            || is_overtaken(it)
-            || is_shut_out(it)
-            || it.fee.is_none()
-            || it.paused.is_some()
+        let is_stuck =
+            || is_refused_swap(it) || is_overtaken(it) || is_shut_out(it) || it.paused.is_some();
+        it.fee.is_none_or(|fee| fee == Units(0) && is_stuck())
     };
     let lost: BTreeSet<_> = orders().filter(is_lost).filter_map(|it| it.txid).collect();
     let chains = orders().map(|item| world.ancestry(item.txid.unwrap()));
