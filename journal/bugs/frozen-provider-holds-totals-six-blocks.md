@@ -9,3 +9,5 @@ One of three full nodes stood still while four blocks came. After 130 s the tota
 Such a provider dissents, and a dissenter counts as keeping up until it is 6 blocks behind, though it is overruled at 3. So the wallet's 45 s never began. It came with the fix of [hidden-coin-total-claims-to-be-right](hidden-coin-total-claims-to-be-right.md).
 
 The 45 s now begin as soon as the node shows a block from which the provider dissents. Its standing and its say on blocks are as before.
+
+On three `litecoind`s the total was still behind after 75 s before, and is at the tip after 44 s now.
