@@ -128,7 +128,7 @@ impl Wallet {
 
     /// Whether an offer's tokens are on its output at the history's block.
     fn is_live(&self, activity: &Activity, lot: &OutPoint) -> bool {
-        if let Some(entries) = self.history_entries().filter(|_| self.search.horizon().is_none()) {
+        if let Some(entries) = self.history_block().and_then(|block| self.entries.at(block)) {
             return entries.contains_key(lot);
         }
         if let Some(is_live) = activity.is_live {

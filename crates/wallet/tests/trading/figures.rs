@@ -567,3 +567,24 @@ fn slow_providers_cause_no_event_after_an_unread_fork_that_has_removed_nothing()
     assert_eq!(trader.wallet.history(None, 1, false).block, Some(world.shown().block()));
     assert_eq!(told(&trader, before), []);
 }
+
+#[test]
+fn an_offer_that_the_ledger_lacks_is_not_open_in_a_history_that_is_held_at_the_tip() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (_, offer) = seller.list(&mut world, 400, 50_000);
+    let opened = world.height();
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(offer));
+    world.mine(1);
+    let mut copy = seller.restored_unsynced(&world, 0);
+    copy.wallet.follow(&world.shown());
+    copy.search(&world, LIAR, false);
+    copy.wallet.conclude(&[HONEST, LIAR], &[], &[LIAR], u32::MAX);
+    copy.save();
+    copy.restart(&world);
+    copy.wallet.follow(&world.shown());
+    copy.search_to(&world, HONEST, true, opened);
+    let history = copy.wallet.history(None, 1, false);
+    let is_open = history.items[0].offer.as_ref().unwrap().open;
+    assert_eq!((history.block, is_open), (Some(world.shown().block()), false));
+}
