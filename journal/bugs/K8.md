@@ -1,7 +1,7 @@
 # K8: a restore misses what release 5b2e521 left after over 10,000 unused keys
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/upgrading.rs::a_restore_follows_the_old_release_past_its_far_keys`
+- **Test:** `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys`
 - **Found by:** a model that read the project's journal and docs
 
 That release had no bound on its keys. A restore follows every key that the chain shows in use, and looks 10,000 further. It misses tokens only if
@@ -9,9 +9,10 @@ over 10,000 keys in a row were handed out and never paid on the best chain.
 
 Take two worlds with the same words and the same chain, but for the key of one output. In the first that key is the wallet's, at some index past those
 that the restore has tried. In the second it is a stranger's. A taproot key does not show its index, so the restore can tell them apart only by
-deriving that index, and for any bound there is a larger one. Deriving all 2^31 on five chains would take about a week.
+deriving that index, and for any bound there is a larger one. Deriving all 2^31 on five chains would take about a week. So a restore that ends sooner gives a wrong total in the first world, or none in the second.
 
-`kestrel balance` tells a restored wallet's owner so, and `kestrel wallet migrate` on the old folder ends the risk. The test shows the part that can
-be found.
+An [independent reading](../changed-checks.md) found the part that this does not cover: an owner who knows better could not look further, and with the old folder lost had no way to those tokens.
+That part is fixed. Each `kestrel wallet rescan --more-keys COUNT` adds up to 50,000 keys to every chain, for good, and `rescans_with_more_keys_reach_tokens_after_any_run_of_unused_keys` shows it.
+On `litecoind` one such rescan found tokens at index 40,000, and a migration moved them into the rings. As with all far keys, plain coin is found only near a key of its own chain that a token transaction has paid; any BIP86 wallet with a high gap limit finds the rest.
 
-An [independent reading](../changed-checks.md) found that the argument does not cover all of it: a restore could be allowed to look further ahead. That has not been tried.
+`kestrel balance` and the page tell a restored wallet's owner what the total leaves out, and `kestrel wallet migrate` on the old folder ends the risk.

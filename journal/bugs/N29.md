@@ -9,3 +9,6 @@ A wallet that has no annex from a provider 1.5 s after a block asks it directly,
 
 Totals now wait for that provider, so a second try was safe: no visit while a statement of the last 15 s says that it lacks the block. It was built and taken out too. A provider whose ledger trails its full node can answer
 a visitor, and without the visit it would hold every total a block back and keep the CSV refused. A cure needs such a provider to sign its annex ahead of its ledger.
+
+No cure in the wallet alone exists. A provider that lacks the block and one whose ledger only trails sign the same statement, and only the second can answer. A wallet that visits neither leaves the second unheard,
+though it may be the only honest one, and a wallet that visits later only moves the crowd.

@@ -38,7 +38,7 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
 /// What a restore from words can't find, and so can't rule out.
 fn omissions(Balance { counted_from, .. }: &Balance) -> String {
     format!(
-        "Not counted: base coin that these words received before block {counted_from}, and anything that release 5b2e521 left after over 10,000 unused keys.\n"
+        "Not counted: base coin that these words received before block {counted_from}, and anything that release 5b2e521 left after over 10,000 unused keys (`kestrel wallet rescan --more-keys` looks further).\n"
     )
 }
 

@@ -40,7 +40,13 @@ pub enum Command {
         words: bool,
     },
     /// Search the chain again
-    Rescan(SearchArgs),
+    Rescan {
+        #[command(flatten)]
+        search: SearchArgs,
+        /// Try this many more keys on each chain, for words that release 5b2e521 used
+        #[arg(long, value_name = "COUNT")]
+        more_keys: Option<u32>,
+    },
     /// Try the same words with another BIP39 passphrase, after a restore that found nothing
     Extension(SearchArgs),
     /// Move what an older release left on keys outside the wallet's rings into them
@@ -101,8 +107,9 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Backup { file: None, .. } => {
             return hand_over(&reveal(&client)?, &client, context);
         }
-        Command::Rescan(SearchArgs { from_height, waiting }) => {
-            waiting.search(&client, client.post("/v1/wallet/rescan", &Rescan { from_height })?)?
+        Command::Rescan { search: SearchArgs { from_height, waiting }, more_keys } => {
+            let body = Rescan { from_height, more_keys };
+            waiting.search(&client, client.post("/v1/wallet/rescan", &body)?)?
         }
         Command::Migrate(consent) => {
             return consent.place(context, "/v1/wallet/migrate", |options| options);

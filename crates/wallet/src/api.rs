@@ -133,6 +133,9 @@ pub struct Lock {
 pub struct Rescan {
     /// The first block to search. The default is the token's genesis.
     pub from_height: Option<u32>,
+    /// How many more keys to try on each chain, for words that release 5b2e521 used. At most 50,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub more_keys: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -8,7 +8,7 @@ use kestrel_ledger::{Delta, Entry, Owner, Payload, SpendProof, Tokens, View};
 use crate::Wallet;
 use crate::entries::{Held, Seen};
 use crate::graph::Moved;
-use crate::keys::{Branch, Extent};
+use crate::keys::{Branch, Extent, Keychain, OutputKey};
 use crate::limits::FINAL_DEPTH;
 use crate::record::Record;
 
@@ -142,27 +142,31 @@ impl Wallet {
     /// Derives the keys that the wallet lacks, and takes back all that it concluded without them.
     /// Only a wallet with far keys ever lacks any after its birth.
     pub(crate) fn derive(&mut self) {
-        loop {
-            let before = self.keys.extent();
-            for branch in Branch::ALL {
-                let keys = self.keys.missing(branch);
-                if !keys.is_empty() {
-                    self.record(Record::Derived { branch, keys });
-                }
+        while self.add_keys(Keychain::missing) {}
+    }
+
+    /// Adds keys to each branch, and says whether there were any.
+    pub(crate) fn add_keys(&mut self, more: impl Fn(&Keychain, Branch) -> Vec<OutputKey>) -> bool {
+        let before = self.keys.extent();
+        for branch in Branch::ALL {
+            let keys = more(&self.keys, branch);
+            if !keys.is_empty() {
+                self.record(Record::Derived { branch, keys });
             }
-            if self.keys.extent() == before {
-                return;
-            }
-            for known in self.graph.txs.values() {
-                if let Some(block) = known.block
-                    && self.keys.paid_by(&known.tx).any(|key| !before.covers(key))
-                {
-                    self.search.repeat_from(block.height);
-                }
-            }
-            self.recount_all();
-            self.entries.void();
         }
+        if self.keys.extent() == before {
+            return false;
+        }
+        for known in self.graph.txs.values() {
+            if let Some(block) = known.block
+                && self.keys.paid_by(&known.tx).any(|key| !before.covers(key))
+            {
+                self.search.repeat_from(block.height);
+            }
+        }
+        self.recount_all();
+        self.entries.void();
+        true
     }
 
     /// Reads the chain's known transactions again, with the keys that the wallet has now. Sorting

@@ -148,6 +148,10 @@ impl Keychain {
         self.far = Some(count);
     }
 
+    pub fn has_far_keys(&self) -> bool {
+        self.far.is_some()
+    }
+
     pub fn owner(&self, script: &Script) -> Option<KeyId> {
         let key: &OutputKey = script.as_bytes().strip_prefix(&[0x51, 32])?.try_into().ok()?;
         self.owners.get(key).copied()
@@ -259,10 +263,17 @@ impl Keychain {
     /// deriving them again would delay every start.
     pub fn missing(&self, branch: Branch) -> Vec<OutputKey> {
         let keys = &self.branches[branch as usize];
+        let wanted = self.watched_in(keys) + self.far.unwrap_or(0);
+        let wanted = wanted.next_multiple_of(keys.ring.size());
+        self.further(branch, wanted.saturating_sub(keys.derived.len() as u32))
+    }
+
+    /// Derives the `count` keys after those that `branch` has.
+    pub fn further(&self, branch: Branch, count: u32) -> Vec<OutputKey> {
         let derive =
             |index| self.internal(KeyId { branch, index }).tap_tweak(&SECP, None).0.serialize();
-        let wanted = self.watched_in(keys) + self.far.unwrap_or(0);
-        (keys.derived.len() as u32..wanted.next_multiple_of(keys.ring.size())).map(derive).collect()
+        let first = self.branches[branch as usize].derived.len() as u32;
+        (first..first + count).map(derive).collect()
     }
 
     /// A key before its taproot tweak.

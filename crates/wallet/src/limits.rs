@@ -17,6 +17,8 @@ pub(crate) const RING_KEYS: u32 = 500;
 pub(crate) const LOOKAHEAD: u32 = 2 * GAP;
 /// A wallet that that release may have used knows this many more as its own, as that release did.
 pub(crate) const FAR_KEYS: u32 = 10_000;
+/// The far keys that one rescan may add to each chain. The wallet is busy while it derives them.
+pub(crate) const MAX_MORE_KEYS: u32 = 50_000;
 
 /// Argon2id's default cost: the second setting that RFC 9106 recommends.
 pub const DEFAULT_KDF_MEMORY_MIB: u32 = 64;

@@ -5,7 +5,7 @@ use bitcoin::OutPoint;
 
 use crate::coins::Spendable;
 use crate::draft::{Fee, INPUT_VBYTES};
-use crate::limits::MAX_INPUTS;
+use crate::limits::{MAX_INPUTS, MAX_MORE_KEYS};
 use crate::plan::Plan;
 use crate::{Error, Wallet};
 
@@ -15,6 +15,22 @@ impl Wallet {
     pub(crate) fn may_lack_keys(&self) -> bool {
         let coverage = self.coverage();
         coverage.is_rescanning && coverage.first.is_some() && self.keys.has_left_ring()
+    }
+
+    /// Adds `count` far keys to each chain, for an owner whose old wallet left a longer run unused
+    /// than a restore looks past. Follow it with a rescan.
+    pub fn look_further(&mut self, count: u32) -> Result<(), Error> {
+        if !self.keys.has_far_keys() {
+            return Err(Error::WrongState(
+                "this wallet has only ever used its rings of keys".into(),
+            ));
+        }
+        if count > MAX_MORE_KEYS {
+            return Err(Error::BadRequest(format!("add at most {MAX_MORE_KEYS} keys at a time")));
+        }
+        self.add_keys(|keys, branch| keys.further(branch, count));
+        self.derive();
+        Ok(())
     }
 
     /// The outputs outside the rings that hold tokens, or coin that is worth the fee of moving it.

@@ -42,7 +42,7 @@ export function balance() {
       h(
         "p.hint",
         {},
-        `Not counted: base coin that these words received before block ${held.counted_from}.`,
+        `Not counted: base coin that these words received before block ${held.counted_from}, and anything that release 5b2e521 left after over 10,000 unused keys.`,
       ),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),
     held.outside_ring > 0 && remedy(OUTSIDE_RING, "Move older funds", "/v1/wallet/migrate"),

@@ -340,6 +340,7 @@ async fn rescan(State(purse): State<Purse>, Body(body): Body<Rescan>) -> Reply<I
         if from > newest {
             return Err(Error::BadRequest(format!("block {from} is past the newest, {newest}")));
         }
+        body.more_keys.map(|count| wallet.look_further(count)).transpose()?;
         wallet.rescan(from);
         Ok(())
     });

@@ -156,3 +156,40 @@ fn a_migration_costs_what_it_previews_and_leaves_nothing_that_needs_far_keys() {
         Trader::with(&world, 1, Origin::New { height: 0 }).wallet.receive(true).token_script
     );
 }
+
+/// Words whose only tokens lie past all the keys that a restore tries.
+fn restored_short_of_its_tokens() -> (World, Trader) {
+    let mut world = World::new();
+    let ring_keys = std::mem::replace(&mut world.network.ring_keys, 300);
+    let mut old = Trader::new(&mut world, 1);
+    let last = (0..250).map(|_| old.wallet.receive(true)).last().unwrap();
+    world.pay(&last.token_script, 546, 70);
+    world.mine(1);
+    world.network.ring_keys = ring_keys;
+    let found = old.restored(&mut world, 0);
+    (world, found)
+}
+
+#[test]
+#[should_panic(expected = "open bug K8")]
+fn a_restore_finds_tokens_after_any_run_of_unused_keys() {
+    let (world, mut found) = restored_short_of_its_tokens();
+    assert_eq!(found.balance(&world).tokens.total, Units(70), "open bug K8");
+}
+
+#[test]
+fn rescans_with_more_keys_reach_tokens_after_any_run_of_unused_keys() {
+    let (mut world, mut found) = restored_short_of_its_tokens();
+    for tokens in [0, 70] {
+        found.wallet.look_further(100).unwrap();
+        found.wallet.rescan(0);
+        found.sync(&mut world);
+        found.restart(&world);
+        assert_eq!(found.balance(&world).tokens.total, Units(tokens));
+    }
+    found.sync(&mut world);
+    assert_eq!(found.balance(&world).tokens.spendable, Units(70));
+    assert!(matches!(found.wallet.look_further(u32::MAX), Err(Error::BadRequest(_))));
+    let refusal = Trader::new(&mut world, 2).wallet.look_further(1);
+    assert!(matches!(refusal, Err(Error::WrongState(_))));
+}
