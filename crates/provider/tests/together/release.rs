@@ -267,8 +267,10 @@ fn an_audit_goes_to_the_providers_of_the_newest_roster() {
 #[test]
 fn a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries() {
     let mut bench = Bench::new(1);
-    let snapshot = Some(pin_release(&mut bench, true));
+    // It has yet to hear of the release.
     let provider = archive(&bench);
+    bench.expect_current(&provider);
+    let snapshot = Some(pin_release(&mut bench, true));
     let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
     let held = |node: &Node| {
         let is_settled = || node.handle().is_stopping() || node.handle().view().is_synced();

@@ -20,13 +20,14 @@ use crate::{Call, Error, Handle, Mail, Mailbox, Setup, Transport, View, blocking
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     let handle = setup.handle();
     verdict::leave_false_releases(&*setup.disk(), handle.network().release.map(|it| Pin(it.hash)))?;
-    let Some(release) = handle.network().release else { return Ok(()) };
     let mailbox = setup.mailbox(Service::Snapshot);
     let (digests, calls) = mpsc::channel(DIGEST_CALLS);
     if handle.config().provider_key.is_some() {
         setup.spawn(vouch::serve(handle.clone(), calls));
     }
     setup.spawn(serve(handle.clone(), setup.disk(), mailbox, digests));
+    // A provider that pins no release still gives digests.
+    let Some(release) = handle.network().release else { return Ok(()) };
     setup.spawn(undo::keep_ready(handle.clone(), setup.disk()));
     setup.spawn(fetch::keep_whole(handle, setup.disk(), release));
     audit::attach(setup, transport, Pin(release.hash))
