@@ -158,6 +158,9 @@ proptest! {
         held_views.iter().for_each(|view| world.check(view).unwrap());
         world.options = Options { pin: None, limits: Limits::default(), ..world.options };
         prop_assert_eq!(release_of(store.view()).unwrap(), world.release(&branch));
+        let shipped = MemoryDisk::new();
+        world.ship(&branch, &shipped);
+        prop_assert_eq!(store.view().digest().unwrap(), world.open(&shipped).view().digest().unwrap());
     }
 }
 
