@@ -141,7 +141,9 @@ function fileForm(task) {
   ) => {
     const file = /** @type {File} */ (new FormData(element).get("file"));
     if (file.size > BACKUP_MIB * 2 ** 20) {
-      throw new Error(`That file is over ${BACKUP_MIB} MiB, which is too large for this page. Use "kestrel wallet restore FILE".`);
+      throw new Error(
+        `That file is over ${BACKUP_MIB} MiB, which is too large for this page. Use "kestrel wallet restore FILE".`,
+      );
     }
     await restore({ backup: await file.text(), passphrase: secret });
   };
