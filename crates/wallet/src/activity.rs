@@ -69,6 +69,12 @@ impl Activity {
     }
 }
 
+/// Whether an offer in this state stands, provided that the ledger has its tokens. A sale that a fork
+/// has removed may never return, and the seller can't see what became of the buyer's coins.
+pub(crate) fn is_on_offer(state: State) -> bool {
+    matches!(state, State::Signed | State::Reorged)
+}
+
 /// Numbers stay exact in JSON readers that have only floating point.
 const MAX_EVENT_BASE: u64 = 3 << 51;
 
@@ -236,9 +242,8 @@ impl Wallet {
         for id in std::mem::take(&mut self.activities.stale) {
             let activity = self.activities.get(id).expect("only items go stale");
             let (state, _) = self.state_of(activity);
-            let is_live = self
-                .listing(activity)
-                .filter(|_| state == State::Signed && self.has_entries_at_tip());
+            let is_live =
+                self.listing(activity).filter(|_| is_on_offer(state) && self.has_entries_at_tip());
             let is_live = is_live.filter(|_| self.search.horizon().is_none());
             let is_live = is_live.map(|(lot, _)| self.entries.contains_key(lot));
             let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));

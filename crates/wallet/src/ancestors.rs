@@ -11,13 +11,10 @@ use kestrel_chain::{BlockId, Tx};
 use crate::Wallet;
 use crate::filter::Indexed;
 use crate::graph::Parent;
-use crate::limits::{MAX_PARENT_BYTES, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN};
+use crate::limits::{MAX_PARENT_BYTES, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN, MAX_TRACED_BYTES};
 use crate::lineage::Lineage;
 use crate::query::Answer;
 use crate::record::Record;
-
-/// The most that a wallet keeps of one deposit's ancestors, from all providers together.
-const MAX_KEPT_BYTES: usize = 4 * MAX_PARENT_BYTES;
 
 /// A provider's walk down an abandoned branch, from the block that holds a transaction.
 pub struct Ancestors {
@@ -94,7 +91,7 @@ impl Wallet {
         let foreign = lineage.transactions().filter(|(txid, _)| !self.graph.txs.contains_key(txid));
         let parents: Vec<_> = foreign.map(|(_, tx)| tx.clone()).collect();
         let bytes: usize = parents.iter().map(|tx| tx.total_size()).sum();
-        if parents.len() > deposit.foreign.len() && bytes <= MAX_KEPT_BYTES {
+        if parents.len() > deposit.foreign.len() && bytes <= MAX_TRACED_BYTES {
             self.record(Record::Descended { txid, parents });
             let oldest = block.height.saturating_sub(MAX_QUERY_BLOCKS as u32);
             let first = self.search.first().unwrap_or(self.network.genesis_height);

@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::{Payload, Tokens};
 
-use crate::activity::{Activity, Role};
+use crate::activity::{Activity, Role, is_on_offer};
 use crate::amounts::Amounts;
 use crate::api::{self, History, Kind, Listed, State, Units};
 use crate::graph::is_recovery;
@@ -54,9 +54,9 @@ impl Wallet {
     pub fn open_offers(&self) -> Vec<Offer> {
         let unsettled =
             self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let signed = unsettled.filter(|it| it.state == Some(State::Signed) && !it.has_ended);
+        let wanted = unsettled.filter(|it| it.state.is_some_and(is_on_offer) && !it.has_ended);
         let offers =
-            signed.flat_map(|activity| &activity.offers).filter_map(|(_, offer)| offer.as_ref());
+            wanted.flat_map(|activity| &activity.offers).filter_map(|(_, offer)| offer.as_ref());
         offers.filter(|offer| self.entries.contains_key(&offer.outpoint)).cloned().collect()
     }
 
@@ -108,7 +108,7 @@ impl Wallet {
             to: activity.to.clone(),
             offer: listing.map(|(outpoint, offer)| Listed {
                 text: offer.as_ref().map(Offer::to_string),
-                open: state == State::Signed && self.is_live(activity, outpoint),
+                open: is_on_offer(state) && self.is_live(activity, outpoint),
                 outpoint: *outpoint,
             }),
             expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),

@@ -47,6 +47,8 @@ pub(crate) const MAX_INPUTS: usize = 700;
 pub const MAX_SHARE_INPUTS: usize = 12;
 /// The unconfirmed ancestors that one side of a swap may show the other.
 pub(crate) const MAX_PARENT_BYTES: usize = 32_000;
+/// What a wallet keeps of a removed deposit's ancestors, from all providers together.
+pub(crate) const MAX_TRACED_BYTES: usize = 4 * MAX_PARENT_BYTES;
 /// The largest proof of base coin that a wallet keeps to list its quotes against.
 pub(crate) const MAX_STAKE_PROOF_BYTES: usize = 6_000;
 /// Outputs into which a maker splits its stock. One swap can still take all of them.

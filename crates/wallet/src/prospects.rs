@@ -126,7 +126,9 @@ impl Wallet {
 
     /// Of the wallet's transactions that exclude each other, the last that providers accept leads.
     pub(crate) fn is_outranked(&self, known: &Known) -> bool {
-        let rank = |it: &Known| (!self.is_written_off(it), !self.is_refused(it), it.stamp);
+        // A refusal may be old, if the transaction is no longer sent.
+        let is_held = |it| !self.is_refused(it) || self.is_borne_out(txid_of(&self.graph, it));
+        let rank = |it| (!self.is_written_off(it), is_held(it), it.stamp);
         self.contenders(known).any(|rival| rank(rival) > rank(known))
     }
 

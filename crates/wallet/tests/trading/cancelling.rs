@@ -645,3 +645,22 @@ fn a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_f
     assert_eq!((seller.wallet.info().locked, seller.state(id)), (true, State::Cancelled));
     assert_all_free(&mut world, &mut seller);
 }
+
+#[test]
+fn an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (id, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    let parent = buyer.place(&mut world, send(&stranger(1).0, 100_000)).id;
+    buyer.place(&mut world, Action::Take(offer.clone()));
+    wait(&mut world, &mut seller, 1);
+    fork(&mut world, &mut buyer, 1, Vec::new());
+    agree(&mut buyer, &mut world, Action::Cancel(parent));
+    wait(&mut world, &mut seller, 2);
+    assert_eq!(seller.wallet.open_offers(), [offer]);
+    for _ in 0..2 {
+        let item = seller.wallet.activity(id).unwrap();
+        assert_eq!((item.state, item.offer.unwrap().open), (State::Reorged, true));
+        seller.restart(&world);
+    }
+}

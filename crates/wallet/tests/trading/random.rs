@@ -239,7 +239,7 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader, inputs: &Inputs) 
         if let Some(offer) = &item.offer {
             // A copy can't know of a cancellation that is not yet mined, so the ledger decides.
             let is_listed = world.shown().at.ledger.entries.contains_key(&offer.outpoint);
-            let is_open = is_listed && !matches!(item.state, State::Cancelling | State::Reorged);
+            let is_open = is_listed && item.state != State::Cancelling;
             assert_eq!(offer.open, is_open, "{}", context());
         }
         if !has_moved(&item) {

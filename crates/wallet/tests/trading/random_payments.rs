@@ -313,6 +313,14 @@ fn nothing_is_pending_if_the_mempool_keeps_a_rival_of_the_only_payment() {
     pay(&[paid, stopped].concat(), true);
 }
 
+#[test]
+fn a_payment_that_the_mempool_holds_is_pending_though_its_parent_was_once_refused() {
+    use Move::*;
+    let paid = [(Pay, 126), (FeeFloor, 1), (Pay, 7), (Bump, 62), (Pay, 1), (Deposit, 1), (Pay, 10)];
+    let forks = [(Reorganise, 14), (Pay, 70), (Reorganise, 1)];
+    pay(&[&paid[..], &[(Cancel, 14), (Deposit, 1), (Pay, 1)], &forks].concat(), true);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
