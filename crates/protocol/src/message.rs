@@ -293,6 +293,8 @@ pub struct Welcome {
     pub runs: Option<Arc<HeldRuns>>,
     /// The block of `fresh` does not build on that of the `Hello`'s inquiry, and the provider stands by that.
     pub dissents: bool,
+    /// How long the provider held the nonce before it signed `fresh`.
+    pub held_ms: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

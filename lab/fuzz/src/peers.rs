@@ -52,6 +52,7 @@ impl Honest {
                 let welcome = Message::Welcome(Box::new(Welcome {
                     runs: None,
                     dissents: false,
+                    held_ms: 0,
                     roster_number: 0,
                     admission,
                     fresh,

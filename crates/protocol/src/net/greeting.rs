@@ -76,12 +76,12 @@ impl Machine {
             return self.close(id);
         }
         match hello.nonce.is_some() && self.signer.is_some() {
-            true => self.nonces.hold(id, hello),
-            false => self.welcome(id, &hello),
+            true => self.nonces.hold(self.out.now, id, hello),
+            false => self.welcome(id, &hello, Duration::ZERO),
         }
     }
 
-    pub(super) fn welcome(&mut self, id: PeerId, hello: &Hello) {
+    pub(super) fn welcome(&mut self, id: PeerId, hello: &Hello, held: Duration) {
         let peer = &self.peers[&id];
         let Some(seen) = peer.remote() else { return };
         if !peer.is_quic() {
@@ -112,7 +112,9 @@ impl Machine {
         let roster_number = self.rules.roster_number;
         let is_probed = self.signer.is_none() && hello.provider.is_some();
         let runs = is_probed.then(|| self.stocker.held().limited(MAX_LISTED_RANGES));
-        let welcome = Welcome { roster_number, admission, fresh, referrals, seen, runs, dissents };
+        let held_ms = held.as_millis() as u32;
+        let welcome =
+            Welcome { roster_number, admission, fresh, referrals, seen, runs, dissents, held_ms };
         self.out.send(id, Message::Welcome(Box::new(welcome)));
 
         if admission == Admission::Visitor {
@@ -201,6 +203,9 @@ impl Machine {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let (nonce, provider, errand) = (peer.nonce.take(), peer.provider(), peer.errand);
         let inquiry = peer.inquiry.take();
+        // The provider's wait for its full node must not make all its later statements seem older.
+        let held = Duration::from_millis(welcome.held_ms.into());
+        let nonce = nonce.map(|(nonce, asked_at)| (nonce, self.out.now.min(asked_at + held)));
         peer.other_roster = welcome.roster_number != self.rules.roster_number;
         peer.phase = Phase::Visitor;
         peer.last_message_at = self.out.now;

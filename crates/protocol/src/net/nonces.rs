@@ -17,6 +17,7 @@ use crate::{Hello, Machine, Message, PeerId};
 
 struct Caller {
     hello: Box<Hello>,
+    since: Duration,
     /// The number of the first ping that was sent after it called.
     ping: u64,
     /// What it has sent since, which must wait for the `Welcome`.
@@ -43,8 +44,9 @@ impl HeldNonces {
         if self.callers.is_empty() { Duration::MAX } else { self.alarm.at() }
     }
 
-    pub fn hold(&mut self, id: PeerId, hello: Box<Hello>) {
-        self.callers.insert(id, Caller { hello, ping: self.pings_sent + 1, messages: Vec::new() });
+    pub fn hold(&mut self, now: Duration, id: PeerId, hello: Box<Hello>) {
+        let ping = self.pings_sent + 1;
+        self.callers.insert(id, Caller { hello, since: now, ping, messages: Vec::new() });
         self.alarm.ring();
     }
 
@@ -109,8 +111,10 @@ impl Machine {
         let due = nonces.callers.iter().filter(|(_, caller)| caller.ping <= answered);
         for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
             // Admitting one caller may have closed another.
-            let Some(Caller { hello, messages, .. }) = self.nonces.take(id) else { continue };
-            self.welcome(id, &hello);
+            let Some(Caller { hello, since, messages, .. }) = self.nonces.take(id) else {
+                continue;
+            };
+            self.welcome(id, &hello, now - since);
             messages.into_iter().for_each(|message| self.on_message(id, message));
         }
     }

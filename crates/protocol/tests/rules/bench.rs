@@ -50,6 +50,8 @@ pub struct Script {
     pub teases: bool,
     pub dial_takes: Duration,
     pub answer_takes: Duration,
+    /// It spends that time waiting for its full node, and signs only then.
+    pub holds_nonces: bool,
     pub clock_error_s: i64,
 }
 
@@ -354,8 +356,15 @@ impl Bench {
         match message {
             _ if script.mute => vec![],
             Message::Hello(hello) => {
+                let held = if script.holds_nonces { script.answer_takes } else { Duration::ZERO };
+                let before = (self.now, self.signed);
+                self.now += held;
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
+                if script.holds_nonces {
+                    (self.now, self.signed) = before;
+                }
                 let welcome = Welcome {
+                    held_ms: held.as_millis() as u32,
                     dissents: script.stands_firm
                         && hello.inquiry.is_some_and(|block| !tip.contains(block)),
                     runs: None,

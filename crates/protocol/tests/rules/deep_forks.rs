@@ -194,6 +194,7 @@ impl Fleet {
                 let (admission, referrals) = (Admission::Needed, Vec::new());
                 let welcome = Welcome {
                     dissents: false,
+                    held_ms: 0,
                     runs: None,
                     roster_number: 0,
                     admission,

@@ -128,6 +128,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                         (Admission::Visitor, Some(claim.sign(&NETWORK, &key(0))));
                     let welcome = Welcome {
                         dissents: false,
+                        held_ms: 0,
                         runs: None,
                         roster_number: 0,
                         admission,

@@ -38,6 +38,7 @@ pub struct Provider {
     answer: Option<Statement>,
     /// What its last `Welcome` said to an inquiry.
     pub has_dissented: bool,
+    pub held_ms: u32,
     /// What it has sent its member.
     pub told: Vec<Brief>,
     /// The annex of each of those.
@@ -86,6 +87,7 @@ impl Provider {
             visitors: 0,
             answer: None,
             has_dissented: false,
+            held_ms: 0,
             told: Vec::new(),
             annexes: Vec::new(),
             sent: Vec::new(),
@@ -276,7 +278,8 @@ impl Provider {
             }
             Message::Hello(_) => return Some(welcome(Admission::Visitor, Vec::new())),
             Message::Welcome(welcome) => {
-                (self.answer, self.has_dissented) = (welcome.fresh, welcome.dissents)
+                (self.answer, self.has_dissented, self.held_ms) =
+                    (welcome.fresh, welcome.dissents, welcome.held_ms)
             }
             Message::Statements(told) => {
                 self.told.push(self.read(&told[0].claim));

@@ -59,14 +59,14 @@ fn a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake() {
 
 #[test]
 fn a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it() {
-    for outage in 30..60 {
+    for outage in 20..120 {
         let mut bench = Bench::synced(3);
         bench.change(0..3, |script| script.mute = true);
         bench.wait(outage);
         bench.change(0..2, |script| script.mute = false);
         let honest = &mut bench.providers[2];
         (honest.tip, honest.mute, honest.is_unrelayed) = ("a9".into(), false, true);
-        honest.dial_takes = Duration::from_secs(4);
+        honest.dial_takes = Duration::from_secs(6);
         for _ in 0..20 {
             assert_ne!(bench.shows(), Ok("a1"), "after an outage of {outage} s");
             bench.wait(1);
@@ -430,6 +430,22 @@ fn a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_
         bench.change(0..3, |script| (script.tip, script.mute) = ("a5".into(), false));
         bench.wait(30);
         assert_eq!(bench.shows(), Ok("a5"));
+    }
+}
+
+#[test]
+fn a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced() {
+    for seconds in [5, 7, 9] {
+        let mut bench = Bench::new(1);
+        let slow = &mut bench.providers[0];
+        (slow.answer_takes, slow.holds_nonces) = (Duration::from_secs(seconds), true);
+        (slow.tip, slow.is_unrelayed) = ("a0".into(), true);
+        bench.wait(seconds);
+        bench.providers[0].is_unrelayed = false;
+        for second in 0..100 {
+            assert_eq!(bench.shows(), Ok("a0"), "after {second} s");
+            bench.wait(1);
+        }
     }
 }
 

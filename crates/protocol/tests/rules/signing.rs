@@ -124,6 +124,7 @@ fn a_nonce_is_answered_from_the_tip_that_the_full_node_has_now() {
         let answer = provider.ask();
         provider.wait(headers_s);
         assert_eq!(answer.or(provider.answered()).map(|it| it.0), Some("c9".into()));
+        assert_eq!(u64::from(provider.held_ms), 1_000 * headers_s);
     }
 }
 

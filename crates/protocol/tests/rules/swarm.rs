@@ -225,6 +225,7 @@ impl Leaf {
                 let fresh = nonce.map(|_| claim.sign(&NETWORK, &key(0)));
                 let welcome = Welcome {
                     dissents: false,
+                    held_ms: 0,
                     runs: None,
                     roster_number: 0,
                     admission,

@@ -39,6 +39,7 @@ pub fn at(elapsed: Duration) -> Now {
 pub fn welcome(admission: Admission, referrals: Vec<SocketAddr>) -> Message {
     let welcome = Welcome {
         dissents: false,
+        held_ms: 0,
         runs: None,
         roster_number: 0,
         admission,

@@ -269,6 +269,7 @@ impl Composer<'_> {
             seen: self.address(),
             runs: self.maybe(Self::runs),
             dissents: self.style.random(),
+            held_ms: self.pick(&[0, 0, 3_000, u32::MAX]),
         }
     }
 

@@ -36,6 +36,7 @@ fn welcome(admission: Admission, referrals: &[SocketAddr], seen: SocketAddr) -> 
     Message::Welcome(
         Welcome {
             dissents: false,
+            held_ms: 0,
             runs: None,
             roster_number: 0,
             admission,
@@ -415,6 +416,7 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
         let (fresh, referrals) = (Some(claim.sign(&NETWORK, &key(0))), [1, 2, 3].map(host).into());
         let welcome = Welcome {
             dissents: false,
+            held_ms: 0,
             runs: None,
             roster_number: 0,
             admission,
