@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crate::layer::Layer;
 use crate::limits::{MERGE_RATIO, SCRATCH_BYTES, SCRATCH_TABLES, UNMERGED_SNAPSHOTS};
+use crate::proof_notes::ProofNotes;
 
 /// The tables that should become one durable table next. The first `durable` of them are durable
 /// already, and the ledger can be undone in memory down to `undo_height`.
@@ -17,6 +18,7 @@ pub fn plan(
     undo_height: u32,
     snapshot_blocks: u32,
     resting: bool,
+    notes: &ProofNotes,
 ) -> Option<Range<usize>> {
     let is_round =
         |at: &usize| *at == 0 || tables[*at].span().height().is_multiple_of(snapshot_blocks);
@@ -33,7 +35,11 @@ pub fn plan(
     // An undo into the middle of a merged table would cost that table, and perhaps every snapshot.
     let last =
         round.skip(UNMERGED_SNAPSHOTS).find(|&at| tables[at].span().height() <= undo_height)?;
-    Some(outgrown(&tables[..=last])?..last + 1)
+    let oldest = outgrown(&tables[..=last])?;
+    // Until run proofs are confirmed, one liar can send the ledger back to the last snapshot before them.
+    let kept = notes.last_verified(&tables[..=last]).filter(|kept| (oldest..last).contains(kept));
+    let first = kept.map_or(0, |kept| kept + 1);
+    Some(first + outgrown(&tables[first..=last])?..last + 1)
 }
 
 /// The scratch tables to merge when there are far too many. It spares the last snapshot's boundary.

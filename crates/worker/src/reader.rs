@@ -89,7 +89,7 @@ impl Reader {
                 Done::FalseProofChecked { from, evidence: self.check_false_proof(bytes) }
             }
             Job::ConfirmProofs(proven) => {
-                self.notes.confirm(proven);
+                self.notes.confirm(proven, &self.view());
                 return None;
             }
             Job::CheckRun { run, edition, parts, hold } => {

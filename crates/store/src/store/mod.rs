@@ -119,10 +119,7 @@ impl Store {
     /// The newest ledger that may be shown before any provider is heard. That is the tip, unless it rests
     /// on run proofs which the cross-check has not passed.
     pub fn verified_view(&self) -> LedgerView {
-        let notes = self.proof_notes();
-        let is_verified =
-            |layer: &Arc<Layer>| layer.span().proven.is_none_or(|it| notes.is_confirmed(it));
-        let top = self.layers().iter().rposition(is_verified);
+        let top = self.proof_notes().last_verified(self.layers());
         if top == Some(self.layers().len() - 1) {
             return self.view().clone();
         }
@@ -136,7 +133,7 @@ impl Store {
     }
 
     pub fn proof_notes(&self) -> ProofNotes {
-        ProofNotes::new(self.files.disk.clone())
+        ProofNotes::new(self.files.disk.clone(), self.limits.snapshot_blocks)
     }
 
     /// The ledger at one of the last blocks applied since the store was opened.

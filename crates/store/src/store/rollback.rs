@@ -38,7 +38,11 @@ impl Store {
         self.finish_flushes(0);
         // A fall-back from damage may end in another snapshot that rests on proofs.
         while let Some(proven) = self.view().proven().filter(|proven| proven.last > above) {
-            let (tip, height) = (self.chain().clone(), proven.first.saturating_sub(1).max(above));
+            let spans = self.layers().iter().map(|layer| layer.span());
+            let sound = spans.filter(|span| span.proven.is_none_or(|it| it.last <= above));
+            let lowest = proven.first.saturating_sub(1).max(above);
+            let height = sound.map(|span| span.height()).fold(lowest, u32::max);
+            let tip = self.chain().clone();
             match self.floor() > height {
                 true => self.go_back_to_release()?,
                 false => self.go_back_to(&Fork { height, replaced: None }, &tip)?,

@@ -38,7 +38,8 @@ impl Store {
         }
         let undo_height = self.recent[0].block().height;
         let (snapshot_blocks, resting) = (self.limits.snapshot_blocks, self.burst_blocks == 0);
-        let run = plan(self.tables(), self.durable, undo_height, snapshot_blocks, resting)?;
+        let notes = self.proof_notes();
+        let run = plan(self.tables(), self.durable, undo_height, snapshot_blocks, resting, &notes)?;
         let (below, inputs) = (&self.layers()[..run.start], &self.layers()[run]);
         let work = Work::on_top_of(below, &self.files, inputs, Target::Snapshot);
         Some(Task(Chore::Merge(self.running.insert(work).clone())))

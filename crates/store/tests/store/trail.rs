@@ -27,6 +27,10 @@ fn catch_up(world: &World, store: &mut Store, branch: &Chain) {
     }
 }
 
+fn confirm(store: &Store) {
+    store.view().proven().into_iter().for_each(|it| store.proof_notes().confirm(it, store.view()));
+}
+
 fn proven(world: &World, branch: &Chain, last: u32) -> Proven {
     let ledger = world.block(branch.ancestor(last).unwrap().id()).hash;
     Proven { first: *PROVEN.start(), last, ledger }
@@ -104,6 +108,52 @@ fn dropping_the_proofs_goes_back_no_further_than_a_later_release() {
 }
 
 #[test]
+fn a_long_catch_up_by_proofs_keeps_the_snapshot_before_it_until_they_are_confirmed() {
+    let round = SMALL.snapshot_blocks;
+    // The node leaves at `shown`, and takes some plain blocks before the proofs on its return.
+    for (shown, plain, restarts) in
+        [(12, 0, false), (60, 0, false), (60, 0, true), (60, 100, false), (60, 100, true)]
+    {
+        let (mut world, disk) = (World::new(4, SMALL), MemoryDisk::new());
+        let branch = world.grow(&world.genesis(), 600);
+        let mut store = world.open(&disk);
+        catch_up(&world, &mut store, branch.ancestor(shown).unwrap());
+        confirm(&store);
+        world.follow(&mut store, branch.ancestor(shown + plain).unwrap());
+        for height in shown + plain + 1..=600 {
+            if restarts && height == 30 * round + 1 {
+                store = world.open(&disk);
+            }
+            let block = world.block(branch.ancestor(height).unwrap().id());
+            store.commit_proven(&block.chain, &block.delta, marked(height)).unwrap();
+            store.run_tasks().unwrap();
+        }
+        let mut doubted = world.open(&disk.fork());
+        doubted.drop_proven(shown).unwrap();
+        let (height, left_at) = (doubted.chain().height(), shown + plain);
+        assert!((left_at - left_at % round..=left_at).contains(&height), "{height} for {left_at}");
+        world.check(doubted.view()).unwrap();
+
+        confirm(&store);
+        let before = store.snapshots().len();
+        store.run_tasks().unwrap();
+        assert!(store.snapshots().len() < before, "the kept snapshot is merged in the end");
+    }
+}
+
+#[test]
+fn a_snapshot_in_the_midst_of_confirmed_proofs_is_verified_after_a_restart() {
+    let (mut world, disk) = (World::new(2, SMALL), MemoryDisk::new());
+    let branch = world.grow(&world.genesis(), PROVEN.end() + 1);
+    let mut store = world.open(&disk);
+    catch_up(&world, &mut store, &branch);
+    confirm(&store);
+    let store = world.open(&disk);
+    assert_eq!(store.view().proven().map(|proven| proven.last), Some(25));
+    assert_eq!(store.verified_view().block(), store.view().block());
+}
+
+#[test]
 fn a_ledger_that_rests_on_proofs_is_verified_only_once_they_are_confirmed() {
     for height in [16, 200] {
         let (mut world, disk) = (World::new(2, SMALL), MemoryDisk::new());
@@ -111,13 +161,13 @@ fn a_ledger_that_rests_on_proofs_is_verified_only_once_they_are_confirmed() {
         world.ship(branch.ancestor(5).unwrap(), &disk);
         let mut store = world.open(&disk);
         catch_up(&world, &mut store, &branch);
-        store.proof_notes().confirm(proven(&world, &branch, 14));
+        store.proof_notes().confirm(proven(&world, &branch, 14), store.view());
         let store = world.open(&disk);
         let verified = store.verified_view();
         assert!((5..*PROVEN.start()).contains(&verified.block().height), "{verified:?}");
         world.check(&verified).unwrap();
 
-        store.proof_notes().confirm(store.view().proven().unwrap());
+        confirm(&store);
         assert_eq!(world.open(&disk).verified_view().block(), store.view().block());
         store.proof_notes().end_version(1, &[]);
         assert_eq!(world.open(&disk).verified_view().block(), verified.block());
