@@ -121,7 +121,7 @@ impl Tap for Trickster {
 
 fn a_deposit_is_found_in_spite_of(trick: Trick) {
     let (bench, asked) = (Bench::new(2), Arc::new(AtomicUsize::new(0)));
-    let _liar = liar_with(&bench, 0, Lie::Truncate, one_place(&bench, "p0"));
+    let _liar = liar_with(&bench, 0, &[Lie::Truncate], one_place(&bench, "p0"));
     let _honest = bench.provider_with(1, one_place(&bench, "p1"), rpc(&bench.base), bench.hooks());
     let tap = Box::new(Trickster(trick, asked.clone()));
     let relay = bench.relay_with("relay", Hooks { tap, ..bench.hooks() });

@@ -145,12 +145,12 @@ impl<'a> Trader<'a> {
 
 /// A provider that tells `lie`, and drops swaps.
 pub fn liar(bench: &Bench, index: u8, lie: Lie) -> Node {
-    liar_with(bench, index, lie, bench.config(&format!("p{index}")))
+    liar_with(bench, index, &[lie], bench.config(&format!("p{index}")))
 }
 
-pub fn liar_with(bench: &Bench, index: u8, lie: Lie, config: Config) -> Node {
+pub fn liar_with(bench: &Bench, index: u8, lies: &[Lie], config: Config) -> Node {
     let liar = Liar::new(bench.network.id(), bench.network.mark, Some((index, key(index))));
-    let lies = vec![lie, Lie::DropSwaps];
+    let lies = [lies, &[Lie::DropSwaps]].concat();
     liar.switch().set(Some(Lying { lies, toward: 1.0, together: false, plot: 1 }));
     let hooks = Hooks { tap: Box::new(liar), ..bench.hooks() };
     bench.provider_with(index, config, rpc(&bench.base), hooks)

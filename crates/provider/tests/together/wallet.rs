@@ -16,13 +16,15 @@ use kestrel_wallet::query::Query;
 use serde_json::{Value, json};
 
 use crate::bench::{Bench, LOAD, agent, call, eventually, key, rpc, url};
-use crate::trader::{Count, Trader, liar};
+use crate::trader::{Count, Trader, liar, liar_with};
 
 #[test]
 fn one_honest_provider_is_enough_to_find_deposits_and_to_swap() {
-    let bench = Bench::new(4);
+    let bench = Bench::new(5);
     let _liars = [(0, Lie::Omit), (1, Lie::Truncate), (2, Lie::Omit)]
         .map(|(index, lie)| liar(&bench, index, lie));
+    // Those three earn blame, and a node with no other provider signs nothing. This one leaves no proof.
+    let _unblamed = liar_with(&bench, 4, &[Lie::Withhold, Lie::Omit], bench.config("p4"));
     let honest = bench.provider(3);
     let [seller, buyer] =
         ["seller", "buyer"].map(|name| Trader::funded(&bench, name, &MemoryDisk::new(), ""));
