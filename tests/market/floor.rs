@@ -57,7 +57,11 @@ impl Tap for Deaf {
 
 impl Floor {
     pub fn new() -> Self {
-        let bench = Bench::new(1);
+        Self::on(Bench::new(1))
+    }
+
+    /// Only the first provider of the bench's roster is started.
+    pub fn on(bench: Bench) -> Self {
         let carriers = [bench.provider(0), bench.relay("relay")];
         bench.expect_current(&carriers[1]);
         Self { bench, _carriers: carriers }

@@ -12,6 +12,7 @@ mod migrating;
 mod previews;
 #[path = "../programs/mod.rs"]
 mod programs;
+mod providers;
 mod seeds;
 mod slips;
 mod trading;

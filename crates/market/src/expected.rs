@@ -59,6 +59,14 @@ impl Expected {
         opening.map(|opening| push(&mut self.offers, (opening.clone(), offer))).is_some()
     }
 
+    pub fn lots(&self) -> Vec<OutPoint> {
+        self.offers.iter().map(|(_, offer)| offer.outpoint).collect()
+    }
+
+    pub fn forget(&mut self, lots: &BTreeSet<OutPoint>) {
+        self.offers.retain(|(_, offer)| !lots.contains(&offer.outpoint));
+    }
+
     /// Gives up the offers whose outputs the ledger has.
     pub fn take_mined(&mut self, ledger: &dyn Ledger) -> impl Iterator<Item = Offer> + use<> {
         let mined: VecDeque<_>;

@@ -1,6 +1,8 @@
 //! Finding the listed offers that a block spends as plain coin. Only a provider has whole blocks.
 
-use bitcoin::Transaction;
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, Transaction};
 use kestrel_chain::{Bundle, RawBlock};
 use kestrel_ledger::SpendProof;
 
@@ -22,6 +24,12 @@ impl WholeBlock {
 }
 
 impl Book {
+    /// The outputs of the standing offers.
+    pub fn offers(&self) -> BTreeSet<OutPoint> {
+        let offers = self.all().filter(|held| matches!(held.listing, Listing::Offer { .. }));
+        offers.map(|held| held.listing.outpoint()).collect()
+    }
+
     /// A proof for each offer that still stands although `block` spends its output.
     pub fn spends_in(&self, block: &WholeBlock) -> Vec<Listing> {
         let spends = block

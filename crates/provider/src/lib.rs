@@ -31,8 +31,8 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         source::attach(setup, base.clone());
         doubt::attach(setup, base.clone());
         proving::attach(setup);
-        offers::attach(setup, base.clone());
         let index = index::attach(setup, base.clone());
+        offers::attach(setup, base.clone(), index.clone());
         wallets::attach(setup, base.clone(), index);
         Ok(())
     })

@@ -1,31 +1,99 @@
-//! Watches whole blocks for offers whose outputs are spent as plain coin, which no bundle shows.
+//! Finds the offers whose outputs are spent as plain coin, which no bundle shows. It watches each new
+//! block, and looks in the index for a spend from before an offer was listed. It also drops the offers
+//! whose openings have left the mempool.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
 use kestrel_chain::BlockId;
 use kestrel_market::WholeBlock;
 use kestrel_node::{Setup, blocking};
+use kestrel_wallet::filter::spend_fingerprint;
+use kestrel_wallet::limits::{LOOKUP_BLOCKS, MAX_QUERY_OUTPUTS};
+use kestrel_wallet::lookup::Lookup;
 use tokio::time::sleep;
 
+use crate::index::{Chain, Index};
 use crate::limits::{RETRY_PAUSE, WATCHED_BLOCKS};
 use crate::{BaseNode, RpcError};
 
-pub fn attach(setup: &mut Setup, base: BaseNode) {
+pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
     let (handle, market) = (setup.handle(), setup.market());
     setup.spawn(async move {
-        let mut view = handle.view();
+        let (mut view, mut checked) = (handle.view(), BTreeSet::new());
         loop {
             let last = view.ledger.chain().clone();
             view = handle.wait_for(|view| view.is_synced() && view.block() != last.id()).await;
+            let (node, expected) = (base.clone(), market.expected().await);
+            market.forget_expected(&blocking(move || sort(&node, &expected)).await.1).await;
+
             let branch = std::iter::successors(Some(view.ledger.chain()), |block| block.parent());
             let new = branch.map(|block| block.id()).take_while(|&block| !last.contains(block));
-            for block in
-                new.take(WATCHED_BLOCKS).take_while(|_| market.listings() > 0).collect::<Vec<_>>()
-            {
+            let mut blocks: Vec<_> =
+                new.take(WATCHED_BLOCKS).take_while(|_| market.listings() > 0).collect();
+            let offers = market.offers().await;
+            checked.retain(|offer| offers.contains(offer));
+            let unchecked: Vec<_> = offers.difference(&checked).copied().collect();
+            let (node, index, view) = (base.clone(), index.clone(), view.clone());
+            let (done, older) =
+                blocking(move || check(&node, &index, &view.ledger, &unchecked)).await;
+            checked.extend(done);
+            blocks.extend(older);
+            for block in blocks {
                 if let Some(whole) = read(&base, block, handle.network().mark).await {
                     market.read_block(whole).await;
                 }
             }
         }
     });
+}
+
+/// The outputs that the full node has unspent, in its chain or its mempool, and those that it has
+/// not. Any that it gave no answer for are in neither.
+fn sort(base: &BaseNode, outputs: &[OutPoint]) -> (Vec<OutPoint>, BTreeSet<OutPoint>) {
+    let (mut unspent, mut gone) = (Vec::new(), BTreeSet::new());
+    for outputs in outputs.chunks(MAX_QUERY_OUTPUTS) {
+        let Ok(found) = base.unspent(outputs) else { break };
+        for (&outpoint, found) in outputs.iter().zip(found) {
+            match found {
+                Some(_) => unspent.push(outpoint),
+                None => _ = gone.insert(outpoint),
+            }
+        }
+    }
+    (unspent, gone)
+}
+
+/// Gives those of `offers` that it could check, and the blocks that may have spent them. It searches
+/// for only a few spent ones at a time, since each costs the reading of a block.
+fn check(
+    base: &BaseNode,
+    index: &Index,
+    chain: &impl Chain,
+    offers: &[OutPoint],
+) -> (Vec<OutPoint>, Vec<BlockId>) {
+    let (mut done, spent) = sort(base, offers);
+    let spent: Vec<_> = spent.into_iter().take(WATCHED_BLOCKS).collect();
+    let blocks = spenders(index, chain, &spent);
+    done.extend(spent.into_iter().filter(|_| blocks.is_some()));
+    (done, blocks.unwrap_or_default())
+}
+
+/// None while the index lacks some of the blocks that the full node has.
+fn spenders(index: &Index, chain: &impl Chain, outputs: &[OutPoint]) -> Option<Vec<BlockId>> {
+    let mut wanted: Vec<_> = outputs.iter().map(spend_fingerprint).collect();
+    wanted.sort_unstable();
+    // The index may be a moment behind, and the newest block is read anyway.
+    let (mut first, mut heights) = (index.floor(), BTreeSet::new());
+    while first < chain.height() && !wanted.is_empty() {
+        let lookup = Lookup::new(first..=first + (LOOKUP_BLOCKS - 1), LOOKUP_BLOCKS, &wanted);
+        let listing = index.look_up(&lookup, chain)?;
+        let hits = listing.hits.iter().filter(|hit| wanted.contains(&hit.fingerprint));
+        heights.extend(hits.map(|hit| hit.height));
+        first = listing.last.height + 1;
+    }
+    heights.into_iter().map(|height| chain.block_at(height)).collect()
 }
 
 /// Waits out a full node that is busy or restarting, since no later block shows this one's spends.

@@ -56,6 +56,11 @@ pub(crate) fn fingerprint(item: &Item) -> Fingerprint {
     siphash24::Hash::hash_to_u64_with_keys(is_script, 0, &item[1..]) >> (64 - FINGERPRINT_BITS)
 }
 
+/// That of a transaction which spends `outpoint`.
+pub fn spend_fingerprint(outpoint: &OutPoint) -> Fingerprint {
+    fingerprint(&spend_item(false, outpoint))
+}
+
 /// In order, and each once.
 pub(crate) fn fingerprints(tx: Tx<'_>) -> Vec<Fingerprint> {
     sorted(items(tx, false).map(|item| fingerprint(&item)).collect())

@@ -12,9 +12,10 @@ mod compare;
 mod fetch;
 mod news;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use bitcoin::OutPoint;
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
 use kestrel_wallet::{Ledger, Offer, Side};
@@ -261,6 +262,17 @@ impl Gossip {
         let is_held = self.expected.add(offer, self.book.network());
         // The block may have come since the seller sent it.
         is_held.then(|| self.list_expected(ledger, now)).is_some()
+    }
+
+    /// The outputs of the offers that it will list once they are mined.
+    pub fn expected(&self) -> Vec<OutPoint> {
+        self.expected.lots()
+    }
+
+    /// Forgets those that the full node no longer has. Their sellers may have been told that they
+    /// have ended, so a reorganisation must not list them.
+    pub fn forget_expected(&mut self, lots: &BTreeSet<OutPoint>) {
+        self.expected.forget(lots);
     }
 
     fn list_expected(&mut self, ledger: &dyn Ledger, now: Duration) {

@@ -10,9 +10,11 @@ mod trades;
 mod trading;
 mod under_way;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use bitcoin::OutPoint;
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{Note, decode, encode};
 use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, find_own};
@@ -82,6 +84,20 @@ impl Market {
     /// How many listings the node holds.
     pub fn listings(&self) -> usize {
         self.0.standing.borrow().listings
+    }
+
+    /// The outputs of the standing offers in the book.
+    pub async fn offers(&self) -> BTreeSet<OutPoint> {
+        self.0.gossip.lock().await.book().offers()
+    }
+
+    /// The outputs of the offers that this provider will list once they are mined.
+    pub async fn expected(&self) -> Vec<OutPoint> {
+        self.0.gossip.lock().await.expected()
+    }
+
+    pub async fn forget_expected(&self, lots: &BTreeSet<OutPoint>) {
+        self.0.gossip.lock().await.forget_expected(lots);
     }
 
     /// Finds the listed offers that a whole block spends as plain coin, and spreads the proofs.

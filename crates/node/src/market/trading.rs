@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_market::api::{Order, Traded};
 use kestrel_market::{Effect, OrderError, Situation, Trading};
-use kestrel_protocol::{PeerId, Target};
+use kestrel_protocol::{Callee, PeerId, Service, Target};
 use kestrel_wallet::Side;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -144,7 +144,13 @@ impl Driver {
                 Effect::Ask { call, to, service, body } => {
                     let shared = self.market.0.clone();
                     tokio::spawn(async move {
-                        let answer = shared.handle.ask(to, service, body.into()).await;
+                        let mut answer = shared.handle.ask(to, service, body.into()).await;
+                        // A signature waits for the word on coins, which also shows that the node is not cut off.
+                        if let (Callee::Provider(provider), Service::Wallet) = (to, service)
+                            && !shared.purse.is_current(provider).await
+                        {
+                            answer = None;
+                        }
                         let _ = shared.trading.send(Input::Answered(call, answer));
                     });
                 }

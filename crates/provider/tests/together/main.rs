@@ -8,6 +8,7 @@ mod filters;
 mod following;
 mod history;
 mod keys;
+mod offers;
 mod refusals;
 mod release;
 mod roster;

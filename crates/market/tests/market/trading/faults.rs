@@ -328,21 +328,6 @@ fn one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist() {
 }
 
 #[test]
-#[should_panic(expected = "open bug N12")]
-fn an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown() {
-    let mut floor = Floor::new();
-    let (_, offer) = floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
-    let cheat = Cheat::new(&floor.nodes[MAKER].trader);
-    let coin = cheat.coin(&floor.world);
-    cheat.spend_plainly(&mut floor.world, offer.outpoint, coin);
-    floor.world.mine(1);
-    let (shown, outpoint) = (floor.world.shown(), offer.outpoint);
-    give(&mut floor.provider, vec![Listing::offer(offer, shown.block().height)], &shown, floor.now);
-    let listed = floor.provider.book().at(&outpoint);
-    assert!(!matches!(listed, Some(Listing::Offer { .. })), "open bug N12");
-}
-
-#[test]
 #[should_panic(expected = "open bug N31")]
 fn a_maker_with_no_dialable_peer_can_be_traded_with() {
     let mut floor = Floor::new();

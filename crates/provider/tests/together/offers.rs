@@ -1,0 +1,71 @@
+//! A provider keeps offers that can't be taken out of every book.
+
+use bitcoin::key::{Keypair, Secp256k1, TapTweak};
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::{
+    Amount, OutPoint, ScriptBuf, TapSighashType, Transaction, TxIn, TxOut, Witness, absolute,
+    transaction,
+};
+use kestrel_basechain::Order;
+use kestrel_ledger::Tokens;
+use kestrel_market::Listing;
+use kestrel_node::Node;
+use kestrel_node::folder::read_token;
+use kestrel_traffic::Payment;
+use kestrel_wallet::{Network, Offer};
+
+use crate::bench::{Bench, LOAD, call, eventually};
+
+#[test]
+fn an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown() {
+    let (bench, secp) = (Bench::new(1), Secp256k1::new());
+    let key = Keypair::from_seckey_slice(&secp, &[7; 32]).unwrap();
+    let script = ScriptBuf::new_p2tr(&secp, key.x_only_public_key().0, None);
+    let key = key.tap_tweak(&secp, None).to_keypair();
+    let holding = |sats| TxOut { value: Amount::from_sat(sats), script_pubkey: script.clone() };
+    let lot = Payment { script: script.clone(), sats: 50_000, tokens: 100 };
+    let txid = bench.base.client().faucet(&[lot.clone(), lot]).unwrap();
+    let [spent, kept] = [0, 1].map(|vout| OutPoint { txid, vout });
+    bench.mine(Order::extend(1, LOAD));
+
+    let mut plain = Transaction {
+        version: transaction::Version::TWO,
+        lock_time: absolute::LockTime::ZERO,
+        input: vec![TxIn { previous_output: spent, ..TxIn::default() }],
+        output: vec![holding(40_000)],
+    };
+    let digest = SighashCache::new(&plain).taproot_key_spend_signature_hash(
+        0,
+        &Prevouts::All(&[holding(50_000)]),
+        TapSighashType::Default,
+    );
+    let signature = secp.sign_schnorr_no_aux_rand(&digest.unwrap().into(), &key);
+    plain.input[0].witness = Witness::from_slice(&[signature.serialize()]);
+    bench.base.client().send_transaction(&plain).unwrap();
+    bench.mine(Order::extend(40, LOAD));
+
+    let (_provider, mut market) = (bench.provider(0), None);
+    let seller = Node::start_with(bench.config("seller"), bench.hooks(), |setup| {
+        market = Some(setup.market());
+        Ok(())
+    });
+    let (seller, market) = (seller.unwrap(), market.unwrap());
+    bench.expect_current(&seller);
+    let (facts, height) = (&bench.network, bench.tip().height);
+    let network = Network::new(facts.id(), &facts.coin_prefix, facts.mark, 0).unwrap();
+    let offers = [spent, kept].map(|at| {
+        let offer = Offer::new(&network, (at, &holding(50_000)), Tokens(100), 9_000, &script);
+        Listing::offer(offer.signed(&key), height)
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    runtime.block_on(market.publish(offers.into()));
+    assert_eq!(runtime.block_on(market.offers()), [spent, kept].into());
+    let token = format!("Bearer {}", read_token(&bench.config("seller").folder).unwrap());
+    assert_eq!(call(&seller, "/v1/market/book", &[("authorization", &token)]).0, 200);
+    eventually(|| {
+        bench.mine(Order::extend(1, LOAD));
+        bench.expect_current(&seller);
+        let offers = runtime.block_on(market.offers());
+        (offers == [kept].into()).then_some(()).ok_or(format!("the book has {offers:?}"))
+    });
+}

@@ -1,0 +1,84 @@
+//! What the market makes of a full node whose chain or mempool is not the miners'.
+
+use bitcoin::BlockHash;
+use kestrel_basechain::{Config, Order, Process};
+use kestrel_market::api::Traded;
+use kestrel_traffic::Load;
+use kestrel_wallet::api::{Activity, Addresses, State};
+use serde_json::{Value, json};
+
+use crate::bench::{Bench, eventually, rpc};
+use crate::floor::Floor;
+
+/// Gives `to` the blocks of `from` above the height of `fork`.
+fn copy_blocks(from: &Process, to: &Process, fork: u32) {
+    for height in fork + 1..=from.client().tip().unwrap().height {
+        let hash: BlockHash = from.client().call("getblockhash", json!([height])).unwrap();
+        let block: String = from.client().call("getblock", json!([hash, 0])).unwrap();
+        to.client().call::<Value>("submitblock", json!([block])).unwrap();
+    }
+}
+
+/// A full node that has the bench's chain as it is now, and hears no more of it.
+fn cut_off_full_node(bench: &Bench) -> Process {
+    let other = Process::start(Config::new(bench.history.clone())).unwrap();
+    copy_blocks(&bench.base, &other, other.client().tip().unwrap().height);
+    other
+}
+
+#[test]
+fn an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it() {
+    let floor = Floor::new();
+    let [seller, buyer] = floor.traders(["seller", "buyer"]);
+    let (base, to) = (&floor.bench.base, buyer.run::<Addresses>("receive").coin_address);
+    let payment: Activity = seller.run(&format!("send {to} 0.06 --yes"));
+    let offer: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.await_mempool(2);
+    let (other, fork) = (cut_off_full_node(&floor.bench), floor.bench.tip().height);
+    for txid in [payment.txid.unwrap(), offer.offer.unwrap().outpoint.txid] {
+        let raw: String = base.client().call("getrawtransaction", json!([txid])).unwrap();
+        other.client().call::<Value>("sendrawtransaction", json!([raw])).unwrap();
+    }
+    other.client().mine(&Order::extend(3, Load::EMPTY)).unwrap();
+
+    seller.run::<Activity>(&format!("cancel {} --yes", payment.id));
+    floor.mine(1);
+    assert_eq!(seller.item(offer.id).state, State::Cancelled);
+    floor.mine(0);
+    buyer.holdings();
+    copy_blocks(&other, base, fork);
+    buyer.holdings();
+    // A later offer shows that the book has had its time.
+    seller.holdings();
+    eventually(|| seller.text("sell 200 --for 0.002 --yes"));
+    floor.mine(1);
+    buyer.expect_book(&[(200, 200_000)], &[]);
+}
+
+#[test]
+fn nobody_signs_on_the_word_of_a_provider_that_is_behind() {
+    let floor = Floor::on(Bench::new(2));
+    let second = floor.bench.provider(1);
+    let [seller, mut buyer, mut rival] = floor.traders(["seller", "buyer", "rival"]);
+    seller.run::<Activity>("sell 100 --for 0.001 --yes");
+    floor.mine(1);
+    let (bench, stuck) = (&floor.bench, cut_off_full_node(&floor.bench));
+    let row = rival.expect_book(&[(100, 100_000)], &[]).asks.remove(0).id;
+    let purchase = format!("buy 100 --for 0.001 --row {row} --yes");
+    bench.stop(second);
+    rival.run::<Traded>(&purchase);
+    floor.await_mempool(1);
+    [&mut rival, &mut buyer].into_iter().for_each(|it| it.lose_power());
+
+    // Its full node has not seen the rival's purchase, and so calls the offer unspent.
+    let behind = bench.provider_with(1, bench.config("p1"), rpc(&stuck), bench.hooks());
+    bench.expect_current(&behind);
+    bench.mine(Order { mempool: false, ..Order::extend(8, Load::EMPTY) });
+    buyer.start();
+    buyer.expect_book(&[(100, 100_000)], &[]);
+    let outcome = eventually(|| match buyer.text(&purchase) {
+        Err(why) if why.contains("searching") => Err(why),
+        outcome => Ok(outcome),
+    });
+    assert!(outcome.unwrap_err().contains("taken or withdrawn"));
+}
