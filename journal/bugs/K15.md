@@ -5,7 +5,11 @@
 - **Found by:** a model that read the project's journal and docs
 
 The maker checks the swap's own rate. Miners weigh it with its unconfirmed ancestors, which the taker need not show, and whose fees a lite node can't
-see. The swap then lingers, and the taker can back out if the price moves.
+see. The swap then lingers, and the taker can back out if the price moves. The maker never trades at another price than it quoted.
 
-A fix needs providers to report each coin's unconfirmed ancestors and their fees, which is a new call to their full nodes. It was not tried. One lying
-provider would defeat it, as in [N25](N25.md). The maker never trades at another price than it quoted.
+Three designs were worked through, and none was built, since each makes honest takers pay:
+
+- Providers report the ancestors' fees, and the maker refuses a swap that falls short. An honest taker that pays with the change of an unconfirmed swap does not
+  know what that swap's ancestors paid. It would be refused after it has signed, and pay for a cancellation. If it asks the providers too, one liar can tell the two sides different fees.
+- The taker pays for all of its ancestors as if they had paid nothing. Behind a chain of 20 swaps, that is ten times the usual fee.
+- A quote that names its rate takes only mined coins. Tokens that were just bought could then not be sold to it, and the default rate could still be evaded.

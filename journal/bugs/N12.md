@@ -1,10 +1,13 @@
 # N12: an offer whose output was spent as plain coin can stay in the book
 
-- **State:** open
-- **Test:** `crates/market/tests/market/trading/faults.rs::an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown`
+- **State:** fixed
+- **Test:** `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown`
 - **Found by:** a model that read the project's journal and docs
 
-The ledger does not show a plain spend. Providers spread a proof only if they see it in a new block while the offer is listed, and only up to 8 KB.
-Their full nodes can't find an older spend without an index.
+The ledger does not show a plain spend. Providers spread a proof only if they saw the spend in a new block while the offer was listed.
 
-Nobody pays for such an offer. A preview and an order both ask the providers first, pass it over and hide it. No fix was tried.
+After each block a provider now asks its full node about the offers that are new to it. For one that is spent, it finds the block in the index that wallets
+search, and spreads the proof. That costs one `gettxout` for each offer, and one block's reading for each spent one.
+
+A proof of over 8 KB fits no listing, and a block that every provider has pruned gives none. Nobody pays for such an offer: a preview and an order both ask the
+providers first, pass it over and hide it.

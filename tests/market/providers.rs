@@ -2,12 +2,15 @@
 
 use bitcoin::BlockHash;
 use kestrel_basechain::{Config, Order, Process};
+use kestrel_liars::Liar;
 use kestrel_market::api::Traded;
+use kestrel_node::Hooks;
+use kestrel_scenario::{Lie, Lying};
 use kestrel_traffic::Load;
 use kestrel_wallet::api::{Activity, Addresses, State};
 use serde_json::{Value, json};
 
-use crate::bench::{Bench, eventually, rpc};
+use crate::bench::{Bench, eventually, key, rpc};
 use crate::floor::Floor;
 
 /// Gives `to` the blocks of `from` above the height of `fork`.
@@ -70,9 +73,12 @@ fn nobody_signs_on_the_word_of_a_provider_that_is_behind() {
     floor.await_mempool(1);
     [&mut rival, &mut buyer].into_iter().for_each(|it| it.lose_power());
 
-    // Its full node has not seen the rival's purchase, and so calls the offer unspent.
-    let behind = bench.provider_with(1, bench.config("p1"), rpc(&stuck), bench.hooks());
+    // Its full node has not seen the rival's purchase, and it signs no newer block.
+    let liar = Liar::new(bench.network.id(), bench.network.mark, Some((1, key(1))));
+    let (switch, hooks) = (liar.switch(), Hooks { tap: Box::new(liar), ..bench.hooks() });
+    let behind = bench.provider_with(1, bench.config("p1"), rpc(&stuck), hooks);
     bench.expect_current(&behind);
+    switch.set(Some(Lying { lies: vec![Lie::Frozen], toward: 1.0, together: false, plot: 1 }));
     bench.mine(Order { mempool: false, ..Order::extend(8, Load::EMPTY) });
     buyer.start();
     buyer.expect_book(&[(100, 100_000)], &[]);

@@ -113,6 +113,8 @@ pub(crate) const BOOK_LOAD_WAIT: Duration = ms(3_000);
 /// How long a host has to take a maker in, and how long a sheet waits to name it beside others.
 pub(crate) const LODGE_TIMEOUT: Duration = ms(2_000);
 pub(crate) const LODGE_GRACE: Duration = ms(300);
+/// A maker tells its node at most this often that it needs a host.
+pub(crate) const HOST_REMINDER: Duration = ms(10_000);
 /// Takers' calls that a host has open with one maker, and how long each may take. The maker may
 /// have to ask providers.
 pub(crate) const CALLS_AT_MAKER: usize = 12;

@@ -248,6 +248,11 @@ impl Handle {
         let _ = self.0.requests.send(Request::Command(Command::Dissent { block })).await;
     }
 
+    /// Has the node keep a peer through which takers can reach its quotes.
+    pub(crate) async fn want_host(&self) {
+        let _ = self.0.requests.send(Request::Command(Command::WantHost)).await;
+    }
+
     /// Gives a provider's machine what it signs for wallets about this block.
     pub async fn annex(&self, block: BlockId, annex: Annex) {
         let _ = self.0.requests.send(Request::Command(Command::Annex { block, annex })).await;

@@ -173,6 +173,9 @@ pub enum Command {
     /// A swap is about to be signed. The node asks for a provider's new statement, and is unsynced if
     /// none comes within [`ROUND_DEADLINE`](crate::limits::ROUND_DEADLINE).
     HearProvider,
+    /// The wallet has live quotes, whose takers come through a peer that anyone can dial. The node
+    /// keeps one for [`HOST_KEPT_FOR`](crate::limits::HOST_KEPT_FOR).
+    WantHost,
     /// The provider's full node rejected this block.
     Dissent { block: BlockId },
     /// Answers [`Event::Prove`] with the front of the span's run, which has its proofs. `None` if proving failed.

@@ -211,6 +211,8 @@ pub(crate) const QUEUED_ANSWER_BYTES: usize = 8_000_000;
 
 /// Relays that a lite node dials.
 pub const OUTBOUND_RELAYS: usize = 8;
+/// How long a maker keeps a dialable peer after it has last asked for one.
+pub const HOST_KEPT_FOR: Duration = Duration::from_secs(900);
 /// With fewer outbound peers than this, a node that was turned away counts as needy.
 pub(crate) const NEEDY_BELOW: usize = 3;
 /// A needy node with no relay may stretch a host's places this many times, one with one relay half

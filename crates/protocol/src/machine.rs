@@ -443,6 +443,7 @@ impl Machine {
                 self.alarms.review.ring();
             }
             Command::HearProvider => self.check.want_contact(self.out.now),
+            Command::WantHost => self.dialler.want_host(self.out.now),
             Command::Dissent { block } => {
                 self.signer.iter_mut().for_each(|signer| signer.on_rejected(block));
                 self.alarms.review.ring();

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use kestrel_protocol::{Callee, PeerId, Service, Target};
 
-use super::Turn;
-use crate::limits::{LODGE_GRACE, LODGE_TIMEOUT, MAX_ROUTES};
+use super::{Effect, Turn};
+use crate::limits::{HOST_REMINDER, LODGE_GRACE, LODGE_TIMEOUT, MAX_ROUTES};
 use crate::message::{Call, Slot, encode};
 use crate::{Host, Route};
 
@@ -18,6 +18,8 @@ pub(super) struct Hosts {
     lodging: Vec<Lodging>,
     /// The peers that did not take this maker in. They are not asked again until the next rotation.
     refused: BTreeSet<PeerId>,
+    /// When the node is next told to keep a dialable peer.
+    next_reminder: Duration,
 }
 
 struct Lodging {
@@ -31,6 +33,10 @@ impl Hosts {
     /// Keeps the maker lodged among the peers that its node dialled, and gives the routes to it.
     /// They are pending for a moment while hosts answer, so that one sheet can name them all.
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<Vec<Route>> {
+        if self.next_reminder <= turn.now() {
+            self.next_reminder = turn.now() + HOST_REMINDER;
+            turn.emit(Effect::WantHost);
+        }
         let dialled = &turn.situation.dialled;
         self.lodged.retain(|(peer, _)| dialled.iter().any(|(its, _)| its == peer));
         self.lodging.retain(|&Lodging { call, since, peer, route }| {

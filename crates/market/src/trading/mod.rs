@@ -69,6 +69,8 @@ pub enum Effect {
     Reply { caller: u64, body: Option<Vec<u8>> },
     /// Give this to [`Gossip::publish`].
     Publish(Listing),
+    /// Give the machine [`Command::WantHost`](kestrel_protocol::Command::WantHost).
+    WantHost,
     /// An [order](Trading::order) is over.
     Traded { order: u64, result: Result<Box<Traded>, OrderError> },
     /// A [wait](Trading::drain) is over.

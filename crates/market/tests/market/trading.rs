@@ -74,6 +74,7 @@ struct Floor {
     effects: BTreeMap<(Duration, usize), (usize, Effect)>,
     emitted: usize,
     drained: Vec<Duration>,
+    hosts_wanted: usize,
     /// The node and the call behind each caller's number, and the host that took it.
     callers: Vec<(usize, u64, usize)>,
     results: Vec<Result<Box<Traded>, OrderError>>,
@@ -125,6 +126,7 @@ impl Floor {
             nodes,
             hosts,
             hosts_are_providers: false,
+            hosts_wanted: 0,
             liar: None,
             is_gossiping,
             now,
@@ -290,6 +292,7 @@ impl Floor {
             }
             Effect::Traded { result, .. } => self.results.push(result),
             Effect::Drained { .. } => self.drained.push(self.now),
+            Effect::WantHost => self.hosts_wanted += 1,
             Effect::Cancelled { .. } => {}
         }
     }

@@ -7,14 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_market::api::{Order, Traded};
 use kestrel_market::{Effect, OrderError, Situation, Trading};
-use kestrel_protocol::{Callee, PeerId, Service, Target};
+use kestrel_protocol::limits::MAX_LAG;
+use kestrel_protocol::{Callee, PeerId, Service, Standing, Target};
 use kestrel_wallet::Side;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use super::under_way::Slot;
 use super::{Market, lock};
-use crate::Call;
+use crate::{Call, Handle};
 
 type Outcome = Result<Box<Traded>, OrderError>;
 /// The way back to an order's client, and the order's place among those at work.
@@ -144,13 +145,7 @@ impl Driver {
                 Effect::Ask { call, to, service, body } => {
                     let shared = self.market.0.clone();
                     tokio::spawn(async move {
-                        let mut answer = shared.handle.ask(to, service, body.into()).await;
-                        // A signature waits for the word on coins, which also shows that the node is not cut off.
-                        if let (Callee::Provider(provider), Service::Wallet) = (to, service)
-                            && !shared.purse.is_current(provider).await
-                        {
-                            answer = None;
-                        }
+                        let answer = ask(&shared.handle, to, service, body.into()).await;
                         let _ = shared.trading.send(Input::Answered(call, answer));
                     });
                 }
@@ -162,6 +157,7 @@ impl Driver {
                 Effect::Drained { waiter } => {
                     _ = self.waiters.remove(&waiter).map(|it| it.send(()))
                 }
+                Effect::WantHost => self.market.0.handle.want_host().await,
                 Effect::Publish(listing) => listings.push(listing),
                 Effect::Traded { order, result } => {
                     self.orders.remove(&order).map(|(reply, slot)| {
@@ -182,4 +178,17 @@ impl Driver {
             self.market.publish(listings).await;
         }
     }
+}
+
+/// Makes a call. A provider's word on coins releases a signature, and so counts only if the provider
+/// is current. One that is behind has missed spends, and does not show that the node hears the chain.
+async fn ask(handle: &Handle, to: Callee, service: Service, body: Bytes) -> Option<Bytes> {
+    let height = handle.view().block().height;
+    let answer = handle.ask(to, service, body).await?;
+    let (Callee::Provider(id), Service::Wallet) = (to, service) else { return Some(answer) };
+    let report = handle.report().await?;
+    let provider = report.providers.get(usize::from(id))?;
+    // A provider that has just fallen behind keeps its standing until it has had time to dissent.
+    let is_near = provider.tip?.height + MAX_LAG >= height;
+    (is_near && provider.standing == Standing::Current).then_some(answer)
 }

@@ -68,13 +68,10 @@ async fn deliver(
     None
 }
 
-impl Purse {
-    /// Whether a provider is up to date. One that lacks the newest blocks refuses all that spends from
-    /// them, and calls unspent what they spend.
-    pub(crate) async fn is_current(&self, provider: ProviderId) -> bool {
-        let standing = self.look(|_, reports| Some(reports.get(usize::from(provider))?.standing));
-        standing.await.flatten() == Some(Standing::Current)
-    }
+/// Whether a provider is up to date. One that lacks the newest blocks refuses all that spends from them.
+async fn is_current(purse: &Purse, provider: ProviderId) -> bool {
+    let standing = purse.look(|_, reports| Some(reports.get(usize::from(provider))?.standing));
+    standing.await.flatten() == Some(Standing::Current)
 }
 
 /// Tells the wallet whenever the balance of the answers so far tips. A lie is quicker than the truth,
@@ -90,7 +87,7 @@ async fn tally(purse: Purse, txid: Txid, mut answers: JoinSet<(ProviderId, Optio
         match answer {
             Ok(Some(Ok((_, Some(Answer::Accepted))))) => accepted += 1,
             Ok(Some(Ok((provider, Some(Answer::Rejected(reason))))))
-                if purse.is_current(provider).await =>
+                if is_current(&purse, provider).await =>
             {
                 rejections.push(reason)
             }

@@ -397,6 +397,7 @@ impl Marketplace {
                     commands.push((delay, Command::Ask { call, to, service, body }));
                 }
                 Effect::Reply { caller, body } => commands.push((delay, self.reply(caller, body))),
+                Effect::WantHost => commands.push((delay, Command::WantHost)),
                 Effect::Publish(listing) => self.listings.push(listing),
                 Effect::Traded { order, result } => ended.push((order, result)),
                 Effect::Cancelled { .. } | Effect::Drained { .. } => {}

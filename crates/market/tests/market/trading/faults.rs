@@ -328,13 +328,17 @@ fn one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist() {
 }
 
 #[test]
-#[should_panic(expected = "open bug N31")]
-fn a_maker_with_no_dialable_peer_can_be_traded_with() {
+fn a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes() {
     let mut floor = Floor::new();
-    floor.nodes[MAKER].dialled = 0;
-    floor.turn(MAKER);
-    floor.run(seconds(5.0));
-    assert!(floor.order(purchase(100, 10_000)).is_ok(), "open bug N31");
+    let asks_again = |floor: &mut Floor| {
+        let before = floor.hosts_wanted;
+        floor.run(seconds(60.0));
+        floor.mine();
+        floor.hosts_wanted > before
+    };
+    assert!(asks_again(&mut floor));
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    assert!(!asks_again(&mut floor));
 }
 
 #[test]

@@ -24,13 +24,13 @@ pub(crate) use self::holders::{Need, Urgency};
 use self::introductions::Introductions;
 pub(crate) use self::introductions::Lineage;
 use self::providers::ProviderVisits;
-use self::relays::{RelaySearch, release_dialable};
+use self::relays::RelaySearch;
 use self::rescue::Rescue;
 use super::download::Scheduler;
 use super::peer::{Errand, Kind, Peer};
 use super::peers::Peers;
 use crate::check::roster::Roster;
-use crate::limits::{FIRST_RETRY, NEEDY_BELOW};
+use crate::limits::{FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW};
 use crate::timing::{Alarm, Backoff, Lateness};
 use crate::{Contact, PeerId, ProviderId, Reach, Target};
 
@@ -158,7 +158,7 @@ impl Dialler {
             }
             Needs::Lite(progress) => {
                 if plan.is_empty() {
-                    release_dialable(view, progress, plan);
+                    relays.release_dialable(view, progress, plan);
                 }
                 let expected = plan.is_empty().then(|| introductions.plan(view, plan, book));
                 if let Some(expected) = expected.filter(|_| plan.is_empty()) {
@@ -182,7 +182,7 @@ impl Dialler {
     /// If the node may ask for a place over a relay's usual cap, how many relays it has or has asked
     /// for in that way.
     pub fn neediness(&self, peers: &Peers) -> Option<u8> {
-        let relays = peers.outbound(Kind::Relay);
+        let relays = if self.relays.lacks_host(peers) { 0 } else { peers.outbound(Kind::Relay) };
         let is_pending =
             |peer: &Peer| peer.was_needy && peer.is_joining_relay() && !peer.is_greeted();
         let pending = peers.chosen().filter(|(_, peer)| is_pending(peer)).count();
@@ -197,6 +197,10 @@ impl Dialler {
     /// A host that this node dialled has become a lasting peer.
     pub fn on_joined(&mut self, peer: &Peer) {
         self.introductions.on_joined(peer);
+    }
+
+    pub fn want_host(&mut self, now: Duration) {
+        self.relays.host_until = Some(now + HOST_KEPT_FOR);
     }
 
     /// The cross-check wants this provider's answer to a new nonce.

@@ -1,5 +1,7 @@
 //! Keeps a node's outbound relays up to strength, with dialable ones until punched ones take over.
 
+use std::time::Duration;
+
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::providers::ProviderVisits;
@@ -10,6 +12,7 @@ use crate::limits::{
     TURNS_PER_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
+use crate::net::peers::Peers;
 use crate::timing::{Allowance, Backoff};
 use crate::{Reach, Target};
 
@@ -17,6 +20,8 @@ use crate::{Reach, Target};
 pub(super) struct RelaySearch {
     /// A dialable relay refused this node or could not be reached.
     pub was_turned_away: bool,
+    /// Until then the node needs one dialable peer, however many punched ones it has.
+    pub host_until: Option<Duration>,
     /// Dials for a lasting relay, by a node that has a few already and by one that has not.
     joins: Allowance,
     needy_joins: Allowance,
@@ -27,6 +32,10 @@ pub(super) struct RelaySearch {
 impl RelaySearch {
     pub fn on_wake(&mut self) {
         (self.was_turned_away, self.backoff) = (false, Backoff::NEW);
+    }
+
+    pub fn lacks_host(&self, peers: &Peers) -> bool {
+        self.host_until.is_some() && peers.punched() >= NEEDY_BELOW && hosts(peers) == 0
     }
 
     /// `introductions` counts the relays that the node expects to be introduced to.
@@ -43,13 +52,18 @@ impl RelaySearch {
         if relays >= OUTBOUND_RELAYS || punched >= PUNCHED_RELAYS {
             release_providers(view, plan);
         }
-        if relays >= OUTBOUND_RELAYS {
+        self.host_until.take_if(|until| *until <= now);
+        let (relays, introductions, wanted) = match self.lacks_host(peers) {
+            true => (0, 0, 1),
+            false => (relays, introductions, OUTBOUND_RELAYS),
+        };
+        if relays >= wanted {
             return self.backoff.succeeded();
         }
         let slow = view.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL);
         let joining = peers.chosen().filter(|(_, it)| it.is_joining_relay() && !it.is_greeted());
         let prompt = joining.filter(|(_, it)| !plan.alarm.reached(now, it.since + slow)).count();
-        if relays + prompt + introductions >= OUTBOUND_RELAYS || !plan.is_empty() {
+        if relays + prompt + introductions >= wanted || !plan.is_empty() {
             return;
         }
         while !book.is_empty() {
@@ -84,22 +98,32 @@ impl RelaySearch {
             providers.visit_some(view, plan, 1, Errand::Join);
         }
     }
+
+    /// Dialable relays are scarce, and some nodes can reach no others. So a node that has punched ones
+    /// gives back the places that it took in need, and those that it can spare, once it has caught up.
+    pub fn release_dialable(&self, view: &View, progress: Progress, plan: &mut Plan) {
+        let is_last_host = self.host_until.is_some() && hosts(view.peers) <= 1;
+        if progress.is_far_behind || view.peers.punched() < NEEDY_BELOW || is_last_host {
+            return;
+        }
+        let dialable = || {
+            let members = view.peers.chosen().filter(|(_, peer)| peer.is_member());
+            members.filter(|(_, peer)| matches!(peer.dialled, Some(Target::Relay(_))))
+        };
+        let is_spare = view.peers.outbound(Kind::Relay) > OUTBOUND_RELAYS;
+        let taken_in_need =
+            dialable().find(|(_, it)| it.was_needy && it.said.reach == Reach::Punched);
+        let released = taken_in_need.or_else(|| is_spare.then(|| dialable().choose(plan.rng))?);
+        plan.actions.extend(released.map(|(id, _)| Action::Close(id)));
+    }
 }
 
-/// Dialable relays are scarce, and some nodes can reach no others. So a node that has punched ones
-/// gives back the places that it took in need, and those that it can spare, once it has caught up.
-pub(super) fn release_dialable(view: &View, progress: Progress, plan: &mut Plan) {
-    if progress.is_far_behind || view.peers.punched() < NEEDY_BELOW {
-        return;
-    }
-    let dialable = || {
-        let members = view.peers.chosen().filter(|(_, peer)| peer.is_member());
-        members.filter(|(_, peer)| matches!(peer.dialled, Some(Target::Relay(_))))
-    };
-    let is_spare = view.peers.outbound(Kind::Relay) > OUTBOUND_RELAYS;
-    let taken_in_need = dialable().find(|(_, it)| it.was_needy && it.said.reach == Reach::Punched);
-    let released = taken_in_need.or_else(|| is_spare.then(|| dialable().choose(plan.rng))?);
-    plan.actions.extend(released.map(|(id, _)| Action::Close(id)));
+/// The lasting peers that this node has dialled, and that anyone else can dial too.
+fn hosts(peers: &Peers) -> usize {
+    let members = peers.chosen().filter(|(_, peer)| peer.is_member());
+    members
+        .filter(|(_, it)| matches!(it.dialled, Some(Target::Relay(_) | Target::Provider(_))))
+        .count()
 }
 
 /// The first nodes of a network stay with every provider. Once they have relays they make room,

@@ -332,6 +332,45 @@ fn a_node_starts_with_dialable_relays_and_gives_most_back_once_it_has_punched_on
 }
 
 #[test]
+fn a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it() {
+    let (mut node, dialable) = Rig::behind_router(&[1, 2, 3, 4, 5, 6, 7, 8].map(host));
+    let mut others = (10..).map(host);
+    node.introduce_all(&mut others);
+    node.dials.clear();
+    dialable.iter().for_each(|&peer| drop(node.give(Input::Closed { peer })));
+    // Answers the next dial for a dialable relay, and says whether the node claimed to be in need.
+    let mut referred = (100..).map(host);
+    let mut next_dial = |node: &mut Rig, admission| {
+        let (peer, address) = (0..200).find_map(|_| {
+            let is_relay = |(_, to): &(PeerId, Target)| matches!(to, Target::Relay(_));
+            let Some(at) = node.dials.iter().rposition(is_relay) else {
+                for peer in node.take(&Message::GetPeers) {
+                    node.hear(peer, Message::Peers(referred.next().into_iter().collect()));
+                }
+                node.now += Duration::from_millis(100);
+                node.give(Input::Tick);
+                return None;
+            };
+            let (peer, Target::Relay(address)) = node.dials.remove(at) else { return None };
+            Some((peer, address))
+        })?;
+        node.give(Input::Secured { peer, link: quic(contact(address)) });
+        let sent = node.give(Input::Connected { peer });
+        let is_needy = matches!(sent.first(), Some(Message::Hello(it)) if it.needy.is_some());
+        node.hear(peer, welcome(admission, &[referred.next().unwrap()], seen()));
+        Some((peer, is_needy))
+    };
+    assert!((0..2).all(|_| !next_dial(&mut node, Admission::Visitor).unwrap().1));
+
+    node.give(Input::Command(Command::WantHost));
+    assert!((0..3).any(|_| next_dial(&mut node, Admission::Visitor).unwrap().1));
+    let (kept, is_needy) = next_dial(&mut node, Admission::Admitted).unwrap();
+    node.now += Duration::from_secs(1);
+    node.give(Input::Tick);
+    assert!(is_needy && !node.closed.contains(&kept));
+}
+
+#[test]
 fn a_dialable_relay_keeps_its_places_for_nodes_that_can_reach_nobody_else() {
     let (mut relay, mut callers) = (Rig::dialable(), (1..).map(host));
     let mut fill = |relay: &mut Rig, profile, needy| -> Vec<PeerId> {
