@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 19 open, 9 no fix possible, 5 not a bug, 221 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 18 open, 9 no fix possible, 5 not a bug, 224 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -11,16 +11,15 @@ The index of every known bug: 19 open, 9 no fix possible, 5 not a bug, 221 fixed
 | K14 | open | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_the_makers_owner_locks_it_during_the_swap` |
 | K15 | open | [K15.md](bugs/K15.md) | `crates/wallet/tests/trading/claims.rs::a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
-| N12 | open | [N12.md](bugs/N12.md) | `crates/market/tests/market/trading/faults.rs::an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown` |
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N17 | open | [N17.md](bugs/N17.md) | `lab/model/tests/overload.rs::a_crowd_drains_on_thin_uplinks_under_fast_blocks` |
 | N18 | open | [N18.md](bugs/N18.md) | `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures.rs::a_provider_that_is_a_block_late_is_not_visited` |
-| N31 | open | [N31.md](bugs/N31.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_no_dialable_peer_can_be_traded_with` |
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | full-book-quote-reads-open | open | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults.rs::a_quote_that_only_others_books_have_no_room_for_reads_paused` |
+| large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
 | outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share` |
 | put-back-folder-forgets-a-key | open | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/payments.rs::a_key_holds_though_an_older_folder_is_put_back` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
@@ -80,6 +79,7 @@ The index of every known bug: 19 open, 9 no fix possible, 5 not a bug, 221 fixed
 | N9 | fixed | [N9.md](bugs/N9.md) | `crates/wallet/tests/trading/cheating.rs::a_reorganisation_at_each_step`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends` |
 | N10 | fixed | [N10.md](bugs/N10.md) | `crates/wallet/tests/trading/guesses.rs::tokens_are_not_called_a_receipt_before_the_search_has_shown_who_paid` |
 | N11 | fixed | [N11.md](bugs/N11.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_payment_to_an_offers_key_is_never_listed_as_an_offer_though_a_provider_is_dead` |
+| N12 | fixed | [N12.md](bugs/N12.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown` |
 | N13 | fixed | [N13.md](bugs/N13.md) | `crates/wallet/tests/trading/disk_faults.rs::an_order_is_saved_and_sent_exactly_if_its_reply_says_so` |
 | N15 | fixed | [N15.md](bugs/N15.md) | `tests/market/limits.rs::a_restore_takes_the_backup_of_a_swollen_wallet` |
 | N19 | fixed | [N19.md](bugs/N19.md) | `crates/store/tests/store/snapshots.rs::a_rest_after_a_burst_leaves_its_sorting_to_a_task` |
@@ -88,6 +88,7 @@ The index of every known bug: 19 open, 9 no fix possible, 5 not a bug, 221 fixed
 | N22 | fixed | [N22.md](bugs/N22.md) | `crates/node/src/net/quic/tests.rs::one_address_that_is_shed_keeps_only_itself_off_quic` |
 | N23 | fixed | [N23.md](bugs/N23.md) | `crates/protocol/src/net/directory/listings.rs::a_network_group_is_drawn_no_more_often_for_having_many_addresses` |
 | N28 | fixed | [N28.md](bugs/N28.md) | `crates/node/src/net/mapping/router.rs::no_port_is_taken_that_would_outlive_a_crash_for_good` |
+| N31 | fixed | [N31.md](bugs/N31.md) | `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes` |
 | N33 | fixed | [N33.md](bugs/N33.md) | `crates/wallet/tests/trading/claims.rs::no_reorganisation_however_deep_overfills_a_quote`, `crates/wallet/tests/trading/making.rs::a_quote_sells_out_although_the_output_of_its_failed_fill_is_gone` |
 | N34 | fixed | [N34.md](bugs/N34.md) | `crates/wallet/tests/trading/disk_faults.rs::the_seed_a_backup_and_the_history_need_no_write` |
 | barred-majority-stays-barred | fixed | [barred-majority-stays-barred.md](bugs/barred-majority-stays-barred.md) | `crates/protocol/tests/rules/votes.rs::a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up` |
@@ -200,6 +201,7 @@ The index of every known bug: 19 open, 9 no fix possible, 5 not a bug, 221 fixed
 | provider-init-breaks-relative-paths | fixed | [provider-init-breaks-relative-paths.md](bugs/provider-init-breaks-relative-paths.md) | `tests/operator/init.rs::a_second_init_changes_only_what_it_is_given` |
 | provider-init-keeps-old-snapshot | fixed | [provider-init-keeps-old-snapshot.md](bugs/provider-init-keeps-old-snapshot.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | provider-keeps-proven-ledger | fixed | [provider-keeps-proven-ledger.md](bugs/provider-keeps-proven-ledger.md) | `crates/provider/tests/together/release.rs::a_provider_in_a_lite_nodes_folder_replays_the_blocks_that_came_by_proof` |
+| provider-lists-cancelled-offer | fixed | [provider-lists-cancelled-offer.md](bugs/provider-lists-cancelled-offer.md) | `tests/market/providers.rs::an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it` |
 | put-back-folder-fills-quote-again | fixed | [put-back-folder-fills-quote-again.md](bugs/put-back-folder-fills-quote-again.md) | `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign`, `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purchase` |
 | put-back-folder-forgets-a-withdrawal | fixed | [put-back-folder-forgets-a-withdrawal.md](bugs/put-back-folder-forgets-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since` |
 | put-back-folder-opens-other-wallet | fixed | [put-back-folder-opens-other-wallet.md](bugs/put-back-folder-opens-other-wallet.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_that_is_put_back_over_a_replaced_wallet_opens_unless_it_is_the_replaced_one`, `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_over_a_replaced_journal_is_noticed` |

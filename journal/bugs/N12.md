@@ -9,5 +9,4 @@ The ledger does not show a plain spend. Providers spread a proof only if they sa
 After each block a provider now asks its full node about the offers that are new to it. For one that is spent, it finds the block in the index that wallets
 search, and spreads the proof. That costs one `gettxout` for each offer, and one block's reading for each spent one.
 
-A proof of over 8 KB fits no listing, and a block that every provider has pruned gives none. Nobody pays for such an offer: a preview and an order both ask the
-providers first, pass it over and hide it.
+What is left is [large-spend-leaves-offer-listed](large-spend-leaves-offer-listed.md).

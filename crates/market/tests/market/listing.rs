@@ -6,7 +6,7 @@ use kestrel_market::limits::{OFFER_BLOCKS, RENEWAL_BLOCKS};
 use kestrel_market::{Book, Gossip, Listing, WholeBlock};
 use kestrel_wallet::{Ledger, Side};
 
-use crate::cheat::Cheat;
+use crate::cheat::{Cheat, build, output, prevout};
 use crate::stock::{Stock, network};
 use crate::trader::market;
 
@@ -103,4 +103,22 @@ fn proof_of_a_plain_spend_drops_an_offer_for_as_long_as_its_block_stands() {
 
     world.reorganise(1, Vec::new());
     assert_eq!(list(&mut gossip, &world.shown(), &listings), 2);
+}
+
+#[test]
+#[should_panic(expected = "open bug large-spend-leaves-offer-listed")]
+fn an_offer_that_a_large_transaction_has_spent_is_not_shown() {
+    let (mut world, mut seller, _) = market();
+    let ((_, offer), cheat) = (seller.list(&mut world, 400, 50_000), Cheat::new(&seller));
+    let coin = cheat.coin(&world);
+    let outputs = vec![output(3_000, &prevout(&world, coin).script_pubkey); 300];
+    let spend = cheat.sign(&world, build(&[offer.outpoint, coin], outputs));
+    world.mine_only(vec![spend]);
+    let (shown, tip, mut gossip) = (world.shown(), world.shown().block(), gossip(100));
+    gossip.publish(Listing::offer(offer, tip.height), &shown, Duration::ZERO);
+    let block =
+        WholeBlock::new(&world.base.raw_block(&tip.hash).unwrap(), tip.height, world.network.mark);
+    let proof = gossip.book().spends_in(&block.unwrap()).remove(0);
+    gossip.publish(proof, &shown, Duration::ZERO);
+    assert!(asks(&mut gossip, &shown).is_empty(), "open bug large-spend-leaves-offer-listed");
 }
