@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 18 open, 9 no fix possible, 5 not a bug, 224 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 20 open, 9 no fix possible, 5 not a bug, 224 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -19,9 +19,11 @@ The index of every known bug: 18 open, 9 no fix possible, 5 not a bug, 224 fixed
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures.rs::a_provider_that_is_a_block_late_is_not_visited` |
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | full-book-quote-reads-open | open | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults.rs::a_quote_that_only_others_books_have_no_room_for_reads_paused` |
+| hidden-batch-reads-as-receipt | open | [hidden-batch-reads-as-receipt.md](bugs/hidden-batch-reads-as-receipt.md) | `crates/wallet/tests/trading/figures.rs::other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
 | outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share` |
 | put-back-folder-forgets-a-key | open | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/payments.rs::a_key_holds_though_an_older_folder_is_put_back` |
+| slow-search-announces-kept-deposit-reorged | open | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | K13 | no fix possible | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |

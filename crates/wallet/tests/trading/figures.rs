@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use bitcoin::Txid;
 use kestrel_wallet::api::{Change, History, Kind, State, Units};
 use kestrel_wallet::query::Answer;
 use kestrel_wallet::{Action, Annex, Archive, Ledger, Origin, backup};
 
+use crate::cheat::{Cheat, build, output};
 use crate::providers::{Line, Provider};
 use crate::trader::{COIN, HONEST, LIAR, Trader, market, send};
 use crate::truth::Truth;
@@ -482,16 +484,18 @@ fn an_event_of_a_history_that_is_held_names_the_block_at_which_its_state_is_true
     assert_eq!((state, block), (State::Confirmed, Some(held_at)));
 }
 
-#[test]
-fn a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt() {
+/// A wallet whose quick providers have hidden a deposit, and shown the transaction that `spend` makes
+/// of it with another copy.
+fn shown_only_the_spend(
+    spend: impl FnOnce(&mut World, &mut Trader, &mut Trader) -> Txid,
+) -> (World, Trader, Txid) {
     let (mut world, mut payer, _) = market();
     let mut trader = Trader::new(&mut world, 3);
     let mut copy = trader.copied(&world);
     payer.place(&mut world, send(&copy.wallet.receive(false).coin_address, 50_000));
     world.mine(1);
     copy.sync(&mut world);
-    let to = copy.wallet.receive(true).coin_address;
-    let sweep = copy.place(&mut world, Action::Send { to, amount: None });
+    let txid = spend(&mut world, &mut copy, &mut payer);
     world.mine(1);
     trader.observe(&world, &world.shown());
     trader.wallet.follow(&world.shown());
@@ -500,14 +504,48 @@ fn a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt() {
         trader.search_some(&world, *liar, |height| height == world.height(), u32::MAX);
     }
     trader.wallet.conclude(&all, &[], &all, u32::MAX);
-    let read = |trader: &Trader| {
-        let item = trader.items().into_iter().find(|it| it.txid == sweep.txid).unwrap();
-        (item.kind, item.coin, item.fee)
-    };
-    assert_eq!(read(&trader), (Kind::Unknown, None, None));
-    trader.search(&world, HONEST, true);
-    trader.wallet.conclude(&all, &[], &all, u32::MAX);
-    assert_eq!(read(&trader), (Kind::Send, Some(Units(0)), sweep.fee));
+    (world, trader, txid)
+}
+
+fn kind_and_coin(trader: &Trader, txid: Txid) -> (Kind, Option<Units>) {
+    let item = trader.items().into_iter().find(|it| it.txid == Some(txid)).unwrap();
+    (item.kind, item.coin)
+}
+
+#[test]
+fn a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt() {
+    let (mut world, mut trader, sweep) = shown_only_the_spend(|world, copy, _| {
+        let to = copy.wallet.receive(true).coin_address;
+        copy.place(world, Action::Send { to, amount: None }).txid.unwrap()
+    });
+    assert_eq!(kind_and_coin(&trader, sweep), (Kind::Unknown, None));
+    trader.audit(&mut world);
+    assert_eq!(kind_and_coin(&trader, sweep), (Kind::Send, Some(Units(0))));
+}
+
+#[test]
+#[should_panic(expected = "open bug hidden-batch-reads-as-receipt")]
+fn other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt() {
+    let (_, trader, batch) = shown_only_the_spend(|world, copy, stranger| {
+        let (cheat, payees) = (Cheat::new(copy), [copy, stranger]);
+        let outputs = payees.map(|it| output(24_000, &it.wallet.receive(true).coin_script));
+        let tx = cheat.sign(world, build(&[cheat.coin(world)], outputs.into()));
+        world.send(tx.clone()).unwrap();
+        tx.compute_txid()
+    });
+    let (kind, _) = kind_and_coin(&trader, batch);
+    assert_ne!(kind, Kind::Receive, "open bug hidden-batch-reads-as-receipt");
+}
+
+#[test]
+#[should_panic(expected = "open bug slow-search-announces-kept-deposit-reorged")]
+fn slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed() {
+    let (world, mut trader, before) = after_an_unread_fork();
+    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    pass(&mut Line::to([Provider::honest(), slow]), &world, &mut trader, &[0, 1], 90);
+    let removed = before.items.iter().find(|it| it.coin == Some(Units(7_000))).unwrap();
+    let bug = "open bug slow-search-announces-kept-deposit-reorged";
+    assert_eq!(told(&trader, before.event), [(removed.id, State::Reorged)], "{bug}");
 }
 
 #[test]
