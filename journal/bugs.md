@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 20 open, 9 no fix possible, 5 not a bug, 224 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 21 open, 9 no fix possible, 6 not a bug, 224 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -18,6 +18,7 @@ The index of every known bug: 20 open, 9 no fix possible, 5 not a bug, 224 fixed
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures.rs::a_provider_that_is_a_block_late_is_not_visited` |
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
+| fast-blocks-outrun-rounds | open | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
 | full-book-quote-reads-open | open | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults.rs::a_quote_that_only_others_books_have_no_room_for_reads_paused` |
 | hidden-batch-reads-as-receipt | open | [hidden-batch-reads-as-receipt.md](bugs/hidden-batch-reads-as-receipt.md) | `crates/wallet/tests/trading/figures.rs::other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
@@ -36,6 +37,7 @@ The index of every known bug: 20 open, 9 no fix possible, 5 not a bug, 224 fixed
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
 | left-fork-snapshots | not a bug | [left-fork-snapshots.md](bugs/left-fork-snapshots.md) | `lab/scenario/tests/checker/promises.rs::a_snapshot_on_the_winning_fork_shows_that_a_node_has_left_the_other` |
 | refused-genesis-keeps-its-deposit | not a bug | [refused-genesis-keeps-its-deposit.md](bugs/refused-genesis-keeps-its-deposit.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
+| repaired-provider-takes-a-minute | not a bug | [repaired-provider-takes-a-minute.md](bugs/repaired-provider-takes-a-minute.md) | `scenarios/all-lie.toml` |
 | throttled-udp-delays-sync | not a bug | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | none |
 | unbudgeted-fill-stays-open | not a bug | [unbudgeted-fill-stays-open.md](bugs/unbudgeted-fill-stays-open.md) | `crates/wallet/tests/trading/random_market.rs::an_owner_can_end_a_fill_that_the_fee_budget_cannot` |
 | G1 | fixed | [G1.md](bugs/G1.md) | `crates/market/tests/market/trading/faults.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |

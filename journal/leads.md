@@ -3,8 +3,6 @@
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
 - If a full node that replaces nothing refuses the cancellation of a payment from a removed deposit, the wallet takes the deposit for missing although the mempool holds it. A random test then paid from a coin that an offer's cancellation had, and providers refused that payment.
-- A repaired, blamed provider took up to 57 s to bring nodes back, where the manual allows 55 s.
-- With one of two providers down and a block every 4 s, a node is often unsynced.
 - One node of a recorded load died of a SIGHUP. No code of Kestrel sends or handles that signal, so it is a crash like any other. The kernel sends it to an orphaned process group that has a stopped member, and that load paused nodes.
 
 Not tried: disk faults while a false release's ledger is discarded, `outcome_unknown` while a wallet is made or replaced, an upgrade in the middle of a live swap, and false proofs on real nodes.

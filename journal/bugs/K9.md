@@ -9,6 +9,7 @@ After an outage, the failure of a visit that was lost in that outage also let th
 A provider that missed a round used to have no say on later blocks either: see [N4](N4.md).
 
 **The cost.** One provider that hangs, drops packets or signs a block without giving its header now delays every start and wake by 8 to 10 s, where it took 1.5 s. One that refuses calls delays none.
+With one of 14 paused, 100 modelled nodes started in 8.0 s, against 1.5 s for release 7457b59. With that one killed they took 0.3 s.
 
 **What remains** is a provider that can't be dialled in 8 s, or does not answer in 10 s. Take any wait. In one world the providers that have answered are honest, and the missing one is dead or is a liar that stalls.
 In the other they are stale, and the missing one is honest and answers just after that wait. Until then the node has the same bytes in both.

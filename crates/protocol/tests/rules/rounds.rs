@@ -483,6 +483,19 @@ fn a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign() {
     assert_eq!(bench.shows(), Ok("a9"));
 }
 
+#[test]
+#[should_panic(expected = "open bug fast-blocks-outrun-rounds")]
+fn a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang() {
+    let mut bench = Bench::synced(2);
+    bench.heartbeat = HEARTBEAT / 2;
+    bench.change(1..2, |script| script.mute = true);
+    for height in 2..12 {
+        bench.reach(0..1, &format!("a{height}"));
+        bench.wait(4);
+        assert!(bench.shows().is_ok(), "open bug fast-blocks-outrun-rounds");
+    }
+}
+
 /// `journal/bugs/K9.md` says why no node can do this.
 #[test]
 #[should_panic(expected = "open bug K9")]
