@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 21 open, 9 no fix possible, 6 not a bug, 224 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 21 open, 9 no fix possible, 6 not a bug, 225 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -165,7 +165,7 @@ The index of every known bug: 21 open, 9 no fix possible, 6 not a bug, 224 fixed
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | legs-are-quadratic | fixed | [legs-are-quadratic.md](bugs/legs-are-quadratic.md) | `crates/wallet/tests/trading/large_blocks.rs::a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole` |
-| locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent` |
+| locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/cancelling.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | lost-cancellation-kills-later-payment | fixed | [lost-cancellation-kills-later-payment.md](bugs/lost-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork` |
 | low-fee-order-refused | fixed | [low-fee-order-refused.md](bugs/low-fee-order-refused.md) | `crates/market/tests/market/trading/faults.rs::a_low_fee_rate_passes_over_only_the_makers_that_want_more` |
@@ -191,6 +191,7 @@ The index of every known bug: 21 open, 9 no fix possible, 6 not a bug, 224 fixed
 | one-dissenter-stops-all-signing | fixed | [one-dissenter-stops-all-signing.md](bugs/one-dissenter-stops-all-signing.md) | `crates/wallet/tests/trading/figures.rs::a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back` |
 | one-failed-call-stalls-catch-up | fixed | [one-failed-call-stalls-catch-up.md](bugs/one-failed-call-stalls-catch-up.md) | `crates/provider/tests/together/following.rs::a_block_that_the_only_provider_refused_once_is_asked_for_again` |
 | one-liar-sends-node-to-genesis | fixed | [one-liar-sends-node-to-genesis.md](bugs/one-liar-sends-node-to-genesis.md) | `crates/store/tests/store/trail.rs::a_long_catch_up_by_proofs_keeps_the_snapshot_before_it_until_they_are_confirmed`, `crates/store/tests/store/trail.rs::a_snapshot_in_the_midst_of_confirmed_proofs_is_verified_after_a_restart` |
+| order-on-called-off-swap-is-never-sent | fixed | [order-on-called-off-swap-is-never-sent.md](bugs/order-on-called-off-swap-is-never-sent.md) | `crates/wallet/tests/trading/cancelling.rs::nothing_is_built_on_a_swap_whose_cancellation_is_lost` |
 | order-waits-for-ever | fixed | [order-waits-for-ever.md](bugs/order-waits-for-ever.md) | `lab/fuzz/src/api.rs::the_seeds_get_past_the_guards_and_the_parsers` |
 | orphaned-reward-stays-open | fixed | [orphaned-reward-stays-open.md](bugs/orphaned-reward-stays-open.md) | `crates/wallet/tests/trading/cancelling.rs::a_mining_reward_ends_with_its_block` |
 | overruled-majority | fixed | [overruled-majority.md](bugs/overruled-majority.md) | `crates/protocol/tests/rules/votes.rs::providers_that_were_overruled_one_by_one_still_hold_back_a_lead_of_one` |

@@ -45,32 +45,62 @@ impl Wallet {
         }
     }
 
-    /// The coins that the wallet would have if the cancellation of `lot` lost the one for its fee:
-    /// those that its ancestors spend, the change of its rivals and theirs and of all that rests on
-    /// those, and the free ones.
+    /// The coins that the wallet would have if the cancellation of `lot` lost the one for its fee.
+    /// The same fork may undo the free coins, unless one of them is final.
     fn coins_without(&self, cancellation: Txid, lot: OutPoint) -> Vec<OutPoint> {
-        let parents = self.graph.txs[&cancellation].spends().map(|from| from.txid);
-        // The offer is lost with its own ancestors.
-        let shaky = &self.unfinal_ancestry(parents) - &self.unfinal_ancestry([lot.txid]);
-        let rivals = shaky.iter().chain([&cancellation]).flat_map(|&txid| {
-            let spenders = self.graph.txs[&txid].spends().flat_map(|it| self.graph.spenders(&it));
-            // Another spender of the offer's output ends the offer too.
-            spenders.filter(move |it| it.0 != txid && it.1.input_of(&lot).is_none()).map(|it| it.0)
-        });
-        let rivals = self.with_descendants(rivals);
-        if shaky.is_empty() && rivals.is_empty() {
-            return Vec::new();
-        }
-        let free = self.funds().coin.into_iter().map(|it| it.outpoint);
-        let mut groups = vec![Vec::from_iter(free.filter(|it| it.txid != cancellation))];
-        groups.extend(shaky.iter().map(|txid| self.graph.txs[txid].spends().collect()));
-        groups.extend(rivals.iter().map(|txid| self.graph.txs[txid].outpoints(*txid).collect()));
-        let largest = |mut coins: Vec<OutPoint>| {
-            coins.retain(|it| self.own_key(it).is_some() && !self.may_hold_tokens(it));
-            coins.sort_by_key(|it| Reverse(self.graph.output(it).map(|output| output.value)));
-            coins.into_iter().take(FALLBACK_COINS)
+        let mut coins = self.coins_in_place_of([cancellation], lot);
+        let shaky = self.shaky([cancellation], lot);
+        let has_rival = |from: OutPoint| {
+            self.graph.spenders(&from).any(|(_, other)| other.input_of(&lot).is_none())
         };
-        groups.into_iter().flat_map(largest).collect()
+        if shaky.iter().any(|it| *it != cancellation)
+            || self.graph.txs[&cancellation].spends().any(has_rival)
+        {
+            let free = self.funds().coin.into_iter().map(|it| it.outpoint);
+            let free = self.largest_coins(free.filter(|it| it.txid != cancellation));
+            if !free.iter().any(|it| self.is_final(&self.graph.txs[&it.txid])) {
+                coins.extend(self.coins_in_place_of(free.iter().map(|it| it.txid), lot));
+            }
+            coins.extend(free);
+        }
+        coins
+    }
+
+    /// Those of `txids` and their ancestors that can be lost while the offer on `lot` stands.
+    fn shaky(&self, txids: impl IntoIterator<Item = Txid>, lot: OutPoint) -> BTreeSet<Txid> {
+        &self.unfinal_ancestry(txids) - &self.unfinal_ancestry([lot.txid])
+    }
+
+    /// What the wallet would have if one of those were lost: the coins that it spends, and the
+    /// change of its rivals and of all that rests on them.
+    fn coins_in_place_of(
+        &self,
+        txids: impl IntoIterator<Item = Txid>,
+        lot: OutPoint,
+    ) -> Vec<OutPoint> {
+        // Another spender of the offer's output ends the offer too.
+        let keeps_offer = |txid: &Txid| self.graph.txs[txid].input_of(&lot).is_none();
+        let (shaky, mut coins) = (self.shaky(txids, lot), Vec::new());
+        let rivals = shaky.iter().flat_map(|&txid| {
+            let spenders = self.graph.txs[&txid].spends().flat_map(|it| self.graph.spenders(&it));
+            spenders.map(|it| it.0).filter(move |it| *it != txid)
+        });
+        for txid in self.with_descendants(rivals.filter(keeps_offer)) {
+            coins.extend(self.largest_coins(self.graph.txs[&txid].outpoints(txid)));
+        }
+        for txid in shaky.into_iter().filter(keeps_offer) {
+            coins.extend(self.largest_coins(self.graph.txs[&txid].spends()));
+        }
+        coins
+    }
+
+    /// The few largest of the wallet's coins among `outputs`.
+    fn largest_coins(&self, outputs: impl Iterator<Item = OutPoint>) -> Vec<OutPoint> {
+        let is_coin = |it: &OutPoint| self.own_key(it).is_some() && !self.may_hold_tokens(it);
+        let mut coins: Vec<_> = outputs.filter(is_coin).collect();
+        coins.sort_by_key(|it| Reverse(self.graph.output(it).map(|output| output.value)));
+        coins.truncate(FALLBACK_COINS);
+        coins
     }
 
     /// `txids` and all that rests on them, also where it is dead, since a fork may bring it back.

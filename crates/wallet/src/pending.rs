@@ -109,6 +109,7 @@ impl Wallet {
             Footing::Losing
         } else if is_refused
             || self.is_given_up(known)
+            || self.is_superseded(known)
             || !known.is_complete()
             || self.graph.rivals(known).any(is_threat)
         {

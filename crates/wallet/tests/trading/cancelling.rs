@@ -664,3 +664,43 @@ fn an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed() {
         seller.restart(&world);
     }
 }
+
+#[test]
+fn nothing_is_built_on_a_swap_whose_cancellation_is_lost() {
+    let (mut world, mut maker, mut taker) = market();
+    let bill = maker.place(&mut world, send(&stranger(1).0, 1_000)).id;
+    let ((quote, ask), shown) = (quoted(&world, &mut maker), world.shown());
+    let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let (_, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
+    maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
+    maker.flush(&mut world);
+    world.replaces = false;
+    attempt(&mut world, &mut maker, Action::Cancel(quote));
+    world.replaces = true;
+    let (_, cancelled) = agree(&mut maker, &mut world, Action::Cancel(bill));
+    world.mine_only(vec![signed(&world, &cancelled)]);
+    maker.sync(&mut world);
+    assert_eq!(maker.wallet.lost_cancellations(), [quote]);
+    // The wallet sends nothing that rests on what its owner has called off.
+    let refusal = maker.order(&mut world, sell(1, 900)).unwrap_err();
+    assert!(matches!(refusal, Error::InsufficientTokens { .. }), "{refusal:?}");
+}
+
+#[test]
+fn a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins() {
+    let (mut world, _, other) = market();
+    let mut seller = Trader::lockable(&mut world, 3);
+    let (id, _) = seller.list(&mut world, 400, 50_000);
+    let bill = seller.place(&mut world, send(&stranger(1).0, 100_000));
+    seller.place(&mut world, Action::Bump(bill.id));
+    let script = seller.wallet.receive(true).coin_script;
+    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
+    wait(&mut world, &mut seller, 1);
+    seller.place(&mut world, Action::Cancel(id));
+    seller.restart(&world);
+    let first_version = signed(&world, &bill);
+    fork(&mut world, &mut seller, 1, vec![rival, first_version]);
+    tend(&mut world, &mut seller);
+    assert_eq!((seller.wallet.info().locked, seller.state(id)), (true, State::Cancelled));
+    assert_all_free(&mut world, &mut seller);
+}
