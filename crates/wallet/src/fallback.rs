@@ -11,6 +11,7 @@ use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Role;
+use crate::coins::Coins;
 use crate::draft::Fee;
 use crate::graph::{Made, Moved, spends};
 use crate::limits::FALLBACK_COINS;
@@ -56,9 +57,12 @@ impl Wallet {
         if shaky.iter().any(|it| *it != cancellation)
             || self.graph.txs[&cancellation].spends().any(has_rival)
         {
-            let free = self.funds().coin.into_iter().map(|it| it.outpoint);
+            let free = Coins::of(self).free_soon().coin.into_iter().map(|it| it.outpoint);
             let free = self.largest_coins(free.filter(|it| it.txid != cancellation));
-            if !free.iter().any(|it| self.is_final(&self.graph.txs[&it.txid])) {
+            let is_safe = |it: &OutPoint| {
+                self.is_final(&self.graph.txs[&it.txid]) && self.graph.spenders(it).next().is_none()
+            };
+            if !free.iter().any(is_safe) {
                 coins.extend(self.coins_in_place_of(free.iter().map(|it| it.txid), lot));
             }
             coins.extend(free);

@@ -282,6 +282,16 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader, inputs: &Inputs) 
     }
 }
 
+/// Syncs, and makes again the cancellations that were lost, as a node does.
+fn tend(world: &mut World, trader: &mut Trader) {
+    trader.sync(world);
+    for id in trader.wallet.lost_cancellations() {
+        let result = trader.wallet.cancel_unattended(&world.shown(), 0, id);
+        assert!(!matches!(result, Err(Error::Unsafe(_))), "{result:?}");
+    }
+    trader.flush(world);
+}
+
 fn trade_beside_a_copy(
     honest: &[ProviderKey],
     steps: impl IntoIterator<Item = ((Move, usize, u64), (Fate, u32))>,
@@ -322,7 +332,7 @@ fn trade_beside_a_copy(
     }
     for _ in 0..3 {
         world.mine(3);
-        traders.iter_mut().for_each(|trader| trader.sync(&mut world));
+        traders.iter_mut().for_each(|trader| tend(&mut world, trader));
     }
     let mut copy = twin.trader;
     copy.sync(&mut world);
@@ -455,5 +465,16 @@ fn pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps() {
         [(SendTokens, 0, 1), (Bump, 0, 10), (SendTokens, 0, 1), (swap, 2, 33), (Mine, 0, 1)];
     let second = [(swap, 2, 291), (Mine, 0, 1), (Sell, 2, 291), (Cancel, 0, 45), (swap, 1, 153)];
     let moves = [&first[..], &second, &[(Reorganise, 2, 254), (Sync, 0, 260)]].concat();
+    trade_beside_a_copy(&[HONEST], moves.into_iter().map(|it| (it, (Fate::Replay, 0))));
+}
+
+#[test]
+fn an_offer_that_rests_on_a_swap_ends_once_the_lost_cancellation_of_that_is_made_again() {
+    use Move::*;
+    let bought = [(Swap(Side::Buy), 1, 204), (Mine, 0, 1), (SendTokens, 2, 95)];
+    let built =
+        [(Swap(Side::Sell), 1, 110), (SendTokens, 0, 66), (SendTokens, 0, 44), (Sell, 2, 44)];
+    let cancelled = [(Cancel, 2, 221), (Swap(Side::Buy), 1, 33), (Cancel, 2, 71)];
+    let moves = [&bought[..], &built, &cancelled].concat();
     trade_beside_a_copy(&[HONEST], moves.into_iter().map(|it| (it, (Fate::Replay, 0))));
 }

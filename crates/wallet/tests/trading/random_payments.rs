@@ -321,6 +321,14 @@ fn a_payment_that_the_mempool_holds_is_pending_though_its_parent_was_once_refuse
     pay(&[&paid[..], &[(Cancel, 14), (Deposit, 1), (Pay, 1)], &forks].concat(), true);
 }
 
+#[test]
+fn a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled() {
+    use Move::*;
+    let paid = [(Deposit, 17), (Pay, 21), (FeeFloor, 34), (PayNearlyAll, 1), (Pay, 42)];
+    let raced = [(Cancel, 166), (Sell, 98), (Pay, 28), (Cancel, 126), (MineAny, 81)];
+    pay(&[paid, raced].concat(), false);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
