@@ -5,5 +5,9 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - In 3 of 600 seeds of the model's family `market` (940118, 940198 and 940360), a `conflicted` purchase lists a fee that the chain has not charged, so the history adds up to less than the trader holds. They repeat in the model, and nobody has traced them or shown them on real nodes.
 - If a full node that replaces nothing refuses the cancellation of a payment from a removed deposit, the wallet takes the deposit for missing although the mempool holds it. A random test then paid from a coin that an offer's cancellation had, and providers refused that payment.
 - One node of a recorded load died of a SIGHUP. No code of Kestrel sends or handles that signal, so it is a crash like any other. The kernel sends it to an orphaned process group that has a stopped member, and that load paused nodes.
+- A market preview proposed an offer that the wallet had already taken, and the order then failed.
+- After a fork, a stopped item advised a needless cancellation that would stop healthy items. Beside a full node that replaces nothing, `pending` left out stopped items that were about to be mined.
+- Three quotes read `cancelled` after deep forks, with no withdrawal. A revived fill may have used up the rest.
+- A copy that only follows a wallet keeps dead items as `reorged`.
 
-Not tried: disk faults while a false release's ledger is discarded, `outcome_unknown` while a wallet is made or replaced, an upgrade in the middle of a live swap, and false proofs on real nodes.
+Not tried: disk faults while a false release's ledger is discarded, a keyed repeat after `outcome_unknown`, providers that disagree on mempool policy, and false proofs on real nodes.
