@@ -22,3 +22,5 @@ The random tests draw fresh cases on every run. To draw many:
 The seed was fixed for a time, before 600 fresh runs had passed, and is free again. Fresh seeds may still find faults. A run has 64 cases. The last fresh 3,000 of `random_payments`
 passed, and so did 1,000 of the copy's test. The market's test failed about once in 2,000 cases, on a swap whose unsigned version a fork had removed. That is fixed. Of 30 fresh runs of all the tests since, three failed, on [one fault](held-history-lowers-state-with-no-event.md) and [another](locked-wallet-loses-cancellation.md).
 Both are fixed, and no random case ends early.
+
+About 1,250 further fresh runs, on builds that changed as faults were fixed, had 15 failures, and each is fixed. The last build but one failed 1 of about 280. No build has yet passed 600, so the seed stays free.

@@ -35,8 +35,14 @@ impl Wallet {
         let mut wanted = BTreeSet::new();
         for lot in self.threats(offer).into_iter().filter_map(|threat| threat.lot) {
             let own = self.graph.spenders(&lot).filter(|(_, it)| it.made.is_some() && !it.dead);
-            let coins = own.flat_map(|(txid, _)| self.coins_without(txid, lot));
-            wanted.extend(coins.map(|coin| vec![lot, coin]));
+            let own: Vec<_> = own.map(|(txid, _)| txid).collect();
+            let mut coins: Vec<_> =
+                own.iter().flat_map(|it| self.coins_without(*it, lot)).collect();
+            if own.is_empty() && self.is_called_off(offer) {
+                // No coin could pay for a cancellation yet, but one that is waiting may later.
+                coins = self.free_coins(|_| true);
+            }
+            wanted.extend(coins.into_iter().map(|coin| vec![lot, coin]));
         }
         offer.fallbacks.iter().for_each(|it| _ = wanted.remove(&Vec::from_iter(spends(&it.tx))));
         for inputs in wanted {
@@ -57,8 +63,7 @@ impl Wallet {
         if shaky.iter().any(|it| *it != cancellation)
             || self.graph.txs[&cancellation].spends().any(has_rival)
         {
-            let free = Coins::of(self).free_soon().coin.into_iter().map(|it| it.outpoint);
-            let free = self.largest_coins(free.filter(|it| it.txid != cancellation));
+            let free = self.free_coins(|it| it.txid != cancellation);
             let is_safe = |it: &OutPoint| {
                 self.is_final(&self.graph.txs[&it.txid]) && self.graph.spenders(it).next().is_none()
             };
@@ -96,6 +101,12 @@ impl Wallet {
             coins.extend(self.largest_coins(self.graph.txs[&txid].spends()));
         }
         coins
+    }
+
+    /// The few largest of the coins that are free or waiting, among those to `keep`.
+    fn free_coins(&self, keep: impl Fn(&OutPoint) -> bool) -> Vec<OutPoint> {
+        let free = Coins::of(self).free_soon().coin.into_iter().map(|it| it.outpoint);
+        self.largest_coins(free.filter(keep))
     }
 
     /// The few largest of the wallet's coins among `outputs`.

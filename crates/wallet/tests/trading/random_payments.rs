@@ -329,6 +329,15 @@ fn a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelle
     pay(&[paid, raced].concat(), false);
 }
 
+#[test]
+fn a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin() {
+    use Move::*;
+    let first = [(Pay, 139), (Deposit, 49), (PayNearlyAll, 1), (Cancel, 14), (Pay, 15)];
+    let second = [(ForgetMempool, 1), (Deposit, 5), (Pay, 284), (FeeFloor, 1), (Pay, 56)];
+    let raced = [(Sell, 197), (MineAny, 154), (MineAny, 35), (Cancel, 78), (MineAny, 16)];
+    pay(&[first, second, raced].concat(), false);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
