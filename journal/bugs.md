@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 21 open, 9 no fix possible, 6 not a bug, 225 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 24 open, 7 no fix possible, 6 not a bug, 224 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -8,6 +8,8 @@ The index of every known bug: 21 open, 9 no fix possible, 6 not a bug, 225 fixed
 | K7 | open | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
 | K8 | open | [K8.md](bugs/K8.md) | `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys` |
 | K11 | open | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
+| K12 | open | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
+| K13 | open | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
 | K14 | open | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_the_makers_owner_locks_it_during_the_swap` |
 | K15 | open | [K15.md](bugs/K15.md) | `crates/wallet/tests/trading/claims.rs::a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
@@ -24,16 +26,15 @@ The index of every known bug: 21 open, 9 no fix possible, 6 not a bug, 225 fixed
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
 | outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share` |
 | put-back-folder-forgets-a-key | open | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/payments.rs::a_key_holds_though_an_older_folder_is_put_back` |
+| put-back-folder-forgets-a-silent-withdrawal | open | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/wallet/tests/trading/claims.rs::a_withdrawal_outlasts_a_folder_that_is_put_back` |
 | slow-search-announces-kept-deposit-reorged | open | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
-| K13 | no fix possible | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger` |
 | N24 | no fix possible | [N24.md](bugs/N24.md) | `crates/market/tests/market/shortlists.rs::a_lying_majority_steers_no_purchase_to_a_worse_row` |
 | N25 | no fix possible | [N25.md](bugs/N25.md) | `crates/market/tests/market/trading/faults.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider` |
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cost_a_block_each_and_a_rollback_for_each_start_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
-| put-back-folder-forgets-a-silent-withdrawal | no fix possible | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/wallet/tests/trading/claims.rs::a_withdrawal_outlasts_a_folder_that_is_put_back` |
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
 | left-fork-snapshots | not a bug | [left-fork-snapshots.md](bugs/left-fork-snapshots.md) | `lab/scenario/tests/checker/promises.rs::a_snapshot_on_the_winning_fork_shows_that_a_node_has_left_the_other` |
 | refused-genesis-keeps-its-deposit | not a bug | [refused-genesis-keeps-its-deposit.md](bugs/refused-genesis-keeps-its-deposit.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
@@ -63,7 +64,6 @@ The index of every known bug: 21 open, 9 no fix possible, 6 not a bug, 225 fixed
 | K3 | fixed | [K3.md](bugs/K3.md) | `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
 | K5 | fixed | [K5.md](bugs/K5.md) | `crates/wallet/tests/trading/restoring.rs::amounts_that_need_the_ledger_outlast_a_restart_a_far_lower_block_and_a_replay` |
 | K6 | fixed | [K6.md](bugs/K6.md) | `crates/wallet/tests/trading/figures.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away` |
-| K12 | fixed | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
 | K16 | fixed | [K16.md](bugs/K16.md) | `crates/wallet/tests/trading/cancelling.rs::a_payment_from_a_deposit_whose_parent_has_lost_ends`, `crates/wallet/tests/trading/cancelling.rs::a_provider_that_invents_or_withholds_ancestors_neither_ends_a_payment_nor_keeps_it_open`, `crates/wallet/tests/trading/cancelling.rs::confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped`, `crates/provider/tests/together/wallet.rs::a_payment_ends_once_a_fork_has_replaced_the_parent_of_its_deposit` |
 | K17 | fixed | [K17.md](bugs/K17.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_never_names_its_opening` |
 | K19 | fixed | [K19.md](bugs/K19.md) | `crates/store/tests/journal_copies.rs::a_last_batch_that_is_cut_off_both_copies_is_reported`, `crates/store/tests/journal_copies.rs::a_lost_last_segment_and_a_copy_from_the_same_run_are_reported` |

@@ -1,33 +1,34 @@
 # Changed checks, and the arguments that no fix is possible
 
-A model that wrote none of the changes read every removed or altered line of a test, scenario, checker, audit rule or planted fault from 7457b59 to 8360ead. It built and ran nothing,
-so the fixes that it proposes are untried. Renamings and changes of signature are left out.
+Models that wrote none of the changes read every removed or altered line of a test, scenario, checker, audit rule or planted fault: one from 7457b59 to 8360ead, and another from f1fa955 to 92653ef.
+They built and ran nothing, so the fixes that they propose are untried. Renamings, changes of signature, and expected failures that became plain tests are left out.
 
 ## Wrongly loosened
 
 | Check | Why | What restores it |
 |---|---|---|
-| The wallet's random tests have a fixed seed | That was to follow 600 clean fresh runs, and [3 of the last 30 failed](bugs/K22.md) | Fix those two faults, and draw fresh seeds until 600 runs pass. K22 is open until then |
-| The page's suite adds a lasting bid (`keepBid`), and accepts its price | The workload was changed after 7 of 192 sales found no bid, and the cause was not traced | Remove both, and trace the `no_match` |
-| `Trader::audit` | It is stricter in that it always runs. But with nothing pending it was exact, and now any signed, reorged, cancelling or dropped item may count or not | Keep the new check, and put the exact one back beside it |
-| `assert_agrees` accepts a payment to oneself that the original does not list | Any cancelled item with a large enough fee excuses it, and an unknown fee always passes | Require that it spends an input of that item, whose fee covers both cancellations |
-| The lab installs the release for every real host beforehand | Real runs skip the installation, and the copy that a first start now makes | Do so only for hosts that start from a template |
-| The new family `silenced` no longer mines 5 or 10 invalid branches, and strikes 30 s later | The model is said to be unable to play such rivals, but nothing as strict replaces them, and the delay has no stated reason | Let the model mine rivals of equal work, put the loop back, and explain or remove the delay |
+| `a_maker_with_no_dialable_peer_can_be_traded_with` is gone ([N31](bugs/N31.md)) | Its two successors show that the maker asks for a host, and that the dialler finds one. Neither makes a trade | Let the test's node get a host when it asks, and require the trade again |
+| `commands_find_a_node_that_could_not_note_its_address` is compiled only on Linux | The bug remains on other systems, and has no test there | Mark it as expected to fail on those |
 
 ## Looser, as the cost of an ordered fix
 
 | Check | The fix |
 |---|---|
 | `providers-gone` (1.5 to 12 s), `providers-vanish` (3 to 13 s), three tests in `rounds.rs` | The absent are asked again about each block |
+| `a_start_waits_for_a_mute_provider_…` and `a_liar_that_keeps_naming_unknown_blocks_…` (2 to 10 s) | A stale majority no longer ends a round. A new test holds a start to no wait if a provider refuses the call |
 | Two tests in `disputes.rs` and the model's `liars_who_dispute_true_proofs_…` allow a rollback | An unsettled dispute is retaken without proofs |
 | A further 25 to 45 s for the total in `annexes.rs` and two tests of `lookups.rs`; an older total in `searching.rs` | A total waits for every provider that is heard. The old deadlines still hold for the search |
 | An older history in `false_proofs.rs`, `missing.rs`, `copies.rs`, `random.rs` and the twin of `restoring.rs` | A history stays at its last right block |
+| `Truth::check_searched` lets a history name a replaced block | A history waits for the search after an unread fork. It must say that it is incomplete, and be exact for the chain that it names |
 | Two tests in `crashes.rs`, and the lower block of `restoring.rs` | The wallet follows the node down. A final swap must still stay mined |
-| `random_market.rs`: the owner cancels a fill that the fee budget can't pay for, and such a fill may stay open | A taker can't set a maker's fee. Two other allowances are gone |
+| `random_market.rs`: the owner cancels a fill that the fee budget can't pay for | A taker can't set a maker's fee. The fill must then end |
+| `one_honest_provider_is_enough_…` has a fourth liar, which earns no blame | A node whose providers are all blamed signs nothing, as promise 2 asks. The new liar drops swaps too, and the assertions are the same |
+| `an_offer_whose_output_was_spent_before_it_was_listed_…` lets the offer be listed for a time | A provider looks for the spend after a block. The test now runs real nodes, but does not bound the number of blocks |
+| The largest restore is 6 GiB, where it was 256 MiB | Strangers can swell a backup. The new tests show that 300 MB are let in, and none restores that much |
 | The honest relays of `shares.rs` have a /24 each; the QUIC pause takes a crowd | One network group gets one share, and one address pauses only itself |
 | The page's journey confirms a new preview, repeats "Restore again", and needs the link after a restart | Orders keep to what was agreed, a search must end first, and a tab's token ends with the node |
 
-Tests with 13 liars were to pass unchanged. Those in the second and third rows did not, because two other ordered fixes rule out what they required.
+Tests with 13 liars were to pass unchanged. Those in the third and fourth rows did not, because two other ordered fixes rule out what they required.
 
 ## As strict
 
@@ -36,11 +37,17 @@ Tests with 13 liars were to pass unchanged. Those in the second and third rows d
 | Audit: `outcome_unknown`, event numbers, `fills_add_up` | They follow the new replies |
 | The silent maker, the crashed taker, the lost reply, `only_a_sweep_pays_…` | They require the new words in place of the old |
 | `the_wallet_is_guarded_…` waits for a total | An unknown total is a right answer, and the comparison is the same |
-| `assert_agrees` reads an offer that was never opened as a payment to oneself | The chain shows no offer |
-| `Trader::flush` saves after each verdict | A node does so |
+| `assert_agrees` reads an offer that was never opened as a payment to oneself, and wants a `reorged` offer open if the ledger has it | The chain shows no offer in the first case, and anybody can take it in the second |
+| `Trader::flush` saves after each verdict, and the copy's random test ends by making lost cancellations again | A node does both |
+| `random_market.rs` agrees to a cancellation's preview | The commands and the page do so. The test used to drop the refusal |
+| `confirmed_tokens_come_free_…` drops the deposit, where it killed it | `a_payment_from_a_deposit_whose_parent_has_lost_ends` has the old case, and requires more |
+| `crashes.rs` expects no more orders than were given; two tests of damage skip the journal's marker | The last disk call of an order may fail harmlessly, and the marker has no bytes and no twin |
+| `snapshots.rs` and `damage.rs` run the store's tasks after a rest | The sorting has moved to a task, which must now report the damage |
+| `…_leaves_that_ledger_…` first runs beside a provider with the same false release, and N8's provider starts before the release | An archive would end the first run too early. The assertions stay, and N8's test also requires that a restart be refused |
+| The expected failures of K9, N16 and the silent withdrawal | Each shows what is left of a bug. K9's provider now takes 11 s, and a plain test has the old delay |
 | The page's double click and own rows; new labels | The clicks and assertions are the same |
 | The prompt for words, a provider's early move, the prover's log, the audit's verdict file, the listings, the fuzzers | They follow the new behaviour |
-| Planted faults | `3-dissent-ignored` also waives inquiries, and `trading-unsaved-quote` also drops a new record. Each plants the same fault in the new code. The rest only moved |
+| Planted faults | `3-dissent-ignored` also waives inquiries, and `trading-unsaved-quote` also drops a new record. These and `1-unconfirmed-proof` plant the same fault in the new code. The rest only moved |
 
 ## Stricter
 
@@ -52,39 +59,59 @@ Tests with 13 liars were to pass unchanged. Those in the second and third rows d
 | The model's trader and the historian | An offer's opening listed as a swap |
 | `exports_add_up`, `sums`, `payments_are_made_once` | Empty cells, and a payment that was refused with `storage` |
 | `making.rs`, `cheating.rs`, `World::send` | A removed case is back, a tie is exact, a swap must end, and fee limits apply |
+| `random_payments.rs`, `a_cancellation_shuts_out_every_version_…` | A mempool that replaces nothing, and an item that ends when its deposit's parent has lost |
 | Three tests of `restoring.rs`, now one | Amounts must be known after a restart |
 | `signing.rs`, `one_provider_that_cannot_name_…`, the model's added seeds | A hung provider answers no nonce, and 13 backers lose |
+| `an_honest_provider_that_returns_late_…`, two tests of `journal_copies.rs` | 15 cases must recover in full, and a journal must open as the right one and report its loss |
+| `a_file_past_the_limit_…` | Any text but a backup is refused past 1 MiB |
+
+## Loosened for a time, and restored
+
+| Check | Today |
+|---|---|
+| The wallet's random tests had a fixed seed, and could end early on three bugs | They draw fresh seeds and excuse nothing. No build has passed 600 fresh runs: 4 of 422 failed on two late builds, and those faults are fixed |
+| The page's suite added a bid of its own | The bid is gone, and [the cause](bugs/demo-sale-finds-no-bid.md) is fixed |
+| `Trader::audit` let an unmined item count or not | It is exact again when nothing is pending. It takes the wallet's word that an item with no fee is refused or paused |
+| `assert_agrees` excused any payment to oneself | The payment must spend an input of a cancelled item, whose fee covers both cancellations |
+| The lab installed the release for every real host | Fresh hosts install it themselves |
+| The family `silenced` mined one rival, 30 s late | It mines up to 10 with no delay, and the backers sign those of equal work in turn |
 
 ## Arguments that do not hold in full
 
-Each of these is open, for the part named.
+Each of these bugs is open.
 
 | Argument | What it misses | A fix |
 |---|---|---|
-| [K11](bugs/K11.md), first case, and [K13](bugs/K13.md) | The bytes are the same only because the node asks for no evidence. Honest backers can show that a block's scripts are valid, and liars can't | For a disputed or thinly signed block, fetch witnesses and spent outputs with their Merkle branches, and run the scripts. Let a dissenter prove a double spend. A double spend that nobody reports remains |
-| [K9](bugs/K9.md) | It shows that some wait must end, but not that it must end at 1.5 s | Wait the whole 10 s, which costs only speed |
-| [N25](bugs/N25.md) | That a coin was mined, or that its spend was, can be proved | A yes carries the parent and its branch, and a no the spender and its branch. Only mempools remain |
-| [A folder that is put back](bugs/put-back-folder-forgets-a-withdrawal.md) | That sheets lapse, and that quotes return unasked, are choices of this design | Providers keep a signed withdrawal until the quote expires, and the node asks first. Or quotes wait for their owner after a start |
-| [K8](bugs/K8.md) | The wallet has the words, so it can tell the two worlds apart. That only takes time | Let the owner of a restore raise the 10,000 |
-| [An unopened table](bugs/unopened-table-costs-replay.md) | The snapshot is complete, and promise 4 names the newest. Refusing to start is not the only other choice | Try the `open` a few times first |
-| [Whole blocks](whole-blocks.md), last paragraph | A sweep that reads as a receipt is a wrong line, and waiting costs only availability | Give the amount as unknown until the block is whole, or fetch the parents of its inputs |
+| [K12](bugs/K12.md), last paragraph | Relays keep the bundles that honest providers have pruned, but a sweep asks only the objector. A node that takes no proofs never shows the false ledger | Let a sweep that is refused go on with relays. One liar can then use their uplinks |
+| [K13](bugs/K13.md) | The brief lets a node stay 2 blocks behind, so the two worlds need opposite answers only from a lead of 3 | Stay behind while most of the roster is silent |
+| [A silent withdrawal](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | It holds only for a node that had no network. A locked wallet, a provider's restart and an answer after 3 s are matters of design | Sign the withdrawal ahead, keep sheets on disk, and heed a late answer |
+| [An outvoted provider](bugs/outvoted-provider-misses-false-release.md) | It does not cover a node that gets no digest in 10 s and confirms. No test shows that, and nobody has timed a digest at full size | Wait for the first digest |
+| [K20](bugs/K20.md), that no expected failure can exist | The file itself names two known wrong behaviours | Mark their tests as expected to fail on those systems |
+
+The fix of [N8](bugs/N8.md) has a cost that its file leaves out. If as many digests differ as agree, but those are under half of the roster, the node stays in `ledger_mismatch` and starts no replay.
+So one liar stops a node that starts from a release and hears one honest provider, until another returns. Liars that are half of the roster make every such node replay the whole history.
 
 ## Arguments that hold
 
 | Argument | Note |
 |---|---|
+| [K9](bugs/K9.md) | Every finite wait has the fault. A real node gives up on an address after 5 s, though, and not after 8 |
+| [K11](bugs/K11.md) | A withheld block leaves a dissenter nothing to prove. The bug is rightly open for a published block |
+| [N25](bugs/N25.md) | A cheat chooses coins that no block proves, and costs as much with no liar. Proofs would help only an honest party whose coin a block has spent |
+| [K19](bugs/K19.md) | It is fixed wherever the marker outlasts the loss. The marker's rename is not synced, so a disk that drops acknowledged writes at a power cut may drop it too. The two worlds cover an order that was never sent, and not one that a mempool holds |
+| [N8](bugs/N8.md) | It is fixed if most providers that answer have true entries. The rest is the outvoted provider's bug |
+| [N14](bugs/N14.md) | No fix keeps to the token rules. The bug is rightly open for new rules |
+| [K8](bugs/K8.md) | No bound on keys is enough. The owner can now raise it, and the bug is rightly open for the default |
 | [Whole blocks](whole-blocks.md), the dead provider | Only given that a wallet does not download every block, which the argument should say. A whole block does prove absence |
-| [K11](bugs/K11.md), second case | For a fault that no evidence shows |
 | [K10](bugs/K10.md); [N6](bugs/N6.md) | No clock or signature tells the worlds apart |
 | [N24](bugs/N24.md), [N26](bugs/N26.md) | Nothing proves what a mempool holds, or who owns a key |
 | [N30](bugs/N30.md) | One honest provider must be enough against a false proof |
-| [N35](bugs/N35.md), [throttled UDP](bugs/throttled-udp-delays-sync.md) | They cost a bounded time, and no answer |
+| [N35](bugs/N35.md), [throttled UDP](bugs/throttled-udp-delays-sync.md), [a repaired provider](bugs/repaired-provider-takes-a-minute.md) | They cost a bounded time, and no answer |
 | [Snapshots of a fork that was left](bugs/left-fork-snapshots.md) | A snapshot that was removed is not the node's newest |
+| [An unbudgeted fill](bugs/unbudgeted-fill-stays-open.md) | The test was wrong, and the same moves must now end the fill |
+| [A refused genesis](bugs/refused-genesis-keeps-its-deposit.md) | A signed genesis may be mined whatever the full node replied |
 
-## What was restored
+## Features
 
-A second model that wrote none of the changes gave the same verdicts on the seed, the page's bid and the wallet's audit, and named one more: the market's random test excused a swap that waits for a fee budget.
-
-- Restored: the wallet's random tests have no fixed seed, the page's tests have no bid of their own, and [that excuse is gone](bugs/unbudgeted-fill-stays-open.md). No random case ends early.
-- Restored: `Trader::audit` is exact when nothing is pending. `assert_agrees` excuses only a payment that spends an input of a cancelled item, whose fee covers both cancellations.
-- Restored: the lab's fresh hosts install the release themselves. The family `silenced` mines up to 10 rivals again, and the backers sign those of equal work in turn. Its delay of 30 s is gone, and no seed needed it.
+The fixes were to add none. Since f1fa955 users have one new option, `wallet rescan --more-keys`, which is the only way to the tokens of K8 once the old folder is lost.
+The sweep, the digest of entries, the call for a last sheet and the query for ancestors are new mechanisms. Each serves one bug, and has no setting.

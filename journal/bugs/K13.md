@@ -1,6 +1,6 @@
 # K13: a provider that is far behind has no vote against an invalid block
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown`
 - **Found by:** a model that read the project's journal and docs
 
@@ -19,3 +19,8 @@ An [independent reading](../changed-checks.md) proposed that the backers of a th
 - **The liar double-spends instead,** for the same work. It spends a plain output that an earlier plain transaction has spent. The scripts are valid and the output is real, so its evidence is as whole as an honest provider's.
   The node has only the txid of the earlier spend, no header commits to the unspent outputs, and nobody dissents. To tell the worlds apart it must read every transaction since that output, whose age the liar chooses. That is the whole chain, which the brief says that users never download.
 - **The check of scripts alone is ruled out too.** Nobody names the bad transaction, so the node must fetch the whole block and the parent of each input. It would do so for every block while half of the providers are down, and the brief requires it to follow the chain with one.
+
+## Why it is open
+
+An [independent reading](../changed-checks.md) found that the argument holds only from a lead of 3. The brief lets a node stay 2 blocks behind its honest provider, so it does not require the node to show the newest block in the second world.
+A node that stayed behind while most of the roster is silent would show no lone invalid block, which is the case of the expected failure. It would always be a block or two late while most providers are down. Nobody has tried that.

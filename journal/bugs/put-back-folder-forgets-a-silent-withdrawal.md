@@ -1,6 +1,6 @@
 # put-back-folder-forgets-a-silent-withdrawal: a data folder that is put back lists a quote whose withdrawal no provider holds
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/wallet/tests/trading/claims.rs::a_withdrawal_outlasts_a_folder_that_is_put_back`
 - **Found by:** a model that fixed the market
 
@@ -13,3 +13,6 @@ The same holds if every honest provider that had the sheet has since restarted, 
 
 Quotes could instead wait for their owner after every start. That would take the promise that they survive a restart from every maker that runs unattended, and
 refusing a withdrawal that can't be announced would leave a quote open against its owner's will. The quote expires within a day.
+
+An [independent reading](../changed-checks.md) found that the argument holds only for a node that had no network, so the bug is open for the rest. A locked wallet could have signed its withdrawal ahead, as it does for an offer.
+Providers could keep sheets on disk. And a node drops the answer of an honest provider that takes over 3 s, once any other has answered, although it could still end the quotes then.
