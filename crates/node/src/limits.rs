@@ -195,6 +195,9 @@ pub const DIGEST_PATIENCE: Duration = Duration::from_secs(10);
 /// The pause before it asks again. It doubles each time.
 pub const DIGEST_PAUSES: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(2)..=Duration::from_secs(600);
+/// How often it finds its entries disputed before it replays the history. A quick liar's answer
+/// alone must not start that, since honest providers may still be working theirs out.
+pub const DISPUTED_DIGESTS: u32 = 4;
 /// The calls that may wait while a provider works out a digest.
 pub const DIGEST_CALLS: usize = 1024;
 /// A provider remembers a digest for each of its recent views.

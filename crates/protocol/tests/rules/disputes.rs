@@ -469,6 +469,16 @@ fn a_check_of_old_blocks_that_is_refused_goes_on_from_there_at_the_next_block() 
 }
 
 #[test]
+#[should_panic(expected = "open bug K12")]
+fn an_honest_provider_that_has_pruned_the_false_block_still_wins() {
+    let mut bench = deceived(300);
+    (bench.providers[0].started_at, bench.providers[0].pruned_below) = (400, 501);
+    return_late(&mut bench);
+    bench.wait(600);
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs], "open bug K12");
+}
+
+#[test]
 fn a_node_that_restarts_with_proofs_off_goes_back_below_those_that_it_took() {
     let mut bench = returning();
     bench.wait(1);

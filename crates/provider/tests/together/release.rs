@@ -305,15 +305,37 @@ fn one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share()
     assert!(!note.exists(), "open bug outvoted-provider-misses-false-release");
 }
 
+/// Provider 0, synced on a forged release. One of its balances is wrong by design.
+fn provider_with_other_entries(bench: &mut Bench) -> Node {
+    let forged = pin_release(bench, true);
+    let provider = provider_from(bench, forged);
+    eventually(|| {
+        let view = provider.handle().view();
+        let is_current = view.is_synced() && view.block() == bench.tip();
+        is_current.then_some(()).ok_or("it is not at the tip".into())
+    });
+    provider
+}
+
+#[test]
+fn one_provider_with_other_entries_stops_no_node_that_hears_only_one_more() {
+    let mut bench = Bench::new(3);
+    let _odd = provider_with_other_entries(&mut bench);
+    let snapshot = Some(pin_release(&mut bench, false));
+    let config = Config { history: everything(), ..bench.config("p1") };
+    let honest = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
+    bench.expect_current(&honest);
+    let config = Config { snapshot, ..bench.config("trader") };
+    let verdict = config.folder.join(format!("audit-{}.verdict", pin(&bench)));
+    let node = Node::start(config, bench.hooks()).unwrap();
+    bench.expect_current(&node);
+    assert!(verdict.exists(), "a replay has settled it");
+}
+
 #[test]
 fn one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for() {
     let mut bench = Bench::new(3);
-    let _odd = {
-        let forged = pin_release(&mut bench, true);
-        let provider = provider_from(&bench, forged);
-        bench.expect_current(&provider);
-        provider
-    };
+    let _odd = provider_with_other_entries(&mut bench);
     let snapshot = Some(pin_release(&mut bench, false));
     let _others = [1, 2].map(|number| bench.provider(number));
     let config = Config { snapshot, ..bench.config("trader") };

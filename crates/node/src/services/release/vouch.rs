@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::verdict;
-use crate::limits::{DIGEST_PATIENCE, DIGEST_PAUSES, KEPT_DIGESTS};
+use crate::limits::{DIGEST_PATIENCE, DIGEST_PAUSES, DISPUTED_DIGESTS, KEPT_DIGESTS};
 use crate::{Call, Handle, blocking};
 
 type Digest = [u8; 32];
@@ -60,8 +60,6 @@ enum Finding {
     Unopposed,
     /// At least as many differ as agree.
     Disputed,
-    /// So do at least half of the roster, which a few liars can't bring about.
-    Opposed,
 }
 
 impl Votes {
@@ -70,8 +68,7 @@ impl Votes {
         match (count(true), count(false)) {
             (agree, _) if 2 * agree > roster.len() => Finding::Vouched,
             (agree, differ) if differ == 0 || agree > differ => Finding::Unopposed,
-            (_, differ) if 2 * differ < roster.len() => Finding::Disputed,
-            _ => Finding::Opposed,
+            _ => Finding::Disputed,
         }
     }
 
@@ -104,15 +101,17 @@ impl Votes {
 /// replay can end that. It returns once most of the roster have vouched for them.
 pub async fn compare(handle: &Handle, disk: Arc<dyn Disk>, pin: Pin, settle: impl Fn()) {
     let (mut votes, mut pause) = (Votes::default(), *DIGEST_PAUSES.start());
+    let mut disputes = 0;
     loop {
         match votes.gather(handle).await {
             None => {}
             Some(Finding::Vouched) => break,
             Some(Finding::Unopposed) => handle.board().hold(None),
-            Some(finding) => {
+            Some(Finding::Disputed) => {
                 tracing::error!(%pin, "providers have other entries than this node, so the release snapshot may be false");
                 handle.board().hold(Some(Reason::LedgerMismatch));
-                if finding == Finding::Opposed {
+                disputes += 1;
+                if disputes == DISPUTED_DIGESTS {
                     settle();
                 }
             }
@@ -139,7 +138,7 @@ mod tests {
             (8, 6, Finding::Vouched),
             (0, 1, Finding::Disputed),
             (6, 6, Finding::Disputed),
-            (7, 7, Finding::Opposed),
+            (7, 7, Finding::Disputed),
         ] {
             let votes = std::iter::repeat_n(true, agree).chain(std::iter::repeat_n(false, differ));
             let votes = Votes(roster.iter().copied().zip(votes).collect());
