@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
 
 use kestrel_basechain::Order;
 use kestrel_ledger::Owner;
@@ -68,6 +70,25 @@ fn a_node_outlives_a_snapshot_that_is_cut_short_under_its_mapping() {
     eventually(|| answer(&victim.site, &victim.question, "t"));
     File::options().write(true).open(&victim.table).unwrap().set_len(0).unwrap();
     victim.expect_recovery(&mut node, |file| file.len() == 0);
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again() {
+    let victim = Victim::new();
+    let site = &victim.site;
+    let mut command = site.command(&format!("{NODE} --api 127.0.0.1:0"));
+    // After an earlier fault, a node waits a second before it starts again.
+    command.env("KESTREL_AFTER_BUS_ERROR", "1").stderr(Stdio::null());
+    let mut node = Running(command.spawn().unwrap());
+    eventually(|| answer(site, &victim.question, "t"));
+
+    File::options().write(true).open(&victim.table).unwrap().set_len(0).unwrap();
+    let mut asking = site.command(&format!("{} --data-dir t", victim.question));
+    let _asking = Running(asking.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    // This aims the signal at that second. The node must end whenever it comes.
+    std::thread::sleep(Duration::from_millis(500));
+    node.signal("TERM");
+    eventually(|| node.0.try_wait().unwrap().ok_or("the node still runs"));
 }
 
 #[cfg(target_os = "linux")]

@@ -132,8 +132,15 @@ impl Node {
     /// Stops the node at Ctrl-C or SIGTERM. Handling signals is the program's choice, not the library's.
     pub fn stop_on_signal(self) -> Self {
         let handle = self.handle.clone();
+        let interrupted = {
+            let _runtime = self.services.enter();
+            platform::interrupted()
+        };
+        if let Err(error) = kestrel_store::forgo_restart_after_stop_signal() {
+            tracing::warn!(%error, "a page that can't be read may keep this process from stopping");
+        }
         self.services.spawn(async move {
-            platform::interrupted().await;
+            interrupted.await;
             tracing::info!("stopping");
             handle.stop();
         });

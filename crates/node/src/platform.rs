@@ -55,23 +55,32 @@ pub fn allow_many_files() -> Option<u64> {
     None
 }
 
-/// Resolves at Ctrl-C, or when a service manager asks the process to end.
-pub async fn interrupted() {
-    let ctrl_c = async {
-        if tokio::signal::ctrl_c().await.is_err() {
-            std::future::pending::<()>().await;
+/// Resolves at Ctrl-C, or when a service manager asks the process to end. It needs a runtime, and
+/// hears the signals from this call on.
+#[cfg(unix)]
+pub fn interrupted() -> impl Future<Output = ()> {
+    use tokio::signal::unix::{Signal, SignalKind, signal};
+    async fn next(signal: std::io::Result<Signal>) {
+        match signal {
+            Ok(mut signal) => _ = signal.recv().await,
+            Err(_) => std::future::pending().await,
         }
-    };
-    #[cfg(unix)]
-    if let Ok(mut terminate) =
-        tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate())
-    {
-        return tokio::select! {
-            () = ctrl_c => {}
-            _ = terminate.recv() => {}
-        };
     }
-    ctrl_c.await;
+    let (ctrl_c, terminate) = (signal(SignalKind::interrupt()), signal(SignalKind::terminate()));
+    async move {
+        tokio::select! {
+            () = next(ctrl_c) => {}
+            () = next(terminate) => {}
+        }
+    }
+}
+
+/// Resolves at Ctrl-C.
+#[cfg(not(unix))]
+pub async fn interrupted() {
+    if tokio::signal::ctrl_c().await.is_err() {
+        std::future::pending::<()>().await;
+    }
 }
 
 /// What to lock in order to claim a folder. A lock file would be shared by copies made with hard links.

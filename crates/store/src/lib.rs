@@ -28,8 +28,9 @@ mod view;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use disk::{
-    Appender, Disk, FileInfo, Folder, MemoryDisk, expect_random_reads, make_public, map_file,
-    replace_file, restart_on_unreadable_page,
+    Appender, Disk, FileInfo, Folder, MemoryDisk, expect_random_reads,
+    forgo_restart_after_stop_signal, make_public, map_file, replace_file,
+    restart_on_unreadable_page,
 };
 pub use error::{Error, Result};
 pub use files::is_ledger_file;

@@ -57,17 +57,30 @@ pub fn restart_on_unreadable_page() -> io::Result<bool> {
     Ok(*WARY)
 }
 
+/// Makes such a page end the program instead, once it has had `SIGTERM` or `SIGINT`, since a restart
+/// would forget the signal. Call it only after handling both, for they then end nothing by themselves.
+pub fn forgo_restart_after_stop_signal() -> io::Result<()> {
+    #[cfg(unix)]
+    restart::note_stop_signals()?;
+    Ok(())
+}
+
 #[cfg(unix)]
 mod restart {
     use std::env;
     use std::ffi::{CString, OsString, c_char, c_int};
     use std::os::unix::ffi::OsStringExt;
     use std::sync::OnceLock;
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
     use super::*;
 
     /// Keeps a device that fails only now and then from making the program spin.
     const REPEAT_PAUSE_S: u32 = 1;
+
+    const STOP_SIGNALS: [c_int; 2] = [libc::SIGTERM, libc::SIGINT];
+
+    static TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 
     /// The arguments of `execve`, made beforehand because a signal handler may not allocate.
     struct Exec {
@@ -114,11 +127,26 @@ mod restart {
         if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
     }
 
+    pub fn note_stop_signals() -> io::Result<()> {
+        for signal in STOP_SIGNALS {
+            // SAFETY: a signal handler may store to an atomic.
+            unsafe { signal_hook_registry::register(signal, || TOLD_TO_STOP.store(true, SeqCst)) }?;
+        }
+        Ok(())
+    }
+
     extern "C" fn on_bus_error(_: c_int) {
         // SAFETY: the strings and the lists end in nulls, and live for ever.
         unsafe {
             if let Some(Exec { program, arguments, environment, pause_s }) = EXEC.get() {
                 libc::sleep(*pause_s);
+                // A signal that comes after the look at the flag must end the process by itself.
+                for signal in STOP_SIGNALS {
+                    libc::signal(signal, libc::SIG_DFL);
+                }
+                if TOLD_TO_STOP.load(SeqCst) {
+                    libc::_exit(0);
+                }
                 libc::execve(program.as_ptr(), arguments.0.as_ptr(), environment.0.as_ptr());
             }
             // The program's file has gone. The fault comes again on return, and ends the process.

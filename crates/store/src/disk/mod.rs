@@ -9,7 +9,9 @@ use std::io;
 use bytes::Bytes;
 
 pub use folder::{Folder, make_public};
-pub use map::{expect_random_reads, map_file, restart_on_unreadable_page};
+pub use map::{
+    expect_random_reads, forgo_restart_after_stop_signal, map_file, restart_on_unreadable_page,
+};
 pub use memory::MemoryDisk;
 
 /// One flat folder of files that only ever grow at their end.
