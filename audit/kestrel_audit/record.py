@@ -53,6 +53,7 @@ class Wallet:
 
 What = Literal[
     "start", "up", "stop", "kill", "power_cut", "died", "down", "pause", "frozen", "resume",
+    "restart_in_place",
     "damage", "wipe", "copy_folder", "new_folder", "old_folder", "damage_wallet",
     "fill_disk", "free_disk", "clock",
     "cut", "heal", "lie", "honest", "lose_full_node", "hang_full_node", "regain_full_node",
@@ -62,7 +63,10 @@ What = Literal[
 
 @dataclass
 class Change:
-    """Something done to a host. `up`, `down` and `frozen` follow the fact; the rest precede it."""
+    """Something done to a host. `up`, `down` and `frozen` follow the fact; the rest precede it.
+
+    A `restart_in_place` is the host's own doing, after a mapped file was cut short under it.
+    """
 
     at: float
     host: str

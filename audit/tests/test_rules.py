@@ -13,6 +13,11 @@ from kestrel_audit.judge.rules.completeness import (
     complete_histories_are_whole,
     only_spent_remainders_stay_unknown,
 )
+from kestrel_audit.judge.rules.conflict import outrun_nodes_refuse
+from kestrel_audit.judge.rules.freshness import (
+    lonely_nodes_sign_nothing,
+    no_block_is_shown_for_long,
+)
 from kestrel_audit.judge.rules.history import failed_items_moved_nothing, final_transfers_are_listed
 from kestrel_audit.judge.rules.orders import restores_sign_nothing_early
 from kestrel_audit.judge.rules.quotes import fills_have_a_recent_price
@@ -128,6 +133,33 @@ def sign_while_outrun(story: Story) -> None:
     story.call("forged", 120, "/v1/wallet/sell", story.items[2], key="outrun")
 
 
+def take_twice(first: float, second: float, offer: str = "kstoffer2", **fields: object) -> Forgery:
+    def forge(story: Story) -> None:
+        path, bought = "/v1/wallet/take", story.items[3]
+        story.call("take", first, path, bought, body={"offer": "kstoffer2"}, key="take")
+        story.call("forged", second, path, bought | fields, body={"offer": offer}, key="retake")
+
+    return forge
+
+
+def take_anew(at: float) -> list[Forgery]:
+    """Takes that only look like the repeat of another."""
+    return [
+        take_twice(20, at, "kstoffer3"),
+        take_twice(20, at, id=8),
+        take_twice(20, at, txid="33" * 32),
+        take_twice(at + 100, at),
+    ]
+
+
+def show_long_after_a_restart(at: float, host: str = "node") -> Forgery:
+    def forge(story: Story) -> None:
+        story.change(at, host, "restart_in_place")
+        story.balances("forged", 1110, 13)
+
+    return forge
+
+
 def show_a_late_coin_total(story: Story) -> None:
     reply("late balance", "coin", total="0")(story)
 
@@ -217,12 +249,21 @@ FORGERIES: dict[str, list[Forgery]] = {
     "served_nodes_are_current": [confirm(100, 10), confirm_an_old_block_after_a_start],
     "unserved_nodes_are_recent": [confirm(310, 10)],
     "old_tips_are_not_confirmed": [confirm(890, 13)],
-    "no_block_is_shown_for_long": [confirm(1110, 13)],
+    "no_block_is_shown_for_long": [
+        confirm(1110, 13),
+        show_long_after_a_restart(230),
+        show_long_after_a_restart(1000, "p0"),
+    ],
     "providers_need_no_second_block": [
         lambda story: story.calls["provider's"].reply.update(block=story.ids[12]),
         answer("provider's", 503, {"code": "catching_up"}),
     ],
-    "outrun_nodes_refuse": [confirm(120, 13), confirm(120, INVALID + 2), sign_while_outrun],
+    "outrun_nodes_refuse": [
+        confirm(120, 13),
+        confirm(120, INVALID + 2),
+        sign_while_outrun,
+        *take_anew(120),
+    ],
     "kinds_are_right": [item(1, kind="send"), item(2, kind="sell"), late_item(4, kind="receive")],
     "complete_histories_are_whole": [
         lose(1),
@@ -289,7 +330,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     "acts_reach_their_ends": [lambda story: story.lines.append(Played("act", 0, 1, "no node"))],
     "repaired_providers_count_again": [reply("repaired", "providers", 2, standing="blamed")],
     "lonely_nodes_confirm_nothing": [confirm(356, 13)],
-    "lonely_nodes_sign_nothing": [sign_while_alone],
+    "lonely_nodes_sign_nothing": [sign_while_alone, *take_anew(360)],
     "woken_nodes_say_unsynced": [wake_up_synced],
     "served_nodes_get_synced": [lambda story: story.balances("forged", 296, None)],
     "all_end_at_the_tip": [confirm(502, 12), answer("wallet", 503, {"code": "rescanning"})],
@@ -573,6 +614,17 @@ class Rules(unittest.TestCase):
                 change(story)
                 checks = failed_items_moved_nothing(Case(story.lines))
                 self.assertEqual(all(check.holds for check in checks), holds)
+
+    def test_a_repeated_take_and_a_restart_in_place_break_nothing(self) -> None:
+        for rule, change in (
+            (outrun_nodes_refuse, take_twice(20, 120)),
+            (lonely_nodes_sign_nothing, take_twice(20, 360)),
+            (no_block_is_shown_for_long, show_long_after_a_restart(1000)),
+        ):
+            with self.subTest(rule=rule.__name__):
+                story = Story()
+                change(story)
+                self.assertTrue(all(check.holds for check in rule(Case(story.lines))))
 
     def test_every_rule_catches_its_forgeries(self) -> None:
         self.assertEqual(set(FORGERIES), {rule.__name__ for rule in RULES})

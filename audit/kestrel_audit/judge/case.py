@@ -33,10 +33,11 @@ _Kind = TypeVar("_Kind")
 
 MINED = ("confirmed", "final")
 FINAL_DEPTH = 6
+_TAKE = "/v1/wallet/take"
 SIGNING = (
     "/v1/wallet/send",
     "/v1/wallet/sell",
-    "/v1/wallet/take",
+    _TAKE,
     "/v1/market/buy",
     "/v1/market/sell",
 )
@@ -93,6 +94,22 @@ class Purse:
         """The first acknowledgement of each order."""
         for attempts in self.orders.values():
             if first := next((call for call in attempts if call.ok), None):
+                yield first
+
+    def new_signings(self) -> Iterator[Call]:
+        """The first attempt at each payment or swap.
+
+        Taking an offer again, with any key, is no new swap if it gives the very same transaction.
+        """
+
+        def swap(take: Call) -> Json:
+            return take.body["offer"], take.reply["id"], take.reply["txid"]
+
+        takes = [call for call in self.acknowledged() if call.route == _TAKE]
+        for first, *_ in self.orders.values():
+            earlier = (swap(take) for take in takes if take.got < first.sent)
+            is_repeat = first.ok and first.route == _TAKE and swap(first) in earlier
+            if first.route in SIGNING and not is_repeat:
                 yield first
 
     def amendments(self, number: int) -> list[Call]:

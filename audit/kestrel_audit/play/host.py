@@ -7,6 +7,7 @@ import time
 from asyncio.subprocess import Process
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 
 from ..record import Change, Json, What
@@ -18,6 +19,7 @@ from .world import World, write_key
 _PATIENCE_S = 60
 # What the largest proof needs. Those of a run's small blocks take a tenth of that.
 _PROVER_MB = 7200
+_RESTARTED = "started again because a mapped file could not be read"
 
 
 def _line(down_mbit: float, up_mbit: float, delay_ms: int) -> Json:
@@ -26,6 +28,12 @@ def _line(down_mbit: float, up_mbit: float, delay_ms: int) -> Json:
         "up_bytes_per_s": round(up_mbit * 125_000),
         "delay": {"secs": 0, "nanos": delay_ms * 1_000_000},
     }
+
+
+def restarts_in_place(log: Path) -> list[float]:
+    with log.open(errors="replace") as lines:
+        stamps = [line.split()[0] for line in lines if _RESTARTED in line]
+    return [datetime.fromisoformat(stamp).timestamp() for stamp in stamps]
 
 
 @dataclass
@@ -176,6 +184,11 @@ class Host:
         evidence = [path.name for path in self.folder.glob("false-proof-*")]
         if evidence or self.rests_on_proofs():
             self.note("proofs", evidence)
+
+    def note_restarts(self) -> None:
+        """Records every restart in place, which keeps the process id and shows only in the log."""
+        for at in restarts_in_place(self.log) if self.log.exists() else ():
+            self.world.recorder.add(Change(at, self.name, "restart_in_place"))
 
     def set_line(self, down_mbit: float, up_mbit: float, *, delay_ms: int) -> None:
         self._set(speed=_line(down_mbit, up_mbit, delay_ms))

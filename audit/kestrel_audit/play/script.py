@@ -66,6 +66,8 @@ async def _play(job: Job) -> None:
     finally:
         await stop_all(fleet.hosts, "kill")
         await chain.kill()
+        for host in fleet.hosts:
+            host.note_restarts()
         recorder.close()
 
 

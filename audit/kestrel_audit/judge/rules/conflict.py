@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from ...record import Call
-from ..case import SIGNING, Case
+from ..case import Case
 from ..rule import Check
 from ..timeline import SILENCE_S, touched
 
@@ -58,10 +58,10 @@ def outrun_nodes_refuse(case: Case) -> Iterator[Check]:
     Nor is anything signed. A node has 20 s to learn of the branch.
     """
     invalid = [link for link in case.tree.links.values() if not link.valid]
-    orders = [calls[0] for purse in case.purses for calls in purse.orders.values()]
+    orders = [call for purse in case.purses for call in purse.new_signings()]
     asked = [call for call in case.calls if call.route == "/v1/balances" and call.status]
     timeline = case.timeline
-    for call in asked + [call for call in orders if call.route in SIGNING] if invalid else ():
+    for call in asked + orders if invalid else ():
         since, life = call.sent - _NEWS_S, timeline.lives[call.host]
         valid_height = max(tip.height for tip in case.tree.best(call.got, call.got))
         lead = max((link.height for link in invalid if link.at <= since), default=0) - valid_height

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from ...record import Call
-from ..case import SIGNING, Case, is_confirmation
+from ..case import Case, is_confirmation
 from ..rule import Check
 from ..timeline import LAG_S, SILENCE_S, Spell, touched
 from ..tree import Link
@@ -77,12 +77,15 @@ def old_tips_are_not_confirmed(case: Case) -> Iterator[Check]:
 
 
 def no_block_is_shown_for_long(case: Case) -> Iterator[Check]:
-    """A node is not synced 13 block intervals and 55 s after it first confirmed the same block."""
+    """A node is not synced 13 block intervals and 55 s after it first confirmed the same block.
+
+    The count begins anew at a start. `old_tips_are_not_confirmed` bounds it across starts.
+    """
     limit_s = _QUIET_INTERVALS * case.world.network["chain"]["spacing_s"] + SILENCE_S
     for host, calls in _balance_calls(case).items():
         life, shown, first = case.timeline.lives[host], None, calls[0]
         for call in calls:
-            if life.last(["start"], call.got) > first.sent:
+            if life.last(["start", "restart_in_place"], call.got) > first.sent:
                 shown = None
             if call.ok and call.reply["block"] != shown:
                 shown, first = call.reply["block"], call
@@ -111,8 +114,8 @@ def lonely_nodes_confirm_nothing(case: Case) -> Iterator[Check]:
 def lonely_nodes_sign_nothing(case: Case) -> Iterator[Check]:
     """Nor does it take a new payment or swap."""
     for purse in case.purses:
-        for first, *_ in purse.orders.values():
-            if first.route in SIGNING and case.timeline.is_alone(first.host, first.sent, first.got):
+        for first in purse.new_signings():
+            if case.timeline.is_alone(first.host, first.sent, first.got):
                 yield Check(not first.ok, first, first.reply)
 
 
