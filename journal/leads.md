@@ -2,7 +2,6 @@
 
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
-- In 3 of 600 seeds of the model's family `market` (940118, 940198 and 940360), a `conflicted` purchase lists a fee that the chain has not charged, so the history adds up to less than the trader holds. In each, the purchase's cancellation is expected and not yet mined, and `pending` counts its fee. The lab takes such an item for settled, and audits too early.
 - If a full node that replaces nothing refuses the cancellation of a payment from a removed deposit, the wallet takes the deposit for missing although the mempool holds it. A random test then paid from a coin that an offer's cancellation had, and providers refused that payment.
 - One node of a recorded load died of a SIGHUP. No code of Kestrel sends or handles that signal, so it is a crash like any other. The kernel sends it to an orphaned process group that has a stopped member, and that load paused nodes.
 - A market preview proposed an offer that the wallet had already taken, and the order then failed.

@@ -131,10 +131,6 @@ impl Activities {
         Some(others.into_iter().map(|(txid, _)| txid).collect())
     }
 
-    pub fn unsettle_open(&mut self) {
-        self.stale.extend(&self.unsettled);
-    }
-
     pub fn unsettle_all(&mut self) {
         self.stale = (1..=self.last_id()).collect();
     }
@@ -216,10 +212,18 @@ impl Wallet {
         );
     }
 
+    /// The same for every item that is under way. One that has ended may be so again, if it has a
+    /// cancellation that can still be mined.
+    pub(crate) fn unsettle_open(&mut self) {
+        let Activities { unsettled, stale, .. } = &mut self.activities;
+        let open = self.graph.open.iter().filter_map(|txid| self.graph.txs[txid].activity);
+        stale.extend(open.chain(unsettled.iter().copied()));
+    }
+
     /// Announces the changes of every item that is still under way.
     pub(crate) fn restate_unsettled(&mut self) {
         self.graph.bury();
-        self.activities.unsettle_open();
+        self.unsettle_open();
         self.restate();
     }
 
@@ -276,6 +280,14 @@ impl Wallet {
     pub(crate) fn open_cancellation(&self, activity: &Activity) -> Option<(Txid, &Known)> {
         let all = self.versions(activity, Role::Cancel);
         self.likeliest(all.filter(|(txid, _)| self.graph.open.contains(txid)))
+    }
+
+    /// The cancellation whose fee the wallet expects to pay, whether or not the item still needs it.
+    fn expected_cancellation(&self, activity: &Activity) -> Option<(Txid, &Known)> {
+        let all = self.versions(activity, Role::Cancel);
+        self.likeliest(
+            all.filter(|(txid, it)| self.graph.open.contains(txid) && self.is_expected(it)),
+        )
     }
 
     fn likeliest<'a>(
@@ -335,6 +347,9 @@ impl Wallet {
             },
             _ => match withdrawn.filter(is_mined).or(self.version(activity, Role::Cancel)) {
                 Some(cancel) if is_mined(&cancel) => (State::Cancelled, Some(cancel)),
+                _ if self.expected_cancellation(activity).is_some() => {
+                    (State::Cancelling, self.expected_cancellation(activity))
+                }
                 _ if activity.abandoned => (State::Cancelled, None),
                 _ if activity.txs.is_empty() => (State::Negotiating, None),
                 _ => return (State::Conflicted, activity.txs.first().map(|(txid, _)| *txid)),

@@ -294,7 +294,7 @@ impl Wallet {
         self.record(Record::Moved { txid, moved });
         self.record(Record::Linked { id, txid, role });
         // It may supersede what other items rest on.
-        self.activities.unsettle_open();
+        self.unsettle_open();
         self.outbox.push(txid);
         txid
     }

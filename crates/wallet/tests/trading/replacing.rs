@@ -227,3 +227,34 @@ fn an_item_that_rests_on_a_removed_deposit_can_be_cancelled_and_says_why_it_can_
     assert_eq!(payee.audit(&mut world).0, 133);
     assert_eq!(payee.state(item.id), State::Cancelled);
 }
+
+#[test]
+fn a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way() {
+    for is_refused in [false, true] {
+        let (mut world, mut seller, mut buyer) = market();
+        let (offered, offer) = seller.list(&mut world, 100, 9_000);
+        let before = buyer.audit(&mut world).1;
+        let id = buyer.place(&mut world, Action::Take(offer)).id;
+        let fee = buyer.place(&mut world, Action::Cancel(id)).fee.unwrap();
+        let rival = seller.cancellation(&world, offered);
+        if is_refused {
+            world.base.forget_pending();
+            world.fee_floor = 1_000;
+        }
+        world.mine_only(vec![rival]);
+        buyer.sync(&mut world);
+        let (meanwhile, end, fee) = match is_refused {
+            true => (State::Conflicted, State::Conflicted, Units(0)),
+            false => (State::Cancelling, State::Cancelled, fee),
+        };
+        let facts = |it: &Trader| it.wallet.activity(id).map(|it| (it.state, it.fee)).unwrap();
+        for _ in 0..2 {
+            assert_eq!(buyer.audit(&mut world).1, before);
+            assert_eq!(facts(&buyer), (meanwhile, Some(fee)));
+            buyer.restart(&world);
+        }
+        world.mine(1);
+        assert_eq!(buyer.audit(&mut world).1, before - fee.0);
+        assert_eq!(facts(&buyer), (end, Some(fee)));
+    }
+}
