@@ -437,6 +437,11 @@ impl Wallet {
         self.postings.revision
     }
 
+    /// Counts on from a later copy's revision, so that no sheet of this one hides it from a third.
+    pub fn adopt_revision(&mut self, revision: u64) {
+        self.record(Record::Overtaken { revision });
+    }
+
     /// Whether a quote has been withdrawn or has expired.
     pub fn has_ended(&self, quote: u64) -> bool {
         !self.postings.is_running(quote)

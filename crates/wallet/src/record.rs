@@ -176,6 +176,10 @@ pub(crate) enum Record {
     },
     /// The output on which the wallet's quotes are listed, if they are.
     Staked(Option<OutPoint>),
+    /// A later copy of the wallet has listed its quotes with this revision.
+    Overtaken {
+        revision: u64,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

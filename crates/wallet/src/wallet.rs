@@ -130,6 +130,8 @@ impl Wallet {
         wallet.rescan(u32::MAX);
         // No block tells whether a quote has since been withdrawn, or how much of it is left.
         wallet.withdraw_all();
+        // The listing is another node's, which may still be running.
+        wallet.set_listed_stake(None);
         Ok(wallet)
     }
 
@@ -247,6 +249,9 @@ impl Wallet {
                 self.postings.attach(quote, id, part)?;
             }
             Record::Staked(stake) => self.postings.list_on(stake),
+            Record::Overtaken { revision } => {
+                self.postings.revision = self.postings.revision.max(revision)
+            }
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,
             Record::Proven { block, outpoint, proof } => {

@@ -45,7 +45,8 @@ impl Resumption {
         for body in turn.answers(&mut self.calls) {
             let Some(sheet) = decode::<Option<Box<Sheet>>>(&body) else { continue };
             self.is_answered = true;
-            if sheet.is_some_and(|sheet| self.is_later(turn, sheet)) {
+            if let Some(sheet) = sheet.filter(|sheet| self.is_later(turn, sheet.clone())) {
+                turn.wallet.adopt_revision(sheet.revision);
                 turn.wallet.end_quotes(&self.quotes);
             }
         }

@@ -75,6 +75,7 @@ struct Floor {
     emitted: usize,
     drained: Vec<Duration>,
     hosts_wanted: usize,
+    dials_on_request: bool,
     /// The node and the call behind each caller's number, and the host that took it.
     callers: Vec<(usize, u64, usize)>,
     results: Vec<Result<Box<Traded>, OrderError>>,
@@ -127,6 +128,7 @@ impl Floor {
             hosts,
             hosts_are_providers: false,
             hosts_wanted: 0,
+            dials_on_request: false,
             liar: None,
             is_gossiping,
             now,
@@ -292,7 +294,13 @@ impl Floor {
             }
             Effect::Traded { result, .. } => self.results.push(result),
             Effect::Drained { .. } => self.drained.push(self.now),
-            Effect::WantHost => self.hosts_wanted += 1,
+            Effect::WantHost => {
+                self.hosts_wanted += 1;
+                if self.dials_on_request && self.nodes[index].dialled == 0 {
+                    self.nodes[index].dialled = 1;
+                    self.turn(index);
+                }
+            }
             Effect::Cancelled { .. } => {}
         }
     }

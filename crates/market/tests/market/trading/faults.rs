@@ -328,6 +328,16 @@ fn one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist() {
 }
 
 #[test]
+fn a_maker_with_no_dialable_peer_can_be_traded_with() {
+    let mut floor = Floor::new();
+    (floor.dials_on_request, floor.nodes[MAKER].dialled) = (true, 0);
+    floor.nodes[MAKER].trading = Trading::new([99; 32]);
+    floor.turn(MAKER);
+    floor.run(seconds(5.0));
+    assert!(floor.order(purchase(100, 10_000)).is_ok());
+}
+
+#[test]
 fn a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes() {
     let mut floor = Floor::new();
     let asks_again = |floor: &mut Floor| {

@@ -78,3 +78,37 @@ fn a_change_that_could_not_be_saved_does_not_end_a_quote_at_the_next_start() {
     floor.start_maker(&[Habit::Honest]);
     assert_eq!(floor.first_quote().state, State::Negotiating);
 }
+
+#[test]
+fn a_backup_that_is_restored_elsewhere_leaves_the_makers_quote_alone() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].trader.save();
+    floor.nodes[TAKER].trader = floor.nodes[MAKER].trader.backed_up(&floor.world);
+    floor.nodes[TAKER].trading = Trading::new([98; 32]);
+    floor.mine();
+    floor.run(seconds(5.0));
+    assert_eq!(floor.sheets.book().rows(Side::Sell, floor.now).len(), 1);
+    floor.nodes[MAKER].trader.restart(&floor.world);
+    floor.start_maker(&[Habit::Honest]);
+    assert_eq!(floor.first_quote().state, State::Negotiating);
+}
+
+#[test]
+fn a_withdrawal_outlasts_an_older_folder_and_then_a_newer_one() {
+    let mut floor = Floor::new();
+    let folders = [120, 130].map(|price| {
+        floor.reprice(price);
+        floor.run(seconds(1.0));
+        floor.nodes[MAKER].trader.save();
+        floor.nodes[MAKER].trader.folder()
+    });
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.turn(MAKER);
+    floor.run(seconds(1.0));
+    for folder in folders {
+        floor.nodes[MAKER].trader.put_back(&floor.world, &folder);
+        floor.start_maker(&[Habit::Honest]);
+        assert_eq!(floor.first_quote().state, State::Cancelled);
+        assert!(floor.sheets.book().rows(Side::Sell, floor.now).is_empty());
+    }
+}
