@@ -29,11 +29,13 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
             market.forget_expected(&blocking(move || sort(&node, &expected)).await.1).await;
 
             let branch = std::iter::successors(Some(view.ledger.chain()), |block| block.parent());
-            let new = branch.map(|block| block.id()).take_while(|&block| !last.contains(block));
+            let mut new = branch.map(|block| block.id()).take_while(|&block| !last.contains(block));
             let mut blocks: Vec<_> =
-                new.take(WATCHED_BLOCKS).take_while(|_| market.listings() > 0).collect();
+                new.by_ref().take(WATCHED_BLOCKS).take_while(|_| market.listings() > 0).collect();
+            // A block that goes unread may have spent any offer.
+            let reads_all = new.next().is_none();
             let offers = market.offers().await;
-            checked.retain(|offer| offers.contains(offer));
+            checked.retain(|offer| reads_all && offers.contains(offer));
             let unchecked: Vec<_> = offers.difference(&checked).copied().collect();
             let (node, index, view) = (base.clone(), index.clone(), view.clone());
             let (done, older) =

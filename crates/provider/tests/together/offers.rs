@@ -18,6 +18,15 @@ use crate::bench::{Bench, LOAD, call, eventually};
 
 #[test]
 fn an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown() {
+    expect_spent_offer_to_go(false);
+}
+
+#[test]
+fn an_offer_whose_output_was_spent_early_in_a_long_run_of_new_blocks_is_not_shown() {
+    expect_spent_offer_to_go(true);
+}
+
+fn expect_spent_offer_to_go(is_listed_first: bool) {
     let (bench, secp) = (Bench::new(1), Secp256k1::new());
     let key = Keypair::from_seckey_slice(&secp, &[7; 32]).unwrap();
     let script = ScriptBuf::new_p2tr(&secp, key.x_only_public_key().0, None);
@@ -41,8 +50,13 @@ fn an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown() {
     );
     let signature = secp.sign_schnorr_no_aux_rand(&digest.unwrap().into(), &key);
     plain.input[0].witness = Witness::from_slice(&[signature.serialize()]);
-    bench.base.client().send_transaction(&plain).unwrap();
-    bench.mine(Order::extend(40, LOAD));
+    let spend = || {
+        bench.base.client().send_transaction(&plain).unwrap();
+        bench.mine(Order::extend(40, LOAD));
+    };
+    if !is_listed_first {
+        spend();
+    }
 
     let (_provider, mut market) = (bench.provider(0), None);
     let seller = Node::start_with(bench.config("seller"), bench.hooks(), |setup| {
@@ -62,6 +76,13 @@ fn an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown() {
     assert_eq!(runtime.block_on(market.offers()), [spent, kept].into());
     let token = format!("Bearer {}", read_token(&bench.config("seller").folder).unwrap());
     assert_eq!(call(&seller, "/v1/market/book", &[("authorization", &token)]).0, 200);
+    if is_listed_first {
+        for _ in 0..3 {
+            bench.mine(Order::extend(1, LOAD));
+            bench.expect_current(&seller);
+        }
+        spend();
+    }
     eventually(|| {
         bench.mine(Order::extend(1, LOAD));
         bench.expect_current(&seller);
