@@ -98,9 +98,9 @@ struct Lane {
     absent_since: Option<Duration>,
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
     probe: (Duration, u32),
-    /// For each missing deposit, the tip at which the provider was last asked for its ancestors, or
-    /// None once it has shown some.
-    traced: BTreeMap<Txid, Option<BlockId>>,
+    /// For each missing deposit, the tip at which the provider was last asked for its ancestors, and
+    /// whether it has shown some.
+    traced: BTreeMap<Txid, (BlockId, bool)>,
 }
 
 /// Why a lane starts again.
@@ -303,9 +303,7 @@ impl Lane {
             match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
                 (Purpose::Ancestors(txid, block), Some(Answer::Ancestors(shown))) => {
-                    if !shown.is_empty() {
-                        self.traced.insert(txid, None);
-                    }
+                    self.traced.entry(txid).and_modify(|it| it.1 = !shown.is_empty());
                     context.wallet.trace(txid, block, &shown);
                 }
                 (Purpose::Probe | Purpose::Ancestors(..), _) => {}
@@ -369,9 +367,13 @@ impl Lane {
         let missing: Vec<_> = context.wallet.missing_deposits().collect();
         self.traced.retain(|txid, _| missing.contains(txid));
         for txid in missing {
-            let is_due = self.traced.get(&txid).is_none_or(|at| at.is_some_and(|at| at != tip));
+            // A further fork may have abandoned more of them.
+            let is_due = self.traced.get(&txid).is_none_or(|&(at, has_shown)| match has_shown {
+                true => context.ledger.contains(at) == Some(false),
+                false => at != tip,
+            });
             if is_due && let Some(block) = context.wallet.last_block_of(txid) {
-                self.traced.insert(txid, Some(tip));
+                self.traced.insert(txid, (tip, false));
                 context.ask(Query::Ancestors { txid, block }, Purpose::Ancestors(txid, block));
             }
         }

@@ -704,3 +704,56 @@ fn a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_pay
     assert_eq!((seller.wallet.info().locked, seller.state(id)), (true, State::Cancelled));
     assert_all_free(&mut world, &mut seller);
 }
+
+#[test]
+fn a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit() {
+    let (mut world, mut shop, other) = market();
+    let (payer, script) = (Cheat::new(&other), shop.wallet.receive(true).coin_script);
+    let rival = shaky_deposit(&mut world, &payer, &stranger(2).1, 10_000);
+    let from = OutPoint::new(world.sent.last().unwrap().compute_txid(), 1);
+    world.mine_only(vec![world.sent[world.sent.len() - 2].clone()]);
+    let value = prevout(&world, from).value.to_sat() - 9_000;
+    world.send(payer.sign(&world, build(&[from], vec![output(value, &script)]))).unwrap();
+    wait(&mut world, &mut shop, 1);
+    let bill = shop.place(&mut world, Action::Send { to: stranger(1).0, amount: None }).id;
+    let (mut line, base) = (Line::to([Provider::honest()]), world.shown().block().height - 2);
+    for (kept, mined, state) in [(1, vec![], State::Pending), (0, vec![rival], State::Conflicted)] {
+        world.reorganise(world.shown().block().height - base - kept, mined);
+        world.base.forget_pending();
+        shop.sync(&mut world);
+        line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+        assert_eq!(shop.state(bill), state);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug missed-rival-leaves-deposit-open")]
+fn a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit() {
+    let (mut world, mut shop, other) = market();
+    wait(&mut world, &mut shop, 18);
+    let script = shop.wallet.receive(true).coin_script;
+    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 2 * COIN / 3);
+    wait(&mut world, &mut shop, 1);
+    let bill = shop.place(&mut world, Action::Send { to: stranger(1).0, amount: None }).id;
+    fork(&mut world, &mut shop, 19, vec![rival]);
+    let mut line = Line::to([Provider::honest()]);
+    line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+    assert_eq!(shop.state(bill), State::Conflicted, "open bug missed-rival-leaves-deposit-open");
+}
+
+#[test]
+#[should_panic(expected = "open bug dead-opening-leaves-purchase-open")]
+fn a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer() {
+    let (mut world, mut seller, mut buyer) = market();
+    let offered = seller.place(&mut world, sell(100, 9_000));
+    let rival = world.transaction(offer_of(&offered).outpoint.txid).unwrap().clone();
+    let offer = offer_of(&seller.place(&mut world, Action::Bump(offered.id)));
+    wait(&mut world, &mut buyer, 1);
+    let id = buyer.place(&mut world, Action::Take(offer)).id;
+    wait(&mut world, &mut buyer, 1);
+    assert_eq!(buyer.state(id), State::Confirmed);
+    fork(&mut world, &mut buyer, 2, vec![rival]);
+    let mut line = Line::to([Provider::honest()]);
+    line.run((&world, &world.shown()), &mut buyer.wallet, Duration::from_secs(120), |_| {});
+    assert_eq!(buyer.state(id), State::Conflicted, "open bug dead-opening-leaves-purchase-open");
+}

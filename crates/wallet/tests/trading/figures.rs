@@ -626,3 +626,23 @@ fn an_offer_that_the_ledger_lacks_is_not_open_in_a_history_that_is_held_at_the_t
     let is_open = history.items[0].offer.as_ref().unwrap().open;
     assert_eq!((history.block, is_open), (Some(world.shown().block()), false));
 }
+
+#[test]
+#[should_panic(expected = "open bug kept-cancellation-is-announced-as-undone")]
+fn a_cancellation_that_an_unread_fork_has_kept_has_no_event() {
+    let (mut world, mut trader, mut payer) = market();
+    payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 7_000));
+    let id = trader.place(&mut world, send(&payer.wallet.receive(false).coin_address, 9_000)).id;
+    let kept = trader.place(&mut world, Action::Cancel(id)).txid.unwrap();
+    world.mine(20);
+    trader.sync(&mut world);
+    let before = trader.wallet.last_event();
+    world.reorganise(20, Vec::from_iter(world.transaction(kept).cloned()));
+    trader.skip(&world);
+    trader.wallet.follow(&world.shown());
+    pass(&mut Line::to([Provider::honest()]), &world, &mut trader, &[0], 10);
+    assert_eq!(trader.state(id), State::Cancelled);
+    let told = told(&trader, before);
+    let bug = "open bug kept-cancellation-is-announced-as-undone";
+    assert!(told.iter().all(|(its, _)| *its != id), "{bug}: {told:?}");
+}
