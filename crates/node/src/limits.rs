@@ -28,8 +28,8 @@ pub const QUIC_HEAD_START: Duration = Duration::from_millis(250);
 pub const TCP_ONLY_ADDRESSES: usize = 64;
 /// Over the next address of the same callee. A provider has up to eight, its own and the roster's.
 pub const ADDRESS_HEAD_START: Duration = Duration::from_millis(500);
-/// For a name look-up, and for the whole handshake at one address.
-pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a name look-up, and for the whole handshake at one address. Any less would end a round early.
+pub const DIAL_TIMEOUT: Duration = kestrel_protocol::limits::DIAL_TIMEOUT;
 /// For a caller's TLS handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A peer that leaves a frame unfinished, or takes none of what it is sent, for this long is dropped.

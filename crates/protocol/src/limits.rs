@@ -189,7 +189,7 @@ pub(crate) const PACE_WINDOW: Duration = secs(15);
 // Connections and calls
 
 /// A dial that has hung for this long is given up, and may be tried again.
-pub(crate) const DIAL_TIMEOUT: Duration = secs(8);
+pub const DIAL_TIMEOUT: Duration = secs(8);
 /// For the dial and the greeting together. Any less would hang up on answers that a round still awaits.
 pub(crate) const GREETING_TIMEOUT: Duration = ROUND_DEADLINE;
 /// How long a host keeps an idle visitor.

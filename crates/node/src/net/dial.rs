@@ -234,7 +234,16 @@ mod tests {
         let began = Instant::now();
         assert!(Dialler::new(transport.clone(), None).dial(&route).await.is_err());
         let tried_after = transport.0.lock().unwrap().unwrap() - began;
-        assert!(tried_after < DIAL_TIMEOUT, "{tried_after:?}");
+        assert!(tried_after < Duration::from_secs(5), "{tried_after:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_provider_has_the_eight_seconds_that_a_round_gives_it() {
+        let endpoints = vec![SocketAddr::from(([127, 0, 0, 1], 2)).into()];
+        let route = Route { endpoints, keys: Keys::default(), over: Over::Tcp, private: true };
+        let began = Instant::now();
+        assert!(Dialler::new(Arc::new(Silent(None.into())), None).dial(&route).await.is_err());
+        assert_eq!(began.elapsed().as_secs(), 8);
     }
 
     #[test]
