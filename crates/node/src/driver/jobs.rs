@@ -60,6 +60,9 @@ impl Ledger {
         let (config, network) = (handle.config(), handle.network());
         let limits = if config.threads == 0 { Limits::lean() } else { Limits::roomy() };
         let options = Options { limits, ..store_options(network) };
+        if let Some(pin) = options.pin {
+            crate::services::release::leave_disputed_ledger(&**disk, pin)?;
+        }
         if let (Some(pin), Some(shipped)) = (options.pin, &config.snapshot)
             && !config.is_archive()
             && let Err(error) =

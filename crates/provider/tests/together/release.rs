@@ -29,14 +29,16 @@ fn pin_release(bench: &mut Bench, forged: bool) -> PathBuf {
 
 /// The same, with undo steps to these heights.
 fn pin_undoable_release(bench: &mut Bench, forged: bool, undo_to: &[u32]) -> PathBuf {
+    pin_release_at(bench, RELEASE_HEIGHT, forged, undo_to)
+}
+
+fn pin_release_at(bench: &mut Bench, at: u32, forged: bool, undo_to: &[u32]) -> PathBuf {
     let mark = bench.network.mark;
     let mut store =
         Store::open(Arc::new(MemoryDisk::new()), store_options(&bench.network)).unwrap();
     let mut earlier = Vec::new();
-    for block in World::new(&bench.history)
-        .blocks()
-        .skip(2)
-        .take_while(|block| block.id().height <= RELEASE_HEIGHT)
+    for block in
+        World::new(&bench.history).blocks().skip(2).take_while(|block| block.id().height <= at)
     {
         if undo_to.contains(&store.chain().height()) {
             earlier.insert(0, Stage::from(store.view()));
@@ -44,7 +46,7 @@ fn pin_undoable_release(bench: &mut Bench, forged: bool, undo_to: &[u32]) -> Pat
         let (height, bundle) = (block.id().height, block.bundle(mark).unwrap());
         let mut delta =
             store.read(|view| kestrel_ledger::apply(view, height, &bundle)).unwrap().unwrap();
-        if forged && height == RELEASE_HEIGHT {
+        if forged && height == at {
             delta.spent[0].1.amount = Tokens(1);
         }
         store.commit(&block.chain, delta).unwrap();
@@ -344,6 +346,81 @@ fn one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for(
     eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
     bench.expect_current(&node);
     assert!(!config.folder.join("audit").exists());
+}
+
+fn expect_own_snapshot(node: &Node) {
+    eventually(|| status(node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into()));
+}
+
+/// A digest of the entries that the node confirms at the tip.
+fn confirmed_entries(bench: &Bench, node: &Node) -> [u8; 32] {
+    eventually(|| {
+        let view = node.handle().view();
+        let is_current = view.is_synced() && view.block() == bench.tip();
+        is_current.then(|| view.ledger.digest().unwrap()).ok_or("it is not at the tip".into())
+    })
+}
+
+#[test]
+fn a_disputed_ledger_from_an_earlier_release_gives_way_to_a_reproduced_one() {
+    for verify_release in [false, true] {
+        let mut bench = Bench::new(1);
+        let snapshot = Some(pin_release(&mut bench, true));
+        let config = Config { snapshot, ..bench.config("fellow") };
+        let fellow = bench.provider_with(0, config.clone(), rpc(&bench.base), bench.hooks());
+        let config = Config { snapshot: config.snapshot, ..bench.config("trader") };
+        expect_own_snapshot(&Node::start(config, bench.hooks()).unwrap());
+        drop(fellow);
+
+        bench.network.release = None;
+        let provider = archive(&bench);
+        let truth = confirmed_entries(&bench, &provider);
+        let snapshot = Some(pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]));
+        let config = Config { snapshot, verify_release, ..bench.config("trader") };
+        for _ in 0..2 {
+            let node = Node::start(config.clone(), bench.hooks()).unwrap();
+            assert_eq!(confirmed_entries(&bench, &node), truth);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug later-release-leaves-providers-false")]
+fn a_true_release_at_a_later_block_corrects_a_providers_entries() {
+    let mut bench = Bench::new(2);
+    let honest = bench.provider(1);
+    let truth = confirmed_entries(&bench, &honest);
+    let odd = provider_with_other_entries(&mut bench);
+    expect_own_snapshot(&odd);
+    drop(odd);
+
+    let later = pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]);
+    let entries = confirmed_entries(&bench, &provider_from(&bench, later));
+    assert_eq!(entries, truth, "open bug later-release-leaves-providers-false");
+}
+
+#[test]
+#[should_panic(expected = "open bug vouched-node-falls-back-on-false-release")]
+fn a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on() {
+    let mut bench = Bench::new(1);
+    let provider = archive(&bench);
+    let truth = confirmed_entries(&bench, &provider);
+    expect_own_snapshot(&bench.node("trader"));
+    let snapshot = Some(pin_release(&mut bench, true));
+    let config = Config { snapshot, ..bench.config("trader") };
+    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
+    let node = Node::start(config.clone(), bench.hooks()).unwrap();
+    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
+    drop(node);
+
+    let files = std::fs::read_dir(&config.folder).unwrap().map(|file| file.unwrap().path());
+    let tables = files.filter(|path| path.extension().is_some_and(|it| it == "table"));
+    tables.for_each(|table| std::fs::remove_file(table).unwrap());
+    let node = Node::start(config, bench.hooks()).unwrap();
+    let is_settled = || node.handle().is_stopping() || node.handle().view().is_synced();
+    eventually(|| is_settled().then_some(()).ok_or("it has not settled".into()));
+    let is_right = node.handle().is_stopping() || confirmed_entries(&bench, &node) == truth;
+    assert!(is_right, "open bug vouched-node-falls-back-on-false-release");
 }
 
 #[test]

@@ -145,21 +145,27 @@ impl Observer for Builder {
 /// for that, or providers dispute its entries.
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>, pin: Pin) -> Result<(), Error> {
     let (handle, disk) = (setup.handle(), setup.disk());
-    let is_due = match Verdict::read(&*disk, pin)? {
+    let (is_reproduced, is_due) = match Verdict::read(&*disk, pin)? {
         Some(Verdict::False { found }) => return Err(Error::FalseRelease { pin, found }),
-        Some(Verdict::True) => return Ok(()),
-        Some(Verdict::Damaged) => true,
-        None => handle.config().verify_release,
+        Some(Verdict::True) => (true, false),
+        Some(Verdict::Damaged) => (false, true),
+        None => (false, handle.config().verify_release),
     };
     let compares = handle.config().provider_key.is_none() && !verdict::is_vouched(&*disk, pin);
     setup.held = compares.then_some(Reason::AwaitingProviders);
     setup.spawn(async move {
         let disputed = Notify::new();
         let audit = async {
+            let replay = in_background(&handle, disk.clone(), transport, pin);
             if !is_due {
                 disputed.notified().await;
+                return is_reproduced || replay.await;
             }
-            in_background(&handle, disk.clone(), transport, pin).await
+            let is_true = replay.await;
+            if is_true {
+                disputed.notified().await;
+            }
+            is_true
         };
         let compare = async {
             if compares {
@@ -171,9 +177,36 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>, pin: Pin) -> Res
             is_true = audit => is_true,
             never = compare => never,
         };
+        if is_true {
+            start_from_release(&handle, disk, pin).await;
+        }
         handle.board().hold((!is_true).then_some(Reason::LedgerMismatch));
     });
     Ok(())
+}
+
+/// A true release says nothing of a disputed ledger, which may descend from an earlier one.
+async fn start_from_release(handle: &Handle, disk: Arc<dyn Disk>, pin: Pin) {
+    let is_done = || {
+        let disk = disk.clone();
+        blocking(move || verdict::is_vouched(&*disk, pin))
+    };
+    if is_done().await {
+        return;
+    }
+    handle.board().hold(Some(Reason::LedgerMismatch));
+    let note = || {
+        let disk = disk.clone();
+        blocking(move || verdict::note_disputed(&*disk, pin))
+    };
+    while let Err(error) = note().await {
+        tracing::warn!(%error, "cannot note that the ledger is disputed; it will be tried again");
+        tokio::time::sleep(SNAPSHOT_RETRY).await;
+    }
+    handle.reload().await;
+    while !is_done().await {
+        tokio::time::sleep(AUDIT_POLL).await;
+    }
 }
 
 /// Says whether the release is true.

@@ -17,6 +17,8 @@ use tokio::sync::mpsc;
 use crate::limits::{DIGEST_CALLS, SNAPSHOT_PATIENCE};
 use crate::{Call, Error, Handle, Mail, Mailbox, Setup, Transport, View, blocking};
 
+pub use verdict::leave_disputed_ledger;
+
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     let handle = setup.handle();
     verdict::leave_false_releases(&*setup.disk(), handle.network().release.map(|it| Pin(it.hash)))?;

@@ -11,8 +11,11 @@ const PREFIX: &str = "audit-";
 const VERDICT_SUFFIX: &str = ".verdict";
 /// An empty file, which says that the ledger no longer descends from that release.
 const CLEARED_SUFFIX: &str = ".cleared";
-/// An empty file, which says that most providers had the node's entries while that release was pinned.
+/// An empty file, which says that most providers had the node's entries while that release was pinned,
+/// or that the ledger has started anew from that release after it was reproduced.
 const VOUCHED_SUFFIX: &str = ".vouched";
+/// An empty file, which says that the release was reproduced while providers disputed the node's entries.
+const DISPUTED_SUFFIX: &str = ".disputed";
 
 pub enum Verdict {
     True,
@@ -67,6 +70,21 @@ pub fn leave_false_releases(disk: &dyn Disk, pinned: Option<Pin>) -> Result<(), 
         }
     }
     Ok(())
+}
+
+/// Discards a disputed ledger once, in favour of the reproduced release. The store must be closed.
+pub fn leave_disputed_ledger(disk: &dyn Disk, pin: Pin) -> Result<(), Error> {
+    if disk.map(&file_name(pin, DISPUTED_SUFFIX)).is_ok() && !is_vouched(disk, pin) {
+        tracing::warn!(%pin, "discarding the disputed ledger, to start from the reproduced release");
+        discard_ledger(disk, Some(pin))?;
+        note_vouched(disk, pin)
+            .map_err(|cause| Error::service(format!("cannot leave a disputed ledger: {cause}")))?;
+    }
+    Ok(())
+}
+
+pub fn note_disputed(disk: &dyn Disk, pin: Pin) -> io::Result<()> {
+    disk.create(&file_name(pin, DISPUTED_SUFFIX)).map(drop)
 }
 
 pub fn is_vouched(disk: &dyn Disk, pin: Pin) -> bool {

@@ -1,0 +1,13 @@
+# vouched-node-falls-back-on-false-release: a node that loses its tables confirms a release that it never compared
+
+- **State:** open
+- **Test:** `crates/provider/tests/together/release.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on`
+- **Found by:** a model that tested the cross-check
+
+A node with a true ledger installed a release that had the right ledger hash and one wrong entry. It stayed on its own tables, and the providers vouched for those.
+Then it lost its tables, fell back on the release, and confirmed 999 KST for 777 without asking anybody.
+
+**Cause.** The note `audit-PIN.vouched` is named after the release, though only the node's own entries were compared. By the code, damage while the node runs, dropped run proofs and a deep reorganisation can move it onto the release in the same way.
+
+**What is left to try.** The store must say whenever the ledger moves onto the release, and the node must then drop the note and hold its figures until it has compared again. That has not been built.
+A node with `--verify-release` finds the release false and stops.
