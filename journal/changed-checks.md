@@ -1,13 +1,12 @@
 # Changed checks, and the arguments that no fix is possible
 
-Models that wrote none of the changes read every removed or altered line of a test, scenario, checker, audit rule or planted fault: one from 7457b59 to 8360ead, and another from f1fa955 to 92653ef.
+Models that wrote none of the changes read every removed or altered line of a test, scenario, checker, audit rule or planted fault: one from 7457b59 to 8360ead, and another from f1fa955 to ec696b2.
 They built and ran nothing, so the fixes that they propose are untried. Renamings, changes of signature, and expected failures that became plain tests are left out.
 
 ## Wrongly loosened
 
 | Check | Why | What restores it |
 |---|---|---|
-| `a_maker_with_no_dialable_peer_can_be_traded_with` is gone ([N31](bugs/N31.md)) | Its two successors show that the maker asks for a host, and that the dialler finds one. Neither makes a trade | Let the test's node get a host when it asks, and require the trade again |
 | `commands_find_a_node_that_could_not_note_its_address` is compiled only on Linux | The bug remains on other systems, and has no test there | Mark it as expected to fail on those |
 
 ## Looser, as the cost of an ordered fix
@@ -35,6 +34,10 @@ Tests with 13 liars were to pass unchanged. Those in the third and fourth rows d
 | Check | Note |
 |---|---|
 | Audit: `outcome_unknown`, event numbers, `fills_add_up` | They follow the new replies |
+| Audit: `no_block_is_shown_for_long` counts a [restart in place](bugs/audit-misses-restart-in-place.md) as a start | It always counted anew from a start, and `old_tips_are_not_confirmed` bounds the age across starts. It takes the node's log for the restart, and asks for no cause |
+| Audit: `outrun_nodes_refuse` and `lonely_nodes_sign_nothing` pass over a [repeated take](bugs/audit-takes-repeat-for-new-swap.md) | An earlier reply had the same offer, item and txid, so nothing new was signed |
+| `one_provider_with_other_entries_holds_back_…` no longer checks the forged provider's balances | One of them is wrong by design. The node is checked as before |
+| The table in `vouch.rs` has no `Opposed`; a test of the dialler names 5 s | Every lasting dispute now starts a replay, and the dialler's bound is the old one |
 | The silent maker, the crashed taker, the lost reply, `only_a_sweep_pays_…` | They require the new words in place of the old |
 | `the_wallet_is_guarded_…` waits for a total | An unknown total is a right answer, and the comparison is the same |
 | `assert_agrees` reads an offer that was never opened as a payment to oneself, and wants a `reorged` offer open if the ledger has it | The chain shows no offer in the first case, and anybody can take it in the second |
@@ -69,7 +72,8 @@ Tests with 13 liars were to pass unchanged. Those in the third and fourth rows d
 
 | Check | Today |
 |---|---|
-| The wallet's random tests had a fixed seed, and could end early on three bugs | They draw fresh seeds and excuse nothing. No build has passed 600 fresh runs: 4 of 422 failed on two late builds, and those faults are fixed |
+| The wallet's random tests had a fixed seed, and could end early on three bugs | They draw fresh seeds and excuse nothing. No build has passed 600 fresh runs, and [late builds still failed now and then](bugs/K22.md) |
+| `a_maker_with_no_dialable_peer_can_be_traded_with` was removed | The maker gets a host when it asks, and the trade is required again |
 | The page's suite added a bid of its own | The bid is gone, and [the cause](bugs/demo-sale-finds-no-bid.md) is fixed |
 | `Trader::audit` let an unmined item count or not | It is exact again when nothing is pending. It takes the wallet's word that an item with no fee is refused or paused |
 | `assert_agrees` excused any payment to oneself | The payment must spend an input of a cancelled item, whose fee covers both cancellations |
@@ -78,7 +82,7 @@ Tests with 13 liars were to pass unchanged. Those in the third and fourth rows d
 
 ## Arguments that do not hold in full
 
-Each of these bugs is open.
+Each of these bugs is open, except N8, whose remaining parts are open under their own names.
 
 | Argument | What it misses | A fix |
 |---|---|---|
@@ -87,19 +91,18 @@ Each of these bugs is open.
 | [A silent withdrawal](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | It holds only for a node that had no network. A locked wallet, a provider's restart and an answer after 3 s are matters of design | Sign the withdrawal ahead, keep sheets on disk, and heed a late answer |
 | [An outvoted provider](bugs/outvoted-provider-misses-false-release.md) | It does not cover a node that gets no digest in 10 s and confirms. No test shows that, and nobody has timed a digest at full size | Wait for the first digest |
 | [K20](bugs/K20.md), that no expected failure can exist | The file itself names two known wrong behaviours | Mark their tests as expected to fail on those systems |
+| [N8](bugs/N8.md), that a node compares entries before it confirms any | A node that [falls back on the release](bugs/vouched-node-falls-back-on-false-release.md) compares nothing, and [nor does a provider](bugs/later-release-leaves-providers-false.md) | Those two files say what is left to try |
 
-The fix of [N8](bugs/N8.md) has a cost that its file leaves out. If as many digests differ as agree, but those are under half of the roster, the node stays in `ledger_mismatch` and starts no replay.
-So one liar stops a node that starts from a release and hears one honest provider, until another returns. Liars that are half of the roster make every such node replay the whole history.
+The fix of N8 has [a high price](bugs/odd-digest-stops-new-node.md). One liar beside one honest provider makes a node replay the whole history, once for each release, and the brief says that users never download the whole chain.
 
 ## Arguments that hold
 
 | Argument | Note |
 |---|---|
-| [K9](bugs/K9.md) | Every finite wait has the fault. A real node gives up on an address after 5 s, though, and not after 8 |
+| [K9](bugs/K9.md) | Every finite wait has the fault |
 | [K11](bugs/K11.md) | A withheld block leaves a dissenter nothing to prove. The bug is rightly open for a published block |
 | [N25](bugs/N25.md) | A cheat chooses coins that no block proves, and costs as much with no liar. Proofs would help only an honest party whose coin a block has spent |
 | [K19](bugs/K19.md) | It is fixed wherever the marker outlasts the loss. The marker's rename is not synced, so a disk that drops acknowledged writes at a power cut may drop it too. The two worlds cover an order that was never sent, and not one that a mempool holds |
-| [N8](bugs/N8.md) | It is fixed if most providers that answer have true entries. The rest is the outvoted provider's bug |
 | [N14](bugs/N14.md) | No fix keeps to the token rules. The bug is rightly open for new rules |
 | [K8](bugs/K8.md) | No bound on keys is enough. The owner can now raise it, and the bug is rightly open for the default |
 | [Whole blocks](whole-blocks.md), the dead provider | Only given that a wallet does not download every block, which the argument should say. A whole block does prove absence |

@@ -1,7 +1,7 @@
 # K12: given a broken proof system, a false ledger can win although honest providers are heard
 
 - **State:** open
-- **Test:** `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof`
+- **Test:** `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof`
 - **Found by:** a model that reviewed the run proofs
 
 An honest provider lost if its past hashes did not reach the false block and more providers backed that, if it missed the dispute's 10 s, or if it was still blamed for an old fault.
@@ -18,4 +18,4 @@ The objector supplies the bundles, which an honest one reads from its full node.
 That lasts for good if every honest provider has pruned the false block and lacks its hashes. The backers then say that they have pruned it too, just as honest ones would beside one liar.
 
 **Why it is open.** An [independent reading](../changed-checks.md) found that the last argument leaves out the relays, which [keep all of history](../../docs/history.md). A bundle proves itself whoever sends it, but a sweep asks only the objector.
-So a false ledger stays for good where the node could have found it out. A node with `--run-proofs false` never shows it at all, so the time before a sweep ends is a price of the default, and no limit on every node.
+So a false ledger stays for good where the node could have found it out. A node with `--run-proofs false` never shows it at all, so the time before a sweep ends is a price of the default, and no limit on every node. The first test named above is the expected failure.
