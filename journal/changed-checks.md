@@ -5,9 +5,7 @@ They built and ran nothing, so the fixes that they propose are untried. Renaming
 
 ## Wrongly loosened
 
-| Check | Why | What restores it |
-|---|---|---|
-| `commands_find_a_node_that_could_not_note_its_address` is compiled only on Linux | The bug remains on other systems, and has no test there | Mark it as expected to fail on those |
+Each that they named has been restored.
 
 ## Looser, as the cost of an ordered fix
 

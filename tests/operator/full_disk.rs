@@ -5,7 +5,8 @@ use std::fs;
 use crate::{Site, eventually, kestrel};
 
 #[test]
-#[cfg(target_os = "linux")]
+// Only Linux has sockets that need no file, so the fault remains elsewhere.
+#[cfg_attr(not(target_os = "linux"), should_panic)]
 fn commands_find_a_node_that_could_not_note_its_address() {
     let site = Site::new();
     fs::create_dir_all(site.path("t/api.address.draft")).unwrap();
