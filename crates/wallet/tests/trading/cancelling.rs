@@ -720,8 +720,12 @@ fn a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit
     for (kept, mined, state) in [(1, vec![], State::Pending), (0, vec![rival], State::Conflicted)] {
         world.reorganise(world.shown().block().height - base - kept, mined);
         world.base.forget_pending();
-        shop.sync(&mut world);
-        line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+        // `sync` would search with a new line, which has asked nobody yet.
+        shop.observe(&world, &world.shown());
+        for _ in 0..2 {
+            line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+            shop.flush(&mut world);
+        }
         assert_eq!(shop.state(bill), state);
     }
 }
