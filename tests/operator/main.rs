@@ -12,6 +12,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::SystemTime;
 
 use kestrel_basechain::{Config, Order, Process};
@@ -37,7 +38,11 @@ impl Site {
     fn new() -> Self {
         let folder = TempDir::new().unwrap();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
-        let history = History::new(2, 500, now).then(20, Load::new(5, 20));
+        // Tests run side by side, and their nodes meet at the default port. With one genesis they
+        // would be one network, and each would hear of the others' blocks as a rival branch.
+        static MARK: AtomicU8 = AtomicU8::new(0x4b);
+        let mark = MARK.fetch_add(1, Ordering::Relaxed);
+        let history = History { mark, ..History::new(2, 500, now) }.then(20, Load::new(5, 20));
         let made = kestrel(folder.path(), "provider init --data-dir p").unwrap();
         let listen = free_address().to_string();
         let key = made["key"].as_str().unwrap().parse().unwrap();
@@ -176,9 +181,9 @@ fn the_first_reply_after_a_pause_is_unsynced() {
     let node = site.start("node --data-dir t --network network.toml", "node.log");
     site.json("status --data-dir t --wait --timeout 90");
 
-    node.signal("STOP");
+    node.pause();
     // With the provider paused too, the node can't be synced again before it answers.
-    provider.signal("STOP");
+    provider.pause();
     let asking = site.command("status --data-dir t --json").stdout(Stdio::piped()).spawn().unwrap();
     std::thread::sleep(kestrel_node::LEASE);
     node.signal("CONT");

@@ -2,9 +2,10 @@
 #![allow(dead_code, reason = "each test program uses a part")]
 
 use std::ffi::OsString;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -18,6 +19,18 @@ pub struct Running(pub Child);
 impl Running {
     pub fn signal(&self, name: &str) {
         signal(&self.0, name);
+    }
+
+    /// Returns once the process stands still, which on a busy machine is some time after the signal.
+    pub fn pause(&self) {
+        self.signal("STOP");
+        let Ok(threads) = std::fs::read_dir(format!("/proc/{}/task", self.0.id())) else { return };
+        for thread in threads.flatten() {
+            eventually(|| match std::fs::read_to_string(thread.path().join("status")) {
+                Ok(status) if !status.contains("T (stopped)") => Err("a thread still runs"),
+                _ => Ok(()),
+            });
+        }
     }
 }
 
@@ -34,8 +47,16 @@ pub fn signal(child: &Child, name: &str) {
     assert!(kill.unwrap().success());
 }
 
+/// Its port lies below those that the system hands out, so no connection takes it before it is used.
 pub fn free_address() -> SocketAddr {
-    TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap()
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    loop {
+        let turn = std::process::id() % 100 * 100 + TRIED.fetch_add(1, Ordering::Relaxed);
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 20_000 + (turn % 10_000) as u16));
+        if TcpStream::connect(address).is_err() {
+            return address;
+        }
+    }
 }
 
 /// Tries until `attempt` succeeds, and otherwise fails with its last error.
