@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 29 open, 7 no fix possible, 8 not a bug, 233 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 29 open, 7 no fix possible, 8 not a bug, 234 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -126,6 +126,7 @@ The index of every known bug: 29 open, 7 no fix possible, 8 not a bug, 233 fixed
 | clock-step-ends-day-quote | fixed | [clock-step-ends-day-quote.md](bugs/clock-step-ends-day-quote.md) | `crates/wallet/tests/trading/changes.rs::a_quote_for_a_day_outlasts_a_small_step_back_of_the_clock` |
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
+| copys-version-misstates-price | fixed | [copys-version-misstates-price.md](bugs/copys-version-misstates-price.md) | `crates/wallet/tests/trading/copies.rs::a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid` |
 | corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_descends_from_an_earlier_release_waits_for_the_pinned_one`, `crates/provider/tests/together/release.rs::a_node_that_is_given_only_the_pin_of_a_correction_fetches_it_before_it_shows_its_ledger` |
 | create-leaves-wallet-unlocked | fixed | [create-leaves-wallet-unlocked.md](bugs/create-leaves-wallet-unlocked.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | damaged-spend-row-is-replayed | fixed | [damaged-spend-row-is-replayed.md](bugs/damaged-spend-row-is-replayed.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |

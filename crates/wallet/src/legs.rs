@@ -1,10 +1,11 @@
 //! What a transaction does to the wallet: whose its inputs and outputs are, what they hold, and the fee.
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, TxOut, Txid};
 use kestrel_chain::is_marked;
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
+use crate::activity::Role;
 use crate::amounts::Amounts;
 use crate::graph::{Known, is_recovery};
 use crate::keys::{Branch, KeyId};
@@ -141,12 +142,30 @@ impl Wallet {
             let is_sale = !self.has_own_part(known, &self.sales_in(known));
             return (is_sale || !self.may_lack_inputs(known)).then_some(0);
         }
-        let value = |output: &bitcoin::TxOut| i128::from(output.value.to_sat());
-        let spent: Option<i128> =
-            known.spends().map(|from| self.graph.output(&from).map(value)).sum();
-        Some(
-            spent.filter(|_| self.is_all_own(known))?
-                - known.tx.output.iter().map(value).sum::<i128>(),
-        )
+        if self.is_all_own(known) {
+            return self.left_to_miners(known, known.spends());
+        }
+        // Another copy's version of an order has all of its inputs, and adds only the wallet's.
+        let item = self.activities.get(known.activity?).ok()?;
+        let (old, made) = self.versions(item, Role::Deal).find_map(|(_, old)| {
+            let is_kept = old.spends().all(|from| known.input_of(&from).is_some());
+            Some((old, old.made.as_ref().filter(|_| is_kept)?))
+        })?;
+        let added = known.spends().filter(|from| old.input_of(from).is_none());
+        Some(i128::from(made.fee) + sum(&old.tx.output) + self.left_to_miners(known, added)?)
     }
+
+    /// What `inputs` hold, less all of a transaction's outputs. None unless they are the wallet's.
+    fn left_to_miners(
+        &self,
+        known: &Known,
+        inputs: impl Iterator<Item = OutPoint>,
+    ) -> Option<i128> {
+        let own = inputs.map(|from| self.own_key(&from).and(self.graph.output(&from)));
+        Some(sum(own.collect::<Option<Vec<_>>>()?) - sum(&known.tx.output))
+    }
+}
+
+fn sum<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> i128 {
+    outputs.into_iter().map(|output| i128::from(output.value.to_sat())).sum()
 }

@@ -334,3 +334,21 @@ fn an_old_folder_does_not_count_the_change_of_a_payment_that_was_mined_in_blocks
     assert!(matches!(old.order(&mut world, send(&to, 1)), Err(Error::Rescanning(_))));
     assert_eq!(old.audit(&mut world), trader.audit(&mut world));
 }
+
+#[test]
+fn a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (_, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    let first = buyer.place(&mut world, Action::Take(offer));
+    let (id, mut copy) = (first.id, buyer.copied(&world));
+    buyer.place(&mut world, Action::Bump(id));
+    world.mine(1);
+    let [mined, seen] = [&mut buyer, &mut copy].map(|trader| {
+        trader.audit(&mut world);
+        let item = trader.wallet.activity(id).unwrap();
+        (item.state, item.txid, item.coin, item.fee)
+    });
+    assert!(mined.2 == first.coin && mined.3 > first.fee, "{mined:?}");
+    assert_eq!(seen, mined);
+}
