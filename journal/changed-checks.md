@@ -117,6 +117,7 @@ The fix of N8 has [a high price](bugs/odd-digest-stops-new-node.md). One liar be
 The fixes were to add none. Since f1fa955 users have one new option, `wallet rescan --more-keys`, which is the only way to the tokens of K8 once the old folder is lost.
 The sweep, the digest of entries, the call for a last sheet and the query for ancestors are new mechanisms. Each serves one bug, and has no setting.
 
-## Not yet judged
+## The operator's tests
 
-The changes to [the operator's tests](bugs/operator-tests-fail-by-chance.md).
+Another model read [their changes](bugs/operator-tests-fail-by-chance.md). The ports and the pause are as strict as before, and the wallet's test of two forks is stricter.
+Giving each test a network of its own could hide a fault in the product, since the node that stayed in `disputed_branch` was never reproduced.
