@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 29 open, 7 no fix possible, 8 not a bug, 234 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 29 open, 7 no fix possible, 8 not a bug, 235 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -202,6 +202,7 @@ The index of every known bug: 29 open, 7 no fix possible, 8 not a bug, 234 fixed
 | older-folder-erases-a-withdrawal | fixed | [older-folder-erases-a-withdrawal.md](bugs/older-folder-erases-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_an_older_folder_and_then_a_newer_one` |
 | one-dissenter-stops-all-signing | fixed | [one-dissenter-stops-all-signing.md](bugs/one-dissenter-stops-all-signing.md) | `crates/wallet/tests/trading/figures.rs::a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back` |
 | one-failed-call-stalls-catch-up | fixed | [one-failed-call-stalls-catch-up.md](bugs/one-failed-call-stalls-catch-up.md) | `crates/provider/tests/together/following.rs::a_block_that_the_only_provider_refused_once_is_asked_for_again` |
+| one-liar-hides-best-bid | fixed | [one-liar-hides-best-bid.md](bugs/one-liar-hides-best-bid.md) | `crates/market/tests/market/spreading.rs::peers_that_announce_a_listing_again_and_never_send_it_hide_it_for_one_turn_each` |
 | one-liar-sends-node-to-genesis | fixed | [one-liar-sends-node-to-genesis.md](bugs/one-liar-sends-node-to-genesis.md) | `crates/store/tests/store/trail.rs::a_long_catch_up_by_proofs_keeps_the_snapshot_before_it_until_they_are_confirmed`, `crates/store/tests/store/trail.rs::a_snapshot_in_the_midst_of_confirmed_proofs_is_verified_after_a_restart` |
 | one-odd-digest-holds-node | fixed | [one-odd-digest-holds-node.md](bugs/one-odd-digest-holds-node.md) | `crates/provider/tests/together/release.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
 | operator-tests-fail-by-chance | fixed | [operator-tests-fail-by-chance.md](bugs/operator-tests-fail-by-chance.md) | None, since the faults were in the tests. Run `cargo test --test operator` eight times at once, each in a network namespace of its own |

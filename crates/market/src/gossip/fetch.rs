@@ -41,6 +41,8 @@ pub(super) struct Supply {
     has_more: bool,
     was_useful: bool,
     asked: Vec<Id>,
+    /// It was asked for these in vain, so asking it again keeps no other peer from being asked.
+    withheld: BTreeSet<Id>,
     /// While `asked` is empty, it is asked for nothing until then. Otherwise its answer is due then.
     due: Duration,
     /// Requests in a row that it has not answered.
@@ -67,6 +69,7 @@ impl Supply {
 
     /// One note may be lost, so it is asked again, after the others have had their turn.
     fn missed(&mut self, asked: Vec<Id>, now: Duration) {
+        self.withheld.extend(&asked);
         self.offered.extend(asked);
         self.silences += 1;
         self.due = now + REST * self.silences.into();
@@ -84,6 +87,7 @@ impl Gossip {
                 supply.missed(asked, now);
             }
         }
+        self.forget_withheld();
         let height = Some(ledger.block().height).filter(|_| ledger.is_synced());
         let Fetching { asked, refused } = &mut self.fetching;
         let mut free: Vec<_> =
@@ -122,13 +126,27 @@ impl Gossip {
                 supply.due = now + LISTING_INTERVAL * ids.len() as u32;
             } else if !ids.is_empty() {
                 supply.offered.retain(|id| !ids.contains(id));
-                asked.extend(&ids);
+                asked.extend(ids.difference(&supply.withheld));
                 (supply.asked, supply.due) = (ids.into_iter().collect(), now + TIMEOUT);
                 self.outputs.push_back(Output::Tell(peer, Note::Want(supply.asked.clone())));
             }
         }
         let busy = self.links.values().map(|link| &link.supply).filter(|supply| supply.is_busy());
         busy.map(|supply| supply.due).filter(|&due| due > now).min()
+    }
+
+    /// Keeps only what some other peer could still be asked for, which bounds what a liar can add.
+    fn forget_withheld(&mut self) {
+        if self.links.values().all(|link| link.supply.withheld.is_empty()) {
+            return;
+        }
+        let mut untried = BTreeSet::<Id>::new();
+        for Supply { offered, asked, withheld, .. } in self.links.values().map(|it| &it.supply) {
+            untried.extend(offered.iter().chain(asked).filter(|id| !withheld.contains(id)));
+        }
+        for link in self.links.values_mut() {
+            link.supply.withheld.retain(|id| untried.contains(id));
+        }
     }
 
     /// Only what was asked for is looked at, so this node sets the pace of its own checking.
@@ -158,6 +176,7 @@ impl Gossip {
                 _ => {}
             }
         }
+        supply.withheld.extend(asked);
         supply.was_useful |= !admitted.is_empty();
         if self.carries {
             admitted.into_iter().for_each(|outpoint| self.add_news(outpoint));

@@ -197,3 +197,27 @@ Note::Best { listings: vec![listing.clone()], cuts: Some([None; 2]) },
         assert!(listed.is_none_or(|it| matches!(it, Listing::Offer { offer: its, .. } if *its == offer)));
     }
 }
+
+#[test]
+fn peers_that_announce_a_listing_again_and_never_send_it_hide_it_for_one_turn_each() {
+    let (mut stock, mut lone, honest) = (Stock::new(), Lone::new(), PeerId(3));
+    let listing = stock.listing(0, 10, 1_000);
+    let have = || Note::Have { height: 0, ids: vec![listing.id()] };
+    lone.gossip.set_peers(&[(PEER, false), (PeerId(2), false), (honest, true)].into());
+    for peer in [PEER, PeerId(2), honest] {
+        lone.gossip.receive(peer, have(), &stock, lone.now);
+    }
+    for _ in 0..3 {
+        lone.gossip.advance(&stock, lone.now);
+        lone.now += Duration::from_secs(2);
+        while let Some(output) = lone.gossip.poll() {
+            let Output::Tell(peer, Note::Want(_)) = output else { continue };
+            let replies = match peer == honest {
+                true => vec![Note::Listings(vec![listing.clone()])],
+                false => vec![have(), Note::Listings(Vec::new())],
+            };
+            replies.into_iter().for_each(|note| lone.gossip.receive(peer, note, &stock, lone.now));
+        }
+    }
+    assert_eq!(lone.gossip.book().get(&listing.id()), Some(&listing));
+}
