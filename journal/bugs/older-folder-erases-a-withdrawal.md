@@ -9,5 +9,4 @@ replaced the withdrawal's sheet. The newer copy was put back next, saw nothing l
 
 A wallet that is shown a later revision now saves it and counts on from there. Wallet journal 2 has one more record for that.
 
-A copy with no running quote does not ask the providers. If its owner posts a new quote, that still replaces the withdrawal's sheet with a lower revision. No provider then holds the
-withdrawal, which is [put-back-folder-forgets-a-silent-withdrawal](put-back-folder-forgets-a-silent-withdrawal.md).
+An older copy that posted a new quote still erased the withdrawal, until [sheets-lose-a-withdrawal](sheets-lose-a-withdrawal.md) was fixed.

@@ -13,4 +13,4 @@ forge such a sheet. The wallet's file has no new record, since the count follows
 
 The cost is one field in a sheet and one call. After a start, quotes are paused until every provider has answered, or for 3 s once one has.
 
-What no provider has heard of is [put-back-folder-forgets-a-silent-withdrawal](put-back-folder-forgets-a-silent-withdrawal.md).
+The count has since [left the sheets](sheets-lose-a-withdrawal.md). What no provider has heard of is [put-back-folder-forgets-a-silent-withdrawal](put-back-folder-forgets-a-silent-withdrawal.md).

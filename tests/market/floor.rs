@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use kestrel_basechain::Order;
 use kestrel_market::api::Book;
@@ -24,7 +24,8 @@ pub const COIN: i128 = 10_000_660;
 
 pub struct Floor {
     pub bench: Bench,
-    _carriers: [Node; 2],
+    provider: Mutex<Option<Node>>,
+    _relay: Node,
 }
 
 pub struct Trader<'a> {
@@ -62,9 +63,15 @@ impl Floor {
 
     /// Only the first provider of the bench's roster is started.
     pub fn on(bench: Bench) -> Self {
-        let carriers = [bench.provider(0), bench.relay("relay")];
-        bench.expect_current(&carriers[1]);
-        Self { bench, _carriers: carriers }
+        let (provider, relay) = (bench.provider(0), bench.relay("relay"));
+        bench.expect_current(&relay);
+        Self { bench, provider: Some(provider).into(), _relay: relay }
+    }
+
+    pub fn restart_provider(&self) {
+        let mut provider = self.provider.lock().unwrap();
+        self.bench.stop(provider.take().unwrap());
+        self.bench.expect_current(provider.insert(self.bench.provider(0)));
     }
 
     /// Its node has no wallet.

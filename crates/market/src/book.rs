@@ -11,12 +11,12 @@ use kestrel_ledger::{Owner, Tokens};
 use kestrel_wallet::{Ledger, Network, Quote, Side, Terms, Wallet};
 
 use crate::limits::{
-    CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, FORGIVEN_MISSES, IDS_PER_SUM, LAPSED_BLOCKS,
-    MISS_GAP, SHUN_BLOCKS, SLOT_BYTES,
+    CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, FORGIVEN_MISSES, IDS_PER_SUM, MISS_GAP,
+    SHUN_BLOCKS, SLOT_BYTES,
 };
 use crate::listing::{Flaw, slots};
 use crate::row::Rate;
-use crate::{Fill, Id, Listing, Sheet, Source, Stall};
+use crate::{Fill, Id, Listing, Source, Stall};
 
 /// Ids fall into this many buckets by their first byte.
 const BUCKETS: usize = 256;
@@ -32,7 +32,7 @@ pub(crate) struct Held {
     pub is_own: bool,
     /// Who signed it, if it is a sheet.
     signer: Option<Box<Owner>>,
-    /// The height at which it expired, or its entry was found to have left the ledger.
+    /// The height at which its entry was found to have left the ledger.
     dormant_since: Option<u32>,
     /// When it came, in elapsed time.
     pub received: Duration,
@@ -76,8 +76,6 @@ pub struct Book {
     /// A provider has seen an offer taken, which it leaves out until this height.
     taken_until: u32,
     free_slots: usize,
-    /// How long a sheet stays dormant once it has expired.
-    lapsed_blocks: u32,
     height: u32,
     version: u64,
 }
@@ -93,22 +91,8 @@ impl Book {
             by_rate,
             taken_until,
             free_slots: slots,
-            lapsed_blocks: 0,
             height: 0,
             version: 0,
-        }
-    }
-
-    /// A provider's book keeps expired sheets, in the slots that no listing needs.
-    pub fn of_provider(self, is_provider: bool) -> Self {
-        Self { lapsed_blocks: if is_provider { LAPSED_BLOCKS } else { 0 }, ..self }
-    }
-
-    /// The newest sheet on an output, even if it is no longer listed.
-    pub fn last_sheet(&self, stake: &OutPoint) -> Option<&Sheet> {
-        match &self.held.get(stake)?.listing {
-            Listing::Sheet(sheet) => Some(sheet),
-            _ => None,
         }
     }
 
@@ -270,12 +254,7 @@ impl Book {
                 let has_expired = held.listing.has_expired(self.height);
                 let entry = (!has_expired).then(|| held.listing.entry(ledger)).flatten();
                 let given_up = |since: u32| entry.is_none() && since + DORMANT_BLOCKS < self.height;
-                let keep = match &held.listing {
-                    Listing::Sheet(sheet) if has_expired => {
-                        (sheet.until..=sheet.until + self.lapsed_blocks).contains(&self.height)
-                    }
-                    _ => !has_expired && !held.dormant_since.is_some_and(given_up),
-                };
+                let keep = !has_expired && !held.dormant_since.is_some_and(given_up);
                 (!keep || entry.is_some() == held.dormant_since.is_some())
                     .then_some((*outpoint, entry, keep))
             })

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use kestrel_protocol::{Origin, PeerId, Shares};
-use kestrel_wallet::Offer;
+use kestrel_wallet::{Offer, Stamp};
 
 use crate::limits::{CALLS_AT_MAKER, MAKER_TIMEOUT, MAX_NOTE_BYTES, WAITING_CALLS};
 use crate::message::{Call, Slot, decode, encode};
@@ -24,8 +23,8 @@ pub enum Switched {
     Shortlist { caller: u64, tokens: Tokens },
     /// Give an empty answer if [`Gossip::expect`](crate::Gossip::expect) takes it, and otherwise refuse.
     Expect { caller: u64, offer: Offer },
-    /// A provider replies with [`Book::last_sheet`](crate::Book::last_sheet), and any other node refuses.
-    LastSheet { caller: u64, stake: OutPoint },
+    /// A provider replies with [`Stamps::exchange`](crate::Stamps::exchange), and any other node refuses.
+    Stamp { caller: u64, origin: Origin, stamp: Stamp },
 }
 
 /// A peer has one slot, so the table is no larger than the node's connections.
@@ -71,8 +70,8 @@ impl Switchboard {
             (Some(Call::Expect(offer)), _) => {
                 self.outputs.push_back(Switched::Expect { caller, offer })
             }
-            (Some(Call::LastSheet(stake)), _) => {
-                self.outputs.push_back(Switched::LastSheet { caller, stake })
+            (Some(Call::Stamp(stamp)), _) => {
+                self.outputs.push_back(Switched::Stamp { caller, origin, stamp })
             }
             _ => self.refuse([caller]),
         }

@@ -26,10 +26,6 @@ pub(crate) const HANDOVER_PAUSES: [Duration; 6] =
 pub(crate) const SEARCH_POLL: Duration = ms(1_000);
 /// How long a sheet of live quotes stays listed. Its maker renews it half-way.
 pub const SHEET_BLOCKS: u32 = 12;
-/// How long a provider keeps a sheet after that, for its maker to ask for: twice the longest quote.
-pub const LAPSED_BLOCKS: u32 = 2_750;
-/// How long a maker waits for all providers to give it, once one has answered.
-pub(crate) const LAST_SHEET_TIMEOUT: Duration = ms(3_000);
 /// How far a peer's chain may be ahead of this node's when it sets an expiry.
 pub(crate) const SLACK_BLOCKS: u32 = 6;
 /// How long a listing whose entry has left the ledger is kept, in case a reorganisation returns it.
@@ -125,6 +121,16 @@ pub(crate) const WAITING_CALLS: usize = 128;
 pub(crate) const CONNECT_GAP: Duration = ms(1_000);
 /// Replies that a maker keeps for the copies of a request that its other hosts bring.
 pub(crate) const REMEMBERED_REPLIES: usize = 256;
+
+// Revisions of quotes
+
+/// The makers whose stamps a provider keeps, and for how long: twice the longest quote.
+pub const KEPT_STAMPS: usize = 1 << 18;
+pub const STAMP_SECONDS: u64 = 2 * 86_400;
+/// How long a start and a withdrawal wait for the providers that have not answered.
+pub(crate) const STAMP_WAIT: Duration = ms(3_000);
+/// A maker's pauses after calls that fail, of which the last repeats.
+pub(crate) const STAMP_PAUSES: [Duration; 3] = [ms(250), ms(1_000), ms(3_000)];
 
 // Orders
 

@@ -45,8 +45,6 @@ pub struct Sheet {
     pub until: u32,
     /// A higher one replaces it.
     pub serial: u64,
-    /// That of the quotes in its maker's wallet.
-    pub revision: u64,
     pub voucher: Voucher,
 }
 
@@ -115,17 +113,17 @@ impl Sheet {
         height: u32,
         serial: u64,
     ) -> Option<Self> {
-        let (until, revision) = (height + SHEET_BLOCKS, wallet.quotes_revision());
-        let voucher = wallet.vouch(stake, &encode(&(&stall, until, serial, revision)))?;
-        Some(Self { stall, until, serial, revision, voucher })
+        let until = height + SHEET_BLOCKS;
+        let voucher = wallet.vouch(stake, &encode(&(&stall, until, serial)))?;
+        Some(Self { stall, until, serial, voucher })
     }
 
     fn is_sound(&self, entry: &Entry, network: &Network) -> bool {
-        let Self { stall, until, serial, revision, voucher } = self;
+        let Self { stall, until, serial, voucher } = self;
         stall.routes.len() <= MAX_ROUTES
             && stall.quotes.len() <= MAX_QUOTES
             && stall.quotes.iter().all(Quote::is_sound)
-            && voucher.is_by(&entry.owner, network, &encode(&(stall, until, serial, revision)))
+            && voucher.is_by(&entry.owner, network, &encode(&(stall, until, serial)))
     }
 }
 

@@ -1,8 +1,7 @@
 //! What nodes say to each other about the market.
 
-use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
-use kestrel_wallet::{Bond, Offer, Quote, Share, Terms};
+use kestrel_wallet::{Bond, Offer, Quote, Share, Stamp, Terms};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -69,8 +68,8 @@ pub enum Call {
     Shortlist(Tokens),
     /// Seller to provider: list this once its opening is mined. The answer is empty.
     Expect(Offer),
-    /// Maker to provider. The answer is the last [`Sheet`](crate::Sheet) on this output, if it has one.
-    LastSheet(OutPoint),
+    /// Maker to provider. The answer is the stamp with the highest revision for its key.
+    Stamp(Stamp),
 }
 
 /// The best asks that a buyer could take, without the offers that the provider has seen taken.

@@ -207,6 +207,8 @@ pub const KEPT_DIGESTS: usize = 17;
 pub const MARKET_NOTES: usize = 128;
 /// Buyers for whom a provider is working out a shortlist at once.
 pub const SHORTLIST_CALLS: usize = 128;
+/// Makers whose stamps wait for a provider to save them.
+pub const STAMP_CALLS: usize = 1_024;
 /// Rows of each side in a reply, unless told and at most.
 pub const BOOK_PAGE: usize = 50;
 pub const LONGEST_BOOK_PAGE: usize = 1_000;

@@ -75,10 +75,12 @@ pub(crate) struct Postings {
     promised: BTreeSet<OutPoint>,
     /// The output on which the quotes are listed, if they are.
     pub stake: Option<OutPoint>,
-    /// The same, or else the last on which they were.
-    pub last_stake: Option<OutPoint>,
+    /// That of the newest listing.
+    pub serial: u64,
     /// How often a quote has been posted, changed, filled or ended.
     pub revision: u64,
+    /// The latest expiry that any quote has had, in Unix seconds.
+    pub last_expiry: u64,
     /// Whether the node was synced when the wallet last looked.
     pub is_synced: bool,
     /// Why takers can't find or reach the quotes, if the market has said so.
@@ -95,6 +97,7 @@ impl Postings {
         self.all.entry(quote).or_insert_with(new).settings = settings;
         self.running.insert(quote);
         self.by_item.insert(quote, quote);
+        self.last_expiry = self.last_expiry.max(settings.quoted.expires);
         self.revision += 1;
     }
 
@@ -123,10 +126,6 @@ impl Postings {
     pub fn end(&mut self, quote: u64) {
         self.running.remove(&quote);
         self.revision += 1;
-    }
-
-    pub fn list_on(&mut self, stake: Option<OutPoint>) {
-        (self.stake, self.last_stake) = (stake, stake.or(self.last_stake));
     }
 
     pub fn get(&self, quote: u64) -> Option<&Posted> {

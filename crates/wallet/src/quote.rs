@@ -431,17 +431,6 @@ impl Wallet {
         quotes.iter().for_each(|&quote| self.end_quote(quote));
     }
 
-    /// Rises with every change of a quote, so that it tells a later copy of the wallet's file from
-    /// an earlier one.
-    pub fn quotes_revision(&self) -> u64 {
-        self.postings.revision
-    }
-
-    /// Counts on from a later copy's revision, so that no sheet of this one hides it from a third.
-    pub fn adopt_revision(&mut self, revision: u64) {
-        self.record(Record::Overtaken { revision });
-    }
-
     /// Whether a quote has been withdrawn or has expired.
     pub fn has_ended(&self, quote: u64) -> bool {
         !self.postings.is_running(quote)

@@ -176,10 +176,12 @@ pub(crate) enum Record {
     },
     /// The output on which the wallet's quotes are listed, if they are.
     Staked(Option<OutPoint>),
-    /// A later copy of the wallet has listed its quotes with this revision.
-    Overtaken {
+    /// The revision of the quotes goes on from here.
+    Recounted {
         revision: u64,
     },
+    /// The serial of the newest listing of the wallet's quotes.
+    Serial(u64),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -73,15 +73,18 @@ impl Wallet {
         self.postings.stake
     }
 
-    /// The same, even if that listing has been emptied.
-    pub fn last_stake(&self) -> Option<OutPoint> {
-        self.postings.last_stake
-    }
-
     pub fn set_listed_stake(&mut self, stake: Option<OutPoint>) {
         if self.postings.stake != stake {
             self.record(Record::Staked(stake));
         }
+    }
+
+    /// The serial for a new listing, which is at least `least`. It is saved, since the clock may be
+    /// set back before the next start. The number after it is left for the listing's withdrawal.
+    pub fn next_serial(&mut self, least: u64) -> u64 {
+        let serial = least.max(self.postings.serial.saturating_add(2));
+        self.record(Record::Serial(serial));
+        serial
     }
 
     pub fn has_entry(&self, outpoint: &OutPoint) -> bool {

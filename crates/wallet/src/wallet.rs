@@ -130,8 +130,9 @@ impl Wallet {
         wallet.rescan(u32::MAX);
         // No block tells whether a quote has since been withdrawn, or how much of it is left.
         wallet.withdraw_all();
-        // The listing is another node's, which may still be running.
+        // The listing and the revision are another node's, which may still be running.
         wallet.set_listed_stake(None);
+        wallet.record(Record::Recounted { revision: 0 });
         Ok(wallet)
     }
 
@@ -248,10 +249,9 @@ impl Wallet {
                 self.activities.edit(id)?.quote = Some(quote);
                 self.postings.attach(quote, id, part)?;
             }
-            Record::Staked(stake) => self.postings.list_on(stake),
-            Record::Overtaken { revision } => {
-                self.postings.revision = self.postings.revision.max(revision)
-            }
+            Record::Staked(stake) => self.postings.stake = stake,
+            Record::Recounted { revision } => self.postings.revision = revision,
+            Record::Serial(serial) => self.postings.serial = serial,
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,
             Record::Proven { block, outpoint, proof } => {

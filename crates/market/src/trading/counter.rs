@@ -10,11 +10,12 @@ use std::time::Duration;
 use kestrel_protocol::{Origin, Shares};
 use rand::Rng;
 
+use super::revisions::Revisions;
 use super::unspent::{UnspentCheck, Verdict, connect};
 use super::{Effect, Turn};
 use crate::channel::{Exchange, Key};
 use crate::host::enqueue;
-use crate::limits::{CONNECT_GAP, REMEMBERED_REPLIES, REQUEST_INTERVAL};
+use crate::limits::{CONNECT_GAP, REMEMBERED_REPLIES, REQUEST_INTERVAL, STAMP_WAIT};
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::{Maker, Settlement, Step};
 
@@ -28,8 +29,8 @@ pub(super) struct Counter {
     checking: Vec<(Inquiry, Box<Settlement>, UnspentCheck)>,
     /// The firms whose bonds providers have been asked about.
     bonds: Vec<(Ticket, UnspentCheck)>,
-    /// The callers who wait for the firms of ended quotes, and since when.
-    draining: Vec<(u64, Option<Duration>)>,
+    /// The callers who wait for the firms of ended quotes, since when, and the revision then.
+    draining: Vec<(u64, Option<(Duration, u64)>)>,
     next_connect: Duration,
     /// The hashes of the latest requests with their sealed replies, oldest first.
     replies: VecDeque<(blake3::Hash, Option<Vec<u8>>)>,
@@ -71,13 +72,16 @@ impl Counter {
         self.draining.push((waiter, None));
     }
 
-    pub fn poll(&mut self, turn: &mut Turn) {
+    pub fn poll(&mut self, turn: &mut Turn, revisions: &Revisions) {
         self.maker.expire(turn.wallet, turn.situation.now.elapsed);
         self.answer_requests(turn);
         self.check_bonds(turn);
-        self.draining.retain_mut(|(waiter, since)| {
-            let until = self.maker.bound_until(turn.wallet, *since.get_or_insert(turn.now()));
-            let is_over = until.is_none_or(|until| turn.has_reached(until));
+        self.draining.retain_mut(|(waiter, began)| {
+            let (since, revision) =
+                *began.get_or_insert((turn.now(), turn.wallet.quotes_revision()));
+            let until = self.maker.bound_until(turn.wallet, since);
+            let is_over = until.is_none_or(|until| turn.has_reached(until))
+                && (revisions.is_kept(turn, revision) || turn.has_reached(since + STAMP_WAIT));
             is_over.then(|| turn.emit(Effect::Drained { waiter: *waiter })).is_none()
         });
     }

@@ -15,7 +15,7 @@ mod line;
 mod order;
 mod own;
 mod publisher;
-mod resumption;
+mod revisions;
 mod shortlist;
 mod swap;
 mod turn;
@@ -36,6 +36,7 @@ pub use self::order::OrderError;
 use self::order::Orders;
 pub use self::own::find_own;
 use self::publisher::Publisher;
+use self::revisions::Revisions;
 use self::turn::{Agenda, Turn};
 use crate::api::{Order, Traded};
 use crate::limits::AWAY_BLOCKS;
@@ -87,8 +88,8 @@ pub struct Trading {
     canceller: Canceller,
     /// Whether the node is catching up after an absence.
     is_returning: bool,
-    /// The revision of the quotes in the wallet's file, as the turn began.
-    saved_revision: u64,
+    /// None until the first turn.
+    revisions: Option<Revisions>,
 }
 
 impl Trading {
@@ -104,7 +105,7 @@ impl Trading {
             publisher,
             canceller,
             is_returning: false,
-            saved_revision: 0,
+            revisions: None,
         }
     }
 
@@ -121,8 +122,8 @@ impl Trading {
         self.counter.add(caller, origin, sealed);
     }
 
-    /// Starts a wait until no taker can complete a swap with a quote that has ended. `waiter` is the
-    /// driver's own number for it.
+    /// Starts a wait until no taker can complete a swap with a quote that has ended, and providers
+    /// have heard of its end. `waiter` is the driver's own number for it.
     pub fn drain(&mut self, waiter: u64) {
         self.agenda.wake_now();
         self.counter.drain(waiter);
@@ -164,13 +165,15 @@ impl Trading {
         }
         self.agenda.note_pause(situation.now.elapsed);
         let answers: BTreeMap<_, _> = self.agenda.begin_turn();
-        self.saved_revision = wallet.quotes_revision();
+        let revisions = self.revisions.get_or_insert_with(|| Revisions::new(wallet));
         let agenda = &mut self.agenda;
         let turn = &mut Turn { wallet, ledger, gossip, situation, agenda, answers };
-        self.counter.poll(turn);
+        revisions.read_answers(turn);
+        self.counter.poll(turn, revisions);
         self.orders.poll(turn);
         self.canceller.poll(turn);
-        self.publisher.poll(turn, &self.counter);
+        self.publisher.poll(turn, &self.counter, revisions.is_resuming());
+        revisions.make_calls(turn);
     }
 
     /// Releases the outputs of a turn, given whether the wallet was saved after it. An error, also
@@ -180,13 +183,11 @@ impl Trading {
         if saved.is_err() {
             self.agenda.begin_turn();
             self.publisher.reset();
+            self.revisions.iter_mut().for_each(Revisions::reset);
             let harmless = effects.into_iter().filter_map(|effect| match effect {
                 Effect::Reply { caller, .. } => Some(Effect::Reply { caller, body: None }),
-                // A sheet commits its maker to nothing, but a later revision would end its quotes.
-                Effect::Publish(Listing::Sheet(ref sheet)) => {
-                    (sheet.revision <= self.saved_revision).then_some(effect)
-                }
-                Effect::Drained { .. } => Some(effect),
+                // A sheet commits its maker to nothing.
+                Effect::Publish(Listing::Sheet(_)) | Effect::Drained { .. } => Some(effect),
                 _ => None,
             });
             effects = harmless.chain(self.counter.abandon()).collect();

@@ -14,23 +14,20 @@ use kestrel_wallet::Quote;
 use super::counter::Counter;
 use super::handover::Handover;
 use super::hosts::Hosts;
-use super::resumption::Resumption;
 use super::{Effect, Turn, find_own};
 use crate::limits::{SEARCH_POLL, SHEET_BLOCKS};
 use crate::{Listing, Sheet, Stall};
 
 #[derive(Default)]
 pub(super) struct Publisher {
-    /// None until the first turn.
-    resumption: Option<Resumption>,
+    /// Whether the quotes wait for providers to say that the wallet's file is not an old one.
+    is_resuming: bool,
     stock: Option<Stock>,
     hosts: Hosts,
     handover: Handover,
     /// The last sheet published.
     sheet: Option<Sheet>,
     published: Duration,
-    /// The revision in that sheet, or else the wallet's at the start.
-    revision: u64,
     /// The empty sheet that withdraws it, signed ahead for when the wallet is locked.
     withdrawal: Option<Sheet>,
     /// The serial of the sheet at whose renewal the hosts were last rotated.
@@ -62,20 +59,12 @@ impl Publisher {
         self.stock = None;
     }
 
-    pub fn poll(&mut self, turn: &mut Turn, counter: &Counter) {
-        let resumption = self.resumption.get_or_insert_with(|| {
-            self.revision = turn.wallet.quotes_revision();
-            Resumption::new(turn.wallet)
-        });
-        if !resumption.is_over() && resumption.poll(turn).is_ready() {
+    pub fn poll(&mut self, turn: &mut Turn, counter: &Counter, is_resuming: bool) {
+        if std::mem::replace(&mut self.is_resuming, is_resuming) != is_resuming {
             self.stock = None;
         }
         self.list(turn, counter);
         self.handover.poll(turn);
-    }
-
-    fn is_resuming(&self) -> bool {
-        self.resumption.as_ref().is_some_and(|it| !it.is_over())
     }
 
     fn list(&mut self, turn: &mut Turn, counter: &Counter) {
@@ -114,7 +103,7 @@ impl Publisher {
         if turn.is_about_to_lock() {
             return Some("the wallet locks too soon to complete a swap");
         }
-        if self.is_resuming() {
+        if self.is_resuming {
             return Some(
                 "the node has just started, and is asking the providers whether it has ended",
             );
@@ -150,15 +139,13 @@ impl Publisher {
         turn.wallet.set_left_out(left_out);
         self.handover.set(turn, turn.wallet.coming_offers());
         // A split that can't be made now is tried again after the next change.
-        let _ = (!self.is_resuming()).then(|| turn.wallet.restock(turn.ledger, turn.time()));
+        let _ = (!self.is_resuming).then(|| turn.wallet.restock(turn.ledger, turn.time()));
         let mut quotes = turn.wallet.open_quotes(turn.time());
         let seconds = quotes.iter().map(|quote| quote.seconds).min();
         let last = self.sheet.as_ref().map(|sheet| sheet.voucher.outpoint);
         let last = last.or(turn.wallet.listed_stake());
-        let has_news = self.revision != turn.wallet.quotes_revision();
-        // A sheet from an old file would replace the one that shows it to be old.
-        let is_due = (seconds.is_some() || last.is_some() || has_news) && !self.is_resuming();
-        let stake = is_due.then(|| turn.wallet.stake(last.or(turn.wallet.last_stake()))).flatten();
+        let is_due = (seconds.is_some() || last.is_some()) && !self.is_resuming;
+        let stake = is_due.then(|| turn.wallet.stake(last)).flatten();
         quotes.retain(|quote| quote.least <= quote.most && !turn.is_about_to_lock());
         let lasts = seconds.map(|seconds| Duration::from_secs(seconds.into()));
         // No event tells when the search has caught up.
@@ -172,8 +159,6 @@ impl Publisher {
         let last = self.sheet.as_ref().filter(|sheet| sheet.voucher.outpoint == stake);
         let blocks_left = last.map_or(0, |sheet| sheet.until.saturating_sub(turn.height()));
         let is_fresh = (SHEET_BLOCKS / 2..=SHEET_BLOCKS).contains(&blocks_left);
-        let has_news =
-            self.revision != turn.wallet.quotes_revision() && turn.wallet.check_unlocked().is_ok();
         let mut stall = Stall::default();
         if !stock.quotes.is_empty() {
             let serial = last.map(|sheet| sheet.serial);
@@ -186,26 +171,25 @@ impl Publisher {
                 |quote: &Quote| Quote { seconds: quote.seconds.saturating_sub(age), ..*quote };
             let quotes = stock.quotes.iter().map(aged).collect();
             stall = Stall { key: counter.public_key(), routes, quotes };
-        } else if !has_news
-            && last.map_or(turn.wallet.listed_stake() != Some(stake), |it| it.stall == stall)
-        {
+        } else if last.map_or(turn.wallet.listed_stake() != Some(stake), |it| it.stall == stall) {
             turn.wallet.set_listed_stake(None);
             self.sheet = None;
             return;
         }
         if is_fresh
-            && !has_news
             && last.is_some_and(|last| last.stall.is_like(&stall, turn.now() - self.published))
         {
             return;
         }
-        // The book may hold a sheet from before a restart, and the clock may have been set back.
+        // The book may hold another copy's sheet, and a failed save forgets this one's last.
         let listed = match turn.gossip.book().at(&stake) {
             Some(Listing::Sheet(sheet)) => Some(sheet.serial),
             _ => None,
         };
         let after = listed.max(last.map(|sheet| sheet.serial)).map_or(0, |it| it.saturating_add(1));
         let serial = after.max(turn.situation.now.unix.as_millis() as u64);
+        let can_sign = turn.wallet.check_unlocked().is_ok();
+        let serial = if can_sign { turn.wallet.next_serial(serial) } else { serial };
         let sign = |stall, serial| Sheet::sign(turn.wallet, stake, stall, turn.height(), serial);
         (self.sheet, self.withdrawal) =
             match sign(stall, serial).zip(sign(Stall::default(), serial.saturating_add(1))) {
@@ -214,7 +198,6 @@ impl Publisher {
             };
         self.published = turn.now();
         if let Some(sheet) = self.sheet.clone() {
-            self.revision = sheet.revision;
             turn.wallet.set_listed_stake((!sheet.stall.quotes.is_empty()).then_some(stake));
             turn.emit(Effect::Publish(Listing::Sheet(sheet.into())));
         }

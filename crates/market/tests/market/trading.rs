@@ -12,7 +12,7 @@ use kestrel_market::channel::Key;
 use kestrel_market::limits::{FIRM_FOR, STALLED_BLOCKS, STALLED_TIME};
 use kestrel_market::message::{Call, Note, Reply, Slot, decode, encode};
 use kestrel_market::{
-    Book, Effect, Gossip, Listing, OrderError, Situation, Switchboard, Switched, Trading,
+    Book, Effect, Gossip, Listing, OrderError, Situation, Stamps, Switchboard, Switched, Trading,
 };
 use kestrel_protocol::{Callee, Now, Origin, PeerId, Service, Target};
 use kestrel_wallet::api::{Kind, Requote, State, Units};
@@ -33,7 +33,7 @@ struct Node {
     gossip: Gossip,
     /// The next save of a turn that changes the wallet fails.
     is_disk_full: bool,
-    /// A garbling one calls every coin unspent, and forges sheets.
+    /// A garbling one calls every coin unspent, and forges stamps.
     providers: Vec<Habit>,
     provider_calls: usize,
     /// How many of the hosts it has dialled.
@@ -47,6 +47,8 @@ struct Node {
     /// The keys in its roster count up from this one.
     first_key: u8,
     locks_at: Option<Duration>,
+    /// How far ahead its clock is.
+    lead: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,6 +56,8 @@ enum Habit {
     Honest,
     Silent,
     Garbling,
+    /// A provider that is honest, once it has sat on the next stamp for 4 s.
+    Slow,
 }
 
 /// A maker, its takers, three hosts and one honest provider.
@@ -66,6 +70,8 @@ struct Floor {
     /// The provider's book, and the makers' sheets that it has heard of.
     provider: Gossip,
     sheets: Gossip,
+    /// What each provider keeps, by its key.
+    stamps: BTreeMap<u8, Stamps>,
     /// A further maker, behind a host of its own, and its reply to everything.
     liar: Option<(Key, Reply)>,
     /// Whether the maker's new sheets reach the takers.
@@ -114,6 +120,7 @@ impl Floor {
                 stays_at: None,
                 first_key: 0,
                 locks_at: None,
+                lead: Duration::ZERO,
             }
         };
         let nodes = traders.into_iter().map(node).collect();
@@ -122,7 +129,8 @@ impl Floor {
         let is_gossiping = true;
         let mut floor = Self {
             provider: Gossip::new(Book::new(world.network, 100), true),
-            sheets: Gossip::new(Book::new(world.network, 100).of_provider(true), true),
+            sheets: Gossip::new(Book::new(world.network, 100), true),
+            stamps: BTreeMap::new(),
             world,
             nodes,
             hosts,
@@ -157,13 +165,14 @@ impl Floor {
             stays_at,
             first_key,
             locks_at,
+            lead,
             ..
         } = &mut self.nodes[index];
         let host = |port: u16| match self.hosts_are_providers {
             true => (PeerId(port.into()), Target::Provider(port as _)),
             false => (PeerId(port.into()), Target::Relay(([9, 9, 9, 9], port).into())),
         };
-        let now = Now { elapsed: self.now, unix: self.now };
+        let now = Now { elapsed: self.now, unix: self.now + *lead };
         let situation = Situation {
             now,
             target: 0,
@@ -236,15 +245,28 @@ impl Floor {
                 to: Callee::Provider(provider),
                 service: Service::Market,
                 body,
-            } if let Some(Call::LastSheet(stake)) = decode(&body) => {
-                self.sheets.follow(&self.world.shown());
-                let mut sheet = self.sheets.book().last_sheet(&stake).cloned();
-                match self.nodes[index].providers[usize::from(provider)] {
-                    Habit::Honest => {}
-                    Habit::Silent => return,
-                    Habit::Garbling => sheet.iter_mut().for_each(|it| it.revision += 1),
-                }
-                self.nodes[index].trading.answered(call, Some(encode(&sheet)));
+            } if let Some(Call::Stamp(mut stamp)) = decode(&body) => {
+                let (node, time) = (&mut self.nodes[index], self.now.as_secs());
+                let stamps = self.stamps.entry(provider + node.first_key).or_default();
+                let answer = match node.providers[usize::from(provider)] {
+                    Habit::Honest => {
+                        stamps.exchange(Origin::own(1), stamp, time).map(|it| it.stamp)
+                    }
+                    Habit::Silent => None,
+                    Habit::Slow => {
+                        node.providers[usize::from(provider)] = Habit::Honest;
+                        let (to, service) = (Callee::Provider(provider), Service::Market);
+                        let again = (index, Effect::Ask { call, to, service, body });
+                        self.emitted += 1;
+                        self.effects.insert((self.now + seconds(4.0), self.emitted), again);
+                        return;
+                    }
+                    Habit::Garbling => {
+                        stamp.revision += 1;
+                        Some(stamp)
+                    }
+                };
+                node.trading.answered(call, answer.map(|it| encode(&it)));
             }
             Effect::Ask { call, to: Callee::Provider(provider), service, body }
                 if service == Service::Wallet
@@ -276,7 +298,7 @@ impl Floor {
                 match &mut self.hosts[host] {
                     (board, Habit::Honest) => board.called(caller, peer, Origin::own(1), &body),
                     (_, Habit::Garbling) => self.nodes[index].trading.answered(call, Some(body)),
-                    (_, Habit::Silent) => {}
+                    (_, Habit::Silent | Habit::Slow) => {}
                 }
             }
             Effect::Reply { caller, body } => {
@@ -341,6 +363,18 @@ impl Floor {
         self.nodes[TAKER..]
             .iter_mut()
             .for_each(|node| _ = node.trading.order(side, order.clone(), None));
+    }
+
+    /// Replaces the maker by one that has a passphrase.
+    fn use_lockable_maker(&mut self) {
+        let mut maker = Trader::lockable(&mut self.world, 7);
+        maker.unlock();
+        let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
+        maker.wallet.quote(&self.world.shown(), 0, &Posting::new(terms, Tokens(100), 600)).unwrap();
+        self.nodes[MAKER].trader.wallet.withdraw_all();
+        self.mine();
+        (self.nodes[MAKER].trader, self.nodes[MAKER].trading) = (maker, Trading::new([99; 32]));
+        self.mine();
     }
 
     /// Gives the maker's quote a new price for one token.

@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::OutPoint;
 use bytes::Bytes;
 use kestrel_ledger::Tokens;
 use kestrel_market::limits::MAX_NOTE_BYTES;
 use kestrel_market::message::encode;
 use kestrel_market::{Switchboard, Switched};
 use kestrel_protocol::{Callee, PeerId, Service};
-use kestrel_wallet::Offer;
+use kestrel_wallet::{Offer, Stamp};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -22,6 +21,7 @@ pub(super) async fn run(
     market: Market,
     mut mailbox: Mailbox,
     notes: fair::Sender<(PeerId, Bytes)>,
+    stamps: fair::Sender<(Call, Stamp)>,
 ) {
     let (handle, mut switchboard) = (&market.0.handle, Switchboard::default());
     let (mut callers, mut last_caller) = (BTreeMap::<u64, Call>::new(), 0);
@@ -55,10 +55,10 @@ pub(super) async fn run(
                         shortlists.spawn(call.origin, 1, market.clone().expect(call, offer));
                     }
                 }
-                Switched::LastSheet { caller, stake } => {
+                Switched::Stamp { caller, origin, stamp } => {
                     let call = callers.remove(&caller).expect("a call gets one reply");
                     if handle.config().provider_key.is_some() {
-                        shortlists.spawn(call.origin, 1, market.clone().last_sheet(call, stake));
+                        stamps.send(origin, 1, (call, stamp));
                     }
                 }
                 Switched::Deliver { caller, sealed, .. } => {
@@ -97,11 +97,6 @@ impl Market {
             self.0.stir.notify_one();
             call.answer(Bytes::new());
         }
-    }
-
-    async fn last_sheet(self, call: Call, stake: OutPoint) {
-        let sheet = self.read(move |gossip, _, _| encode(&gossip.book().last_sheet(&stake)));
-        call.answer(sheet.await.into());
     }
 
     async fn shortlist(self, call: Call, tokens: Tokens) {

@@ -176,24 +176,6 @@ fn a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purcha
 }
 
 #[test]
-#[should_panic(expected = "open bug put-back-folder-forgets-a-silent-withdrawal")]
-fn a_withdrawal_outlasts_a_folder_that_is_put_back() {
-    let (mut world, mut maker, _) = market();
-    let quote = post(&mut maker, &world, ASK);
-    maker.save();
-    let folder = maker.folder();
-    maker.wallet.withdraw_all();
-    maker.save();
-    maker.put_back(&world, &folder);
-    maker.sync(&mut world);
-    assert_eq!(
-        maker.state(quote),
-        State::Cancelled,
-        "open bug put-back-folder-forgets-a-silent-withdrawal"
-    );
-}
-
-#[test]
 fn a_maker_that_lacks_the_block_with_the_takers_tokens_waits_for_it() {
     let (mut world, mut maker, mut taker) = market();
     let (quote, old) = (post(&mut maker, &world, Terms { side: Side::Buy, ..ASK }), world.shown());

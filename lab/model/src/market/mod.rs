@@ -13,7 +13,8 @@ use kestrel_market::api::Traded;
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{self, decode, encode};
 use kestrel_market::{
-    Book, Effect, Gossip, Listing, OrderError, Output, Situation, Switchboard, Switched, Trading,
+    Book, Effect, Gossip, Listing, OrderError, Output, Situation, Stamps, Switchboard, Switched,
+    Trading,
 };
 use kestrel_protocol::{Callee, Command, Event, Now, PeerId, ProviderId, Service, Target};
 use kestrel_scenario::{Cheat, Timeline};
@@ -109,6 +110,7 @@ pub type Commands = Vec<(Nanos, Command)>;
 pub struct Marketplace {
     gossip: Gossip,
     switchboard: Switchboard,
+    stamps: Stamps,
     trading: Trading,
     submissions: Submissions,
     is_relay: bool,
@@ -130,11 +132,9 @@ pub struct Marketplace {
 impl Marketplace {
     pub fn new(is_provider: bool, seed: [u8; 32], world: &World) -> Self {
         Self {
-            gossip: Gossip::new(
-                Book::new(world.coin, BOOK_SLOTS).of_provider(is_provider),
-                is_provider,
-            ),
+            gossip: Gossip::new(Book::new(world.coin, BOOK_SLOTS), is_provider),
             switchboard: Switchboard::default(),
+            stamps: Stamps::default(),
             trading: Trading::new(seed),
             submissions: Submissions::default(),
             is_relay: is_provider,
@@ -305,9 +305,11 @@ impl Marketplace {
                     let is_held = self.gossip.expect(offer, ledger, now);
                     commands.push((0, self.reply(caller, is_held.then(Vec::new))));
                 }
-                Switched::LastSheet { caller, stake } => {
-                    let sheet = is_provider.then(|| encode(&self.gossip.book().last_sheet(&stake)));
-                    commands.push((0, self.reply(caller, sheet)));
+                Switched::Stamp { caller, origin, stamp } => {
+                    let kept =
+                        is_provider.then(|| self.stamps.exchange(origin, stamp, now.as_secs()));
+                    commands
+                        .push((0, self.reply(caller, kept.flatten().map(|it| encode(&it.stamp)))));
                 }
                 Switched::Shortlist { caller, tokens } => {
                     let shortlist = is_provider.then(|| self.gossip.shortlist(tokens, ledger, now));

@@ -541,13 +541,7 @@ fn a_taker_with_another_roster_reaches_a_maker_through_its_provider() {
 /// The maker's wallet locks while a swap would be on its way to it. Gives the taker's outcome.
 fn lock_during_a_swap(is_timed: bool) -> (usize, usize) {
     let mut floor = Floor::new();
-    let mut maker = Trader::lockable(&mut floor.world, 7);
-    maker.unlock();
-    maker.wallet.quote(&floor.world.shown(), 0, &Posting::new(ASK, Tokens(100), 600)).unwrap();
-    floor.nodes[MAKER].trader.wallet.withdraw_all();
-    floor.mine();
-    (floor.nodes[MAKER].trader, floor.nodes[MAKER].trading) = (maker, Trading::new([99; 32]));
-    floor.mine();
+    floor.use_lockable_maker();
     assert_eq!(floor.asks(), 1);
     floor.nodes[MAKER].locks_at = is_timed.then_some(seconds(2.5));
     floor.nodes[TAKER].delay = seconds(1.0);
