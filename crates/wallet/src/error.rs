@@ -63,6 +63,10 @@ pub enum Error {
     WrongState(String),
     #[error("that idempotency key was used for another request")]
     KeyReused,
+    #[error(
+        "another copy of this wallet has used that idempotency key, for {0}; nothing more was signed, so use a new key only if that is another order"
+    )]
+    KeyUsedElsewhere(String),
     #[error("those events are no longer kept; read the history and resume from its `event`")]
     EventsExpired,
     #[error("the wallet file can't be used: {0}")]
@@ -98,6 +102,7 @@ impl Error {
             Self::NotFound(_) => "not_found",
             Self::WrongState(_) => "wrong_state",
             Self::KeyReused => "key_reused",
+            Self::KeyUsedElsewhere(_) => "key_used_elsewhere",
             Self::EventsExpired => "events_expired",
             Self::BadFile(_) => "bad_file",
             Self::Storage(_) => "storage",

@@ -1,16 +1,44 @@
 //! The keys by which an order that is repeated does nothing more.
+//!
+//! The file holds each key. An older copy of the file lacks the later ones, so the order's
+//! transaction also has a *tag*: a salted hash of the key, in the sequence number of one input.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bitcoin::{OutPoint, Psbt, Sequence, TxIn};
+use kestrel_ledger::{Payload, find_nonce};
 use serde::Serialize;
 
+use crate::activity::Role;
 use crate::api::Outcome;
+use crate::draft::{Draft, input};
+use crate::error::items;
+use crate::keys::{Branch, KeyId};
 use crate::limits::MAX_KEY_BYTES;
 use crate::record::Record;
-use crate::{Error, Wallet};
+use crate::{Action, Error, Ledger, Wallet};
 
 /// A hash of a request.
 pub(crate) type Fingerprint = [u8; 16];
+
+/// A tag's top bits are `10`, so it sets no time lock (BIP68) and allows replacement (BIP125).
+const TAG_PREFIX: u32 = 0b10;
+const TAG_BITS: u32 = 30;
+
+/// Gives one key's tags. They differ by the output that is spent, so nobody can copy one.
+struct Tagger([u8; 32]);
+
+impl Tagger {
+    fn tag(&self, from: OutPoint) -> Sequence {
+        let hash = blake3::keyed_hash(&self.0, &bitcoin::consensus::serialize(&from));
+        let bits = u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
+        Sequence(TAG_PREFIX << TAG_BITS | bits >> (u32::BITS - TAG_BITS))
+    }
+}
+
+fn is_tagged(input: &TxIn) -> bool {
+    input.sequence.0 >> TAG_BITS == TAG_PREFIX
+}
 
 #[derive(Default)]
 pub(crate) struct Requests {
@@ -53,13 +81,87 @@ impl Wallet {
         self.activity(id).map(Outcome::Placed)
     }
 
-    /// The item that an earlier call with this idempotency key made.
+    /// The item that an earlier call with this idempotency key made. A key that only the chain
+    /// shows is refused, since a tag is too short to prove that the item is this order's.
     pub fn recall(
         &self,
         key: Option<&str>,
         request: &impl Serialize,
     ) -> Result<Option<u64>, Error> {
-        key.map_or(Ok(None), |key| self.requests.find(key, fingerprint(request)))
+        let Some(key) = key else { return Ok(None) };
+        let found = self.requests.find(key, fingerprint(request))?;
+        match found.is_none().then(|| self.signed_elsewhere(key)).flatten() {
+            Some(what) => Err(Error::KeyUsedElsewhere(what)),
+            None => Ok(found),
+        }
+    }
+
+    /// Names what another copy of the wallet has signed with this key.
+    fn signed_elsewhere(&self, key: &str) -> Option<String> {
+        let tagger = self.tagger(key);
+        let has_tag = |it: &TxIn| is_tagged(it) && it.sequence == tagger.tag(it.previous_output);
+        let tagged = Vec::from_iter(self.graph.txs.iter().filter(|(_, known)| {
+            known.made.is_none() && known.tx.input.iter().any(has_tag) && self.spends_own(known)
+        }));
+        let (txid, _) = tagged.first()?;
+        let ids = BTreeSet::from_iter(tagged.iter().filter_map(|(_, known)| known.activity));
+        Some(if ids.is_empty() {
+            format!("transaction {txid}")
+        } else {
+            items(&Vec::from_iter(ids))
+        })
+    }
+
+    /// The height that the search must reach before a key counts as unused. `action` is None for a
+    /// market order. Replays show token transactions, but only the search shows plain ones.
+    pub fn height_to_check_key(
+        &mut self,
+        ledger: &dyn Ledger,
+        key: &str,
+        action: Option<&Action>,
+    ) -> Result<Option<u32>, Error> {
+        let is_known = self.has_served(key) || self.requests.reserved.contains_key(key);
+        if is_known || action.is_some_and(|it| !it.needs_tag()) {
+            return Ok(None);
+        }
+        self.ready_to_sign(ledger)?;
+        let tip = ledger.block().height;
+        Ok(Some(match action.is_some_and(|it| it.may_be_plain(&self.network)) {
+            true => tip,
+            false => self.coverage().read_above.min(tip),
+        }))
+    }
+
+    /// Every copy has the salt, also while it is locked, and no transaction reveals it.
+    fn tagger(&self, key: &str) -> Tagger {
+        let salt = self.keys.internal(KeyId { branch: Branch::CoinChange, index: 0 });
+        Tagger(blake3::keyed_hash(&salt.serialize(), key.as_bytes()).into())
+    }
+
+    /// Puts a key's tag on the first of the wallet's inputs that has no time lock.
+    pub(crate) fn tag(&self, psbt: &mut Psbt, key: Option<&str>) -> Result<(), Error> {
+        let tx = &mut psbt.unsigned_tx;
+        let free = tx.input.iter_mut().find(|it| {
+            let from = it.previous_output;
+            self.own_key(&from).is_some() && it.sequence == input(from).sequence
+        });
+        let Some((key, free)) = key.zip(free) else { return Ok(()) };
+        free.sequence = self.tagger(key).tag(free.previous_output);
+        if Payload::from_transaction(tx).is_ok() {
+            find_nonce(tx, self.network.mark).map_err(Error::unsafe_because)?;
+        }
+        Ok(())
+    }
+
+    /// Gives a new version of an item the tag of the earlier ones, whose inputs it spends.
+    pub(crate) fn keep_tag(&self, draft: &mut Draft, id: u64) -> Result<(), Error> {
+        let versions = self.versions(self.activities.get(id)?, Role::Deal);
+        for old in versions.flat_map(|(_, known)| &known.tx.input).filter(|it| is_tagged(it)) {
+            let new =
+                draft.inputs.iter_mut().find(|it| it.0.previous_output == old.previous_output);
+            new.into_iter().for_each(|(new, _)| new.sequence = old.sequence);
+        }
+        Ok(())
     }
 
     /// Whether an earlier call with this idempotency key made an item.

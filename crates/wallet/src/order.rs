@@ -16,7 +16,7 @@ use crate::network::tidy_address;
 use crate::pending::txid_of;
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Asset, Error, Ledger, Offer, Wallet};
+use crate::{Asset, Destination, Error, Ledger, Network, Offer, Wallet};
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Action {
@@ -56,6 +56,21 @@ impl Action {
         match self {
             Self::Send { to, amount } => Self::Send { to: tidy_address(to), amount: *amount },
             other => other.clone(),
+        }
+    }
+
+    /// False for what can be done only once anyway, or concerns an item that the file has.
+    pub(crate) fn needs_tag(&self) -> bool {
+        !matches!(self, Self::Take(_) | Self::Cancel(_) | Self::Bump(_))
+    }
+
+    /// Whether its transaction may have no payload.
+    pub(crate) fn may_be_plain(&self, network: &Network) -> bool {
+        match self {
+            Self::Send { to, .. } => matches!(network.destination(to), Ok(Destination::Coin(_))),
+            Self::Split { asset, .. } | Self::Merge { asset, .. } => *asset == Holding::Coin,
+            Self::Sell { .. } | Self::Take(_) | Self::Reattach => false,
+            Self::Migrate | Self::Cancel(_) | Self::Bump(_) => true,
         }
     }
 }
@@ -98,13 +113,30 @@ impl Wallet {
         if let Some(id) = self.recall(key, &request).or_else(|_| self.recall(key, &typed))? {
             return self.activity(id).map(Outcome::Placed);
         }
+        let tag = key.filter(|_| order.action.needs_tag());
+        let outcome = self.place_tagged(ledger, time, order, tag)?;
+        if let Outcome::Placed(item) = &outcome {
+            self.remember(key, &request, item.id);
+        }
+        Ok(outcome)
+    }
+
+    /// The same for a caller that recalls and remembers `key` itself. It ignores the order's own.
+    pub fn place_tagged(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        order: &Order,
+        key: Option<&str>,
+    ) -> Result<Outcome, Error> {
         let rate = order.fee_rate.map(fee_rate).transpose()?;
         let id = match self.without_transaction(ledger, order)? {
             Some(Outcome::Placed(activity)) => activity.id,
             Some(preview) => return Ok(preview),
             None => {
                 self.ready_to_sign(ledger)?;
-                let plan = self.plan(ledger, &order.action, rate)?;
+                let mut plan = self.plan(ledger, &order.action, rate)?;
+                self.tag(&mut plan.funded.psbt, key)?;
                 let checked = self.check_plan(ledger, &plan)?;
                 let mut preview = self.preview(ledger, &order.action, &plan, &checked);
                 if order.dry_run {
@@ -124,7 +156,6 @@ impl Wallet {
                 id
             }
         };
-        self.remember(key, &request, id);
         self.restate();
         self.activity(id).map(Outcome::Placed)
     }

@@ -94,8 +94,20 @@ impl Wallet {
         theirs: &Share,
         fees: impl Into<FeeLimit>,
     ) -> Result<(u64, Psbt), Error> {
+        self.propose_tagged(ledger, (time, None), terms, theirs, fees.into())
+    }
+
+    /// The same for a swap of an order that may have an idempotency key.
+    pub fn propose_tagged(
+        &mut self,
+        ledger: &dyn Ledger,
+        (time, key): (u64, Option<&str>),
+        terms: Terms,
+        theirs: &Share,
+        fees: FeeLimit,
+    ) -> Result<(u64, Psbt), Error> {
         let item = Item::New { kind: terms.kind(), to: None };
-        self.sign_proposal(ledger, (time, item), terms, theirs, fees.into())
+        self.sign_proposal(ledger, (time, key, item), terms, theirs, fees)
     }
 
     /// As the taker: signs another version of a swap that its maker has not completed, for the same
@@ -108,7 +120,7 @@ impl Wallet {
         theirs: &Share,
         fees: FeeLimit,
     ) -> Result<(u64, Psbt), Error> {
-        self.sign_proposal(ledger, (0, Item::Old(id)), terms, theirs, fees)
+        self.sign_proposal(ledger, (0, None, Item::Old(id)), terms, theirs, fees)
     }
 
     /// This wallet's inputs in the newest version of a swap that it has proposed on such terms.
@@ -139,7 +151,7 @@ impl Wallet {
     fn sign_proposal(
         &mut self,
         ledger: &dyn Ledger,
-        (time, item): (u64, Item),
+        (time, key, item): (u64, Option<&str>, Item),
         terms: Terms,
         theirs: &Share,
         fees: FeeLimit,
@@ -174,7 +186,12 @@ impl Wallet {
             // A fork may have taken the tokens of an earlier version.
             choose_tokens(&inputs, terms.tokens.0)?;
         }
-        let funded = self.fund(self.draft_swap(terms, theirs, &inputs), coin, Fee::at(rate))?;
+        let mut draft = self.draft_swap(terms, theirs, &inputs);
+        if let Item::Old(id) = item {
+            self.keep_tag(&mut draft, id)?;
+        }
+        let mut funded = self.fund(draft, coin, Fee::at(rate))?;
+        self.tag(&mut funded.psbt, key)?;
         check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;
         if let Some(most) = fees.most.filter(|&most| funded.fee > most) {
             let (is, most) = (error::coin(funded.fee), error::coin(most));

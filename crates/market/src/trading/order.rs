@@ -344,11 +344,9 @@ impl Filling {
             Source::Live(stall) => {
                 let fees = FeeLimit { rate: ticket.order.fee_rate, most: self.fees_left() };
                 let quote = fill.row.quote.unwrap_or_default();
-                Stage::Swapping(
-                    fill.clone(),
-                    Swap::new(stall.clone(), quote, fill.terms, self.wish.worst_for(fill), fees)
-                        .into(),
-                )
+                let (worst, key) = (self.wish.worst_for(fill), ticket.key.clone());
+                let swap = Swap::new(stall.clone(), quote, fill.terms, worst, fees, key);
+                Stage::Swapping(fill.clone(), swap.into())
             }
         };
         Ok(true)
@@ -385,7 +383,7 @@ impl Filling {
         let (fee_rate, before) = (ticket.order.fee_rate, turn.wallet.last_event());
         let order =
             kestrel_wallet::Order { fee_rate, agreed, ..Action::Take(offer.clone()).into() };
-        match turn.wallet.place(turn.ledger, turn.time(), &order)? {
+        match turn.wallet.place_tagged(turn.ledger, turn.time(), &order, ticket.key.as_deref())? {
             Outcome::Placed(item) if turn.wallet.last_event() > before => {
                 Ok(self.record(turn, ticket, fill, item.id)?)
             }

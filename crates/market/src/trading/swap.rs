@@ -27,6 +27,8 @@ pub(super) struct Swap {
     /// The worst that its order allows. A swap that is already signed goes on up to these.
     limit: Terms,
     fees: FeeLimit,
+    /// The idempotency key of its order.
+    key: Option<String>,
     signed: Option<Signed>,
     stage: Stage,
 }
@@ -70,8 +72,15 @@ pub(super) enum Milestone {
 }
 
 impl Swap {
-    pub fn new(stall: Stall, quote: u64, terms: Terms, limit: Terms, fees: FeeLimit) -> Self {
-        Self { stall, quote, terms, limit, fees, signed: None, stage: Stage::Starting }
+    pub fn new(
+        stall: Stall,
+        quote: u64,
+        terms: Terms,
+        limit: Terms,
+        fees: FeeLimit,
+        key: Option<String>,
+    ) -> Self {
+        Self { stall, quote, terms, limit, fees, key, signed: None, stage: Stage::Starting }
     }
 
     /// It fails only while nothing is signed.
@@ -207,7 +216,10 @@ impl Swap {
         }
         let (terms, time) = (share.terms.mirrored(), turn.time());
         let (id, proposal) = match &self.signed {
-            None => turn.wallet.propose(turn.ledger, time, terms, &share, self.fees)?,
+            None => {
+                let key = self.key.as_deref();
+                turn.wallet.propose_tagged(turn.ledger, (time, key), terms, &share, self.fees)?
+            }
             Some(old) => {
                 turn.wallet.propose_again(turn.ledger, old.id, terms, &share, self.fees)?
             }

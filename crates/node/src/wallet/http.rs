@@ -24,7 +24,9 @@ impl From<Error> for ApiError {
             }
             Locked | WrongPassphrase => StatusCode::FORBIDDEN,
             NoWallet | NotFound(_) => StatusCode::NOT_FOUND,
-            WalletExists | WrongState(_) | Changed(_) | KeyReused => StatusCode::CONFLICT,
+            WalletExists | WrongState(_) | Changed(_) | KeyReused | KeyUsedElsewhere(_) => {
+                StatusCode::CONFLICT
+            }
             EventsExpired => StatusCode::GONE,
             OfferUnknown
             | InsufficientTokens { .. }

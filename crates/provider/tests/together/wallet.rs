@@ -3,11 +3,13 @@
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kestrel_basechain::Order;
 use kestrel_liars::Liar;
 use kestrel_node::{Hooks, Node};
+use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
 use kestrel_scenario::{Lie, Lying};
 use kestrel_store::{Appender, Disk, FileInfo, MemoryDisk};
 use kestrel_traffic::{Load, Payment};
@@ -16,7 +18,7 @@ use kestrel_wallet::query::Query;
 use serde_json::{Value, json};
 
 use crate::bench::{Bench, LOAD, agent, call, eventually, key, rpc, url};
-use crate::trader::{Count, Trader, liar, liar_with};
+use crate::trader::{COIN, Count, Trader, liar, liar_with};
 
 #[test]
 fn one_honest_provider_is_enough_to_find_deposits_and_to_swap() {
@@ -160,6 +162,45 @@ fn an_order_that_cannot_be_saved_is_never_sent() {
     drop(trader);
     let trader = Trader::start(&bench, "trader", &disk);
     assert_eq!((trader.balance().tokens.spendable, trader.mempool()), (Units(995), vec![]));
+}
+
+/// Makes a provider keep wallets' queries until the time that it is given.
+struct Delay(Arc<RwLock<Instant>>, Vec<Input>);
+
+impl Tap for Delay {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        match input {
+            Input::Received { message: Message::Ask { service: Service::Wallet, .. }, .. } => {
+                self.1.push(input)
+            }
+            other => machine.handle(now, other),
+        }
+        if Instant::now() >= *self.0.read().unwrap() {
+            self.1.drain(..).for_each(|input| machine.handle(now, input));
+        }
+    }
+}
+
+#[test]
+fn an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_search() {
+    let (bench, until) = (Bench::new(1), Arc::new(RwLock::new(Instant::now())));
+    let hooks = Hooks { tap: Box::new(Delay(until.clone(), Vec::new())), ..bench.hooks() };
+    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
+    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
+    copy.ok("/restore", json!({ "backup": payer.get("/backup")["backup"], "passphrase": "" }));
+    copy.expect(|balance| balance.coin.spendable == COIN.into());
+    let rent = json!({ "to": payer.addresses().coin_address, "amount": "9000" });
+    let txid = payer.post("/send", Some("rent"), rent.clone()).1["txid"].take();
+    eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
+    drop(payer);
+
+    *until.write().unwrap() = Instant::now() + Duration::from_secs(2);
+    bench.mine(Order::extend(1, LOAD));
+    bench.expect_current(&copy.node);
+    let (status, reply) = copy.post("/send", Some("rent"), rent.clone());
+    assert_eq!((status, &reply["code"]), (409, &json!("key_used_elsewhere")), "{reply}");
+    assert_eq!(copy.post("/send", Some("next rent"), rent).0, 200);
 }
 
 #[test]

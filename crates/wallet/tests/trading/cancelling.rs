@@ -291,7 +291,7 @@ fn an_offer_never_names_its_opening() {
 }
 
 /// A quote of 300 tokens, and its terms.
-fn quoted(world: &World, maker: &mut Trader) -> (u64, Terms) {
+pub fn quoted(world: &World, maker: &mut Trader) -> (u64, Terms) {
     let ask = Terms { side: Side::Sell, tokens: Tokens(300), price: 90_000 };
     (maker.wallet.quote(&world.shown(), 0, &Posting::new(ask, Tokens(1), 60)).unwrap(), ask)
 }

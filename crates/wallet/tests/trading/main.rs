@@ -27,6 +27,7 @@ mod quotes;
 mod random;
 mod random_market;
 mod random_payments;
+mod repeats;
 mod replacing;
 mod restoring;
 mod searching;

@@ -473,18 +473,3 @@ fn base_coin_past_the_searched_block_counts_as_pending() {
     let coin = trader.balance(&world).coin;
     assert_eq!((coin.block, coin.total, coin.pending), (before.block, before.total, Units(7_000)));
 }
-
-#[test]
-#[should_panic(expected = "open bug put-back-folder-forgets-a-key")]
-fn a_key_holds_though_an_older_folder_is_put_back() {
-    let ((mut world, mut payer, _), (to, payee)) = (market(), crate::cancelling::stranger(1));
-    let older = payer.folder();
-    for _ in 0..2 {
-        payer.put_back(&world, &older);
-        payer.sync(&mut world);
-        let _ =
-            payer.order(&mut world, Order { key: Some("rent".into()), ..send(&to, 9_000).into() });
-        world.mine(1);
-    }
-    assert!(world.payments_to(&payee) < 2, "open bug put-back-folder-forgets-a-key");
-}

@@ -321,3 +321,26 @@ fn a_maker_that_restarts_with_its_clock_set_back_replaces_its_old_sheet() {
     floor.run(seconds(5.0));
     assert_eq!(floor.buy(seconds(30.0)).unwrap().unwrap().price, Units(9_900));
 }
+
+#[test]
+fn a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order() {
+    for is_standing in [false, true] {
+        let mut floor = Floor::new();
+        if is_standing {
+            let maker = &mut floor.nodes[MAKER].trader;
+            let (_, offer) = maker.list(&mut floor.world, 100, 9_000);
+            floor.mine();
+            floor.run(seconds(5.0));
+            assert!(floor.world.base.utxo(&offer.outpoint, true).is_some());
+        }
+        let folder = floor.nodes[TAKER].trader.folder();
+        let price = floor.buy(seconds(5.0)).unwrap().unwrap().price;
+        assert_eq!(price, Units(if is_standing { 9_000 } else { 10_000 }));
+        let held = floor.tokens();
+        floor.nodes[TAKER].trader.put_back(&floor.world, &folder);
+        floor.mine();
+        let refusal = floor.buy(seconds(5.0)).unwrap().unwrap_err();
+        assert!(matches!(refusal, OrderError::Wallet(Error::KeyUsedElsewhere(_))), "{refusal}");
+        assert_eq!(floor.tokens(), held);
+    }
+}
