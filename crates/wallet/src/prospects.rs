@@ -128,7 +128,11 @@ impl Wallet {
     pub(crate) fn is_outranked(&self, known: &Known) -> bool {
         // A refusal may be old, if the transaction is no longer sent.
         let is_held = |it| !self.is_refused(it) || self.is_borne_out(txid_of(&self.graph, it));
-        let rank = |it| (!self.is_written_off(it), is_held(it), it.stamp);
+        let is_wanted = |it| {
+            let mut line = ancestry(&self.graph, [txid_of(&self.graph, it)]).into_iter();
+            line.all(|txid| !self.is_written_off(&self.graph.txs[&txid]))
+        };
+        let rank = |it| (is_wanted(it), is_held(it), it.stamp);
         self.contenders(known).any(|rival| rank(rival) > rank(known))
     }
 

@@ -100,10 +100,13 @@ impl Wallet {
                 && amounts(old) == amounts(new);
             is_same.then_some((id, role))
         });
-        if let Some((id, role)) = item {
+        // If an offer's end was found before its opening, that has an item, which becomes the offer's.
+        let lot = OutPoint::new(txid, 0);
+        let has_ended = self.graph.spenders(&lot).any(|(_, it)| it.activity.is_some());
+        if let Some((id, role)) = item.filter(|(_, role)| *role != Role::Split || !has_ended) {
             self.record(Record::Linked { id, txid, role });
             if role == Role::Split {
-                self.record(Record::Listed { id, outpoint: OutPoint::new(txid, 0), offer: None });
+                self.record(Record::Listed { id, outpoint: lot, offer: None });
             }
         }
     }

@@ -424,6 +424,17 @@ fn an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held()
     }
 }
 
+#[test]
+fn a_sale_has_one_item_if_it_is_found_before_another_copys_version_of_its_opening() {
+    use {Fate::*, Move::*};
+    let listed = [(Bump, 0, 1), (Sell, 2, 1), (Bump, 0, 9), (SendTokens, 0, 1), (Mine, 0, 1)];
+    let pay = (SendTokens, 0, 1);
+    let moves = [listed, [(Take, 1, 1), pay, (Mine, 0, 1), pay, pay]].concat();
+    let old = [(OldFolder, 329105251), (Rescan, 283414643), (Skip, 0), (Replay, 0)];
+    let fates = [&[(Replay, 0); 4][..], &old, &[(Outrun, 3045482190), (Search, 147594144)]];
+    trade_beside_a_copy(&[HONEST], moves.into_iter().zip(fates.concat()));
+}
+
 proptest! {
     #![proptest_config(config())]
 

@@ -338,6 +338,14 @@ fn a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_co
     pay(&[first, second, raced].concat(), false);
 }
 
+#[test]
+fn a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up() {
+    use Move::*;
+    let first = [(Deposit, 1), (Sell, 1), (Deposit, 1), (PayNearlyAll, 1), (Cancel, 15)];
+    let second = [(Reorganise, 116), (Mine, 1), (Pay, 140), (Pay, 1), (ForgetMempool, 1)];
+    pay(&[&first[..], &second, &[(FeeFloor, 106), (Reorganise, 49)]].concat(), true);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
