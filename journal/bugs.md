@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 28 open, 8 no fix possible, 8 not a bug, 239 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 28 open, 8 no fix possible, 8 not a bug, 242 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -29,7 +29,7 @@ The index of every known bug: 28 open, 8 no fix possible, 8 not a bug, 239 fixed
 | later-release-leaves-providers-false | open | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release.rs::a_true_release_at_a_later_block_corrects_a_providers_entries` |
 | missed-rival-leaves-deposit-open | open | [missed-rival-leaves-deposit-open.md](bugs/missed-rival-leaves-deposit-open.md) | `crates/wallet/tests/trading/cancelling.rs::a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit` |
 | outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share` |
-| put-back-folder-forgets-a-key | open | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/payments.rs::a_key_holds_though_an_older_folder_is_put_back` |
+| put-back-folder-forgets-an-unmined-order | open | [put-back-folder-forgets-an-unmined-order.md](bugs/put-back-folder-forgets-an-unmined-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined` |
 | slow-search-announces-kept-deposit-reorged | open | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed` |
 | vouched-node-falls-back-on-false-release | open | [vouched-node-falls-back-on-false-release.md](bugs/vouched-node-falls-back-on-false-release.md) | `crates/provider/tests/together/release.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
@@ -225,6 +225,7 @@ The index of every known bug: 28 open, 8 no fix possible, 8 not a bug, 239 fixed
 | provider-lists-cancelled-offer | fixed | [provider-lists-cancelled-offer.md](bugs/provider-lists-cancelled-offer.md) | `tests/market/providers.rs::an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it` |
 | provider-outage-leaves-spent-offer-listed | fixed | [provider-outage-leaves-spent-offer-listed.md](bugs/provider-outage-leaves-spent-offer-listed.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_early_in_a_long_run_of_new_blocks_is_not_shown` |
 | put-back-folder-fills-quote-again | fixed | [put-back-folder-fills-quote-again.md](bugs/put-back-folder-fills-quote-again.md) | `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign`, `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purchase` |
+| put-back-folder-forgets-a-key | fixed | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_whichever_version_of_its_live_swap_is_mined`, `crates/market/tests/market/trading/restarts.rs::a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_search` |
 | put-back-folder-forgets-a-withdrawal | fixed | [put-back-folder-forgets-a-withdrawal.md](bugs/put-back-folder-forgets-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since` |
 | put-back-folder-opens-other-wallet | fixed | [put-back-folder-opens-other-wallet.md](bugs/put-back-folder-opens-other-wallet.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_that_is_put_back_over_a_replaced_wallet_opens_unless_it_is_the_replaced_one`, `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_over_a_replaced_journal_is_noticed` |
 | quic-answers-too-much | fixed | [quic-answers-too-much.md](bugs/quic-answers-too-much.md) | `lab/fuzz/src/quic.rs::one_byte_more_does_not_buy_an_unproven_caller_a_whole_datagram` |
@@ -251,6 +252,7 @@ The index of every known bug: 28 open, 8 no fix possible, 8 not a bug, 239 fixed
 | roster-change-leaves-one-voter | fixed | [roster-change-leaves-one-voter.md](bugs/roster-change-leaves-one-voter.md) | `crates/provider/tests/together/roster.rs::no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_roster` |
 | run-proofs-false-keeps-proofs | fixed | [run-proofs-false-keeps-proofs.md](bugs/run-proofs-false-keeps-proofs.md) | `crates/protocol/tests/rules/disputes.rs::a_node_that_restarts_with_proofs_off_goes_back_below_those_that_it_took` |
 | running-copy-relists-withdrawn-quote | fixed | [running-copy-relists-withdrawn-quote.md](bugs/running-copy-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_copy_that_runs_beside_the_maker_ends_a_withdrawn_quote_at_the_next_block` |
+| sale-before-its-opening-has-two-items | fixed | [sale-before-its-opening-has-two-items.md](bugs/sale-before-its-opening-has-two-items.md) | `crates/wallet/tests/trading/random.rs::a_sale_has_one_item_if_it_is_found_before_another_copys_version_of_its_opening` |
 | saved-snapshot-path-stops-provider | fixed | [saved-snapshot-path-stops-provider.md](bugs/saved-snapshot-path-stops-provider.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | saved-words-restore-another-wallet | fixed | [saved-words-restore-another-wallet.md](bugs/saved-words-restore-another-wallet.md) | `crates/wallet/tests/words.rs::a_layout_that_misleads_never_gives_another_wallet` |
 | second-move-is-not-learnt | fixed | [second-move-is-not-learnt.md](bugs/second-move-is-not-learnt.md) | `crates/node/src/services/roster/book.rs::a_provider_moves_only_itself_only_forward_and_not_too_often` |
@@ -280,6 +282,7 @@ The index of every known bug: 28 open, 8 no fix possible, 8 not a bug, 239 fixed
 | undone-sale-reads-closed-for-good | fixed | [undone-sale-reads-closed-for-good.md](bugs/undone-sale-reads-closed-for-good.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed` |
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |
 | unreadable-block-stalls-restore | fixed | [unreadable-block-stalls-restore.md](bugs/unreadable-block-stalls-restore.md) | `crates/provider/src/index/tests.rs::a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes` |
+| unsent-rival-hides-a-refused-payment | fixed | [unsent-rival-hides-a-refused-payment.md](bugs/unsent-rival-hides-a-refused-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up` |
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
 | verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release.rs::a_damaged_verdict_is_reached_anew` |
 | verify-release-ignores-newer-roster | fixed | [verify-release-ignores-newer-roster.md](bugs/verify-release-ignores-newer-roster.md) | `crates/provider/tests/together/release.rs::an_audit_goes_to_the_providers_of_the_newest_roster` |
