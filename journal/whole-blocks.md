@@ -20,7 +20,7 @@ provider that has been dead for a month does not cost each start a month-old tot
 
 ## What it costs
 
-- One provider that is heard and never answers holds every wallet's total at an older block, or at unknown after a restore. The CSV is refused, and newer deposits read `waiting`. KST and orders go on.
+- One provider that is heard and never answers holds every wallet's total at an older block, or at unknown after a restore. The CSV is refused, and newer deposits of base coin read `waiting` and [have no amount](bugs/hidden-batch-reads-as-receipt.md) in the history. KST and orders go on.
   The wallet can't tell it from the one honest provider on a bad line. The maintainer's cure is to drop it from the roster.
 - While a provider is dead, the total is up to 45 s older after each start or wake. A frozen one does the same, and once when the node first shows a block that it lacks.
 
@@ -29,6 +29,3 @@ provider that has been dead for a month does not cost each start a month-old tot
 In one world a provider is dead, and the others are honest and show no payment. In the other it is honest and cut off, and the others hide a payment. The node gets the same bytes in both. It must give a total
 in the first at some time, or one dead volunteer would end all totals, and so it gives a wrong one in the second. The same holds with "frozen" and "honest with a stuck full node", and with a provider that has pruned the blocks.
 `unheard_providers` counts those left out.
-
-A payment to a receiving address that also pays a stranger is given its amount once its block is seen, though not yet whole. No copy of the wallet makes such a one, and waiting would let one staller blank the amount of
-every deposit. One that [could be a sweep](bugs/hidden-sweep-reads-as-receipt.md) waits.

@@ -7,5 +7,7 @@
 A wallet asks each provider for the proofs of its own transactions, and sends the same prefixes of its keys in every lookup. No figure or coin is at
 risk, and the manual says what providers learn.
 
-No fix was tried. A wallet could fetch whole blocks and all filters, which is the download that a lite node exists to avoid, or use private
-information retrieval and an anonymous transport, which is a new subsystem.
+No change to the search can cure it. A wallet that pays or swaps sends the transaction to every provider from its own address, so that one honest provider is enough. That links its inputs, its change and
+its IP address, whatever the search hides. Asking for each proof in a call of its own would pass the test and hide nothing, since the calls come from one address.
+
+A cure needs an anonymous transport, and for the search either every whole block, which is the download that a lite node exists to avoid, or private information retrieval. Those are new subsystems, and neither was built.

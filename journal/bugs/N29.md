@@ -12,3 +12,5 @@ a visitor, and without the visit it would hold every total a block back and keep
 
 No cure in the wallet alone exists. A provider that lacks the block and one whose ledger only trails sign the same statement, and only the second can answer. A wallet that visits neither leaves the second unheard,
 though it may be the only honest one, and a wallet that visits later only moves the crowd.
+
+One fix is left, and was not built: the provider signs how far its full node is, beside its ledger's block. That changes every statement on the wire, for a fault that costs providers load and makes no figure wrong.

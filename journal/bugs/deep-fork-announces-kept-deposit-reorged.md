@@ -10,7 +10,7 @@ A node may take that many blocks by a run's proof, which places none of the wall
 
 The history now stays at the old chain's tip, with its confirmed items as they were, until the search has passed the new blocks. The `reorganisation` event and the balance don't wait.
 If a transaction is still missing when the search's front arrives, which one provider is enough for, the history leaves the old chain at once, so slow liars can't keep a removed deposit `final`.
-Should half of those that answer be behind the front then, the history falls to the fork, and [the kept deposits get the event too](slow-search-announces-kept-deposit-reorged.md).
+[A later fix](slow-search-announces-kept-deposit-reorged.md) covers slow providers, rescans and restores.
 
 It costs time: after such a fork, or one while the node was off, a removed deposit's `reorged` event and all signing wait for that search. Calls for the history wait for it briefly too.
 

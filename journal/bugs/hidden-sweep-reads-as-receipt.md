@@ -9,4 +9,4 @@ The wallet took an input with an unknown parent for a stranger's once most provi
 A plain transaction that pays only the wallet now has an unknown kind and amount until its block is [whole](../whole-blocks.md). With the rule for change, that covers every transaction that a copy of the wallet makes, and every sweep.
 It costs the same wait for a deposit that has no change, such as a payer's whole balance.
 
-[One shape is left](hidden-batch-reads-as-receipt.md), which only other software makes.
+[A later fix](hidden-batch-reads-as-receipt.md) makes every plain transaction wait.

@@ -78,7 +78,7 @@ pub fn run(Args { command }: Args, context: &Context) -> anyhow::Result<()> {
     }
 }
 
-fn describe(Outputs { block, outputs }: &Outputs) -> String {
+fn describe(Outputs { block, outputs, incomplete }: &Outputs) -> String {
     let row = |[output, tokens, coin, state]: [&str; 4]| {
         format!("{output:<68}  {tokens:>14}  {coin:>14}  {state}\n")
     };
@@ -92,5 +92,7 @@ fn describe(Outputs { block, outputs }: &Outputs) -> String {
         ])
     };
     let lines: String = outputs.iter().map(line).collect();
-    format!("{}{lines}at {}", row(["output", "KST", "coin", "state"]), text::block(*block))
+    let doubt = incomplete.as_ref().map(|why| format!("\nThis list may be wrong. {why}"));
+    let (head, doubt) = (row(["output", "KST", "coin", "state"]), doubt.unwrap_or_default());
+    format!("{head}{lines}at {}{doubt}", text::block(*block))
 }

@@ -141,6 +141,7 @@ interface Output {
 interface Outputs {
   block: Block;
   outputs: Output[];
+  incomplete: string | null;
 }
 
 interface Activities {

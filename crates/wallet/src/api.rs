@@ -312,10 +312,14 @@ pub enum Holding {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Outputs {
+    /// The block of the balance's base coin. Later transactions count as unconfirmed.
     #[schema(value_type = Block)]
     pub block: BlockId,
     /// Those with tokens first, and the largest first. Detached tokens ride on no output.
     pub outputs: Vec<Output>,
+    /// Why the list may lack outputs, or have some that are spent, even at `block`.
+    #[serde(default)]
+    pub incomplete: Option<String>,
 }
 
 /// An output that the wallet holds, or will once its unconfirmed transactions are mined.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
+use kestrel_chain::BlockId;
 
 use crate::api::{Balance, CoinBalance, TokenBalance, Units};
 use crate::coins::{Coins, Line};
@@ -27,16 +28,25 @@ impl Wallet {
         Ok(())
     }
 
+    /// The block for which base coin is stated, and why some may be missing or spent even there.
+    pub(crate) fn last_whole_block(
+        &self,
+        ledger: &dyn Ledger,
+    ) -> Result<(BlockId, Option<String>), Error> {
+        let coverage = self.coverage();
+        let block = self.search.shared_block(ledger, coverage.whole).ok_or(Error::Unsynced)?;
+        let is_begun = coverage.whole >= self.network.genesis_height;
+        Ok((block, coverage.why_no_total().or_else(|| (!is_begun).then(|| coverage.searching()))))
+    }
+
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
         let coverage = self.current(ledger)?;
         if self.may_lack_keys() {
             return Err(Error::Rescanning(self.scanned()));
         }
         let block = ledger.block();
-        let searched = self.search.shared_block(ledger, coverage.whole).ok_or(Error::Unsynced)?;
+        let (searched, unknown) = self.last_whole_block(ledger)?;
         let (coins, waiting) = (Coins::of(self), [Line::Waiting, Line::Contested]);
-        let is_begun = coverage.whole >= self.network.genesis_height;
-        let unknown = coverage.why_no_total().or_else(|| (!is_begun).then(|| coverage.searching()));
         // With no total to be held to, the lines give what an order can use.
         let later =
             self.gains_above(if unknown.is_none() { searched.height } else { coverage.seen });

@@ -153,15 +153,7 @@ impl Wallet {
         let height = known.block.map_or(coverage.seen, |block| block.height);
         !coverage.has_seen(height)
             || !is_corroborated && self.looks_own(known)
-            || height > coverage.whole && self.may_be_sweep(known)
-    }
-
-    /// Whether a copy of the wallet could have made a transaction that shows no sign of it: a plain
-    /// one that has no change, and so pays receiving addresses alone.
-    fn may_be_sweep(&self, known: &Known) -> bool {
-        self.is_to_self(known)
-            && !known.tx.is_coinbase()
-            && Payload::from_transaction(&known.tx).is_err()
+            || height > coverage.whole && is_plain_payment(known)
     }
 
     /// Whether a transaction shows by itself that some copy of the wallet took part in it. Only the
@@ -172,4 +164,9 @@ impl Wallet {
             || paid.any(|key| !matches!(key.branch, Branch::Coin | Branch::Token))
             || is_recovery(&known.tx)
     }
+}
+
+/// Other software with the wallet's words can make one in any shape, so its shape says nothing.
+fn is_plain_payment(known: &Known) -> bool {
+    !known.tx.is_coinbase() && Payload::from_transaction(&known.tx).is_err()
 }

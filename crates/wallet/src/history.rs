@@ -64,10 +64,13 @@ impl Wallet {
         let activity = self.activities.get(id)?;
         let (state, txid) = self.state_of(activity);
         let block = txid.and_then(|txid| self.listed_block(state, txid));
-        let (txid, refusal) = self.verdict(activity, txid);
+        // What providers refuse on the new chain says nothing of an item that has ended on the old one.
+        let is_current = self.old_outcome(activity).is_none();
+        let (txid, refusal) = if is_current { self.verdict(activity, txid) } else { (txid, None) };
         let listing = self.listing(activity);
         let deal = self.version(activity, Role::Deal).map(|(txid, _)| txid);
-        let deal = self.old_deal(activity).or(deal);
+        let old_deal = txid.filter(|_| !is_current && state != State::Cancelled);
+        let deal = old_deal.or(deal);
         let deal = deal.or(activity.txs.first().map(|(txid, _)| *txid));
         let fees = self.counted(activity).map(|known| self.fee(known));
         // Another copy's cancellation shows before the search has come to it and linked it.
@@ -113,13 +116,14 @@ impl Wallet {
             }),
             expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),
             rejected: txid
-                .filter(|txid| self.graph.open.contains(txid))
+                .filter(|txid| is_current && self.graph.open.contains(txid))
                 .and_then(|txid| self.outbox.refusal(txid).map(String::from)),
             refusal,
             paused: self
                 .pause_of(id)
                 .or(self.pause_of_cancellation(activity))
                 .or(in_gap)
+                .filter(|_| is_current)
                 .map(String::from),
             quote: activity.quote,
             live: self.live_quote(id),

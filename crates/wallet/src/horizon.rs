@@ -34,7 +34,8 @@ impl Wallet {
     pub(crate) fn listed_block(&self, state: State, txid: Txid) -> Option<BlockId> {
         let block = self.graph.txs[&txid].block;
         let block = block.filter(|&it| state != State::Signed && !self.is_past_horizon(it));
-        block.or(self.old_block(txid).filter(|_| matches!(state, State::Confirmed | State::Final)))
+        let is_mined = matches!(state, State::Confirmed | State::Final | State::Cancelled);
+        block.or(self.old_block(txid).filter(|_| is_mined))
     }
 
     fn old_blocks(&self) -> impl Iterator<Item = BlockId> {
@@ -64,8 +65,8 @@ impl Wallet {
         self.search.horizon().is_some_and(|horizon| block.height > horizon.height)
     }
 
-    /// Keeps the history from passing the ledger's block at `height`. A restore or a rescan is not
-    /// held, since it says that it lacks items and shows each as it is found.
+    /// Keeps the history from passing the ledger's block at `height`. A restore or a rescan is held
+    /// only on an old chain, since it says that it lacks items and shows each as it is found.
     pub(crate) fn hold_history(&mut self, ledger: &dyn Ledger, height: u32) {
         let height = match self.search.horizon() {
             Some(horizon) if ledger.contains(horizon) == Some(true) => return,
@@ -73,22 +74,29 @@ impl Wallet {
             None => height,
         };
         let block = ledger.hash_at(height).map(|hash| BlockId { height, hash });
-        self.search.set_horizon(block.filter(|_| self.search.rescanning_from().is_none()));
+        let is_held = self.search.rescanning_from().is_none() || self.search.old_chain().is_some();
+        self.search.set_horizon(block.filter(|_| is_held));
     }
 
     /// Lets the history go on once the search has found what was missing, or nobody is left to show it.
     pub(crate) fn release_history(&mut self) {
         let coverage = self.coverage();
         let missed_by = coverage.missed_by.min(coverage.tip.unwrap_or(0));
-        let is_found = || self.has_entries_at_tip() && !self.belies_ledger();
+        let is_found = || {
+            self.search.lost_below().is_some() || self.has_entries_at_tip() && !self.belies_ledger()
+        };
+        // One honest provider moves the front and finds all that the ledger shows, so no others can
+        // put off the news of a payment that is gone.
+        let is_lacking = self.lacks_old_transactions();
+        let has_news = is_lacking
+            && self.search.front() >= missed_by
+            && (coverage.gap.is_some() || is_found());
         let released = self.search.horizon().filter(|_| {
-            coverage.is_rescanning
+            coverage.is_rescanning && (has_news || !is_lacking)
                 || coverage.whole >= missed_by
-                || coverage.seen >= missed_by && (self.search.lost_below().is_some() || is_found())
+                || (has_news || coverage.seen >= missed_by) && is_found()
         });
-        // One provider moves the front, so no others can put off the news of a payment that is gone.
         let is_held = self.search.horizon().is_some() && released.is_none();
-        let has_news = self.search.front() >= missed_by && self.lacks_old_transactions();
         if self.search.old_chain().is_some() && (!is_held || has_news) {
             self.search.set_old_chain(None);
             self.activities.unsettle_all();
@@ -105,8 +113,8 @@ impl Wallet {
 
     /// An item's state at the history's block, and the transaction that decides it.
     pub(crate) fn state_of(&self, activity: &Activity) -> (State, Option<Txid>) {
-        if let Some(txid) = self.old_deal(activity) {
-            return (activity.state.expect("it was announced"), Some(txid));
+        if let Some(outcome) = self.old_outcome(activity) {
+            return outcome;
         }
         let (state, txid) = self.assess(activity);
         let block = txid.and_then(|txid| self.graph.txs[&txid].block);
@@ -127,14 +135,24 @@ impl Wallet {
         }
     }
 
-    /// The transaction that has completed an item in the old chain's own blocks.
-    pub(crate) fn old_deal(&self, activity: &Activity) -> Option<Txid> {
+    /// The same for an item that has ended on the old chain, while the history is of that chain.
+    pub(crate) fn old_outcome(&self, activity: &Activity) -> Option<(State, Option<Txid>)> {
         self.search.old_chain()?;
-        matches!(activity.state, Some(State::Confirmed | State::Final)).then_some(())?;
-        let sales = activity.offers.iter().flat_map(|(lot, _)| {
-            self.graph.spenders(lot).filter(move |(_, spender)| self.takes(spender, lot))
-        });
-        let mut deals = sales.chain(self.versions(activity, Role::Deal)).map(|(txid, _)| txid);
-        deals.find(|&txid| self.old_block(txid).is_some())
+        let state = activity.state?;
+        let ended_by = |role| {
+            let spenders = activity.offers.iter().flat_map(|(lot, _)| {
+                let spenders = self.graph.spenders(lot);
+                spenders.filter(move |(_, it)| self.takes(it, lot) == (role == Role::Deal))
+            });
+            let mut ends = spenders.chain(self.versions(activity, role)).map(|(txid, _)| txid);
+            ends.find(|&txid| self.listed_block(state, txid).is_some())
+        };
+        let txid = match state {
+            State::Confirmed | State::Final => Some(ended_by(Role::Deal)?),
+            State::Cancelled => ended_by(Role::Cancel),
+            State::Conflicted => activity.txs.first().map(|(txid, _)| *txid),
+            _ => return None,
+        };
+        Some((state, txid))
     }
 }

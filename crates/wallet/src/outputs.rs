@@ -15,15 +15,16 @@ use crate::{Error, Ledger, Wallet};
 
 impl Wallet {
     /// What the wallet will hold once its unconfirmed transactions are mined: those with tokens
-    /// first, and the largest first.
+    /// first, and the largest first. What was mined after the last whole block counts as unconfirmed.
     pub fn outputs(&mut self, ledger: &dyn Ledger) -> Result<Outputs, Error> {
         self.ready(ledger)?;
-        let coins = Coins::of(self);
+        let (coins, (block, incomplete)) = (Coins::of(self), self.last_whole_block(ledger)?);
+        let is_mined = |at| self.graph.coins.get(&at).is_some_and(|it| it.height <= block.height);
         let describe = |&(output, line): &(Spendable, Line)| Output {
             outpoint: output.outpoint,
             tokens: output.tokens.into(),
             coin: output.value.into(),
-            confirmed: output.confirmed,
+            confirmed: is_mined(output.outpoint),
             state: match line {
                 _ if output.is_stranded() => OutputState::Stranded,
                 Line::Spendable => OutputState::Spendable,
@@ -35,7 +36,7 @@ impl Wallet {
         };
         let mut outputs: Vec<_> = coins.outputs().iter().map(describe).collect();
         outputs.sort_by_key(|output| Reverse((output.tokens, output.coin)));
-        Ok(Outputs { block: ledger.block(), outputs })
+        Ok(Outputs { block, outputs, incomplete })
     }
 
     pub(crate) fn plan_split(

@@ -27,6 +27,7 @@ const splitting = new Task();
 export function outputsCard() {
   const all = isSynced() ? feeds.outputs.value?.outputs : undefined;
   if (!all) return card("Outputs", null, unknown(feeds.outputs));
+  const incomplete = feeds.outputs.value?.incomplete;
   const outputs = all.filter(({ tokens }) => (tokens !== "0") === (asset === "tokens"));
   const split = (/** @type {Record<string, string>} */ { parts }) => {
     if (!/^\d{1,4}$/.test(parts.trim()))
@@ -59,6 +60,7 @@ export function outputsCard() {
       count(outputs.length, "output"),
       outputs.length > ROWS && `, of which these are the largest ${ROWS}`,
       ".",
+      incomplete && ` This list may be wrong. ${incomplete}`,
     ),
     form(
       "split",

@@ -259,9 +259,11 @@ impl Provider {
         self.heard_at.is_some_and(|at| now < at + UNHEARD_AFTER)
     }
 
-    /// Whether it has nothing more to show. Orders don't wait for it until it signs again.
+    /// Whether it has nothing more to show, and the front has taken in what it had. Orders don't wait
+    /// for it until it signs again.
     fn is_exhausted(&self, wallet: &Wallet) -> bool {
-        self.stuck_at.is_some_and(|height| wallet.search.cursor(&self.key) >= height)
+        let searched = wallet.search.cursor(&self.key).min(wallet.search.front());
+        self.stuck_at.is_some_and(|height| searched >= height)
     }
 }
 
@@ -315,11 +317,11 @@ impl Lane {
         if listed.annex.is_some() {
             context.estimated(listed.fee_rate);
         }
+        self.probe(context);
         // While it holds the figures back it is asked all the same: only its ledger may be behind.
         if listed.is_exhausted(context.wallet) && self.has_lapsed(context.situation.now) {
             return Ok(());
         }
-        self.probe(context);
         self.trace(context);
         let has_had_its_tries = !context.is_ready && self.setbacks >= EARLY_TRIES;
         if context.situation.now < self.paused_until || has_had_its_tries {
@@ -349,6 +351,11 @@ impl Lane {
     fn probe(&mut self, context: &mut Context) {
         let lacked = context.wallet.search.lacked(&context.provider);
         let Some(height) = lacked.filter(|_| context.is_ready) else { return };
+        // A rescan would only leave the same gap, unless the provider has come as far as its end.
+        let last = context.wallet.search.lost_below().map_or(height, |below| below - 1);
+        if context.listed().stuck_at.is_some_and(|stuck_at| stuck_at < last) {
+            return;
+        }
         let ((due, times), now) = (&mut self.probe, context.situation.now);
         if *due <= now {
             (*due, *times) = (now + doubled(*times).min(IDLE_SEARCH), *times + 1);

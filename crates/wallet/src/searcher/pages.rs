@@ -153,6 +153,8 @@ impl Pages {
         let last = end.saturating_add(LOOKUP_BLOCKS).min(limit);
         // A provider may lack the newest few blocks, and filters cover those.
         let goal = (goal - NEAR_BLOCKS).min(last);
+        // One that is far behind may be the only one with the older blocks.
+        let goal = context.listed().stuck_at.filter(|&at| at > end).map_or(goal, |at| at.min(goal));
         look_up((end + 1, last), goal, watched(last, context), context);
     }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use bitcoin::Txid;
-use kestrel_wallet::api::{Change, History, Kind, State, Units};
-use kestrel_wallet::query::Answer;
+use bitcoin::{Transaction, Txid};
+use kestrel_wallet::api::{Change, History, Kind, Outputs, State, Units};
+use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Annex, Archive, Ledger, Origin, backup};
 
 use crate::cheat::{Cheat, build, output};
@@ -421,9 +421,8 @@ fn a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of
     assert_eq!(event, None);
 }
 
-/// A wallet with three final deposits and a payment, whose node has skipped a fork that keeps all but
-/// the deposit of 7,000.
-fn after_an_unread_fork() -> (World, Trader, History) {
+/// A wallet with three final deposits and a payment, and those transactions but the deposit of 7,000.
+fn before_a_fork() -> (World, Trader, Vec<Transaction>) {
     let (mut world, mut trader, mut payer) = market();
     let to = trader.wallet.receive(false);
     let orders = [(&to.token_address, 70), (&to.coin_address, 5_000), (&to.coin_address, 7_000)];
@@ -431,9 +430,15 @@ fn after_an_unread_fork() -> (World, Trader, History) {
     let own = trader.place(&mut world, send(&payer.wallet.receive(false).coin_address, 9_000));
     world.mine(20);
     trader.sync(&mut world);
-    let before = trader.wallet.history(None, 99, false);
     let kept = [paid[0], paid[1], own.txid.unwrap()];
     let kept = kept.map(|txid| world.transaction(txid).unwrap().clone()).to_vec();
+    (world, trader, kept)
+}
+
+/// The same wallet once its node has skipped a fork that keeps those, and its history before that.
+fn after_an_unread_fork() -> (World, Trader, History) {
+    let (mut world, mut trader, kept) = before_a_fork();
+    let before = trader.wallet.history(None, 99, false);
     world.reorganise(20, kept);
     trader.skip(&world);
     trader.wallet.follow(&world.shown());
@@ -524,28 +529,70 @@ fn a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt() {
 }
 
 #[test]
-#[should_panic(expected = "open bug hidden-batch-reads-as-receipt")]
 fn other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt() {
-    let (_, trader, batch) = shown_only_the_spend(|world, copy, stranger| {
+    let (mut world, mut trader, batch) = shown_only_the_spend(|world, copy, stranger| {
         let (cheat, payees) = (Cheat::new(copy), [copy, stranger]);
         let outputs = payees.map(|it| output(24_000, &it.wallet.receive(true).coin_script));
         let tx = cheat.sign(world, build(&[cheat.coin(world)], outputs.into()));
         world.send(tx.clone()).unwrap();
         tx.compute_txid()
     });
-    let (kind, _) = kind_and_coin(&trader, batch);
-    assert_ne!(kind, Kind::Receive, "open bug hidden-batch-reads-as-receipt");
+    assert_eq!(kind_and_coin(&trader, batch), (Kind::Unknown, None));
+    trader.audit(&mut world);
+    assert_eq!(kind_and_coin(&trader, batch), (Kind::Send, Some(Units(-24_000))));
+}
+
+/// Checks that the deposit of 7,000 has been announced as removed, and nothing else at all.
+#[track_caller]
+fn assert_only_the_removal_is_told(trader: &Trader, before: &History) {
+    let removed = before.items.iter().find(|it| it.coin == Some(Units(7_000))).unwrap();
+    assert_eq!(told(trader, before.event), [(removed.id, State::Reorged)]);
+    trader.audit_events();
 }
 
 #[test]
-#[should_panic(expected = "open bug slow-search-announces-kept-deposit-reorged")]
 fn slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed() {
     let (world, mut trader, before) = after_an_unread_fork();
     let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
-    pass(&mut Line::to([Provider::honest(), slow]), &world, &mut trader, &[0, 1], 90);
-    let removed = before.items.iter().find(|it| it.coin == Some(Units(7_000))).unwrap();
-    let bug = "open bug slow-search-announces-kept-deposit-reorged";
-    assert_eq!(told(&trader, before.event), [(removed.id, State::Reorged)], "{bug}");
+    let mut line = Line::to([Provider::honest(), slow]);
+    for seconds in [10, 80] {
+        pass(&mut line, &world, &mut trader, &[0, 1], seconds);
+        assert_only_the_removal_is_told(&trader, &before);
+        Truth::of(&world, &trader).check_searched(&world, &mut trader);
+    }
+}
+
+#[test]
+fn a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain() {
+    let (world, mut trader, before) = after_an_unread_fork();
+    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    pass(&mut Line::to([Provider::hiding(), slow]), &world, &mut trader, &[0, 1], 120);
+    assert_only_the_removal_is_told(&trader, &before);
+}
+
+#[test]
+fn a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept() {
+    for case in ["rescan before", "rescan after", "backup"] {
+        let (mut world, mut trader, kept) = before_a_fork();
+        let before = trader.wallet.history(None, 99, false);
+        match case {
+            "rescan before" => trader.wallet.rescan(0),
+            "backup" => trader = trader.backed_up(&world),
+            _ => {}
+        }
+        world.reorganise(20, kept);
+        trader.skip(&world);
+        trader.wallet.follow(&world.shown());
+        if case == "rescan after" {
+            trader.wallet.rescan(0);
+        }
+        trader.save();
+        trader.restart(&world);
+        let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+        pass(&mut Line::to([Provider::honest(), slow]), &world, &mut trader, &[0, 1], 120);
+        assert_only_the_removal_is_told(&trader, &before);
+        assert!(is_current(&world, &mut trader), "{case}");
+    }
 }
 
 #[test]
@@ -628,21 +675,110 @@ fn an_offer_that_the_ledger_lacks_is_not_open_in_a_history_that_is_held_at_the_t
 }
 
 #[test]
-#[should_panic(expected = "open bug kept-cancellation-is-announced-as-undone")]
 fn a_cancellation_that_an_unread_fork_has_kept_has_no_event() {
+    for is_kept in [true, false] {
+        let (mut world, mut trader, mut payer) = market();
+        payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 7_000));
+        let to = payer.wallet.receive(false).coin_address;
+        let id = trader.place(&mut world, send(&to, 9_000)).id;
+        let cancellation = trader.place(&mut world, Action::Cancel(id)).txid.unwrap();
+        world.mine(20);
+        trader.sync(&mut world);
+        let before = trader.wallet.history(None, 99, false);
+        let kept = world.transaction(cancellation).cloned().filter(|_| is_kept);
+        world.reorganise(20, Vec::from_iter(kept));
+        trader.skip(&world);
+        trader.wallet.follow(&world.shown());
+        trader.wallet.submitted(cancellation, Some("bad-txns-inputs-missingorspent"));
+        assert_eq!(trader.wallet.history(None, 99, false).items[..2], before.items[..2]);
+        pass(&mut Line::to([Provider::honest()]), &world, &mut trader, &[0], 10);
+        let told = Vec::from_iter(told(&trader, before.event).into_iter().filter(|it| it.0 == id));
+        assert_eq!(told, Vec::from_iter((!is_kept).then_some((id, State::Cancelling))));
+        trader.audit_events();
+    }
+}
+
+#[test]
+fn a_rival_that_an_unread_fork_has_kept_causes_no_event() {
     let (mut world, mut trader, mut payer) = market();
-    payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 7_000));
-    let id = trader.place(&mut world, send(&payer.wallet.receive(false).coin_address, 9_000)).id;
-    let kept = trader.place(&mut world, Action::Cancel(id)).txid.unwrap();
+    let (mut copy, to) = (trader.copied(&world), payer.wallet.receive(false).coin_address);
+    let rival = copy.place(&mut world, send(&to, 8_000)).txid.unwrap();
+    let id = trader.order(&mut world, send(&to, 9_000)).unwrap().id;
+    world.reorganise(0, vec![world.transaction(rival).unwrap().clone()]);
     world.mine(20);
     trader.sync(&mut world);
+    assert_eq!(trader.state(id), State::Conflicted);
     let before = trader.wallet.last_event();
-    world.reorganise(20, Vec::from_iter(world.transaction(kept).cloned()));
+    world.reorganise(21, vec![world.transaction(rival).unwrap().clone()]);
     trader.skip(&world);
-    trader.wallet.follow(&world.shown());
     pass(&mut Line::to([Provider::honest()]), &world, &mut trader, &[0], 10);
-    assert_eq!(trader.state(id), State::Cancelled);
-    let told = told(&trader, before);
-    let bug = "open bug kept-cancellation-is-announced-as-undone";
-    assert!(told.iter().all(|(its, _)| *its != id), "{bug}: {told:?}");
+    assert_eq!(told(&trader, before), []);
+}
+
+#[test]
+fn the_list_of_outputs_names_no_block_that_the_search_has_yet_to_make_whole() {
+    let (mut world, mut trader, mut other) = market();
+    let mut line = Line::to([(); 3].map(|()| Provider::honest()));
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 2);
+    let (unspent_at, to) = (world.shown().block(), other.wallet.receive(false).coin_address);
+    trader.copied(&world).place(&mut world, Action::Send { to, amount: None });
+    world.mine(1);
+    world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(1);
+    trader.observe(&world, &world.shown());
+    let listed = |trader: &mut Trader| {
+        let Outputs { block, outputs, .. } = trader.wallet.outputs(&world.shown()).unwrap();
+        let coins = outputs.iter().filter(|it| it.tokens == Units(0));
+        (block, Vec::from_iter(coins.map(|it| (it.coin, it.confirmed))))
+    };
+    line.providers = vec![Provider::hiding(), Provider::hiding(), failing()];
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 10);
+    assert_eq!(listed(&mut trader), (unspent_at, vec![(COIN.into(), true), (Units(5_000), false)]));
+    line.providers[2] = Provider::honest();
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 5);
+    assert_eq!(listed(&mut trader), (world.shown().block(), vec![(Units(5_000), true)]));
+}
+
+/// An honest provider whose ledger stands at this height, and whose index therefore does.
+fn frozen(height: u32) -> Provider {
+    let provider = Provider::new(move |world, query| match query.clone() {
+        Query::Lookup(mut lookup) if lookup.first <= height => {
+            lookup.last = lookup.last.min(height);
+            world.answer(&Query::Lookup(lookup))
+        }
+        Query::Proofs { height: its, .. } if its <= height => world.answer(query),
+        _ => None,
+    });
+    Provider { stuck_at: Some(height), ..provider }
+}
+
+#[test]
+fn a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have_pruned() {
+    for at_first in [frozen(50), failing(), Provider::pruned(40)] {
+        let (world, mut trader) = missed(false, 100);
+        let behind = Provider { stuck_at: Some(50), ..at_first };
+        let mut line = Line::to([Provider::pruned(30), Provider::pruned(30), behind]);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 50);
+        line.providers[2] = frozen(50);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 70);
+        assert!(is_current(&world, &mut trader));
+    }
+}
+
+#[test]
+fn a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan() {
+    let (mut world, trader, _) = market();
+    world.mine(100);
+    let mut trader = trader.restored_unsynced(&world, 0);
+    let mut line = Line::to([Provider::pruned(30), Provider::pruned(30), frozen(20)]);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 10);
+    for _ in 0..300 {
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+        line.run((&world, &world.shown()), &mut trader.wallet, SECOND, |wallet| {
+            assert_eq!(wallet.info().rescanning_from, None);
+        });
+    }
+    let unknown = trader.balance(&world).coin.unknown;
+    assert!(unknown.is_some());
+    assert_eq!(trader.wallet.outputs(&world.shown()).unwrap().incomplete, unknown);
 }
