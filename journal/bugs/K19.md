@@ -10,5 +10,7 @@ An empty file's name now says which batch was acknowledged last. If the journal 
 That also catches a lost last segment, and a copy from the same run that is put back. A file with fixed name and changing contents lost, since a copy that is put back would overwrite it.
 It costs one rename for each write, and a copy of a running node's folder may report that this file has vanished.
 
-No fix can cover a folder that goes back as a whole. In one world the node stops after write 5. In the other it makes write 6, and the disk returns to an image from before that.
+A copy that replaces the whole folder is [noticed too](put-back-folder-skips-events.md), since its files are younger than the marker's name says.
+
+No fix can cover a disk that goes back as a whole. In one world the node stops after write 5. In the other it makes write 6, and the disk returns to an image from before that.
 Both give the next start the same files, and an order that was saved and not yet sent is known nowhere else. Mined orders come back by the search.

@@ -1,4 +1,4 @@
-# put-back-folder-forgets-a-silent-withdrawal: a data folder that is put back lists a quote whose withdrawal no provider holds
+# put-back-folder-forgets-a-silent-withdrawal: a disk image that is put back lists a quote whose withdrawal no provider holds
 
 - **State:** no fix possible
 - **Test:** `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back`
@@ -6,7 +6,7 @@
 
 This is the rest of [put-back-folder-forgets-a-withdrawal](put-back-folder-forgets-a-withdrawal.md). Every case in which the node could reach an honest provider is fixed, as [sheets-lose-a-withdrawal](sheets-lose-a-withdrawal.md) tells.
 
-Two cases are left, and each has two worlds that give the node the same bytes.
+A copy of the folder [is noticed](put-back-folder-skips-events.md) and ends its quotes, unless it keeps the times at which its files were made. For a disk image two cases are left, and each has two worlds that give the node the same bytes.
 
 - A node is stopped with a quote open, and started an hour later. Another ran for that hour with no network, withdrew the quote, and had its disk put back. Both start from the
   same files and hear the same from every provider.

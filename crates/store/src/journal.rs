@@ -18,6 +18,7 @@ use bytes::Bytes;
 use crate::disk::{Appender, Disk, discard};
 use crate::error::{During, Result};
 use batch::BatchId;
+use marker::Marker;
 use segment::{COPIES, Segment};
 
 /// More segments than this are folded into one when the journal is opened.
@@ -40,9 +41,11 @@ pub struct Journal {
     /// The segments that the next write sets aside, since they don't follow from the records.
     orphans: BTreeSet<u32>,
     /// The marker that the next write moves on.
-    marked: Option<BatchId>,
-    /// Acknowledged batches that markers name and the records lack.
-    lost: Vec<BatchId>,
+    marked: Option<Marker>,
+    /// The markers of acknowledged batches that the records lack.
+    lost: Vec<Marker>,
+    /// These files are copies, and the originals may have gone on.
+    is_copy: bool,
     is_in_doubt: bool,
 }
 
@@ -67,17 +70,18 @@ impl Journal {
         name: &str,
         is_superseded: impl Fn(&[u8]) -> io::Result<bool>,
     ) -> Result<(Journal, Vec<Vec<u8>>)> {
-        let markers = marker::list(&*disk, name).during("list the folder of", name)?;
+        let markers = Marker::list(&*disk, name).during("list the folder of", name)?;
         let mut segments = segment::read_all(&*disk, name)?;
         let litter: BTreeSet<_> =
             segments.iter().filter(|it| it.is_litter()).map(|it| it.number).collect();
         let is_superseded = |record: &[u8]| is_superseded(record).during("identify", name);
         let (chain, orphans) = chain::choose(name, &mut segments, is_superseded)?;
         let (lost, mut outdated): (Vec<_>, Vec<_>) =
-            markers.into_iter().partition(|&id| chain.lacks(id));
-        outdated.sort_by_key(|id| id.number);
+            markers.into_iter().partition(|it| chain.lacks(it.last));
+        outdated.sort_by_key(|it| it.last.number);
         let marked = outdated.pop();
-        outdated.into_iter().for_each(|id| discard(&*disk, &marker::file_name(name, id)));
+        outdated.into_iter().for_each(|it| discard(&*disk, &it.file_name(name)));
+        let is_copy = marked.is_some_and(|it| it.is_copy(&*disk, name));
         // The room that litter takes may be all that the disk has.
         let is_sound = chain.last.is_some() && orphans.is_empty() && lost.is_empty();
         let (litter, kept): (Vec<_>, Vec<_>) = segments.iter().partition(|it| {
@@ -99,6 +103,7 @@ impl Journal {
             orphans,
             marked,
             lost,
+            is_copy,
             is_in_doubt: false,
         };
         if wants_fold
@@ -125,9 +130,19 @@ impl Journal {
         Ok(names.filter(|file| file.starts_with(name) && file.ends_with(ORPHAN)).collect())
     }
 
-    /// Whether the folder has held records that these lack, as when an older copy has been put back
-    /// over it. It is false again after a write.
+    /// Whether later records than these may have been acknowledged, as when the folder is a copy or
+    /// one has been put back over it. It is false again after a write.
     pub fn was_put_back(&self) -> bool {
+        self.is_copy || self.has_lost_records()
+    }
+
+    /// When the folder was copied, in Unix seconds. None again after a write.
+    pub fn copied_at(&self) -> Option<u64> {
+        let marker = self.marked.filter(|_| self.is_copy)?;
+        (self.disk.birth(&marker.file_name(&self.name))? / 1_000_000_000).try_into().ok()
+    }
+
+    fn has_lost_records(&self) -> bool {
         !self.orphans.is_empty() || !self.lost.is_empty()
     }
 
@@ -158,7 +173,7 @@ impl Journal {
 
     /// Adds several records in one atomic step.
     pub fn append_all(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
-        if !self.is_fragile && !self.was_put_back() {
+        if !self.is_fragile && !self.has_lost_records() {
             return self.write(records, false);
         }
         let earlier = self.map()?;
@@ -168,7 +183,7 @@ impl Journal {
 
     /// Makes sure that the next start finds the acknowledged records, and no others.
     pub fn secure(&mut self) -> Result<()> {
-        if self.is_fragile || self.was_put_back() {
+        if self.is_fragile || self.has_lost_records() {
             self.map().and_then(|records| self.fold(&records))
         } else if self.is_in_doubt {
             self.write(&[[0; 0]; 0], false)
@@ -213,8 +228,8 @@ impl Journal {
                 Err(error) => tracing::warn!(file, %error, "could not set a file aside"),
             }
         };
-        let lost = self.lost.iter().filter(|&&id| Some(id) != self.marked);
-        for marker in lost.map(|&id| marker::file_name(&self.name, id)) {
+        let lost = self.lost.iter().filter(|&&it| Some(it) != self.marked);
+        for marker in lost.map(|it| it.file_name(&self.name)) {
             if self.orphans.is_empty() {
                 // It is the only trace of the loss.
                 set_aside(&marker, ORPHAN);
@@ -255,9 +270,8 @@ impl Journal {
             open.acknowledged_bytes += bytes.len() as u64;
             (self.open, self.last, self.is_in_doubt) = (Some(open), Some(id), false);
             // The batch is safe without it, and a marker that lags claims nothing false.
-            match marker::advance(&*self.disk, &self.name, self.marked, id) {
-                Ok(()) => self.marked = Some(id),
-                Err(error) => tracing::warn!(%error, "could not mark the journal's last write"),
+            if let Err(error) = self.mark(id) {
+                tracing::warn!(%error, "could not mark the journal's last write");
             }
         } else if let Err(error) = open.take_back() {
             tracing::warn!(%error, "could not take a failed write back");
@@ -266,6 +280,13 @@ impl Journal {
             self.open = Some(open);
         }
         written.during("write", &self.name)
+    }
+
+    fn mark(&mut self, last: BatchId) -> io::Result<()> {
+        let was_copy = std::mem::take(&mut self.is_copy);
+        self.marked = Some(Marker::advance(&*self.disk, &self.name, self.marked, last)?);
+        // A power cut must not make it a copy again.
+        if was_copy { self.disk.sync_names() } else { Ok(()) }
     }
 
     /// It takes a number that no file has, since making a file would unlink an older one.

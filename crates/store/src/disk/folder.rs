@@ -3,6 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 
@@ -85,6 +86,11 @@ impl Disk for Folder {
         let mut file = File::open(self.path.join(name))?;
         file.seek(SeekFrom::Start(offset))?;
         file.read_exact(buffer)
+    }
+
+    fn birth(&self, name: &str) -> Option<u128> {
+        let made = fs::metadata(self.path.join(name)).ok()?.created().ok()?;
+        Some(made.duration_since(UNIX_EPOCH).ok()?.as_nanos())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

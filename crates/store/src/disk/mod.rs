@@ -32,6 +32,11 @@ pub trait Disk: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// When the file was made, in Unix nanoseconds, if the file system tells. A rename keeps that.
+    fn birth(&self, _name: &str) -> Option<u128> {
+        None
+    }
+
     /// Renames atomically, replacing any file called `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 

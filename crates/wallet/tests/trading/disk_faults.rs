@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::Txid;
 use kestrel_ledger::Tokens;
-use kestrel_store::{Disk, Journal, MemoryDisk};
+use kestrel_store::{Disk, Folder, Journal, MemoryDisk};
 use kestrel_wallet::api::Activity;
 use kestrel_wallet::{Action, Error, Posting, Side, Terms, Wallet, backup};
 use kestrel_worker::wallet::WalletFile;
@@ -226,4 +226,35 @@ fn a_strangers_large_transaction_adds_little_to_a_backup() {
     assert_eq!(trader.items().len(), items + 1);
     let growth = backup::encode(&trader.writes).len() - before;
     assert!(growth < 10_000, "open bug N16: {growth} bytes");
+}
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "the files are real")]
+fn a_copy_of_a_folder_has_no_open_quote_and_other_event_numbers_and_a_restart_keeps_both() {
+    let (world, mut maker, _) = market();
+    let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 10_000 };
+    let posting = Posting::new(terms, Tokens(1), 600);
+    maker.wallet.quote(&world.shown(), 0, &posting).unwrap();
+    maker.save();
+    let root = tempfile::tempdir().unwrap();
+    let [first, copy] = ["first", "copy"].map(|it| Folder::open(root.path().join(it)).unwrap());
+    let (mut journal, _) = Journal::open(Arc::new(first.clone()), "wallet").unwrap();
+    journal.append_all(&maker.writes).unwrap();
+    // The system's clock for files moves in steps of up to 10 ms.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    for file in first.list().unwrap() {
+        copy.create(&file.name).unwrap().append(&first.map(&file.name).unwrap()).unwrap();
+    }
+
+    let start = |folder: &Folder, after| {
+        let mut file = WalletFile::new(Arc::new(folder.clone()), world.network);
+        file.wallet().unwrap();
+        let wallet = file.save().unwrap();
+        (wallet.open_quotes(1).len(), wallet.events(after).err(), wallet.last_event())
+    };
+    let seen = maker.wallet.last_event();
+    assert_eq!([start(&first, seen), start(&first, seen)], [(1, None, seen), (1, None, seen)]);
+    let (quotes, resumed, last) = start(&copy, seen);
+    assert_eq!((quotes, resumed), (0, Some(Error::EventsExpired)));
+    assert_eq!(start(&copy, last), (0, None, last), "it is a copy only once");
 }

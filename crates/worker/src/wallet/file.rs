@@ -59,11 +59,11 @@ impl WalletFile {
     /// A copy of the wallet as the file has it, which needs no write to succeed.
     pub fn last_saved(&mut self) -> Result<Wallet, Error> {
         let writes = self.read()?;
-        if !self.journal.as_ref().is_some_and(Journal::was_put_back) {
+        let Some(journal) = self.journal.as_ref().filter(|it| it.was_put_back()) else {
             return Wallet::open(self.network, &writes);
-        }
+        };
         let mut wallet = Wallet::restore(self.network, &writes)?;
-        wallet.renumber_events(0);
+        wallet.renumber_events(journal.copied_at().unwrap_or(0));
         Ok(wallet)
     }
 
