@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 25 open, 8 no fix possible, 9 not a bug, 248 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 25 open, 8 no fix possible, 9 not a bug, 251 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -138,6 +138,7 @@ The index of every known bug: 25 open, 8 no fix possible, 9 not a bug, 248 fixed
 | dropping-proofs-skips-release | fixed | [dropping-proofs-skips-release.md](bugs/dropping-proofs-skips-release.md) | `crates/store/tests/store/trail.rs::dropping_the_proofs_goes_back_no_further_than_a_later_release` |
 | dry-run-ignored | fixed | [dry-run-ignored.md](bugs/dry-run-ignored.md) | `tests/market/guards.rs::a_dry_run_that_a_route_does_not_read_is_refused` |
 | dust-blocks-second-swap | fixed | [dust-blocks-second-swap.md](bugs/dust-blocks-second-swap.md) | `crates/wallet/tests/trading/fees.rs::tiny_deposits_do_not_make_a_payment_dearer` |
+| equal-offers-fail-purchase | fixed | [equal-offers-fail-purchase.md](bugs/equal-offers-fail-purchase.md) | `crates/market/tests/market/shortlists.rs::a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds` |
 | event-names-a-later-block | fixed | [event-names-a-later-block.md](bugs/event-names-a-later-block.md) | `crates/wallet/tests/trading/figures.rs::an_event_of_a_history_that_is_held_names_the_block_at_which_its_state_is_true` |
 | events-restart-after-restore | fixed | [events-restart-after-restore.md](bugs/events-restart-after-restore.md) | `crates/provider/tests/together/keys.rs::a_stream_of_events_does_not_resume_on_a_restored_wallet` |
 | export-on-failing-disk-omits-payments | fixed | [export-on-failing-disk-omits-payments.md](bugs/export-on-failing-disk-omits-payments.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
@@ -277,6 +278,7 @@ The index of every known bug: 25 open, 8 no fix possible, 9 not a bug, 248 fixed
 | taker-behind-calls-swap-void | fixed | [taker-behind-calls-swap-void.md](bugs/taker-behind-calls-swap-void.md) | `crates/market/tests/market/trading/faults.rs::a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it` |
 | taker-crashes-maker | fixed | [taker-crashes-maker.md](bugs/taker-crashes-maker.md) | `crates/wallet/tests/trading/claims.rs::a_maker_refuses_a_coin_whose_claimed_value_no_full_node_would_take` |
 | taker-sets-makers-cancellation-fee | fixed | [taker-sets-makers-cancellation-fee.md](bugs/taker-sets-makers-cancellation-fee.md) | `crates/wallet/tests/trading/claims.rs::a_maker_cancels_unasked_only_at_its_own_rate_and_out_of_its_fee_budget` |
+| tie-draw-buys-dear-row | fixed | [tie-draw-buys-dear-row.md](bugs/tie-draw-buys-dear-row.md) | `crates/market/tests/market/shortlists.rs::the_draw_is_among_the_offers_that_suit_the_order` |
 | timed-unlock-never-ends | fixed | [timed-unlock-never-ends.md](bugs/timed-unlock-never-ends.md) | `crates/provider/tests/together/keys.rs::nothing_is_signed_once_an_unlocking_has_run_out_although_no_timer_has_fired` |
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
@@ -287,6 +289,7 @@ The index of every known bug: 25 open, 8 no fix possible, 9 not a bug, 248 fixed
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |
 | unreadable-block-stalls-restore | fixed | [unreadable-block-stalls-restore.md](bugs/unreadable-block-stalls-restore.md) | `crates/provider/src/index/tests.rs::a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes` |
 | unsent-rival-hides-a-refused-payment | fixed | [unsent-rival-hides-a-refused-payment.md](bugs/unsent-rival-hides-a-refused-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up` |
+| unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
 | verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release.rs::a_damaged_verdict_is_reached_anew` |
 | verify-release-ignores-newer-roster | fixed | [verify-release-ignores-newer-roster.md](bugs/verify-release-ignores-newer-roster.md) | `crates/provider/tests/together/release.rs::an_audit_goes_to_the_providers_of_the_newest_roster` |

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::OutPoint;
 use kestrel_ledger::{Owner, Tokens};
 use kestrel_wallet::{Ledger, Network, Quote, Side, Terms, Wallet};
 
@@ -306,11 +306,11 @@ impl Book {
         }
     }
 
-    /// Leaves out the offers that a transaction in this provider's mempool takes, until it should
-    /// have been mined.
-    pub(crate) fn note_taken(&mut self, transaction: &Transaction) {
-        for input in &transaction.input {
-            let held = self.held.get_mut(&input.previous_output);
+    /// Leaves out the offers whose outputs this provider's full node does not have as they were signed,
+    /// until a transaction that has taken them should have been mined.
+    pub fn note_taken(&mut self, outputs: impl IntoIterator<Item = OutPoint>) {
+        for outpoint in outputs {
+            let held = self.held.get_mut(&outpoint);
             if let Some(held) = held.filter(|held| matches!(held.listing, Listing::Offer { .. })) {
                 self.taken_until = self.height + SHUN_BLOCKS;
                 held.shunned_until = held.shunned_until.max(self.taken_until);

@@ -11,7 +11,7 @@ use kestrel_ledger::{Tokens, unpaste};
 use kestrel_wallet::{Error, Offer, Side, Terms};
 
 use crate::book::Held;
-use crate::limits::BEST_BYTES;
+use crate::limits::{BEST_BYTES, NEAR_TIE_PARTS};
 use crate::{Book, Listing, Stall};
 
 /// A listing's entry and, in a sheet, the quote's number.
@@ -150,6 +150,11 @@ pub(crate) fn better(a: Terms, b: Terms) -> Ordering {
     let times = |terms: Terms, other: Terms| u128::from(terms.price) * u128::from(other.tokens.0);
     let cheaper = times(a, b).cmp(&times(b, a));
     if a.side == Side::Sell { cheaper } else { cheaper.reverse() }
+}
+
+/// The dearest ask that counts as tied with this one.
+pub(crate) fn near_tie(ask: Terms) -> Terms {
+    Terms { price: ask.price.saturating_add(ask.price / NEAR_TIE_PARTS), ..ask }
 }
 
 impl fmt::Display for RowId {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, TxOut};
 use kestrel_chain::{Bundle, RawBlock};
 use kestrel_ledger::SpendProof;
 
@@ -28,6 +28,15 @@ impl Book {
     pub fn offers(&self) -> BTreeSet<OutPoint> {
         let offers = self.all().filter(|held| matches!(held.listing, Listing::Offer { .. }));
         offers.map(|held| held.listing.outpoint()).collect()
+    }
+
+    /// The same, each with the output that it was signed for. No ledger has the value of that.
+    pub fn offered_outputs(&self) -> BTreeSet<(OutPoint, TxOut)> {
+        let offers = self.all().filter_map(|held| match &held.listing {
+            Listing::Offer { offer, .. } => Some((offer.outpoint, offer.prevout())),
+            _ => None,
+        });
+        offers.collect()
     }
 
     /// A proof for each offer that still stands although `block` spends its output.

@@ -10,7 +10,7 @@ use kestrel_wallet::{Error, Intent, Ledger, Quote, Side, Terms, Wallet};
 
 use crate::api::{Order, Tranche};
 use crate::limits::{LIVE_VBYTES, MAX_CHANGES, MAX_FILLS, STANDING_VBYTES};
-use crate::row::better;
+use crate::row::{better, near_tie};
 use crate::{Book, Coverage, Row, RowId, Source, Stall};
 
 /// An order to trade up to an amount at once, and how far it has come.
@@ -106,10 +106,15 @@ impl Wish {
     /// The best fill from a row that has not been tried. The fee counts, so that a crumb at a fine
     /// rate does not win. It is greedy, and may miss a better mix of whole lots.
     pub fn next(&mut self, book: &Book, now: Duration) -> Option<Fill> {
-        self.next_among(book.rows(self.side.opposite(), now))
+        self.next_among(book.rows(self.side.opposite(), now), |_| None)
     }
 
-    pub(crate) fn next_among(&mut self, rows: Vec<Row<'_>>) -> Option<Fill> {
+    /// If the best is a standing offer, `draw` may pick another of those that are nearly as good.
+    pub(crate) fn next_among(
+        &mut self,
+        rows: Vec<Row<'_>>,
+        draw: impl Fn(&[Row<'_>]) -> Option<RowId>,
+    ) -> Option<Fill> {
         let is_new = |id: RowId| !self.tried.contains(&id) && !self.passed.contains(&id.outpoint);
         let listed = rows.into_iter().filter(|row| is_new(row.id));
         let rows = listed.chain(self.changed.iter().map(|(id, stall)| changed_row(*id, stall)));
@@ -121,14 +126,20 @@ impl Wish {
         };
         let (cheap, dear): (Vec<_>, Vec<_>) =
             fits.into_iter().partition(|(row, _)| wants(row) <= Some(self.fee_rate));
-        let best =
-            cheap.into_iter().min_by(|a, b| better(self.with_fee(&a.1), self.with_fee(&b.1)));
+        let best = cheap.iter().min_by(|a, b| better(self.with_fee(&a.1), self.with_fee(&b.1)));
         let missed =
             dear.iter().filter(|it| best.is_none_or(|best| better(it.1.0, best.1.0).is_lt()));
         let wanted = missed.filter_map(|(row, _)| wants(row));
         self.wanted_fee_rate = wanted.chain(self.wanted_fee_rate).min();
         self.has_worsened = best.is_none() && (self.has_worsened || !worse.is_empty());
-        let (row, (terms, _)) = best?;
+        let best = best?;
+        let is_tied = |(row, fit): &&(Row<'_>, (Terms, u64))| {
+            row.id.quote.or(best.0.id.quote).is_none()
+                && better(row.rate, near_tie(best.0.rate)).is_le()
+                && better(self.with_fee(fit), near_tie(self.with_fee(&best.1))).is_le()
+        };
+        let drawn = draw(&Vec::from_iter(cheap.iter().filter(is_tied).map(|it| it.0)));
+        let (row, (terms, _)) = *cheap.iter().find(|it| Some(it.0.id) == drawn).unwrap_or(best);
         let source = match row.source {
             Source::Standing(offer) => Source::Standing(offer.clone()),
             Source::Live(stall) => Source::Live(stall.clone()),

@@ -59,3 +59,5 @@ pub const FEE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// The most new blocks at once that are searched for spent offers.
 pub const WATCHED_BLOCKS: usize = 32;
+/// How often a provider asks its full node about the offers that are new in its book.
+pub(crate) const OFFER_CHECK: Duration = Duration::from_secs(1);

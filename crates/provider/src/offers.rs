@@ -1,25 +1,26 @@
 //! Finds the offers whose outputs are spent as plain coin, which no bundle shows. It watches each new
 //! block, and looks in the index for a spend from before an offer was listed. It also drops the offers
-//! whose openings have left the mempool.
+//! whose openings have left the mempool, and passes over those that no buyer could take.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::BlockId;
 use kestrel_market::WholeBlock;
-use kestrel_node::{Setup, blocking};
+use kestrel_node::{Handle, Market, Setup, blocking};
 use kestrel_wallet::filter::spend_fingerprint;
 use kestrel_wallet::limits::{LOOKUP_BLOCKS, MAX_QUERY_OUTPUTS};
 use kestrel_wallet::lookup::Lookup;
 use tokio::time::sleep;
 
 use crate::index::{Chain, Index};
-use crate::limits::{RETRY_PAUSE, WATCHED_BLOCKS};
+use crate::limits::{OFFER_CHECK, RETRY_PAUSE, WATCHED_BLOCKS};
 use crate::{BaseNode, RpcError};
 
 pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
     let (handle, market) = (setup.handle(), setup.market());
+    setup.spawn(pass_over_void(handle.clone(), market.clone(), base.clone()));
     setup.spawn(async move {
         let (mut view, mut checked) = (handle.view(), BTreeSet::new());
         loop {
@@ -49,6 +50,32 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
             }
         }
     });
+}
+
+/// Keeps out of the shortlists every offer whose output is gone, or is not as its seller signed. There
+/// may be no proof of either, and each such offer would cost a buyer's order one of its tries.
+async fn pass_over_void(handle: Handle, market: Market, base: BaseNode) {
+    // The void offers have the block at which they were last found so, and the sound ones none.
+    let mut checked = BTreeMap::<(OutPoint, TxOut), Option<BlockId>>::new();
+    loop {
+        sleep(OFFER_CHECK).await;
+        let (block, mut offers) = (handle.view().block(), market.offered_outputs().await);
+        checked
+            .retain(|offer, void_at| void_at.is_none_or(|at| at == block) && offers.remove(offer));
+        for offers in Vec::from_iter(offers).chunks(MAX_QUERY_OUTPUTS) {
+            let (base, outputs) = (base.clone(), Vec::from_iter(offers.iter().map(|it| it.0)));
+            let Ok(found) = blocking(move || base.unspent(&outputs)).await else { break };
+            let mut void = Vec::new();
+            for (offer, found) in offers.iter().zip(found) {
+                let is_void = found.as_ref() != Some(&offer.1);
+                void.extend(is_void.then_some(offer.0));
+                checked.insert(offer.clone(), is_void.then_some(block));
+            }
+            if !void.is_empty() {
+                market.pass_over(void).await;
+            }
+        }
+    }
 }
 
 /// The outputs that the full node has unspent, in its chain or its mempool, and those that it has

@@ -15,7 +15,7 @@ mod news;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
 use kestrel_wallet::{Ledger, Offer, Side};
@@ -251,8 +251,8 @@ impl Gossip {
 
     /// Takes a raw transaction that this provider's full node has accepted.
     pub fn note_accepted(&mut self, raw_transaction: &[u8]) {
-        if let Ok(transaction) = bitcoin::consensus::deserialize(raw_transaction) {
-            self.book.note_taken(&transaction);
+        if let Ok(transaction) = bitcoin::consensus::deserialize::<Transaction>(raw_transaction) {
+            self.book.note_taken(transaction.input.iter().map(|it| it.previous_output));
             self.expected.note_accepted(&transaction, self.book.network());
         }
     }

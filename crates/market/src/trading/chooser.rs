@@ -1,6 +1,5 @@
 //! Decides when an order has heard of enough rows to choose its next one.
 
-use std::collections::BTreeSet;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -55,14 +54,22 @@ impl Chooser {
     /// against count only if there is no other.
     fn best(&self, turn: &mut Turn, wish: &Wish) -> (Wish, Option<Fill>) {
         let shortlists = self.shortlists.as_ref();
-        let rivals = shortlists.filter(|_| !self.is_dry_run).map(|it| it.rivals(turn));
-        let (rivals, mut wish): (BTreeSet<_>, _) = (rivals.unwrap_or_default(), wish.clone());
-        let (taken, open): (Vec<_>, Vec<_>) = (turn.gossip.book().rows(self.side, turn.now()))
+        let is_named = |row: &Row<'_>| shortlists.is_some_and(|it| it.is_named(row));
+        // Buyers who come at once must not all race for one row.
+        let draws = !self.is_dry_run && shortlists.is_some_and(Shortlists::is_contested);
+        let lot =
+            draws.then(|| usize::from_le_bytes(*turn.secret().first_chunk().expect("32 bytes")));
+        let (taken, mut open): (Vec<_>, Vec<_>) = (turn.gossip.book().rows(self.side, turn.now()))
             .into_iter()
             .partition(|row| shortlists.is_some_and(|it| it.is_taken(row)));
-        let (tied, first): (Vec<Row>, _) =
-            open.into_iter().partition(|row| rivals.contains(&row.id.outpoint));
-        let fill = [first, tied, taken].into_iter().find_map(|rows| wish.next_among(rows));
+        // Of equal rows the first wins, and a shortlist that ends among them speaks against none.
+        open.sort_by_cached_key(|row| !is_named(row));
+        let mut wish = wish.clone();
+        let draw = |tied: &[Row<'_>]| {
+            let named: Vec<_> = tied.iter().filter(|row| is_named(row)).collect();
+            Some(named[lot?.checked_rem(named.len())?].id)
+        };
+        let fill = [open, taken].into_iter().find_map(|rows| wish.next_among(rows, draw));
         (wish, fill)
     }
 }

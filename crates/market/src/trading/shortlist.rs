@@ -15,9 +15,9 @@ use kestrel_protocol::{Callee, Service};
 use kestrel_wallet::{Side, Terms};
 
 use super::Turn;
-use crate::limits::{NEAR_TIE_PARTS, SHORTLIST_ROWS, SHORTLIST_TIMEOUT};
+use crate::limits::{SHORTLIST_ROWS, SHORTLIST_TIMEOUT};
 use crate::message::{Call, Shortlist, decode, encode};
-use crate::row::better;
+use crate::row::{Rate, near_tie};
 use crate::{Coverage, Row};
 
 pub(super) struct Shortlists {
@@ -81,34 +81,23 @@ impl Shortlists {
         }
     }
 
-    fn is_contested(&self) -> bool {
+    pub fn is_contested(&self) -> bool {
         self.contested > self.cuts.len() / 2
     }
 
     /// Whether most of the answers leave out a standing offer that they should otherwise have.
     pub fn is_taken(&self, row: &Row<'_>) -> bool {
-        let covers = |cut: &&Option<Terms>| cut.is_none_or(|cut| better(row.rate, cut).is_lt());
-        let votes = self.votes.get(&row.id.outpoint).copied().unwrap_or(0);
-        let denials = self.cuts.iter().filter(covers).count().saturating_sub(votes);
+        let covers = |cut: &&Option<Terms>| cut.is_none_or(|cut| Rate(row.rate) < Rate(cut));
+        let denials = self.cuts.iter().filter(covers).count().saturating_sub(self.votes(row));
         row.id.quote.is_none() && self.is_contested() && denials > (self.cuts.len() / 2).max(1)
     }
 
-    /// While others are buying too, the offers that are nearly tied for best, less one drawn at
-    /// random. Passing over these keeps buyers who come at once from all racing for one row.
-    pub fn rivals(&self, turn: &mut Turn) -> BTreeSet<OutPoint> {
-        let draw = u64::from_le_bytes(*turn.secret().first_chunk().expect("32 bytes")) as usize;
-        let mut offers = turn.gossip.book().rows(Side::Sell, turn.now());
-        let is_named = |row: &Row<'_>| self.votes.contains_key(&row.id.outpoint);
-        offers.retain(|row| row.id.quote.is_none() && is_named(row) && !self.is_taken(row));
-        let best = offers.iter().map(|row| row.rate).min_by(|a, b| better(*a, *b));
-        let Some(best) = best.filter(|_| self.is_contested()) else { return BTreeSet::new() };
-        offers.retain(|row| better(row.rate, near_tie(best)).is_le());
-        offers.swap_remove(draw % offers.len());
-        offers.iter().map(|row| row.id.outpoint).collect()
+    /// Whether most of the answers name a row.
+    pub fn is_named(&self, row: &Row<'_>) -> bool {
+        2 * self.votes(row) > self.cuts.len()
     }
-}
 
-/// The dearest ask that counts as tied with this one.
-fn near_tie(ask: Terms) -> Terms {
-    Terms { price: ask.price + ask.price / NEAR_TIE_PARTS, ..ask }
+    fn votes(&self, row: &Row<'_>) -> usize {
+        self.votes.get(&row.id.outpoint).copied().unwrap_or(0)
+    }
 }

@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bitcoin::consensus::serialize;
-use bitcoin::{Transaction, TxIn};
+use bitcoin::{OutPoint, Transaction, TxIn};
 use kestrel_market::api::Order;
+use kestrel_market::limits::SHORTLIST_ROWS;
 use kestrel_market::message::{Call, Shortlist, decode, encode};
 use kestrel_market::{Book, Effect, Gossip, Listing, Situation, Trading};
 use kestrel_protocol::{Callee, Now, Service};
-use kestrel_wallet::query::{self, Answer};
+use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Ledger, Side};
 
+use crate::swarm::give;
 use crate::trader::{Trader, market};
 use crate::world::World;
 
@@ -25,16 +27,30 @@ struct Scene {
     /// The book of every honest provider.
     provider: Gossip,
     listings: Vec<Listing>,
+    taken: BTreeSet<OutPoint>,
+    /// The tokens of each purchase, and whether the buyer has all of the book.
+    wanted: u64,
+    has_book: bool,
 }
 
 impl Scene {
     fn new(taken: usize) -> Self {
+        Self::with(taken, &PRICES.map(|price| (100, price)), &[])
+    }
+
+    /// The first `taken` of the seller's lots are taken, and the buyer has lots of its `own`.
+    fn with(taken: usize, lots: &[(u64, u64)], own: &[(u64, u64)]) -> Self {
         let (mut world, mut seller, mut buyer) = market();
-        let offers = PRICES.map(|price| seller.list(&mut world, 100, price).1);
+        let mut list = |trader: &mut Trader, lots: &[(u64, u64)]| {
+            trader.sync(&mut world);
+            Vec::from_iter(lots.iter().map(|lot| trader.list(&mut world, lot.0, lot.1).1))
+        };
+        let offers = [list(&mut seller, lots), list(&mut buyer, own)].concat();
         buyer.sync(&mut world);
         let (shown, mut provider) =
             (world.shown(), Gossip::new(Book::new(world.network, 100), true));
-        let listings: Vec<_> = offers.map(|it| Listing::offer(it, shown.block().height)).into();
+        let listings =
+            Vec::from_iter(offers.into_iter().map(|it| Listing::offer(it, shown.block().height)));
         listings.iter().for_each(|it| provider.publish(it.clone(), &shown, Duration::ZERO));
         for listing in &listings[..taken] {
             let input = vec![TxIn { previous_output: listing.outpoint(), ..TxIn::default() }];
@@ -44,7 +60,8 @@ impl Scene {
             provider.note_accepted(&serialize(&swap));
         }
         buyer.save();
-        Self { world, buyer, provider, listings }
+        let taken = listings[..taken].iter().map(Listing::outpoint).collect();
+        Self { world, buyer, provider, listings, taken, wanted: 100, has_book: false }
     }
 
     /// The price that a buyer pays at its first try, if the first `liars` providers answer with `lie`.
@@ -53,6 +70,10 @@ impl Scene {
         self.buyer.restart(&self.world);
         let (shown, mut trading) = (self.world.shown(), Trading::new([seed; 32]));
         let mut gossip = Gossip::new(Book::new(self.world.network, 100), false);
+        if self.has_book {
+            gossip.carry(true);
+            give(&mut gossip, self.listings.clone(), &shown, Duration::ZERO);
+        }
         let now = Now { elapsed: Duration::ZERO, unix: Duration::ZERO };
         let situation = Situation {
             now,
@@ -61,8 +82,11 @@ impl Scene {
             dialled: Vec::new(),
             locks_at: None,
         };
-        let order =
-            Order { tokens: 100_u64.into(), limit: Some(200_000_u64.into()), ..Order::default() };
+        let order = Order {
+            tokens: self.wanted.into(),
+            limit: Some(200_000_u64.into()),
+            ..Order::default()
+        };
         trading.order(Side::Buy, order, None);
         loop {
             assert_eq!(trading.deadline(), Some(Duration::ZERO), "the order has to wait");
@@ -70,7 +94,9 @@ impl Scene {
             for effect in trading.commit(Ok(())) {
                 let (call, body) = match effect {
                     Effect::Traded { result, .. } => return result.unwrap().price.0,
-                    Effect::Ask { call, service: Service::Wallet, .. } => {
+                    Effect::Ask { call, service: Service::Wallet, body, .. } => {
+                        let Some(Query::Unspent(asked)) = query::decode(&body) else { panic!() };
+                        assert!(!self.has_book || !self.taken.contains(&asked[0].0), "it is taken");
                         (call, query::encode(&Answer::Unspent(true)))
                     }
                     Effect::Ask { call, to: Callee::Provider(id), .. } if id < liars => {
@@ -113,6 +139,22 @@ fn a_minority_of_providers_can_neither_hide_better_offers_nor_recommend_taken_on
         let lie = naming(&scene.listings[named]);
         assert_eq!(scene.prices(2, &lie), [100_000, 100_010, 100_020]);
     }
+}
+
+#[test]
+fn the_draw_is_among_the_offers_that_suit_the_order() {
+    let lots = [(100, 90_000), (100, 100_000), (100, 150_000)];
+    let mut with_own = Scene::with(1, &lots, &[(100, 100_000); 4]);
+    assert_eq!(with_own.prices(0, &naming(&[])), [100_000]);
+    let mut with_crumbs = Scene::with(1, &[&lots[..], &[(1, 1_000); 4]].concat(), &[]);
+    assert_eq!(with_crumbs.prices(0, &naming(&[])), [100_000]);
+}
+
+#[test]
+fn a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds() {
+    let mut scene = Scene::with(30, &[(10, 10_000); 30 + SHORTLIST_ROWS + 1], &[]);
+    (scene.wanted, scene.has_book) = (10, true);
+    assert_eq!(scene.prices(0, &naming(&[])), [10_000]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, TxOut};
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{Note, decode, encode};
 use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, find_own};
@@ -90,6 +90,16 @@ impl Market {
     /// The outputs of the standing offers in the book.
     pub async fn offers(&self) -> BTreeSet<OutPoint> {
         self.0.gossip.lock().await.book().offers()
+    }
+
+    /// The same, each with the output that it was signed for.
+    pub async fn offered_outputs(&self) -> BTreeSet<(OutPoint, TxOut)> {
+        self.0.gossip.lock().await.book().offered_outputs()
+    }
+
+    /// Leaves these offers out of this provider's shortlists for the next blocks.
+    pub async fn pass_over(&self, offers: Vec<OutPoint>) {
+        self.edit(|gossip, _, _| gossip.book_mut().note_taken(offers)).await;
     }
 
     /// The outputs of the offers that this provider will list once they are mined.

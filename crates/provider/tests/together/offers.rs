@@ -9,8 +9,10 @@ use bitcoin::{
 use kestrel_basechain::Order;
 use kestrel_ledger::Tokens;
 use kestrel_market::Listing;
+use kestrel_market::message::{Call, Shortlist, decode, encode};
 use kestrel_node::Node;
 use kestrel_node::folder::read_token;
+use kestrel_protocol::{Callee, Service};
 use kestrel_traffic::Payment;
 use kestrel_wallet::{Network, Offer};
 
@@ -89,4 +91,43 @@ fn expect_spent_offer_to_go(is_listed_first: bool) {
         let offers = runtime.block_on(market.offers());
         (offers == [kept].into()).then_some(()).ok_or(format!("the book has {offers:?}"))
     });
+}
+
+#[test]
+fn an_offer_that_misstates_its_outputs_value_is_in_no_shortlist() {
+    let (bench, secp) = (Bench::new(1), Secp256k1::new());
+    let key = Keypair::from_seckey_slice(&secp, &[7; 32]).unwrap();
+    let script = ScriptBuf::new_p2tr(&secp, key.x_only_public_key().0, None);
+    let lot = Payment { script: script.clone(), sats: 50_000, tokens: 100 };
+    let txid = bench.base.client().faucet(&[lot.clone(), lot]).unwrap();
+    bench.mine(Order::extend(1, LOAD));
+    let (_provider, mut market) = (bench.provider(0), None);
+    let seller = Node::start_with(bench.config("seller"), bench.hooks(), |setup| {
+        market = Some((setup.market(), setup.handle()));
+        Ok(())
+    });
+    let (seller, (market, handle)) = (seller.unwrap(), market.unwrap());
+    bench.expect_current(&seller);
+    let (facts, key) = (&bench.network, key.tap_tweak(&secp, None).to_keypair());
+    let network = Network::new(facts.id(), &facts.coin_prefix, facts.mark, 0).unwrap();
+    let offers = [(0, 50_001), (1, 50_000)].map(|(vout, sats)| {
+        let output = TxOut { value: Amount::from_sat(sats), script_pubkey: script.clone() };
+        let offer =
+            Offer::new(&network, (OutPoint { txid, vout }, &output), Tokens(100), 9_000, &script);
+        Listing::offer(offer.signed(&key), bench.tip().height)
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(market.publish(offers.to_vec()));
+    // The second round comes after the first verdict has lapsed.
+    for _ in 0..2 {
+        eventually(|| {
+            let call = encode(&Call::Shortlist(Tokens(100))).into();
+            let answer = runtime.block_on(handle.ask(Callee::Provider(0), Service::Market, call));
+            let list = answer.and_then(|it| decode::<Shortlist>(&it)).ok_or("no answer")?;
+            let is_right = list.is_contested && list.listings == offers[1..];
+            is_right.then_some(()).ok_or(format!("{list:?}"))
+        });
+        bench.mine(Order::extend(3, LOAD));
+        bench.expect_current(&seller);
+    }
 }
