@@ -19,7 +19,7 @@ wherever the threat can be mined, the cancellation can. Lying providers can make
 
 | Option | Why not |
 |---|---|
-| Follow a deposit's ancestors, to prove it dead | It needs a new query for transactions in abandoned blocks, and does not cover a parent that was merely dropped |
+| Only follow a deposit's ancestors, to prove it dead | The wallet [does that too](bugs/K16.md), but it does not cover a parent that was merely dropped |
 | Give up on a removed deposit after some blocks | A timer would call an item `cancelled` that can still be paid |
 | One cancellation that spends every input of every version | It dies with any one of them, and frees nothing |
 | Cancel a revived payment unasked | It spends a fee that nobody agreed to. The item says that it can be cancelled |

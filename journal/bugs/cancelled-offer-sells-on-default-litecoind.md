@@ -1,7 +1,7 @@
 # cancelled-offer-sells-on-default-litecoind: a locked wallet's cancelled offer is sold, with no fork and with coin to spare
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/cancelling.rs::a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_fee`
+- **Test:** `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_fee`
 - **Found by:** a model that tested the wallet
 
 A wallet made a payment, an offer and a second payment in a chain, and cancelled the first two. The full nodes replace nothing, as Litecoin Core does by default, and mined all three.

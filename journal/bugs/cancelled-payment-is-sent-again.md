@@ -1,7 +1,7 @@
 # cancelled-payment-is-sent-again: a payment that read cancelled was sent again, and paid
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/cancelling.rs::a_cancellation_shuts_out_every_version_though_a_fork_has_removed_their_deposit`
+- **Test:** `crates/wallet/tests/trading/ancestors.rs::a_cancellation_shuts_out_every_version_though_a_fork_has_removed_their_deposit`
 - **Found by:** models that tested the wallet, the connectors and a record of requests
 
 A bump added a second coin, and a fork removed the deposit that the first version spent. The cancellation left that deposit out, so it conflicted only with the

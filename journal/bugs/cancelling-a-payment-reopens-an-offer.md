@@ -1,7 +1,7 @@
 # cancelling-a-payment-reopens-an-offer: cancelling a payment silently evicted an offer's cancellation
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/cancelling.rs::an_offer_ends_whoever_wins_between_a_payment_and_its_cancellation`, `crates/wallet/tests/trading/random_payments.rs::no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_refused`
+- **Test:** `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_ends_whoever_wins_between_a_payment_and_its_cancellation`, `crates/wallet/tests/trading/random_payments.rs::no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_refused`
 - **Found by:** a model that tested the wallet
 
 The preview left evicted cancellations out because they were "made again", which a locked wallet can't do.

@@ -1,7 +1,7 @@
 # dead-deposit-freezes-confirmed-tokens: final tokens were frozen for good once a fork had killed a deposit's parent
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/cancelling.rs::confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped`
+- **Test:** `crates/wallet/tests/trading/ancestors.rs::confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped`
 - **Found by:** a model that tested the wallet
 
 The wallet does not know a deposit's ancestors, so it never saw the deposit die. The cancellation looked one level up, spent change that descended from the deposit, and could not be repeated.

@@ -1,7 +1,7 @@
 # dead-deposit-leaves-offer-uncancellable: no command could end an offer whose cancellation was paid from a dead deposit
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/cancelling.rs::an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost`
+- **Test:** `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost`
 - **Found by:** models that tested the wallet and a record of requests
 
 A cancellation counted as lost only once it was proven dead. It now also does while it rests on something doubtful that the offer does not rest on, and the node then makes another.

@@ -1,7 +1,7 @@
 # refused-swap-reads-unsigned: a completed swap that providers refused read `signed`, with an old txid
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/cancelling.rs::a_swap_that_providers_refuse_reads_as_its_complete_version`
+- **Test:** `crates/wallet/tests/trading/refused_swaps.rs::a_swap_that_providers_refuse_reads_as_its_complete_version`
 - **Found by:** a model that followed up leads
 
 An unsigned version is never sent, so it was never refused, and outranked the complete one. A complete version now ranks first.

@@ -1,7 +1,7 @@
 # remade-cancellation-kills-later-payment: an acknowledged payment is never sent, because the wallet signs a rival to it
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/cancelling.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/cancelling.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too`
+- **Test:** `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too`
 - **Found by:** a model that tested the wallet
 
 Under a high fee floor, providers refused a purchase and then its cancellation, so its coin was spendable. A payment took that coin and read `pending`, but was never sent, and ended `conflicted`.

@@ -140,7 +140,9 @@ impl Caller {
                 Some(self.in_turn(&self.desk.indexing, prove).await)
             }
             Query::Lookup(lookup) => self.look_up(lookup).await,
-            Query::Ancestors { txid, block } => self.ancestors(Ancestors::of(txid, block)).await,
+            Query::Ancestors { wanted, block } => {
+                self.ancestors(Ancestors::new(&wanted, block)).await
+            }
         }
     }
 

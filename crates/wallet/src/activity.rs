@@ -347,8 +347,8 @@ impl Wallet {
             },
             _ => match withdrawn.filter(is_mined).or(self.version(activity, Role::Cancel)) {
                 Some(cancel) if is_mined(&cancel) => (State::Cancelled, Some(cancel)),
-                _ if self.expected_cancellation(activity).is_some() => {
-                    (State::Cancelling, self.expected_cancellation(activity))
+                _ if let Some(cancel) = self.expected_cancellation(activity) => {
+                    (State::Cancelling, Some(cancel))
                 }
                 _ if activity.abandoned => (State::Cancelled, None),
                 _ if activity.txs.is_empty() => (State::Negotiating, None),

@@ -65,8 +65,8 @@ pub trait Archive {
                 let listing = lookup.listing(hits, last, |height| self.block_at(height))?;
                 Answer::Listing { listing, fee_rate: None }
             }
-            Query::Ancestors { txid, block } => {
-                let mut ancestors = Ancestors::of(*txid, *block);
+            Query::Ancestors { wanted, block } => {
+                let mut ancestors = Ancestors::new(wanted, *block);
                 while let Some(next) =
                     ancestors.next_block(|it| self.block_at(it.height) == Some(it))
                 {

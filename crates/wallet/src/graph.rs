@@ -163,6 +163,15 @@ pub(crate) struct Coin {
     pub coinbase: bool,
 }
 
+/// The wallet left a branch.
+pub(crate) struct Fork {
+    pub old_tip: BlockId,
+    /// The two branches agree at least up to here.
+    pub height: u32,
+    /// The last [stamp](Known::stamp) before it.
+    after: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Graph {
     pub txs: Table<Txid, Known>,
@@ -176,6 +185,8 @@ pub(crate) struct Graph {
     /// Rises whenever a transaction joins or leaves the chain.
     pub revision: u64,
     last_stamp: u64,
+    /// Oldest first.
+    forks: Vec<Fork>,
     dead: BTreeSet<Txid>,
     /// Blocks with contents that have yet to be looked for on the chain.
     unplaced: BTreeSet<BlockId>,
@@ -297,6 +308,15 @@ impl Graph {
 
     pub fn unplaced(&self) -> impl Iterator<Item = BlockId> {
         self.unplaced.iter().copied()
+    }
+
+    pub fn note_fork(&mut self, old_tip: BlockId, height: u32) {
+        self.forks.push(Fork { old_tip, height, after: self.last_stamp });
+    }
+
+    /// The forks since a transaction was learnt or last joined the chain.
+    pub fn forks_since(&self, known: &Known) -> &[Fork] {
+        &self.forks[self.forks.partition_point(|fork| fork.after < known.stamp)..]
     }
 
     /// Has the blocks above a fork looked for on the chain again.

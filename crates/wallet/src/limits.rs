@@ -47,7 +47,9 @@ pub(crate) const MAX_INPUTS: usize = 700;
 pub const MAX_SHARE_INPUTS: usize = 12;
 /// The unconfirmed ancestors that one side of a swap may show the other.
 pub(crate) const MAX_PARENT_BYTES: usize = 32_000;
-/// What a wallet keeps of a removed deposit's ancestors, from all providers together.
+/// The parents that one query for ancestors names.
+pub(crate) const MAX_WANTED_ANCESTORS: usize = 1_000;
+/// What a wallet keeps of one transaction's abandoned ancestors, from all providers together.
 pub(crate) const MAX_TRACED_BYTES: usize = 4 * MAX_PARENT_BYTES;
 /// The largest proof of base coin that a wallet keeps to list its quotes against.
 pub(crate) const MAX_STAKE_PROOF_BYTES: usize = 6_000;

@@ -250,6 +250,17 @@ impl Wallet {
         named.map_or(Ok(self.fee_estimate()), fee_rate)
     }
 
+    /// The item in which the wallet has taken an offer, unless that has failed or was called off.
+    pub(crate) fn purchase_of(&self, offer: &Offer) -> Option<u64> {
+        let mut takes = self.graph.spenders(&offer.outpoint).filter(|(txid, known)| {
+            known.made.is_some()
+                && !known.dead
+                && !self.is_all_own(known)
+                && (known.block.is_some() || !self.is_withdrawn(*txid))
+        });
+        takes.find_map(|(_, known)| known.activity)
+    }
+
     /// The outcome of an order that needs nothing signed.
     fn without_transaction(
         &mut self,
@@ -258,13 +269,7 @@ impl Wallet {
     ) -> Result<Option<Outcome>, Error> {
         match &order.action {
             Action::Take(offer) if !order.dry_run => {
-                let mut takes = self.graph.spenders(&offer.outpoint).filter(|(txid, known)| {
-                    known.made.is_some()
-                        && !known.dead
-                        && !self.is_all_own(known)
-                        && (known.block.is_some() || !self.is_withdrawn(*txid))
-                });
-                let id = takes.find_map(|(_, known)| known.activity);
+                let id = self.purchase_of(offer);
                 id.map(|id| self.activity(id).map(Outcome::Placed)).transpose()
             }
             Action::Cancel(id) if self.activities.get(*id)?.txs.is_empty() => {

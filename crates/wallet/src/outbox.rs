@@ -23,6 +23,14 @@ pub(crate) struct Outbox {
     saved: BTreeMap<Txid, Option<String>>,
 }
 
+/// How full nodes refuse a transaction because they hold its rival.
+const RIVAL_REASONS: [&str; 2] = ["txn-mempool-conflict", "insufficient fee"];
+
+/// All that the wallet takes from a verdict: None if it is no refusal, and else whether it names a rival.
+fn gist(verdict: &Option<String>) -> Option<bool> {
+    verdict.as_ref().map(|reason| RIVAL_REASONS.iter().any(|it| reason.contains(it)))
+}
+
 impl Outbox {
     pub fn push(&mut self, txid: Txid) {
         self.queue.push_back(txid);
@@ -36,13 +44,18 @@ impl Outbox {
         self.verdicts.get(&txid) == Some(&None)
     }
 
-    /// Says whether the verdict has tipped.
+    pub fn is_refused_for_rival(&self, txid: Txid) -> bool {
+        self.verdicts.get(&txid).and_then(gist) == Some(true)
+    }
+
+    /// Says whether the verdict's gist has changed.
     fn note(&mut self, txid: Txid, refusal: Option<&str>) -> bool {
         let plain = |reason: &str| {
             let plain = reason.chars().filter(|c| c.is_ascii_graphic() || *c == ' ');
             plain.take(MAX_REASON_CHARS).collect()
         };
-        self.verdicts.insert(txid, refusal.map(plain)).flatten().is_some() != refusal.is_some()
+        let verdict = refusal.map(plain);
+        gist(&verdict) != gist(&self.verdicts.insert(txid, verdict).flatten())
     }
 
     pub fn load(&mut self, txid: Txid, refusal: Option<String>) {
@@ -106,7 +119,7 @@ impl Wallet {
         let Outbox { verdicts, saved, .. } = &self.outbox;
         let new = verdicts.iter().filter(|&(txid, verdict)| {
             self.graph.open.contains(txid)
-                && saved.get(txid).is_none_or(|its| its.is_some() != verdict.is_some())
+                && saved.get(txid).is_none_or(|its| gist(its) != gist(verdict))
                 && self.is_withdrawn(*txid)
         });
         let judged = new.map(|(&txid, refusal)| Record::Judged { txid, refusal: refusal.clone() });

@@ -140,8 +140,15 @@ impl Wallet {
     /// of its ancestors, so it goes by what providers say of the transactions that spend it.
     pub(crate) fn is_missing(&self, txid: Txid) -> bool {
         let mut children = self.graph.children(txid).filter(|it| self.graph.open.contains(it));
+        // A mempool that holds a rival which spends the deposit holds the deposit too.
+        let has_lost_to_sibling = |child: Txid| {
+            let mut rivals = self.graph.rivals(&self.graph.txs[&child]).peekable();
+            self.outbox.is_refused_for_rival(child)
+                && rivals.peek().is_some()
+                && rivals.all(|it| it.spends().any(|from| from.txid == txid))
+        };
         self.graph.txs[&txid].made.is_none()
-            && children.any(|it| self.outbox.refusal(it).is_some())
+            && children.any(|it| self.outbox.refusal(it).is_some() && !has_lost_to_sibling(it))
             && !self.is_borne_out(txid)
     }
 

@@ -35,9 +35,10 @@ pub enum Query {
     /// Whether all of these outputs are as described, and unspent in the chain and the mempool.
     Unspent(Vec<(OutPoint, TxOut)>),
     Lookup(Lookup),
-    /// A transaction's ancestors in its `block` and below, as far as the provider's chain lacks those blocks.
+    /// The `wanted` transactions and their ancestors in `block` and below, as far as the provider's
+    /// chain lacks those blocks.
     Ancestors {
-        txid: Txid,
+        wanted: Vec<Txid>,
         block: BlockId,
     },
 }
@@ -68,8 +69,11 @@ pub enum Answer {
         listing: Listing,
         fee_rate: Option<u64>,
     },
-    /// Without witnesses.
-    Ancestors(Vec<Vec<u8>>),
+    /// They have no witnesses. `next` is the first block that was not read.
+    Ancestors {
+        shown: Vec<Vec<u8>>,
+        next: BlockId,
+    },
 }
 
 /// The bytes of a [`Query`] or an [`Answer`].

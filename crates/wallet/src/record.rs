@@ -182,6 +182,11 @@ pub(crate) enum Record {
     },
     /// The serial of the newest listing of the wallet's quotes.
     Serial(u64),
+    /// The wallet has left the branch of `old_tip`, somewhere above `height`.
+    Forked {
+        old_tip: BlockId,
+        height: u32,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -68,6 +68,9 @@ impl Wallet {
     ) -> Result<u64, Error> {
         let mut token_change = 0;
         let mut draft = match intent {
+            Intent::Take(offer) if self.purchase_of(offer).is_some() => {
+                return Err(Error::BadOffer("this wallet has taken it already"));
+            }
             Intent::Take(offer) => self.draft_take(ledger, offer)?,
             Intent::Live(terms) => {
                 let own = tokens_for(*terms, &funds.tokens)?;

@@ -10,6 +10,7 @@ use crate::check::Net;
 use crate::draft::{Draft, Fee, Replaced, input};
 use crate::error::coin;
 use crate::graph::{Known, Made};
+use crate::keys::Branch;
 use crate::limits::FEE_RATE_KVB;
 use crate::order::Item;
 use crate::pending::{ancestry, progeny, whole_fee};
@@ -88,18 +89,25 @@ impl Wallet {
             Ok(Payload::Transfer { amounts, .. }) => amounts,
             _ => Vec::new(),
         };
-        let item = self.graph.rivals(new).find_map(|old| {
-            let (id, role) = self.purpose(old).filter(|(_, role)| *role != Role::Cancel)?;
+        // A merge of base coin and the cancellation of a plain payment have no output but their change.
+        let is_all_change = matches!(&new.tx.output[..], [only]
+            if self.keys.owner(&only.script_pubkey).is_some_and(|it| it.branch == Branch::CoinChange));
+        let versions = self.graph.rivals(new).filter_map(|old| {
+            let (id, role) = self.purpose(old)?;
             let (made, is_sweep) = (old.made.as_ref()?, self.activities.get(id).ok()?.is_sweep);
             let mut paid = payments(old, made).zip(&new.tx.output);
             let is_same = old.spends().all(|from| new.input_of(&from).is_some())
-                && (1..=new.tx.output.len()).contains(&payments(old, made).count())
+                && match payments(old, made).count() {
+                    0 => is_all_change,
+                    count => count <= new.tx.output.len(),
+                }
                 && paid.all(|(was, is)| {
                     was == is || is_sweep && was.script_pubkey == is.script_pubkey
                 })
                 && amounts(old) == amounts(new);
-            is_same.then_some((id, role))
+            is_same.then_some((old.order, id, role))
         });
+        let item = versions.max_by_key(|(order, ..)| *order).map(|(_, id, role)| (id, role));
         // If an offer's end was found before its opening, that has an item, which becomes the offer's.
         let lot = OutPoint::new(txid, 0);
         let has_ended = self.graph.spenders(&lot).any(|(_, it)| it.activity.is_some());

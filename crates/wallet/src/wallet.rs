@@ -268,6 +268,7 @@ impl Wallet {
                 self.activities.edit(id)?.set_state(state);
                 self.activities.announce(Change::Activity { id, state, block, item: None });
             }
+            Record::Forked { old_tip, height } => self.graph.note_fork(old_tip, height),
             Record::Reorganised { from, to } => {
                 self.activities.announce(Change::Reorganisation { from, to });
             }

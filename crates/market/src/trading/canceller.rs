@@ -9,7 +9,7 @@ use kestrel_chain::BlockId;
 use kestrel_wallet::Stalled;
 
 use super::{Effect, Turn};
-use crate::limits::{REFILL_BLOCKS, STALLED_BLOCKS, STALLED_TIME};
+use crate::limits::{REFILL_BLOCKS, SEARCH_POLL, STALLED_BLOCKS, STALLED_TIME};
 
 #[derive(Default)]
 pub(super) struct Canceller {
@@ -60,8 +60,13 @@ impl Canceller {
     }
 
     fn cancel(&mut self, turn: &mut Turn, id: u64, why: &'static str) {
-        let can_sign = turn.wallet.check_unlocked().is_ok() && turn.wallet.signs_from().is_none();
-        let state = (turn.ledger.block(), turn.wallet.last_event(), can_sign);
+        if turn.wallet.ready_to_sign(turn.ledger).is_err() {
+            // No event tells when the search has caught up.
+            turn.has_reached(turn.now() + SEARCH_POLL);
+            return;
+        }
+        let is_unlocked = turn.wallet.check_unlocked().is_ok();
+        let state = (turn.ledger.block(), turn.wallet.last_event(), is_unlocked);
         if self.tried.insert(id, state) != Some(state) {
             cancel(turn, id, why);
         }

@@ -100,12 +100,26 @@ async fn tally(purse: Purse, txid: Txid, mut answers: JoinSet<(ProviderId, Optio
             false => accepted > 0,
         };
         if is_clear && told.replace(refused) != Some(refused) {
-            let reason = rejections.first().filter(|_| refused).cloned();
+            let reason = commonest(&rejections).filter(|_| refused).cloned();
             let note = purse.with(move |wallet, _| {
                 wallet.submitted(txid, reason.as_deref());
                 Ok(())
             });
             let _ = note.await;
         }
+    }
+}
+
+/// The wallet draws conclusions from a reason, so one quick liar must not choose it.
+fn commonest(reasons: &[String]) -> Option<&String> {
+    reasons.iter().max_by_key(|reason| reasons.iter().filter(|it| it == reason).count())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn neither_the_first_nor_the_last_provider_chooses_the_reason() {
+        let reasons = ["lie", "true", "true", "another lie"].map(String::from);
+        assert_eq!(super::commonest(&reasons), Some(&reasons[1]));
     }
 }

@@ -32,7 +32,7 @@ pub(super) enum Purpose {
     Pages(pages::Call),
     /// Whether a pruned provider has its blocks again.
     Probe,
-    /// Of a removed deposit, from the block that held it.
+    /// Of an orphan, from this block down.
     Ancestors(Txid, BlockId),
 }
 

@@ -9,11 +9,11 @@ mod excerpts;
 mod filters;
 mod pages;
 mod pool;
+mod traces;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bitcoin::Txid;
 use kestrel_chain::BlockId;
 
 use self::calls::{Calls, Purpose};
@@ -21,6 +21,7 @@ use self::excerpts::Excerpts;
 use self::filters::{FilterSearch, Filters};
 use self::pages::Pages;
 use self::pool::Pool;
+use self::traces::Traces;
 use crate::limits::{
     DEAD_PROVIDER_GRACE, EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH,
     LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE, UNHEARD_AFTER,
@@ -98,9 +99,7 @@ struct Lane {
     absent_since: Option<Duration>,
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
     probe: (Duration, u32),
-    /// For each missing deposit, the tip at which the provider was last asked for its ancestors, and
-    /// whether it has shown some.
-    traced: BTreeMap<Txid, (BlockId, bool)>,
+    traces: Traces,
 }
 
 /// Why a lane starts again.
@@ -304,9 +303,8 @@ impl Lane {
             self.silent_since.take_if(|_| answer.is_some());
             match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
-                (Purpose::Ancestors(txid, block), Some(Answer::Ancestors(shown))) => {
-                    self.traced.entry(txid).and_modify(|it| it.1 = !shown.is_empty());
-                    context.wallet.trace(txid, block, &shown);
+                (Purpose::Ancestors(txid, block), Some(Answer::Ancestors { shown, next })) => {
+                    self.traces.take((txid, block), (&shown, next), context)
                 }
                 (Purpose::Probe | Purpose::Ancestors(..), _) => {}
                 (Purpose::Filters(call), answer) => self.filters.take(call, answer, context)?,
@@ -322,7 +320,7 @@ impl Lane {
         if listed.is_exhausted(context.wallet) && self.has_lapsed(context.situation.now) {
             return Ok(());
         }
-        self.trace(context);
+        self.traces.ask(context);
         let has_had_its_tries = !context.is_ready && self.setbacks >= EARLY_TRIES;
         if context.situation.now < self.paused_until || has_had_its_tries {
             return Ok(());
@@ -362,28 +360,6 @@ impl Lane {
             context.ask(Query::Lookup(Lookup::new(height..=height, 1, &[])), Purpose::Probe);
         }
         context.shared.calls.wake_at(*due);
-    }
-
-    /// Asks for the ancestors of missing deposits. It waits until the lane is at the tip, since a
-    /// lookup that is under way would not look for their rivals.
-    fn trace(&mut self, context: &mut Context) {
-        let tip = context.ledger.block();
-        if !context.is_ready || context.cursor() < tip.height {
-            return;
-        }
-        let missing: Vec<_> = context.wallet.missing_deposits().collect();
-        self.traced.retain(|txid, _| missing.contains(txid));
-        for txid in missing {
-            // A further fork may have abandoned more of them.
-            let is_due = self.traced.get(&txid).is_none_or(|&(at, has_shown)| match has_shown {
-                true => context.ledger.contains(at) == Some(false),
-                false => at != tip,
-            });
-            if is_due && let Some(block) = context.wallet.last_block_of(txid) {
-                self.traced.insert(txid, (tip, false));
-                context.ask(Query::Ancestors { txid, block }, Purpose::Ancestors(txid, block));
-            }
-        }
     }
 
     fn set_back(&mut self, setback: Setback, context: &mut Context) {

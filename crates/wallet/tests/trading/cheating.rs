@@ -550,20 +550,12 @@ fn a_reorganisation_at_each_step() {
         let item = table.honest.wallet.activity(id).unwrap();
         let end = match fate {
             Fate::MinedAgain => (State::Final, false),
-            Fate::SpentByRival => (State::Conflicted, false),
-            Fate::NeverMade => (if step < 3 { State::Pending } else { State::Reorged }, true),
+            Fate::SpentByRival | Fate::NeverMade => (State::Conflicted, false),
         };
         assert_eq!((item.state, item.rejected.is_some()), end, "{step} {fate:?}");
         if fate != Fate::MinedAgain {
             assert_eq!(table.honest.balance(&table.world).coin.spendable, COIN.into());
         }
-        if fate == Fate::NeverMade {
-            // The buyer never saw the seller's parent, so only its own cancellation can end the swap.
-            assert_eq!(table.honest.wallet.stalled_swaps(), [(id, Stalled::Refused)]);
-            table.honest.wallet.cancel_unattended(&table.world.shown(), 0, id).unwrap();
-            table.honest.flush(&mut table.world);
-            table.mine(1);
-            assert_eq!(table.honest.state(id), State::Cancelled, "{step}");
-        }
+        assert_eq!(table.honest.wallet.stalled_swaps(), []);
     }
 }

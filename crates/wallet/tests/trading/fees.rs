@@ -4,10 +4,10 @@ use bitcoin::ScriptBuf;
 use kestrel_wallet::api::{Holding, State, Units};
 use kestrel_wallet::{Action, Error, Order};
 
-use crate::cancelling::{assert_all_free, stranger};
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::orders::{agree, preview};
 use crate::replacing::{at, rate_of};
+use crate::steps::{assert_all_free, stranger};
 use crate::trader::{COIN, Trader, market, sell, send};
 use crate::world::World;
 

@@ -1,5 +1,6 @@
 //! Wallets against a simulated full node, which checks every script, lock and fee that they produce.
 
+mod ancestors;
 mod annexes;
 mod cancelling;
 mod chains;
@@ -17,6 +18,7 @@ mod guesses;
 mod large_blocks;
 mod late;
 mod lookups;
+mod lost_cancellations;
 mod making;
 mod missing;
 mod orders;
@@ -27,12 +29,15 @@ mod quotes;
 mod random;
 mod random_market;
 mod random_payments;
+mod refused_swaps;
 mod repeats;
 mod replacing;
 mod restoring;
 mod searching;
+mod steps;
 mod trader;
 mod truth;
 mod two_years;
 mod upgrading;
+mod versions;
 mod world;

@@ -12,9 +12,9 @@ use kestrel_wallet::api::{Activity, Kind, State};
 use kestrel_wallet::{Action, Error, Order};
 use proptest::prelude::*;
 
-use crate::cancelling::{assert_all_free, shaky_deposit, stranger};
 use crate::cheat::Cheat;
 use crate::orders::preview;
+use crate::steps::{assert_all_free, shaky_deposit, stranger};
 use crate::trader::{COIN, Trader, sell, send};
 use crate::truth::has_moved;
 use crate::world::World;

@@ -3,7 +3,7 @@
 use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::{Action, Error, FeeLimit, Ledger, Order};
 
-use crate::cancelling::{quoted, stranger};
+use crate::steps::{quoted, stranger};
 use crate::trader::{COIN, Trader, market, sell, send};
 use crate::world::World;
 

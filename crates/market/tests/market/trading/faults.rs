@@ -581,3 +581,23 @@ fn a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider() 
     });
     assert_eq!((honest.0, honest), (State::Cancelled, lying));
 }
+
+#[test]
+fn a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends() {
+    let mut floor = Floor::new();
+    let (world, seller) = (&mut floor.world, &mut floor.nodes[TAKER].trader);
+    let (id, offer) = seller.list(world, 100, 9_000);
+    seller.place(world, kestrel_wallet::Action::Cancel(id));
+    world.mine(1);
+    *seller = seller.restored(world, 0);
+    world.reorganise(1, Vec::new());
+    world.base.forget_pending();
+    seller.sync(world);
+    seller.wallet.rescan(0);
+    floor.turn(TAKER);
+    for is_searched in [false, true] {
+        floor.run(seconds(2.0));
+        assert_eq!(floor.world.base.utxo(&offer.outpoint, true).is_none(), is_searched);
+        floor.nodes[TAKER].trader.sync(&mut floor.world);
+    }
+}

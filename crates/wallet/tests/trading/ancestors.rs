@@ -1,0 +1,269 @@
+//! Deposits and other people's coins whose ancestors a fork has removed.
+
+use std::time::Duration;
+
+use bitcoin::OutPoint;
+use kestrel_chain::Tx;
+use kestrel_wallet::api::{RefusedPart, State, Units};
+use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::{Action, Ledger};
+
+use crate::cheat::{Cheat, build, output, prevout};
+use crate::providers::{Line, Provider};
+use crate::replacing::at;
+use crate::steps::{
+    assert_all_free, attempt, deposit, fork, shaky_deposit, signed, stranger, swap, wait,
+};
+use crate::trader::{COIN, TOKENS, Trader, market, offer_of, sell, send};
+use crate::world::World;
+
+/// Syncs again, so that the wallet asks for ancestors after what providers have refused.
+fn trace(world: &mut World, trader: &mut Trader) {
+    (0..2).for_each(|_| trader.sync(world));
+}
+
+#[test]
+fn a_cancellation_shuts_out_every_version_though_a_fork_has_removed_their_deposit() {
+    for is_deposit_lost in [false, true] {
+        let ((mut world, mut payer, other), (to, payee)) = (market(), stranger(1));
+        let script = payer.wallet.receive(true).coin_script;
+        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 100_000);
+        wait(&mut world, &mut payer, 1);
+        let id = payer.place(&mut world, at(1.0, send(&to, 99_000))).id;
+        payer.place(&mut world, at(100.0, Action::Bump(id)));
+        fork(&mut world, &mut payer, 1, Vec::from_iter(is_deposit_lost.then_some(rival)));
+        payer.place(&mut world, Action::Cancel(id));
+        wait(&mut world, &mut payer, 3);
+        assert_eq!((payer.state(id), world.payments_to(&payee)), (State::Cancelled, 0));
+        assert_all_free(&mut world, &mut payer);
+    }
+}
+
+#[test]
+fn confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped() {
+    let (mut world, mut shop, mut other) = market();
+    shop.place(&mut world, Action::Send { to: stranger(2).0, amount: None });
+    wait(&mut world, &mut shop, 1);
+    let script = shop.wallet.receive(true).coin_script;
+    shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+    wait(&mut world, &mut shop, 1);
+    let bill = shop.place(&mut world, send(&stranger(1).0, 100_000)).id;
+    let tokens = shop.place(&mut world, send(&other.wallet.receive(false).token_address, 10)).id;
+    world.reorganise(1, Vec::new());
+    world.base.forget_pending();
+    shop.sync(&mut world);
+    assert_eq!(shop.balance(&world).coin.pending, Units(0));
+    assert!(shop.wallet.activity(bill).unwrap().paused.unwrap().contains("providers lack"));
+    deposit(&mut world, &mut shop, COIN);
+    // The bill rests on the deposit alone.
+    assert_eq!(attempt(&mut world, &mut shop, Action::Cancel(bill)).state, State::Cancelling);
+    shop.place(&mut world, Action::Cancel(tokens));
+    wait(&mut world, &mut shop, 1);
+    assert_eq!(shop.state(tokens), State::Cancelled);
+    assert_all_free(&mut world, &mut shop);
+}
+
+#[test]
+fn a_mining_reward_ends_with_its_block() {
+    let (mut world, mut miner, _) = market();
+    let payout = output(COIN, &miner.wallet.receive(false).coin_script);
+    let shown = crate::large_blocks::extend_paying(&world, vec![payout], Vec::new());
+    miner.wallet.follow(&shown);
+    miner.wallet.found(&shown, shown.block(), shown.at.proofs(0)).unwrap();
+    let reward = miner.items()[0].clone();
+    assert_eq!(reward.block, Some(shown.block()));
+    world.mine(2);
+    miner.sync(&mut world);
+    assert_eq!(miner.state(reward.id), State::Conflicted);
+}
+
+#[test]
+fn a_payment_from_a_deposit_whose_parent_has_lost_ends() {
+    let (mut world, mut shop, mut other) = market();
+    shop.place(&mut world, Action::Send { to: stranger(2).0, amount: None });
+    wait(&mut world, &mut shop, 1);
+    let script = shop.wallet.receive(true).coin_script;
+    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+    wait(&mut world, &mut shop, 1);
+    let received = shop.items()[0].id;
+    let bill = shop.place(&mut world, send(&stranger(1).0, 100_000)).id;
+    let tokens = shop.place(&mut world, send(&other.wallet.receive(false).token_address, 10)).id;
+    fork(&mut world, &mut shop, 1, vec![rival]);
+    for _ in 0..2 {
+        assert_all_free(&mut world, &mut shop);
+        assert_eq!([received, bill, tokens].map(|id| shop.state(id)), [State::Conflicted; 3]);
+        shop.restart(&world);
+    }
+}
+
+#[test]
+fn a_provider_that_invents_or_withholds_ancestors_neither_ends_a_payment_nor_keeps_it_open() {
+    for is_lost in [false, true] {
+        let (mut world, mut shop, other) = market();
+        let script = shop.wallet.receive(true).coin_script;
+        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+        // The deposit's parent is a block below it.
+        world.mine_only(vec![world.sent[world.sent.len() - 2].clone()]);
+        wait(&mut world, &mut shop, 1);
+        let bill = shop.place(&mut world, send(&stranger(1).0, 100_000)).id;
+        let mut invented = world.sent[0].clone();
+        invented.output.pop();
+        world.reorganise(2, Vec::from_iter(is_lost.then_some(rival)));
+        world.base.forget_pending();
+        shop.sync(&mut world);
+        let liar = Provider::altering(move |answer| {
+            if let Answer::Ancestors { shown, .. } = answer {
+                *shown = vec![Tx::strip(&invented), vec![1, 2, 3]];
+            }
+        });
+        let mut line = Line::to([liar, Provider::honest()]);
+        line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+        assert_eq!(line.count(|query| matches!(query, Query::Ancestors { .. })), 2);
+        assert_eq!(shop.state(bill), if is_lost { State::Conflicted } else { State::Pending });
+    }
+}
+
+#[test]
+fn a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit() {
+    let (mut world, mut shop, other) = market();
+    let (payer, script) = (Cheat::new(&other), shop.wallet.receive(true).coin_script);
+    let rival = shaky_deposit(&mut world, &payer, &stranger(2).1, 10_000);
+    let from = OutPoint::new(world.sent.last().unwrap().compute_txid(), 1);
+    world.mine_only(vec![world.sent[world.sent.len() - 2].clone()]);
+    let value = prevout(&world, from).value.to_sat() - 9_000;
+    world.send(payer.sign(&world, build(&[from], vec![output(value, &script)]))).unwrap();
+    wait(&mut world, &mut shop, 1);
+    let bill = shop.place(&mut world, Action::Send { to: stranger(1).0, amount: None }).id;
+    let (mut line, base) = (Line::to([Provider::honest()]), world.shown().block().height - 2);
+    for (kept, mined, state) in [(1, vec![], State::Pending), (0, vec![rival], State::Conflicted)] {
+        world.reorganise(world.shown().block().height - base - kept, mined);
+        world.base.forget_pending();
+        // `sync` would search with a new line, which has asked nobody yet.
+        shop.observe(&world, &world.shown());
+        for _ in 0..2 {
+            line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+            shop.flush(&mut world);
+        }
+        assert_eq!(shop.state(bill), state);
+    }
+}
+
+#[test]
+fn a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit() {
+    for is_restarted in [false, true] {
+        let (mut world, mut shop, other) = market();
+        wait(&mut world, &mut shop, 18);
+        let script = shop.wallet.receive(true).coin_script;
+        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 2 * COIN / 3);
+        wait(&mut world, &mut shop, 1);
+        let bill = shop.place(&mut world, Action::Send { to: stranger(1).0, amount: None }).id;
+        fork(&mut world, &mut shop, 19, vec![rival]);
+        if is_restarted {
+            shop.restart(&world);
+        }
+        trace(&mut world, &mut shop);
+        assert_eq!(shop.state(bill), State::Conflicted);
+    }
+}
+
+#[test]
+fn a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer() {
+    for (age, is_mined) in [(1, true), (1, false), (40, true), (40, false)] {
+        for has_rival in [true, false] {
+            let (mut world, mut seller, mut buyer) = market();
+            let offered = seller.place(&mut world, sell(100, 9_000));
+            let rival = world.transaction(offer_of(&offered).outpoint.txid).unwrap().clone();
+            let offer = offer_of(&seller.place(&mut world, Action::Bump(offered.id)));
+            let opening = world.transaction(offer.outpoint.txid).unwrap().clone();
+            world.mine(age);
+            buyer.sync(&mut world);
+            let id = buyer.place(&mut world, Action::Take(offer)).id;
+            wait(&mut world, &mut buyer, is_mined.into());
+            world.reorganise(age + u32::from(is_mined), Vec::from_iter(has_rival.then_some(rival)));
+            world.base.forget_pending();
+            trace(&mut world, &mut buyer);
+            assert_eq!(buyer.state(id) == State::Conflicted, has_rival, "{age} {is_mined}");
+            if !has_rival {
+                world.mine_only(vec![opening]);
+                wait(&mut world, &mut buyer, 1);
+                assert_eq!(buyer.state(id), State::Confirmed);
+            }
+            assert_all_free(&mut world, &mut buyer);
+        }
+    }
+}
+
+#[test]
+fn a_live_swap_ends_once_a_fork_has_replaced_the_parent_of_its_makers_tokens() {
+    let (mut world, mut maker, mut taker) = market();
+    let to = maker.wallet.receive(true).token_address;
+    let moved = maker.place(&mut world, send(&to, TOKENS));
+    let rival = signed(&world, &moved);
+    maker.place(&mut world, Action::Bump(moved.id));
+    wait(&mut world, &mut maker, 1);
+    taker.sync(&mut world);
+    let id = swap(&mut world, &mut maker, &mut taker);
+    wait(&mut world, &mut taker, 1);
+    fork(&mut world, &mut taker, 2, vec![rival]);
+    trace(&mut world, &mut taker);
+    assert_eq!(taker.state(id), State::Conflicted);
+    assert_all_free(&mut world, &mut taker);
+}
+
+#[test]
+fn a_copy_that_sends_nothing_ends_a_deposit_whose_parent_has_lost_and_what_spent_it() {
+    for is_lost in [true, false] {
+        let (mut world, mut shop, other) = market();
+        let script = shop.wallet.receive(true).coin_script;
+        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+        wait(&mut world, &mut shop, 1);
+        shop.place(&mut world, send(&stranger(1).0, 100_000));
+        world.mine(1);
+        let mut copy = shop.restored(&mut world, 0);
+        world.reorganise(2, Vec::from_iter(is_lost.then_some(rival)));
+        world.base.forget_pending();
+        let mut line = Line::to([Provider::honest()]);
+        for _ in 0..12 {
+            world.mine(1);
+            copy.observe(&world, &world.shown());
+            line.run((&world, &world.shown()), &mut copy.wallet, Duration::from_secs(120), |_| {});
+        }
+        let state = if is_lost { State::Conflicted } else { State::Reorged };
+        assert_eq!([0, 1].map(|at| copy.items()[at].state), [state; 2]);
+        assert_eq!(line.count(|query| matches!(query, Query::Ancestors { .. })), 1);
+    }
+}
+
+#[test]
+fn a_payment_stays_pending_while_a_mempool_that_holds_it_refuses_its_cancellation() {
+    for is_deposit_removed in [false, true] {
+        let ((mut world, mut payer, _), (to, payee)) = (market(), stranger(1));
+        deposit(&mut world, &mut payer, 500_000);
+        let slip = payer.place(&mut world, send(&stranger(2).0, 100_000)).id;
+        payer.place(&mut world, send(&to, 200_000));
+        if is_deposit_removed {
+            fork(&mut world, &mut payer, 1, Vec::new());
+        }
+        world.replaces = false;
+        let before = payer.balance(&world).coin.pending;
+        let item = attempt(&mut world, &mut payer, Action::Cancel(slip));
+        assert_eq!((item.refusal.unwrap().of, item.paused), (RefusedPart::Cancellation, None));
+        assert_eq!(payer.balance(&world).coin.pending, before);
+        wait(&mut world, &mut payer, 1);
+        assert_eq!(world.payments_to(&payee), 1);
+    }
+}
+
+#[test]
+fn a_deposit_is_missing_once_the_mempool_that_refused_a_cancellation_has_dropped_it() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 500_000);
+    let slip = payer.place(&mut world, send(&stranger(2).0, 100_000)).id;
+    fork(&mut world, &mut payer, 1, Vec::new());
+    world.replaces = false;
+    attempt(&mut world, &mut payer, Action::Cancel(slip));
+    world.base.forget_pending();
+    wait(&mut world, &mut payer, 1);
+    assert!(payer.wallet.activity(slip).unwrap().paused.unwrap().contains("providers lack"));
+    assert_eq!(payer.balance(&world).coin.pending, Units(0));
+}

@@ -1,0 +1,55 @@
+//! Higher fees that another copy of the wallet has signed.
+
+use kestrel_wallet::Action;
+use kestrel_wallet::api::Holding;
+
+use crate::steps::{deposit, stranger, wait};
+use crate::trader::{Trader, market, sell, send};
+
+#[test]
+fn an_order_that_another_copy_has_sped_up_is_the_same_item_after_a_restore() {
+    let (to, all) = (stranger(1).0, Action::Send { to: stranger(1).0, amount: None });
+    for kind in 0..5 {
+        let (mut world, mut payer, mut other) = market();
+        let (_, offer) = other.list(&mut world, 100, 9_000);
+        payer.sync(&mut world);
+        let tokens = send(&other.wallet.receive(false).token_address, 5);
+        let actions = [send(&to, 9_000), all.clone(), tokens, Action::Take(offer), sell(5, 900)];
+        let id = payer.place(&mut world, actions[kind].clone()).id;
+        let mut copy = payer.backed_up(&world);
+        payer.place(&mut world, Action::Bump(id));
+        wait(&mut world, &mut payer, 1);
+        let before = copy.wallet.last_event();
+        assert_eq!(copy.audit(&mut world), payer.audit(&mut world));
+        let facts =
+            |it: &Trader| Vec::from_iter(it.items().iter().map(|it| (it.id, it.state, it.txid)));
+        assert_eq!(facts(&copy), facts(&payer));
+        let events = format!("{:?}", copy.wallet.events(before));
+        assert!(!events.contains("Conflicted"), "{events}");
+    }
+}
+
+#[test]
+fn a_merge_or_a_cancellation_that_another_copy_has_sped_up_is_the_same_item_after_a_restore() {
+    for kind in 0..5 {
+        let (mut world, mut payer, mut other) = market();
+        let (_, offer) = other.list(&mut world, 100, 9_000);
+        deposit(&mut world, &mut payer, 50_000);
+        let action = match kind {
+            0 => Action::Merge { asset: Holding::Coin, outputs: Vec::new() },
+            1 => send(&stranger(1).0, 9_000),
+            2 => send(&other.wallet.receive(false).token_address, 5),
+            3 => Action::Take(offer),
+            _ => sell(5, 900),
+        };
+        let id = payer.place(&mut world, action).id;
+        if kind > 0 {
+            payer.place(&mut world, Action::Cancel(id));
+        }
+        let mut copy = payer.backed_up(&world);
+        payer.place(&mut world, Action::Bump(id));
+        wait(&mut world, &mut payer, 1);
+        assert_eq!(copy.audit(&mut world), payer.audit(&mut world));
+        assert_eq!(copy.facts(), payer.facts());
+    }
+}
