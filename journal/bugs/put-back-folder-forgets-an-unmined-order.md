@@ -5,6 +5,7 @@
 - **Found by:** a model that fixed the wallet
 
 This is the rest of [put-back-folder-forgets-a-key](put-back-folder-forgets-a-key.md). An older copy of the wallet can't see the key of an order that is not yet mined, of a live quote, or of what release 7457b59 signed.
+An order whose inputs all need a time lock has no tag either, as when the issuer spends only outputs of the genesis transaction.
 The repeat of an unmined order mostly takes the same coins, and only one of the two is then mined. If it takes others, both are.
 
 In one world the lost file signed a payment with the key, and a miner or a lying provider holds it. In the other, that order never reached the node. The folder, the chain and every provider's answers are the same.
