@@ -9,8 +9,8 @@ use kestrel_network::Network;
 use kestrel_store::{Disk, Folder, replace_file};
 
 use crate::Error;
+use crate::beacon::{self, Beacon};
 use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
-use crate::platform::beacon::{self, Beacon};
 
 pub const ADDRESS_FILE: &str = "api.address";
 pub const TOKEN_FILE: &str = "api.token";

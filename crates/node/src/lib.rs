@@ -9,6 +9,7 @@
 //! The services reach the rest only through a [`Handle`], and every answer comes from one immutable [`View`].
 
 pub mod api;
+mod beacon;
 mod blocking;
 mod clock;
 mod config;
