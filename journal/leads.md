@@ -12,7 +12,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - An honest maker called a swap unsound after its taker had signed, so the taker began a paid cancellation. Both had chains of unconfirmed transactions, and 50 further orders did not repeat it.
 - A restored copy said for 20 s that a lost cancellation waited for coin, although it had some. Two deposits with a dead ancestor stayed `reorged`.
 - After a fork, a `pending` payment was in no mempool and showed no refusal.
-- A node that is held for disputed entries still gives the false figures as `last_verified`.
 - After `outcome_unknown` from making a wallet, `/words` gave the words of a wallet that other routes called missing, and a second try replaced it. No address had been given out.
 - A provider that is far behind and has lapsed is never searched again, even if it is the only one that is not pruned.
 - With one provider paused and two full nodes at 3 s a call, a start took 17 s. Two balance calls took 3.7 s just after an upgrade, on a loaded machine.

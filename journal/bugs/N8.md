@@ -9,6 +9,6 @@ The ledger hash chains each block's changes, so providers' statements say nothin
 Once for each release, a node now [compares a digest of its entries](../../docs/storage.md#comparing-entries) with the providers' before it confirms anything. A provider that ran before the release has entries of its own making.
 The digest is of a recent block, since a provider no longer has its own ledger at the release's.
 
-It costs a pass over the ledger and a call to each provider at a release's first start, and up to 10 s if providers don't answer. A provider makes at most one pass for each block. None of that has been measured at full size.
+It costs a pass over the ledger and a call to each provider at a release's first start, and the node waits until one answers. A provider makes at most one pass for each block. None of that has been measured at full size.
 
 Providers that differ and are outnumbered are ignored, which leaves [outvoted-provider-misses-false-release](outvoted-provider-misses-false-release.md).

@@ -1,13 +1,20 @@
 # later-release-leaves-providers-false: a true release at a later block corrects no provider's entries
 
-- **State:** open
-- **Test:** `crates/provider/tests/together/release.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`
+- **State:** fixed
+- **Test:** `crates/provider/tests/together/release.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`, `crates/provider/tests/together/release.rs::a_true_release_corrects_a_node_before_its_providers`, `crates/provider/tests/together/release.rs::a_provider_keeps_its_true_entries_beside_a_false_release`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release`
 - **Found by:** a model that tested the cross-check
 
 Providers and a node started from a release with the right ledger hash and one wrong entry. All then installed a true release at a later block. They went on confirming 999 KST for 777, and vouched for each other.
 Every new node, whose ledger was right, found its entries disputed and replayed the whole history. A correction at the false release's own block works.
 
-**Cause.** A start compares its own ledger with the release only by the ledger hash at the pinned block, which does not cover entries. Providers compare no digests.
+**Cause.** A start compared its own ledger with the release only by the ledger hash at the pinned block, which does not cover entries.
 
-**What is left to try.** A start has its ledger at the newest block, and the release's at an older one. It could replay the logged bundles on the release, and compare the two digests.
-Giving way to every new release is simpler, but then no provider but an archive would keep entries of its own making, on which [N8](N8.md)'s fix rests. Neither has been built.
+**Fix.** A start now replays the logged blocks on the new release, and [compares the entries](../../docs/storage.md#comparing-entries) with its own. That needs nobody's word.
+If they differ, a lite node starts from the release. A provider can't tell which release is false, and its entries may be all that warns others, so it replays the history first.
+This replaced the note `.disputed`, and the discarding of a ledger after a dispute.
+
+Giving way to every new release lost: providers with true entries would take a false release's, and vouch for them.
+
+**The cost.** The first start with a release replays the blocks up to the node's next snapshot, and makes two passes over the ledger. That has not been measured at full size.
+A node whose log lacks one of those blocks, as after a catch-up by run proofs, starts from the release although its own snapshot has more work.
+While providers replay the history, new nodes find their entries disputed. A provider that finds the pinned release false replays again at each start, until the pin is corrected.

@@ -8,7 +8,7 @@ The fix of [N8](N8.md) replayed the history only if half of the roster disputed 
 
 Any dispute that lasts for four rounds of asking now starts the replay, which ends it either way. The first three leave honest providers time to work out their digests.
 
-The cost is that liars who are as many as the honest providers in reach make a node replay the whole history, once for each release, and it confirms nothing meanwhile. It can't tell them from honest providers that expose a false release.
+The cost is that liars who are as many as the honest providers in reach make a node [replay the history](tied-digests-force-a-replay.md).
 The replay needs a provider that has the old blocks.
 
 A neighbouring test failed by chance. It checked the balances of the provider that it had forged, and the forged owner depends on the clock. It now waits for that provider's tip, and checks the node as before.

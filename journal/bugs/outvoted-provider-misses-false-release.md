@@ -1,10 +1,18 @@
 # outvoted-provider-misses-false-release: a false release passes if most providers that answer share its entries
 
-- **State:** open
-- **Test:** `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`
+- **State:** no fix possible
+- **Test:** `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`
 - **Found by:** a model that fixed N8
 
-It is what remains of [N8](N8.md). Providers that started from a false release, or lie, can outvote one that has the true entries. A node also goes on if no provider gives a digest in 10 s, and asks again.
+It is what remains of [N8](N8.md). Providers that started from a false release, or lie, can outvote one that has the true entries.
+A node also went on if no provider gave a digest in 10 s. That part is fixed: it waits for one.
 
-One honest provider against many, and one liar against many, give a node the same answers. Only a replay of the whole history tells them apart.
-Starting that for any one provider lost: one liar could then make every node download the history, and either stop them all meanwhile or leave the wrong balances shown. `--verify-release` does it for one node.
+**The two worlds.** Fourteen providers keep only recent blocks, as they may, and all have the same ledger hash. Thirteen give the node's digest, and one gives another.
+
+- In the first, the release is true and the one lies.
+- In the second, the release is false, the one is honest, and the thirteen lie or started from that release.
+
+The liars of each world do what the honest providers of the other do, so a node gets the same bytes whatever it asks. The brief wants it to go on in the first, since one bad source must not stall the network, and to refuse in the second.
+
+Where some provider has the whole history, a replay tells the worlds apart. Starting one for any single dissent lost: one liar could make every node download the history, and the node would have to stall or guess meanwhile.
+`--verify-release` does it for one node. A provider does not ask the others, so one that starts from a false release shows its balances too.

@@ -9,7 +9,4 @@ It then confirmed 999 KST for 777, and compared nothing at later starts.
 
 **Cause.** The node had kept its own ledger, whose hash agreed with the new release's. It took a true release for a true ledger. `--verify-release` ended the comparison in the same way.
 
-**Fix.** A true verdict no longer ends the [comparison](../../docs/storage.md#comparing-entries). If providers dispute the entries and the release is true, the node discards its ledger once and starts from the release.
-A note on the disk carries that decision across a crash.
-
-**The cost.** A node whose ledger was right also replays the blocks since the release, after a dispute that has already cost it a replay from the genesis.
+**Fix.** A true verdict counts only for a ledger that [matches the release](later-release-leaves-providers-false.md). Any other starts from the release anew.

@@ -1,6 +1,6 @@
 # vouched-node-falls-back-on-false-release: a node that loses its tables confirms a release that it never compared
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/provider/tests/together/release.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on`
 - **Found by:** a model that tested the cross-check
 
@@ -9,5 +9,7 @@ Then it lost its tables, fell back on the release, and confirmed 999 KST for 777
 
 **Cause.** The note `audit-PIN.vouched` is named after the release, though only the node's own entries were compared. By the code, damage while the node runs, dropped run proofs and a deep reorganisation can move it onto the release in the same way.
 
-**What is left to try.** The store must say whenever the ledger moves onto the release, and the node must then drop the note and hold its figures until it has compared again. That has not been built.
-A node with `--verify-release` finds the release false and stops.
+**Fix.** The note is now written only for a ledger that [matches the release](later-release-leaves-providers-false.md), so it holds for both.
+A ledger from the genesis earns no note and needs none. The node's hold applies to each view that rests on a release, so it takes effect at the moment of any move onto one.
+
+**The cost.** A lite node whose true ledger descends from an earlier release gives it up for a false one, and then confirms nothing until that is corrected.

@@ -20,6 +20,7 @@ use crate::api::Storage;
 use crate::driver::Errand;
 use crate::limits::{COMMAND_QUEUE, EVENT_QUEUE};
 use crate::metrics::Metrics;
+use crate::services::release::Doubt;
 use crate::view::Board;
 use crate::{Clock, Config, View};
 
@@ -48,6 +49,8 @@ pub(crate) struct Shared {
     pub release: watch::Sender<Option<kestrel_store::Release>>,
     /// The ledger was opened without the node's own newest snapshot, for lack of that release.
     pub awaits_release: AtomicBool,
+    /// What the last opening of the ledger left to settle.
+    pub doubt: watch::Sender<Doubt>,
     pub stopping: watch::Sender<bool>,
     pub metrics: Metrics,
     requests: mpsc::Sender<Request>,
@@ -106,6 +109,7 @@ impl Handle {
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
             awaits_release: AtomicBool::new(false),
+            doubt: watch::Sender::default(),
             stopping: watch::Sender::new(false),
             metrics: Metrics::default(),
             requests,

@@ -72,9 +72,10 @@ impl Node {
         services::attach(&mut setup, hooks.transport.clone())?;
         attach(&mut setup)?;
         let market = setup.market();
-        let Setup { routes, mut tasks, observers, mailboxes, source, held, .. } = setup;
+        let Setup { routes, mut tasks, observers, mailboxes, source, .. } = setup;
 
         let ledger = Ledger::open(&handle, &disk, Observers(observers))?;
+        let held = handle.0.doubt.borrow().reason();
         handle.0.board.get_or_init(|| Board::new(ledger.view())).hold(held);
         if let Some(socket) = api {
             tasks.push(Box::pin(api::serve(socket, routes, handle.clone(), folder.token()?)));

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Message, Origin, PeerId, Reason, Service};
+use kestrel_protocol::{Message, Origin, PeerId, Service};
 use kestrel_store::Disk;
 use kestrel_worker::Observer;
 use tokio::sync::{mpsc, oneshot};
@@ -27,14 +27,12 @@ pub struct Setup {
     pub(crate) mailboxes: BTreeMap<Service, fair::Sender<Mail>>,
     pub(crate) source: Option<mpsc::Sender<SourceLink>>,
     pub(crate) market: Option<Market>,
-    /// Why the node confirms nothing until a service lets it.
-    pub(crate) held: Option<Reason>,
 }
 
 impl Setup {
     pub(crate) fn new(handle: Handle, disk: Arc<dyn Disk>) -> Self {
         let (routes, tasks, observers, mailboxes, source) = Default::default();
-        Self { handle, disk, routes, tasks, observers, mailboxes, source, market: None, held: None }
+        Self { handle, disk, routes, tasks, observers, mailboxes, source, market: None }
     }
 
     /// Its views exist only once tasks and routes run.

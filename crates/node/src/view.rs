@@ -41,7 +41,7 @@ pub(crate) struct Board {
     latest: watch::Sender<(Status, LedgerView)>,
     /// The elapsed time, in microseconds, at which the driver must have run again.
     lease_end: AtomicU64,
-    /// Why the node confirms nothing even while its machine would.
+    /// Why the node confirms no ledger that rests on a release, even while its machine would.
     held: Mutex<Option<Reason>>,
 }
 
@@ -106,7 +106,13 @@ impl Board {
 
     pub fn read(&self, clock: &dyn Clock) -> View {
         let view = self.read_unheld(clock);
-        View { reason: self.held().filter(|_| view.is_synced()).unwrap_or(view.reason), ..view }
+        let doubt = self.doubt(&view.ledger).filter(|_| view.is_synced());
+        View { reason: doubt.unwrap_or(view.reason), ..view }
+    }
+
+    /// Why this ledger's entries may be false, whatever its block.
+    pub fn doubt(&self, ledger: &LedgerView) -> Option<Reason> {
+        self.held().filter(|_| ledger.rests_on_release())
     }
 
     /// The view as the machine has it.

@@ -42,7 +42,7 @@ pub use proof_notes::ProofNotes;
 pub use release::{Download, Piece, Pin, Release, Stage, Undo, UndoStep, discard_ledger};
 pub use run_log::{LoggedRun, RunLog};
 pub use scratch::Scratch;
-pub use store::{Options, Store};
+pub use store::{Comparison, Options, Store};
 pub use table::Replayed;
 pub use task::Task;
 pub use view::{LedgerView, Reader};

@@ -167,16 +167,19 @@ fn open_tables(
 }
 
 /// Every snapshot, as the shortest stack that leads to it, with the most work first. Of equally short
-/// ones, it takes one that rests on no run proof.
+/// ones, it takes one that rests on no run proof. A release never takes the place of the node's own
+/// tables that rest on none, since the same ledger hash does not make the same entries.
 fn snapshots(genesis: &Arc<Layer>, tables: &[Arc<Layer>]) -> Vec<Vec<Arc<Layer>>> {
     let mut tables: Vec<_> = std::iter::once(genesis).chain(tables).collect();
-    tables.sort_by_key(|layer| (layer.span().height(), layer.span().proven.is_some()));
+    let is_release = |layer: &Layer| layer.file_name().is_some_and(is_release_file);
+    tables.sort_by_key(|it| (it.span().height(), it.span().proven.is_some(), is_release(it)));
     let mut stacks: BTreeMap<_, Vec<Arc<Layer>>> = BTreeMap::new();
     for table in tables {
         let below =
             table.span().from.map_or(Some(&[][..]), |from| stacks.get(&from).map(Vec::as_slice));
         let Some(below) = below else { continue };
-        if stacks.get(&table.span().end()).is_none_or(|known| known.len() > below.len() + 1) {
+        let is_better = |known: &Stack| known.len() > below.len() + 1 && !is_release(table);
+        if stacks.get(&table.span().end()).is_none_or(is_better) {
             let stack = below.iter().chain([table]).cloned().collect();
             stacks.insert(table.span().end(), stack);
         }

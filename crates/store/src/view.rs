@@ -8,6 +8,7 @@ use kestrel_chain::{BlockId, Chain, Checkpoint, Header, OutPoint, Params, TxMerk
 use kestrel_ledger::{Entry, LedgerHash, Owner, Proven, Tokens, View};
 
 use crate::error::{Error, Result};
+use crate::files::is_release_file;
 use crate::layer::Layer;
 use crate::lookahead::{Lookahead, search};
 use crate::overlay::Overlay;
@@ -60,6 +61,11 @@ impl LedgerView {
     /// The lowest height from which [`LedgerView::replayed`] has every block.
     pub fn trail_start(&self) -> u32 {
         trail_start(self.layers())
+    }
+
+    /// Whether any entries may have come from a release snapshot, and not from the node's own replay.
+    pub fn rests_on_release(&self) -> bool {
+        rests_on_release(self.layers())
     }
 
     /// What the replay gave at this height. `None` above the view's block, and for the blocks under
@@ -234,6 +240,12 @@ pub(crate) fn trail_start(layers: &[Arc<Layer>]) -> u32 {
         layer.span().from.is_none_or(|(from, _)| from.height + 1 < layer.trail_start())
     };
     layers.iter().rfind(has_gap_below).unwrap_or(&layers[0]).trail_start()
+}
+
+pub(crate) fn rests_on_release(layers: &[Arc<Layer>]) -> bool {
+    let genesis = layers[0].table().header_heights().start;
+    u64::from(trail_start(layers)) > genesis + 1
+        || layers[0].file_name().is_some_and(is_release_file)
 }
 
 pub(crate) fn replayed(layers: &[Arc<Layer>], height: u32) -> Result<Option<Replayed>> {

@@ -151,10 +151,8 @@ async fn balances(
     Ok(if view.is_synced() {
         Json(ConfirmedBalances { condition, figures }).into_response()
     } else {
-        (
-            StatusCode::SERVICE_UNAVAILABLE,
-            Json(UnconfirmedBalances { condition, last_verified: Some(figures) }),
-        )
+        let last_verified = handle.board().doubt(&view.ledger).is_none().then_some(figures);
+        (StatusCode::SERVICE_UNAVAILABLE, Json(UnconfirmedBalances { condition, last_verified }))
             .into_response()
     })
 }

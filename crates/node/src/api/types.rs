@@ -166,7 +166,7 @@ pub struct UnconfirmedBalances {
     #[serde(flatten)]
     pub condition: Condition,
     /// True at their block, which may be old or on an abandoned fork. Do not act on them.
-    /// Absent if the stored ledger is damaged.
+    /// Absent if the stored ledger is damaged, or its entries are still in doubt.
     pub last_verified: Option<Figures>,
 }
 

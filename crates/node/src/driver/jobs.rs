@@ -60,9 +60,6 @@ impl Ledger {
         let (config, network) = (handle.config(), handle.network());
         let limits = if config.threads == 0 { Limits::lean() } else { Limits::roomy() };
         let options = Options { limits, ..store_options(network) };
-        if let Some(pin) = options.pin {
-            crate::services::release::leave_disputed_ledger(&**disk, pin)?;
-        }
         if let (Some(pin), Some(shipped)) = (options.pin, &config.snapshot)
             && !config.is_archive()
             && let Err(error) =
@@ -75,12 +72,16 @@ impl Ledger {
         if config.provider_key.is_some() {
             store.drop_proven(0)?;
         }
+        let log = BundleLog::open(disk.clone(), config.history.bytes)?;
+        let doubt = crate::services::release::judge(handle, &**disk, &mut store, &log)?;
+        handle.0.doubt.send_replace(doubt);
+        // After a reload, the hold must be in place before the machine confirms anything.
+        handle.0.board.get().inspect(|board| board.hold(doubt.reason()));
         handle.0.awaits_release.store(store.awaits_release(), Ordering::Relaxed);
         handle.0.release.send_replace(store.release());
         let resumed =
             Resumed { block: store.view().block().into(), ledger_hash: store.ledger_hash() };
         handle.0.storage.send_modify(|storage| storage.resumed = Some(resumed));
-        let log = BundleLog::open(disk.clone(), config.history.bytes)?;
         let runs = RunLog::open(disk.clone())?;
         let runs = Runs::new(runs, network.mark, config.replays_proofs());
         let (worker, resume) = Worker::open_with(

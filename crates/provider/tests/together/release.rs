@@ -15,7 +15,7 @@ use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_traffic::{Payment, World};
 use kestrel_wallet::api::Units;
 
-use crate::bench::{Bench, LOAD, eventually, listed, maintainer, rpc, status};
+use crate::bench::{Bench, LOAD, call, eventually, listed, maintainer, rpc, status};
 use crate::roster::publish;
 use crate::trader::Trader;
 
@@ -385,7 +385,6 @@ fn a_disputed_ledger_from_an_earlier_release_gives_way_to_a_reproduced_one() {
 }
 
 #[test]
-#[should_panic(expected = "open bug later-release-leaves-providers-false")]
 fn a_true_release_at_a_later_block_corrects_a_providers_entries() {
     let mut bench = Bench::new(2);
     let honest = bench.provider(1);
@@ -395,12 +394,120 @@ fn a_true_release_at_a_later_block_corrects_a_providers_entries() {
     drop(odd);
 
     let later = pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]);
-    let entries = confirmed_entries(&bench, &provider_from(&bench, later));
-    assert_eq!(entries, truth, "open bug later-release-leaves-providers-false");
+    for _ in 0..2 {
+        assert_eq!(confirmed_entries(&bench, &provider_from(&bench, later.clone())), truth);
+    }
 }
 
 #[test]
-#[should_panic(expected = "open bug vouched-node-falls-back-on-false-release")]
+fn a_true_release_corrects_a_node_before_its_providers() {
+    let mut bench = Bench::new(1);
+    let truth = confirmed_entries(
+        &bench,
+        &bench.provider_with(0, bench.config("first"), rpc(&bench.base), bench.hooks()),
+    );
+    let _odd = provider_with_other_entries(&mut bench);
+    expect_own_snapshot(&bench.node("trader"));
+
+    let snapshot = Some(pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]));
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    assert_eq!(confirmed_entries(&bench, &node), truth);
+}
+
+#[test]
+fn a_provider_keeps_its_true_entries_beside_a_false_release() {
+    let mut bench = Bench::new(2);
+    let first = pin_release(&mut bench, false);
+    let provider = provider_from(&bench, first);
+    let truth = confirmed_entries(&bench, &provider);
+    expect_own_snapshot(&provider);
+    bench.stop(provider);
+
+    let later = pin_release_at(&mut bench, RELEASE_HEIGHT + 10, true, &[]);
+    assert_eq!(confirmed_entries(&bench, &provider_from(&bench, later)), truth);
+}
+
+#[test]
+fn a_node_that_matches_the_next_release_goes_on_from_its_own_snapshot() {
+    let mut bench = Bench::new(1);
+    let _provider = archive(&bench);
+    let snapshot = Some(pin_release(&mut bench, false));
+    let config = Config { snapshot, run_proofs: false, ..bench.config("trader") };
+    expect_own_snapshot(&Node::start(config.clone(), bench.hooks()).unwrap());
+
+    pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]);
+    let node =
+        Node::start(Config { network: bench.network.clone().into(), ..config }, bench.hooks())
+            .unwrap();
+    assert_eq!(status(&node).storage.resumed.unwrap().block.height, 100);
+    bench.expect_current(&node);
+}
+
+#[test]
+fn a_node_whose_entries_are_in_doubt_gives_no_last_verified_figures() {
+    let mut bench = Bench::new(1);
+    let _provider = archive(&bench);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    eventually(|| {
+        let (status, body) = call(&node, &bench.balances_path(), &[]);
+        assert!(status == 503 && body["last_verified"].is_null(), "{body}");
+        (body["code"] == "ledger_mismatch").then_some(()).ok_or(body.to_string())
+    });
+}
+
+/// Loses every call for a digest.
+struct Unheard;
+
+impl Tap for Unheard {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Command(Command::Answer { body, .. }) = &mut input {
+            body.take_if(|body| body.len() == 32);
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_node_confirms_no_release_until_a_provider_has_given_a_digest() {
+    let mut bench = Bench::new(1);
+    let hooks = Hooks { tap: Box::new(Unheard), ..bench.hooks() };
+    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    eventually(|| {
+        (node.handle().view().block() == bench.tip()).then_some(()).ok_or("behind".into())
+    });
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!node.handle().view().is_synced());
+}
+
+#[test]
+fn a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard() {
+    let mut bench = Bench::new(3);
+    // Nobody has the first blocks, so the replay can't end by itself.
+    let start = |bench: &Bench, number: u8, snapshot: &PathBuf| {
+        let config =
+            Config { snapshot: Some(snapshot.clone()), ..bench.config(&format!("p{number}")) };
+        let hooks = Hooks { tap: Box::new(Pruned(12)), ..bench.hooks() };
+        let provider = bench.provider_with(number, config, rpc(&bench.base), hooks);
+        confirmed_entries(bench, &provider);
+        provider
+    };
+    let forged = pin_release(&mut bench, true);
+    let _odd = start(&bench, 0, &forged);
+    let snapshot = pin_release(&mut bench, false);
+    let _first = start(&bench, 1, &snapshot);
+    let config = Config { snapshot: Some(snapshot.clone()), ..bench.config("trader") };
+    let node = Node::start(config, bench.hooks()).unwrap();
+    let replay = bench.config("trader").folder.join("audit");
+    eventually(|| replay.exists().then_some(()).ok_or("no replay yet".into()));
+    let _second = start(&bench, 2, &snapshot);
+    bench.expect_current(&node);
+    eventually(|| (!replay.exists()).then_some(()).ok_or("it is still replaying".into()));
+}
+
+#[test]
 fn a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on() {
     let mut bench = Bench::new(1);
     let provider = archive(&bench);
@@ -408,9 +515,10 @@ fn a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on() {
     expect_own_snapshot(&bench.node("trader"));
     let snapshot = Some(pin_release(&mut bench, true));
     let config = Config { snapshot, ..bench.config("trader") };
-    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
     let node = Node::start(config.clone(), bench.hooks()).unwrap();
-    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
+    assert_eq!(confirmed_entries(&bench, &node), truth);
+    // This is time enough for the provider to vouch for those entries.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     drop(node);
 
     let files = std::fs::read_dir(&config.folder).unwrap().map(|file| file.unwrap().path());
@@ -420,23 +528,31 @@ fn a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on() {
     let is_settled = || node.handle().is_stopping() || node.handle().view().is_synced();
     eventually(|| is_settled().then_some(()).ok_or("it has not settled".into()));
     let is_right = node.handle().is_stopping() || confirmed_entries(&bench, &node) == truth;
-    assert!(is_right, "open bug vouched-node-falls-back-on-false-release");
+    assert!(is_right);
 }
 
 #[test]
 fn an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given() {
-    let mut bench = Bench::new(1);
-    let shipped = pin_release(&mut bench, false);
-    let config =
-        Config { history: everything(), snapshot: Some(shipped.clone()), ..bench.config("p0") };
-    let archive = bench.provider_with(0, config, rpc(&bench.base), bench.hooks());
-    expect_whole(&bench, "p0", &std::fs::read(shipped).unwrap());
-    bench.expect_current(&archive);
+    for is_on_earlier_release in [false, true] {
+        let mut bench = Bench::new(1);
+        if is_on_earlier_release {
+            let earlier = pin_release_at(&mut bench, RELEASE_HEIGHT - 10, false, &[]);
+            pin(&bench)
+                .install(&earlier, &Folder::open(bench.config("p0").folder).unwrap())
+                .unwrap();
+        }
+        let shipped = pin_release(&mut bench, false);
+        let config =
+            Config { history: everything(), snapshot: Some(shipped.clone()), ..bench.config("p0") };
+        let archive = bench.provider_with(0, config, rpc(&bench.base), bench.hooks());
+        expect_whole(&bench, "p0", &std::fs::read(shipped).unwrap());
+        bench.expect_current(&archive);
 
-    let reader =
-        eventually(|| archive.handle().reader().ok_or("the ledger is being reopened".into()));
-    let mut after_genesis = bench.base.client().blocks(2).unwrap().into_iter();
-    assert!(after_genesis.all(|block| reader.bundle(block.id).is_some()));
+        let reader =
+            eventually(|| archive.handle().reader().ok_or("the ledger is being reopened".into()));
+        let mut after_genesis = bench.base.client().blocks(2).unwrap().into_iter();
+        assert!(after_genesis.all(|block| reader.bundle(block.id).is_some()));
+    }
 }
 
 /// Spoils every long answer, and counts them.

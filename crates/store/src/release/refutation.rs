@@ -11,7 +11,7 @@ use crate::disk::{Disk, discard};
 use crate::error::{During, Result};
 use crate::files::{Files, is_release_file, snapshot_height};
 use crate::layer::Layer;
-use crate::view::{holds_block, replayed, trail_start};
+use crate::view::{holds_block, replayed, rests_on_release, trail_start};
 
 /// Tables that no ledger may stand on.
 pub struct Refutation {
@@ -109,10 +109,7 @@ fn remove_all<'a>(disk: &dyn Disk, names: impl Iterator<Item = &'a str>) -> Resu
 }
 
 pub fn is_first_hand(stack: &[Arc<Layer>]) -> bool {
-    let genesis = stack[0].table().header_heights().start;
-    u64::from(trail_start(stack)) <= genesis + 1
-        && !stack[0].file_name().is_some_and(is_release_file)
-        && stack.last().is_some_and(|top| top.span().proven.is_none())
+    !rests_on_release(stack) && stack.last().is_some_and(|top| top.span().proven.is_none())
 }
 
 fn is_among(layer: &Arc<Layer>, layers: &[Arc<Layer>]) -> bool {

@@ -1,5 +1,6 @@
 //! The ledger's one writer.
 
+mod comparison;
 mod rollback;
 mod upkeep;
 
@@ -9,6 +10,8 @@ use std::sync::Arc;
 
 use kestrel_chain::{BlockId, Chain, Checkpoint, OutPoint, Params, Txid};
 use kestrel_ledger::{Delta, Genesis, LedgerHash, Tokens};
+
+pub use comparison::Comparison;
 
 use crate::disk::Disk;
 use crate::error::{Error, Result};
@@ -88,13 +91,27 @@ impl Store {
         let first =
             Layer::of_block(span, Replayed::plain(ledger), Changes::new(&created, |_| None));
         let files = Arc::new(Files::new(disk, pin));
-        let mut store = Store {
+        let mut store =
+            Store::empty(files, params, limits, genesis.supply(), merge_in_memory(&[first])?);
+        store.resume(&BTreeSet::new(), |_| true)?;
+        Ok(store)
+    }
+
+    /// It has no tip yet.
+    fn empty(
+        files: Arc<Files>,
+        params: Params,
+        limits: Limits,
+        supply: Tokens,
+        genesis: Arc<Layer>,
+    ) -> Store {
+        Store {
             rows: Scratch::new(files.clone()),
             files,
             params,
             limits,
-            supply: genesis.supply(),
-            genesis: merge_in_memory(&[first])?,
+            supply,
+            genesis,
             release: None,
             on_release: false,
             awaits_release: false,
@@ -106,9 +123,7 @@ impl Store {
             abandoned: Vec::new(),
             retry_in: 0,
             burst_blocks: 0,
-        };
-        store.resume(&BTreeSet::new(), |_| true)?;
-        Ok(store)
+        }
     }
 
     /// The ledger at the last applied block.

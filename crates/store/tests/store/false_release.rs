@@ -2,7 +2,7 @@
 
 use kestrel_chain::Chain;
 use kestrel_ledger::Tokens;
-use kestrel_store::{Disk, MemoryDisk, Pin, Store, replace_file};
+use kestrel_store::{Comparison, Disk, MemoryDisk, Pin, Store, replace_file};
 
 use crate::world::{SMALL, World, names, release_of};
 
@@ -140,6 +140,87 @@ fn a_ledger_that_was_replayed_from_the_genesis_outranks_a_false_release() {
     let store = world.open(&disk);
     assert_eq!(store.chain(), &main);
     world.check(store.view()).unwrap();
+}
+
+#[test]
+fn a_release_does_not_replace_the_nodes_own_snapshot_at_its_block() {
+    let ((mut world, main), disk) = (world(), MemoryDisk::new());
+    let mut store = world.open(&disk);
+    while store.chain().height() < 20 {
+        commit_next(&world, &mut store, &main, None);
+    }
+    assert!(store.snapshots().contains(&main.ancestor(10).unwrap().id()));
+    let truth = store.view().digest().unwrap();
+    drop(store);
+    ship_false(&mut world, &main, Flaw::InEntries, &disk);
+    assert_eq!(world.open(&disk).view().digest().unwrap(), truth);
+}
+
+#[test]
+fn logged_blocks_show_whether_a_ledger_matches_a_later_release() {
+    // By block 80 the node's own tables have absorbed both releases' blocks.
+    for (own, later) in [(20, 13), (20, 15), (20, 20), (80, 13)] {
+        for (is_false, is_logged) in [(false, true), (true, true), (true, false)] {
+            let ((mut world, main), disk) = (world(), MemoryDisk::new());
+            match is_false {
+                true => ship_false(&mut world, &main, Flaw::InEntries, &disk),
+                false => world.ship(main.ancestor(10).unwrap(), &disk),
+            };
+            let mut store = world.open(&disk);
+            while store.chain().height() < own {
+                commit_next(&world, &mut store, &main, None);
+            }
+            drop(store);
+            let compare = |world: &World, store: &mut Store| {
+                let delta = |block: &Chain| (*world.block(block.id()).delta).clone();
+                store.compare_with_release(|_, block| Ok(is_logged.then(|| delta(block)))).unwrap()
+            };
+            assert_eq!(compare(&world, &mut world.open(&disk)), Some(Comparison::Same));
+
+            world.ship(main.ancestor(later).unwrap(), &disk);
+            let mut store = world.open(&disk);
+            let needs_log = !store.snapshots().iter().any(|block| block.height == later);
+            let expected = match is_false {
+                false => Comparison::Same,
+                true if needs_log && !is_logged => Comparison::Unknown,
+                true => Comparison::Different,
+            };
+            assert_eq!(compare(&world, &mut store), Some(expected), "{own}, {later}, {is_logged}");
+            assert_eq!(world.open(&disk).chain().height(), own);
+
+            store.give_way_to_release().unwrap();
+            assert_eq!(world.open(&disk).chain().height(), later);
+            world.follow(&mut store, &main);
+            world.check(store.view()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_fault_while_a_ledger_gives_way_leaves_none_of_it_on_the_release() {
+    let ((mut world, main), disk) = (world(), MemoryDisk::new());
+    ship_false(&mut world, &main, Flaw::InEntries, &disk);
+    let mut store = world.open(&disk);
+    while store.chain().height() < 25 {
+        commit_next(&world, &mut store, &main, None);
+    }
+    drop(store);
+    world.ship(main.ancestor(15).unwrap(), &disk);
+    for cut in 0.. {
+        let disk = disk.fork();
+        let mut store = world.open(&disk);
+        disk.fail_after(cut);
+        let is_done = store.give_way_to_release().is_ok();
+        disk.lose_power(cut);
+        let mut store = world.open(&disk);
+        match store.compare_with_release(|_, _| Ok(None)).unwrap() {
+            Some(Comparison::Same) => world.check(store.view()).unwrap(),
+            _ => assert!(!is_done, "cut at {cut}"),
+        }
+        if is_done {
+            break;
+        }
+    }
 }
 
 #[test]

@@ -6,16 +6,14 @@ use std::sync::{Arc, OnceLock};
 use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_network::Network;
-use kestrel_protocol::{HistoryPolicy, Reason};
+use kestrel_protocol::HistoryPolicy;
 use kestrel_store::{Disk, LedgerView, Limits, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_worker::Observer;
-use tokio::sync::Notify;
 
-use super::verdict::{self, Verdict};
-use super::{machine_is_synced, vouch};
+use super::machine_is_synced;
 use crate::limits::{AUDIT_BUNDLE_BYTES, AUDIT_POLL, SNAPSHOT_RETRY};
 use crate::services::roster;
-use crate::{Config, Error, Handle, Hooks, Node, Setup, Transport, View, blocking, store_options};
+use crate::{Config, Error, Handle, Hooks, Node, Transport, View, blocking, store_options};
 
 const REBUILT_FILE: &str = "rebuilt.snapshot";
 
@@ -141,114 +139,42 @@ impl Observer for Builder {
     fn rewound(&mut self, _: &LedgerView) {}
 }
 
-/// Refuses to start on a snapshot that was found false, and otherwise audits it if the owner asks
-/// for that, or providers dispute its entries.
-pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>, pin: Pin) -> Result<(), Error> {
-    let (handle, disk) = (setup.handle(), setup.disk());
-    let (is_reproduced, is_due) = match Verdict::read(&*disk, pin)? {
-        Some(Verdict::False { found }) => return Err(Error::FalseRelease { pin, found }),
-        Some(Verdict::True) => (true, false),
-        Some(Verdict::Damaged) => (false, true),
-        None => (false, handle.config().verify_release),
-    };
-    let compares = handle.config().provider_key.is_none() && !verdict::is_vouched(&*disk, pin);
-    setup.held = compares.then_some(Reason::AwaitingProviders);
-    setup.spawn(async move {
-        let disputed = Notify::new();
-        let audit = async {
-            let replay = in_background(&handle, disk.clone(), transport, pin);
-            if !is_due {
-                disputed.notified().await;
-                return is_reproduced || replay.await;
-            }
-            let is_true = replay.await;
-            if is_true {
-                disputed.notified().await;
-            }
-            is_true
-        };
-        let compare = async {
-            if compares {
-                vouch::compare(&handle, disk.clone(), pin, || disputed.notify_one()).await;
-            }
-            std::future::pending().await
-        };
-        let is_true = tokio::select! {
-            is_true = audit => is_true,
-            never = compare => never,
-        };
-        if is_true {
-            start_from_release(&handle, disk, pin).await;
-        }
-        handle.board().hold((!is_true).then_some(Reason::LedgerMismatch));
-    });
-    Ok(())
-}
-
-/// A true release says nothing of a disputed ledger, which may descend from an earlier one.
-async fn start_from_release(handle: &Handle, disk: Arc<dyn Disk>, pin: Pin) {
-    let is_done = || {
-        let disk = disk.clone();
-        blocking(move || verdict::is_vouched(&*disk, pin))
-    };
-    if is_done().await {
-        return;
-    }
-    handle.board().hold(Some(Reason::LedgerMismatch));
-    let note = || {
-        let disk = disk.clone();
-        blocking(move || verdict::note_disputed(&*disk, pin))
-    };
-    while let Err(error) = note().await {
-        tracing::warn!(%error, "cannot note that the ledger is disputed; it will be tried again");
-        tokio::time::sleep(SNAPSHOT_RETRY).await;
-    }
-    handle.reload().await;
-    while !is_done().await {
-        tokio::time::sleep(AUDIT_POLL).await;
-    }
-}
-
-/// Says whether the release is true.
-async fn in_background(
+/// Replays the history beside a running node, and gives the pin that it led to. It gives up once
+/// `is_needless` is ready.
+pub(super) async fn in_background(
     handle: &Handle,
-    disk: Arc<dyn Disk>,
-    transport: Arc<dyn Transport>,
+    transport: &Arc<dyn Transport>,
     pin: Pin,
-) -> bool {
+    is_needless: impl Future<Output = ()>,
+) -> Option<Pin> {
     let folder = handle.config().folder.join("audit");
     let block = handle.network().release.expect("only a release is audited").block;
-    let found = loop {
-        // Getting ready to trade comes first, and nothing rests on a release that is off the chain.
-        machine_is_synced(handle, |view| view.ledger.contains(block).unwrap_or(true)).await;
-        let hooks = Hooks {
-            transport: transport.clone(),
-            clock: handle.0.clock.clone(),
-            ..Hooks::default()
-        };
-        let outcome = replay(handle, &folder, (block, pin), hooks).await;
-        let finished = folder.clone();
-        let _ = blocking(|| std::fs::remove_dir_all(finished)).await;
-        match outcome {
-            Ok(found) => break found,
-            Err(error) => {
-                tracing::warn!(%error, "the check of the release snapshot will start again")
-            }
-        }
-        tokio::time::sleep(SNAPSHOT_RETRY).await;
+    let clear = || {
+        let folder = folder.clone();
+        blocking(|| _ = std::fs::remove_dir_all(folder))
     };
-    let save = move || Verdict::save(&*disk, pin, found);
-    if let Err(error) = blocking(save).await {
-        tracing::warn!(%error, "cannot record the check of the release snapshot");
-    }
-    if found == pin {
-        tracing::info!(%pin, "the release snapshot was reproduced from the genesis");
-    } else {
-        // Every balance rests on it.
-        tracing::error!("{}", Error::FalseRelease { pin, found });
-        handle.stop();
-    }
-    found == pin
+    let tries = async {
+        loop {
+            // Getting ready to trade comes first, and nothing rests on a release that is off the chain.
+            machine_is_synced(handle, |view| view.ledger.contains(block).unwrap_or(true)).await;
+            let (transport, clock) = (transport.clone(), handle.0.clock.clone());
+            let hooks = Hooks { transport, clock, ..Hooks::default() };
+            match replay(handle, &folder, (block, pin), hooks).await {
+                Ok(found) => return found,
+                Err(error) => {
+                    tracing::warn!(%error, "the check of the release snapshot will start again")
+                }
+            }
+            clear().await;
+            tokio::time::sleep(SNAPSHOT_RETRY).await;
+        }
+    };
+    let found = tokio::select! {
+        found = tries => Some(found),
+        () = is_needless => None,
+    };
+    clear().await;
+    found
 }
 
 async fn replay(

@@ -22,7 +22,9 @@ pub async fn keep_whole(handle: Handle, disk: Arc<dyn Disk>, release: Release) {
     let (pin, mut held) = (Pin(release.hash), handle.0.release.subscribe());
     while held.wait_for(Option::is_none).await.is_ok() {
         let is_urgent = handle.0.awaits_release.load(Ordering::Relaxed);
-        if handle.config().is_archive() && !is_urgent {
+        // An archive that moved onto the release would never get the blocks in between.
+        let is_logged = || handle.reader().is_some_and(|it| it.bundle(release.block).is_some());
+        if handle.config().is_archive() && !(is_urgent && is_logged()) {
             handle.wait_for(|view| view.block().height >= release.block.height).await;
         }
         if !reinstall(&handle, pin).await {

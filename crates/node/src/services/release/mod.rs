@@ -3,6 +3,7 @@
 
 pub mod audit;
 mod fetch;
+mod trust;
 mod undo;
 mod verdict;
 mod vouch;
@@ -17,7 +18,7 @@ use tokio::sync::mpsc;
 use crate::limits::{DIGEST_CALLS, SNAPSHOT_PATIENCE};
 use crate::{Call, Error, Handle, Mail, Mailbox, Setup, Transport, View, blocking};
 
-pub use verdict::leave_disputed_ledger;
+pub use trust::{Doubt, judge};
 
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     let handle = setup.handle();
@@ -32,7 +33,7 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     let Some(release) = handle.network().release else { return Ok(()) };
     setup.spawn(undo::keep_ready(handle.clone(), setup.disk()));
     setup.spawn(fetch::keep_whole(handle, setup.disk(), release));
-    audit::attach(setup, transport, Pin(release.hash))
+    trust::attach(setup, transport, Pin(release.hash))
 }
 
 /// The last applied block's height. `None` while the ledger is being reopened.

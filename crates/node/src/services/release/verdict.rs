@@ -9,13 +9,41 @@ use crate::Error;
 const PREFIX: &str = "audit-";
 /// Holds the pin that the replay gave, and on a second line the BLAKE3 hash of the first. Releases up to 7457b59 wrote only the first.
 const VERDICT_SUFFIX: &str = ".verdict";
-/// An empty file, which says that the ledger no longer descends from that release.
-const CLEARED_SUFFIX: &str = ".cleared";
-/// An empty file, which says that most providers had the node's entries while that release was pinned,
-/// or that the ledger has started anew from that release after it was reproduced.
-const VOUCHED_SUFFIX: &str = ".vouched";
-/// An empty file, which says that the release was reproduced while providers disputed the node's entries.
-const DISPUTED_SUFFIX: &str = ".disputed";
+
+/// An empty file, whose name says something of a release.
+#[derive(Clone, Copy)]
+pub enum Note {
+    /// The ledger no longer descends from that false release.
+    Cleared,
+    /// The ledger has the entries that the release leads to.
+    Matched,
+    /// Most providers had those entries too.
+    Vouched,
+}
+
+impl Note {
+    pub fn exists(self, disk: &dyn Disk, pin: Pin) -> bool {
+        disk.map(&file_name(pin, self.suffix())).is_ok()
+    }
+
+    /// A note that is lost costs only the same check at the next start.
+    pub fn save(self, disk: &dyn Disk, pin: Pin) {
+        let name = file_name(pin, self.suffix());
+        if !self.exists(disk, pin)
+            && let Err(error) = disk.create(&name)
+        {
+            tracing::warn!(%error, name, "cannot note a check of the release snapshot");
+        }
+    }
+
+    fn suffix(self) -> &'static str {
+        match self {
+            Note::Cleared => ".cleared",
+            Note::Matched => ".matched",
+            Note::Vouched => ".vouched",
+        }
+    }
+}
 
 pub enum Verdict {
     True,
@@ -61,38 +89,15 @@ pub fn leave_false_releases(disk: &dyn Disk, pinned: Option<Pin>) -> Result<(), 
     let notes = || files.iter().filter_map(|file| Pin::in_name(&file.name, PREFIX));
     for (pin, _) in notes().filter(|&(pin, suffix)| suffix == VERDICT_SUFFIX && Some(pin) != pinned)
     {
-        if !notes().any(|note| note == (pin, CLEARED_SUFFIX))
+        if !notes().any(|note| note == (pin, Note::Cleared.suffix()))
             && !matches!(Verdict::read(disk, pin)?, Some(Verdict::True))
         {
             tracing::warn!(%pin, "discarding the ledger, which may descend from a false release");
             discard_ledger(disk, pinned)?;
-            disk.create(&file_name(pin, CLEARED_SUFFIX)).map_err(failed)?;
+            disk.create(&file_name(pin, Note::Cleared.suffix())).map_err(failed)?;
         }
     }
     Ok(())
-}
-
-/// Discards a disputed ledger once, in favour of the reproduced release. The store must be closed.
-pub fn leave_disputed_ledger(disk: &dyn Disk, pin: Pin) -> Result<(), Error> {
-    if disk.map(&file_name(pin, DISPUTED_SUFFIX)).is_ok() && !is_vouched(disk, pin) {
-        tracing::warn!(%pin, "discarding the disputed ledger, to start from the reproduced release");
-        discard_ledger(disk, Some(pin))?;
-        note_vouched(disk, pin)
-            .map_err(|cause| Error::service(format!("cannot leave a disputed ledger: {cause}")))?;
-    }
-    Ok(())
-}
-
-pub fn note_disputed(disk: &dyn Disk, pin: Pin) -> io::Result<()> {
-    disk.create(&file_name(pin, DISPUTED_SUFFIX)).map(drop)
-}
-
-pub fn is_vouched(disk: &dyn Disk, pin: Pin) -> bool {
-    disk.map(&file_name(pin, VOUCHED_SUFFIX)).is_ok()
-}
-
-pub fn note_vouched(disk: &dyn Disk, pin: Pin) -> io::Result<()> {
-    disk.create(&file_name(pin, VOUCHED_SUFFIX)).map(drop)
 }
 
 fn file_name(pin: Pin, suffix: &str) -> String {

@@ -12,10 +12,10 @@ use futures_util::stream::FuturesUnordered;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{Callee, Reason, Service, Standing};
 use kestrel_store::{Disk, LedgerView, Pin};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::verdict;
+use super::verdict::Note;
 use crate::limits::{DIGEST_PATIENCE, DIGEST_PAUSES, DISPUTED_DIGESTS, KEPT_DIGESTS};
 use crate::{Call, Handle, blocking};
 
@@ -56,8 +56,10 @@ struct Votes(BTreeMap<[u8; 32], bool>);
 enum Finding {
     /// Most of the roster agree.
     Vouched,
-    /// More agree than differ, or nobody has answered.
+    /// More agree than differ.
     Unopposed,
+    /// Nobody has answered.
+    Unheard,
     /// At least as many differ as agree.
     Disputed,
 }
@@ -67,14 +69,16 @@ impl Votes {
         let count = |vote| roster.iter().filter(|key| self.0.get(*key) == Some(&vote)).count();
         match (count(true), count(false)) {
             (agree, _) if 2 * agree > roster.len() => Finding::Vouched,
-            (agree, differ) if differ == 0 || agree > differ => Finding::Unopposed,
+            (0, 0) => Finding::Unheard,
+            (agree, differ) if agree > differ => Finding::Unopposed,
             _ => Finding::Disputed,
         }
     }
 
     /// Asks the providers that are up to date. It gives nothing if the node's own ledger is damaged.
     async fn gather(&mut self, handle: &Handle) -> Option<Finding> {
-        let ledger = super::machine_is_synced(handle, |_| true).await.ledger;
+        let ledger =
+            super::machine_is_synced(handle, |it| it.ledger.rests_on_release()).await.ledger;
         let (report, hash) = (handle.report().await?, ledger.ledger_hash());
         let roster: Vec<_> = report.roster.providers.iter().map(|it| it.key.0.to_bytes()).collect();
         let current = report.providers.iter().filter(|it| it.standing == Standing::Current);
@@ -97,32 +101,39 @@ impl Votes {
     }
 }
 
-/// Holds the node's figures back while providers dispute its entries, and calls `settle` if only a
-/// replay can end that. It returns once most of the roster have vouched for them.
-pub async fn compare(handle: &Handle, disk: Arc<dyn Disk>, pin: Pin, settle: impl Fn()) {
+/// Holds the node's figures back unless more providers vouch for its entries than dispute them.
+/// `is_disputed` says when only a replay can end that. It returns once most of the roster have vouched.
+pub async fn compare(
+    handle: &Handle,
+    disk: Arc<dyn Disk>,
+    pin: Pin,
+    is_disputed: &watch::Sender<bool>,
+) {
     let (mut votes, mut pause) = (Votes::default(), *DIGEST_PAUSES.start());
     let mut disputes = 0;
     loop {
         match votes.gather(handle).await {
-            None => {}
-            Some(Finding::Vouched) => break,
-            Some(Finding::Unopposed) => handle.board().hold(None),
+            None | Some(Finding::Unheard) => {}
             Some(Finding::Disputed) => {
                 tracing::error!(%pin, "providers have other entries than this node, so the release snapshot may be false");
                 handle.board().hold(Some(Reason::LedgerMismatch));
                 disputes += 1;
-                if disputes == DISPUTED_DIGESTS {
-                    settle();
+                is_disputed.send_replace(disputes >= DISPUTED_DIGESTS);
+            }
+            Some(finding) => {
+                handle.board().hold(None);
+                is_disputed.send_replace(false);
+                if finding == Finding::Vouched {
+                    break;
                 }
             }
         }
         sleep(pause).await;
         pause = (2 * pause).min(*DIGEST_PAUSES.end());
     }
-    handle.board().hold(None);
-    if let Err(error) = blocking(move || verdict::note_vouched(&*disk, pin)).await {
-        tracing::warn!(%error, "cannot note that the providers vouch for the release snapshot");
-    }
+    // The votes were on the node's ledger, and hold for the release only if that matches it.
+    blocking(move || Note::Matched.exists(&*disk, pin).then(|| Note::Vouched.save(&*disk, pin)))
+        .await;
 }
 
 #[cfg(test)]
@@ -133,7 +144,8 @@ mod tests {
     fn one_liar_stops_no_node_that_hears_two_others_and_starts_no_replay() {
         let roster: Vec<_> = (0..14).map(|number| [number; 32]).collect();
         for (agree, differ, finding) in [
-            (0, 0, Finding::Unopposed),
+            (0, 0, Finding::Unheard),
+            (1, 0, Finding::Unopposed),
             (2, 1, Finding::Unopposed),
             (8, 6, Finding::Vouched),
             (0, 1, Finding::Disputed),
