@@ -18,7 +18,7 @@
 
 use bitcoin::psbt::raw::ProprietaryKey;
 use bitcoin::sighash::SighashCache;
-use bitcoin::{Psbt, Transaction, TxOut};
+use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
 use kestrel_ledger::{Tokens, View};
 
 use crate::activity::{Negotiation, Role};
@@ -148,17 +148,32 @@ impl Wallet {
         Ok(own.collect())
     }
 
-    fn sign_proposal(
-        &mut self,
+    /// As the taker: the unconfirmed outputs that it would bring to a swap around this share, or to
+    /// another version of an `earlier` one. A maker refuses the swap if providers lack any of them.
+    pub fn unconfirmed_inputs(
+        &self,
         ledger: &dyn Ledger,
-        (time, key, item): (u64, Option<&str>, Item),
-        terms: Terms,
+        earlier: Option<u64>,
         theirs: &Share,
         fees: FeeLimit,
-    ) -> Result<(u64, Psbt), Error> {
-        let least = terms.net()?;
-        let rate = self.fee_rate(fees.rate)?;
-        self.ready_to_sign(ledger)?;
+    ) -> Result<Vec<(OutPoint, TxOut)>, Error> {
+        let (terms, rate) = (theirs.terms.mirrored(), self.fee_rate(fees.rate)?);
+        let (mut draft, coin) = self.draft_proposal(ledger, earlier, terms, theirs, rate)?;
+        self.fund_coin(&mut draft, coin, 0, Fee::at(rate))?;
+        let inputs = draft.inputs.into_iter().map(|(input, from)| (input.previous_output, from));
+        let is_unconfirmed = |at: &OutPoint| self.graph.open.contains(&at.txid);
+        Ok(inputs.filter(|(at, _)| !theirs.spends(at) && is_unconfirmed(at)).collect())
+    }
+
+    /// The swap still without the taker's coin, and the coin that it may use.
+    fn draft_proposal(
+        &self,
+        ledger: &dyn Ledger,
+        earlier: Option<u64>,
+        terms: Terms,
+        theirs: &Share,
+        rate: u64,
+    ) -> Result<(Draft, Vec<Spendable>), Error> {
         require(rate >= theirs.least_fee_rate, "the other side wants a higher fee rate")?;
         // The taker pays for every byte.
         require(
@@ -175,21 +190,37 @@ impl Wallet {
         // Checked here too, so that a greedy share is not mistaken for a lack of funds.
         let brought = i128::from(value_of(theirs.inputs.iter().map(|(_, prevout)| prevout)));
         let taken = i128::from(value_of(theirs.outputs.iter().map(|(output, _)| output)));
-        require(brought - taken >= least.coin, "the other side wants more than the price")?;
+        require(brought - taken >= terms.net()?.coin, "the other side wants more than the price")?;
 
         let Funds { coin, tokens } = self.swap_funds(ledger)?;
-        let inputs = match item {
-            Item::Old(id) => self.proposed_inputs(id, terms)?,
-            Item::New { .. } => tokens_for(terms, &tokens)?,
+        let inputs = match earlier {
+            Some(id) => self.proposed_inputs(id, terms)?,
+            None => tokens_for(terms, &tokens)?,
         };
         if terms.side == Side::Sell {
             // A fork may have taken the tokens of an earlier version.
             choose_tokens(&inputs, terms.tokens.0)?;
         }
         let mut draft = self.draft_swap(terms, theirs, &inputs);
-        if let Item::Old(id) = item {
+        if let Some(id) = earlier {
             self.keep_tag(&mut draft, id)?;
         }
+        Ok((draft, coin))
+    }
+
+    fn sign_proposal(
+        &mut self,
+        ledger: &dyn Ledger,
+        (time, key, item): (u64, Option<&str>, Item),
+        terms: Terms,
+        theirs: &Share,
+        fees: FeeLimit,
+    ) -> Result<(u64, Psbt), Error> {
+        let least = terms.net()?;
+        let rate = self.fee_rate(fees.rate)?;
+        self.ready_to_sign(ledger)?;
+        let earlier = if let Item::Old(id) = item { Some(id) } else { None };
+        let (draft, coin) = self.draft_proposal(ledger, earlier, terms, theirs, rate)?;
         let mut funded = self.fund(draft, coin, Fee::at(rate))?;
         self.tag(&mut funded.psbt, key)?;
         check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;

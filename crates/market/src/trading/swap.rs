@@ -4,6 +4,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bitcoin::Transaction;
+use kestrel_wallet::limits::MAX_QUERY_OUTPUTS;
 use kestrel_wallet::{Error, FeeLimit, Share, Terms};
 
 use super::Turn;
@@ -13,11 +14,14 @@ use super::order::Failure;
 use super::unspent::{SpendWatch, UnspentCheck, Verdict, connect};
 use crate::Stall;
 use crate::limits::{
-    BLOCK_WAIT, FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, RIVAL_TIME, SETTLE_TRIES, SHARE_TIME,
-    SIGN_WITHIN,
+    BLOCK_WAIT, FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, RIVAL_PAUSE, RIVAL_TIME, SETTLE_TRIES,
+    SHARE_TIME, SIGN_WITHIN,
 };
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::row::better;
+
+const LOST_PARENT: &str = "the swap would spend an unconfirmed transaction of this wallet that providers \
+    do not have; try again after the next block";
 
 pub(super) struct Swap {
     stall: Stall,
@@ -49,6 +53,7 @@ enum Stage {
     Checking {
         firm: Firm,
         check: UnspentCheck,
+        own: OwnCheck,
     },
     Settling(Asking),
     /// The maker has not completed the swap, for this cause. Providers are asked whether it still can.
@@ -107,8 +112,12 @@ impl Swap {
                 let (ticket, asked) = (asking.request.ticket(), asking.asked);
                 self.take_share(turn, reply, ticket, asked).map(|()| None)
             }
-            Stage::Checking { firm, check } => {
+            Stage::Checking { firm, check, own } => {
+                let has_own = own.poll(turn, firm, self.signed.as_ref().map(|it| it.id), self.fees);
                 let (verdict, firm) = (ready!(check.poll(turn)), firm.clone());
+                if verdict == Verdict::Unspent && !ready!(has_own) {
+                    return Poll::Ready(Err(Failure::Own(Error::WrongState(LOST_PARENT.into()))));
+                }
                 if verdict == Verdict::Unspent
                     && !turn.wallet.sees_tokens_of(turn.ledger, &firm.share)
                     && !turn.has_reached(firm.asked + BLOCK_WAIT)
@@ -159,7 +168,8 @@ impl Swap {
             Some(Reply::Firm(share)) if is_within(share.terms, self.terms) => {
                 // Signing for coins that don't exist would cost a cancellation.
                 let check = UnspentCheck::begin(turn, share.inputs.clone());
-                self.stage = Stage::Checking { firm: Firm { ticket, share, asked }, check };
+                let (firm, own) = (Firm { ticket, share, asked }, OwnCheck::default());
+                self.stage = Stage::Checking { firm, check, own };
                 Ok(())
             }
             Some(Reply::Firm(_)) => {
@@ -255,6 +265,49 @@ impl Swap {
             Some(Reply::Refused(refusal)) => Err(Failure::Row(refusal.to_string())),
             _ => Err(Failure::Row("the maker did not answer".into())),
         }
+    }
+}
+
+/// Asks providers about the taker's own unconfirmed coins, as the maker will once the taker has signed.
+/// Their parents may still be on the way, or have left the mempools, and are then sent again.
+#[derive(Default)]
+struct OwnCheck {
+    check: Option<UnspentCheck>,
+    /// When the next check begins, once one has failed.
+    again: Option<Duration>,
+    has_passed: bool,
+}
+
+impl OwnCheck {
+    /// False if providers deny the coins for as long as the firm allows.
+    fn poll(
+        &mut self,
+        turn: &mut Turn,
+        firm: &Firm,
+        item: Option<u64>,
+        fees: FeeLimit,
+    ) -> Poll<bool> {
+        while !self.has_passed {
+            let Some(check) = &mut self.check else {
+                match self.again {
+                    Some(at) if at > firm.asked + BLOCK_WAIT => return Poll::Ready(false),
+                    Some(at) if !turn.has_reached(at) => return Poll::Pending,
+                    _ => {}
+                }
+                // Signing reports whatever keeps the wallet from funding the swap.
+                let own = turn.wallet.unconfirmed_inputs(turn.ledger, item, &firm.share, fees);
+                let own = own.ok().filter(|own| (1..=MAX_QUERY_OUTPUTS).contains(&own.len()));
+                self.check = own.map(|own| UnspentCheck::begin(turn, own));
+                self.has_passed = self.check.is_none();
+                continue;
+            };
+            self.has_passed = ready!(check.poll(turn)) != Verdict::Spent;
+            self.check = None;
+            if !self.has_passed && self.again.replace(turn.now() + RIVAL_PAUSE).is_none() {
+                turn.wallet.resend();
+            }
+        }
+        Poll::Ready(true)
     }
 }
 

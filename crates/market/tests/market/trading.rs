@@ -15,9 +15,9 @@ use kestrel_market::{
     Book, Effect, Gossip, Listing, OrderError, Situation, Stamps, Switchboard, Switched, Trading,
 };
 use kestrel_protocol::{Callee, Now, Origin, PeerId, Service, Target};
-use kestrel_wallet::api::{Kind, Requote, State, Units};
+use kestrel_wallet::api::{Holding, Kind, Requote, State, Units};
 use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::{Error, Posting, Side, Terms};
+use kestrel_wallet::{Action, Error, Posting, Side, Terms};
 
 use crate::swarm::give;
 use crate::trader::Trader;
@@ -658,5 +658,26 @@ fn takers_who_come_back_with_their_change_do_not_fill_each_others_chains() {
         assert!(floor.world.longest_chain() <= 25);
         floor.mine();
         assert_eq!(floor.outcome(), (usize::from(takers) * rounds, 0));
+    }
+}
+
+#[test]
+fn a_taker_signs_no_swap_whose_own_parent_providers_lack() {
+    for does_arrive in [true, false] {
+        let mut floor = Floor::new();
+        let taker = &mut floor.nodes[TAKER];
+        taker.is_sending = true;
+        let split = Action::Split { asset: Holding::Coin, output: None, parts: 2 };
+        taker.trader.wallet.place(&floor.world.shown(), 0, &split.into()).unwrap();
+        let early = floor.buy(seconds(1.0));
+        floor.nodes[TAKER].is_sending = !does_arrive;
+        floor.turn(TAKER);
+        floor.run(seconds(10.0));
+        match early.or(floor.results.pop()).unwrap() {
+            Ok(traded) => assert_eq!((state_of(&traded), does_arrive), (State::Pending, true)),
+            Err(error) => assert!(!does_arrive && error.to_string().contains("do not have")),
+        }
+        let has_signed = floor.nodes[TAKER].trader.items().iter().any(|it| it.kind == Kind::Buy);
+        assert_eq!(has_signed, does_arrive);
     }
 }
