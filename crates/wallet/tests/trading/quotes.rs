@@ -158,3 +158,29 @@ fn of_two_takers_with_the_same_share_one_trades() {
     assert_eq!((maker.audit(&mut world).0, first.audit(&mut world).0), (900, 1_100));
     assert_eq!((second.audit(&mut world), second.state(lost_id)), (START, State::Conflicted));
 }
+
+#[test]
+fn a_fork_ends_no_quote_unless_it_brings_back_a_fill_that_uses_up_the_rest() {
+    let (mut world, mut maker, mut taker) = market();
+    let quote = post(&mut maker, &world, terms(Side::Sell));
+    swap(&mut world, &mut maker, &mut taker, quote, 100);
+    for depth in [1, 7, 110] {
+        world.mine(depth);
+        maker.sync(&mut world);
+        world.reorganise(depth, Vec::new());
+        maker.sync(&mut world);
+        assert_eq!(maker.state(quote), State::Negotiating);
+    }
+
+    world.mine(1);
+    [&mut maker, &mut taker].into_iter().for_each(|it| it.sync(&mut world));
+    let last = swap(&mut world, &mut maker, &mut taker, quote, 200);
+    crate::making::back_out(&mut world, &taker, &last);
+    world.mine(1);
+    maker.sync(&mut world);
+    let successor = maker.items()[0].id;
+    assert_eq!(maker.state(successor), State::Negotiating);
+    world.reorganise(1, vec![last]);
+    maker.sync(&mut world);
+    assert_eq!([quote, successor].map(|id| maker.state(id)), [State::Confirmed, State::Cancelled]);
+}
