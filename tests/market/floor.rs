@@ -37,7 +37,10 @@ pub struct Trader<'a> {
     pub hearing: Arc<AtomicUsize>,
 }
 
-struct Deaf(Arc<AtomicUsize>);
+/// A node that is given this `hearing` also hears the calls that it has missed.
+pub const CATCH_UP: usize = usize::MAX / 2;
+
+struct Deaf(Arc<AtomicUsize>, Vec<Input>);
 
 impl Tap for Deaf {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
@@ -52,6 +55,12 @@ impl Tap for Deaf {
                 .is_ok()
         {
             machine.handle(now, input);
+        } else {
+            self.1.push(input);
+        }
+        if self.0.compare_exchange(CATCH_UP, usize::MAX, Ordering::SeqCst, Ordering::SeqCst).is_ok()
+        {
+            self.1.drain(..).for_each(|input| machine.handle(now, input));
         }
     }
 }
@@ -122,7 +131,8 @@ impl Floor {
 
 impl Trader<'_> {
     pub fn start(&mut self) {
-        let (disk, tap) = (Arc::new(self.disk.clone()), Box::new(Deaf(self.hearing.clone())));
+        let (disk, tap) =
+            (Arc::new(self.disk.clone()), Box::new(Deaf(self.hearing.clone(), Vec::new())));
         let hooks = Hooks { disk: Some(disk), tap, ..self.bench.hooks() };
         self.bench.expect_current(
             self.node.insert(Node::start(self.bench.config(self.name), hooks).unwrap()),

@@ -2,11 +2,13 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering;
 
+use kestrel_basechain::Order;
 use kestrel_market::api::{Traded, Trades};
-use kestrel_wallet::api::{Activity, State};
+use kestrel_wallet::api::{Activity, Info, State};
+use serde_json::{Value, json};
 
-use crate::bench::eventually;
-use crate::floor::{COIN, Floor, TOKENS};
+use crate::bench::{LOAD, eventually};
+use crate::floor::{CATCH_UP, COIN, Floor, TOKENS};
 use crate::programs::Running;
 
 #[test]
@@ -112,6 +114,31 @@ fn a_maker_that_falls_silent_after_the_takers_signature_gets_no_free_option() {
         [maker.holdings(), taker.holdings()],
         [(TOKENS, COIN), (TOKENS, COIN - taker.fees())]
     );
+}
+
+#[test]
+fn a_wallet_that_is_locked_during_a_swap_first_completes_it() {
+    let floor = Floor::new();
+    let ([taker], maker) = (floor.traders(["taker"]), floor.newcomer("maker"));
+    maker.post::<Value>("/v1/wallet", json!({"passphrase": "secret", "kdf_memory_mib": 8}));
+    let [maker] = floor.funded([maker]);
+    maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
+    taker.expect_book(&[(400, 400_000)], &[]);
+    maker.hearing.store(1, Ordering::SeqCst);
+    let info = || maker.get::<Info>("/v1/wallet").unwrap();
+    let locks_at = info().locks_at.unwrap();
+    std::thread::scope(|scope| {
+        let purchase = scope.spawn(|| taker.run::<Traded>("buy 30 --for 0.0003 --yes"));
+        eventually(|| taker.get::<Activity>("/v1/wallet/history/2"));
+        let lock = scope.spawn(|| maker.post::<Info>("/v1/wallet/lock", json!({})));
+        eventually(|| {
+            (info().locks_at < Some(locks_at - 60)).then_some(()).ok_or("it is open".into())
+        });
+        maker.hearing.store(CATCH_UP, Ordering::SeqCst);
+        floor.bench.mine(Order::extend(1, LOAD));
+        assert!(lock.join().unwrap().locked);
+        assert_eq!(purchase.join().unwrap().undecided.0, 0);
+    });
 }
 
 #[test]

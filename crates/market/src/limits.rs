@@ -53,6 +53,8 @@ pub(crate) const FULL_NOTE_BYTES: usize = MAX_NOTE_BYTES - 2 * MAX_LISTING_BYTES
 /// Ids in one announcement, and ids of one peer's that may wait to be asked for.
 pub(crate) const HAVE_IDS: usize = 2_048;
 pub(crate) const QUEUED_IDS: usize = 2 * HAVE_IDS;
+/// Listings for which a leaf asks a carrier whether it has room.
+pub(crate) const ROOM_CLAIMS: usize = 1_024;
 /// Listings asked of one peer at once.
 pub(crate) const WANT_IDS: usize = 256;
 /// How long a peer has to answer that, or a comparison.
@@ -174,6 +176,8 @@ pub(crate) const BLOCK_WAIT: Duration = ms(4_000);
 pub(crate) const MAX_DISPLACED: usize = 3;
 /// How long a maker may then take over a proposal. It outlasts the wait for providers.
 pub(crate) const SETTLE_TIME: Duration = ms(5_000);
+/// A swap is over this long after its share was given. A wallet gives none this close to its lock.
+pub const SWAP_TIME: Duration = FIRM_FOR.saturating_add(SETTLE_TIME);
 /// How long a share is kept from other takers without a hold, and when its bond is checked for one.
 pub const COURTESY_FOR: Duration = ms(2_500);
 pub const BOND_CHECK_AFTER: Duration = ms(1_000);

@@ -207,6 +207,8 @@ pub const KEPT_DIGESTS: usize = 17;
 pub const MARKET_NOTES: usize = 128;
 /// Buyers for whom a provider is working out a shortlist at once.
 pub const SHORTLIST_CALLS: usize = 128;
+/// How often a call to lock the wallet looks whether the swaps under way are over.
+pub const LOCK_POLL: Duration = Duration::from_millis(50);
 /// Makers whose stamps wait for a provider to save them.
 pub const STAMP_CALLS: usize = 1_024;
 /// Rows of each side in a reply, unless told and at most.

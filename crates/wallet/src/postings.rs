@@ -1,6 +1,7 @@
 //! The wallet's live quotes as they were posted, and the items that belong to each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bitcoin::OutPoint;
 use kestrel_chain::BlockId;
@@ -73,6 +74,8 @@ pub(crate) struct Postings {
     by_item: BTreeMap<u64, u64>,
     /// The outputs in shares that takers may still sign. They are not saved.
     promised: BTreeSet<OutPoint>,
+    /// When the last of those shares lapses, in the elapsed time of whoever gave it.
+    pub bound_until: Duration,
     /// The output on which the quotes are listed, if they are.
     pub stake: Option<OutPoint>,
     /// That of the newest listing.

@@ -5,6 +5,7 @@
 //! chain of their own. `journal/market-making.md` has the figures.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bitcoin::OutPoint;
 use kestrel_ledger::View;
@@ -66,6 +67,16 @@ impl Wallet {
     /// Names the outputs in shares that takers may still sign. The wallet's own orders use them last.
     pub fn set_promised(&mut self, outputs: BTreeSet<OutPoint>) {
         self.postings.set_promised(outputs);
+    }
+
+    /// Says until when takers may complete the shares that the wallet has given.
+    pub fn set_bound_until(&mut self, until: Duration) {
+        self.postings.bound_until = until;
+    }
+
+    /// Whether locking the wallet now could leave a taker with a swap that it must pay to cancel.
+    pub fn is_bound(&self, now: Duration) -> bool {
+        now < self.postings.bound_until && self.check_unlocked().is_ok()
     }
 
     /// Splits the stock of the open quotes where it is in too few outputs, within their fee budgets.

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha20Rng;
 
 use super::{Effect, Situation};
 use crate::Gossip;
-use crate::limits::{FIRM_FOR, PAUSED_AFTER, SETTLE_TIME};
+use crate::limits::{PAUSED_AFTER, SWAP_TIME};
 
 type Answers = BTreeMap<u64, Option<Vec<u8>>>;
 
@@ -118,7 +118,7 @@ impl Turn<'_> {
     /// Whether the wallet will lock before a swap that began now would have to be over.
     pub fn is_about_to_lock(&mut self) -> bool {
         let locks_at = self.situation.locks_at;
-        locks_at.is_some_and(|at| self.has_reached(at.saturating_sub(FIRM_FOR + SETTLE_TIME)))
+        locks_at.is_some_and(|at| self.has_reached(at.saturating_sub(SWAP_TIME)))
     }
 
     pub fn secret(&mut self) -> [u8; 32] {

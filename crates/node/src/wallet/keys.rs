@@ -8,6 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use kestrel_market::limits::SWAP_TIME;
 use kestrel_wallet::api::{
     Backup, Create, Created, Info, Lock, Nothing, Rescan, Restore, Reveal, Units, Unlock,
 };
@@ -25,7 +26,7 @@ use zeroize::Zeroizing;
 use super::Purse;
 use super::http::{Body, Refusal, Reply, bad_request};
 use crate::api::ApiError;
-use crate::limits::BACKUP_BYTES;
+use crate::limits::{BACKUP_BYTES, LOCK_POLL};
 
 /// How long a wallet that has just been made or restored stays unlocked, unless the call says.
 const FIRST_UNLOCK_S: u32 = 15 * 60;
@@ -137,6 +138,24 @@ impl Purse {
     async fn let_search_end(&self) {
         self.let_search_catch_up().await;
         self.let_search_finish(SEARCH_GRACE).await;
+    }
+
+    /// Ends an unlocking, and says whether swaps under way still keep the wallet from locking. A repeat
+    /// only looks at that again, so that it ends no unlocking which has been granted since.
+    async fn release(&self, holder: Option<u64>, is_first: bool) -> bool {
+        let release = self.with_file(move |purse, file| {
+            let (unlocking, now) = (&purse.0.unlocking, purse.0.handle.clock().elapsed());
+            let is_bound =
+                file.loaded().is_some_and(|it| it.vault().is_encrypted() && it.is_bound(now));
+            unlocking.send_modify(|unlocking| {
+                let latest = is_bound.then_some(now + SWAP_TIME);
+                if (is_first || unlocking.is_closing()) && unlocking.release(holder, latest) {
+                    file.lock();
+                }
+            });
+            unlocking.borrow().is_closing()
+        });
+        release.await
     }
 
     /// Describes the wallet, with what only the node knows: its lock and its files.
@@ -369,18 +388,16 @@ async fn unlock(
 }
 
 /// Forgets the decrypted seed. The wallet still follows the chain.
+///
+/// If takers have swaps under way with its quotes, it first waits for those, which takes 15 s at most.
 #[utoipa::path(post, path = "/v1/wallet/lock", tag = "wallet", request_body = Lock, security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
 async fn lock(State(purse): State<Purse>, Body(body): Body<Option<Lock>>) -> Reply<Info> {
     let holder = body.unwrap_or_default().holder;
-    let lock = purse.with_file(move |purse, file| {
-        purse.0.unlocking.send_modify(|unlocking| {
-            if unlocking.release(holder) {
-                file.lock();
-            }
-        });
-    });
-    lock.await;
+    let mut is_first = true;
+    while purse.release(holder, std::mem::take(&mut is_first)).await {
+        tokio::time::sleep(LOCK_POLL).await;
+    }
     purse.info().await
 }
 
