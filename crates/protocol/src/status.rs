@@ -123,7 +123,9 @@ pub enum Evidence {
 pub struct ProviderReport {
     pub provider: ProviderId,
     pub standing: Standing,
-    /// It counts as current, and the node has the header of its tip.
+    /// Its word on the chain and the mempool counts: it keeps pace, and is near the best chain.
+    pub is_current: bool,
+    /// It is current, and the node has the header of its tip.
     pub up_to_date: bool,
     pub tip: Option<BlockId>,
     /// It has yet to give its ledger hash at that tip.

@@ -111,6 +111,7 @@ mod tests {
             let report = ProviderReport {
                 provider: 0,
                 standing,
+                is_current: false,
                 up_to_date: false,
                 tip: None,
                 replaying: false,

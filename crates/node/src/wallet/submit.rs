@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use kestrel_chain::Txid;
-use kestrel_protocol::{Callee, ProviderId, Standing};
+use kestrel_protocol::{Callee, ProviderId};
 use kestrel_wallet::Parcel;
 use kestrel_wallet::query::{Answer, Query};
 use tokio::sync::{Semaphore, mpsc};
@@ -68,10 +68,10 @@ async fn deliver(
     None
 }
 
-/// Whether a provider is up to date. One that lacks the newest blocks refuses all that spends from them.
+/// A provider that lacks the newest blocks refuses all that spends from them.
 async fn is_current(purse: &Purse, provider: ProviderId) -> bool {
-    let standing = purse.look(|_, reports| Some(reports.get(usize::from(provider))?.standing));
-    standing.await.flatten() == Some(Standing::Current)
+    let report = purse.look(|_, reports| Some(reports.get(usize::from(provider))?.is_current));
+    report.await.flatten() == Some(true)
 }
 
 /// Tells the wallet whenever the balance of the answers so far tips. A lie is quicker than the truth,

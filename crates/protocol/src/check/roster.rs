@@ -96,9 +96,15 @@ impl Roster {
         self.watches.iter().filter(move |watch| watch.standing == counted)
     }
 
-    /// Whether it counts as current, and its latest statement is of no block that the node has yet to see.
+    /// One that has just fallen behind keeps its standing until it has had time to dissent, but it has
+    /// already missed spends.
+    fn is_current(&self, watch: &Watch) -> bool {
+        watch.standing == self.pacemaker() && !watch.is_far()
+    }
+
+    /// Whether it is current, and its latest statement is of no block that the node has yet to see.
     pub(super) fn is_up_to_date(&self, watch: &Watch) -> bool {
-        watch.standing == self.pacemaker() && watch.unresolved_since.is_none()
+        self.is_current(watch) && watch.unresolved_since.is_none()
     }
 
     /// When the newest statement of a current provider was signed.
@@ -281,6 +287,7 @@ impl Roster {
         let report = |(provider, watch): (ProviderId, &Watch)| ProviderReport {
             provider,
             standing: watch.standing,
+            is_current: self.is_current(watch),
             up_to_date: self.is_up_to_date(watch),
             tip: watch.latest.as_ref().map(|latest| latest.claim.block),
             replaying: watch.is_replaying(),

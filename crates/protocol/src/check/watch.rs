@@ -203,6 +203,11 @@ impl Watch {
         claimed.copied().filter(|block| self.tip.as_ref().is_some_and(|tip| !tip.contains(*block)))
     }
 
+    /// Whether it is more than `MAX_LAG` from the best chain, with no dissent to show for that.
+    pub(super) fn is_far(&self) -> bool {
+        self.far_since.is_some()
+    }
+
     /// The first block of `target` that it lacks, unless it keeps up or has signed a dissent.
     pub(super) fn lacks_unexplained(&self, target: &Chain) -> Option<BlockId> {
         let has_dissented = self.dissents().any(|block| target.contains(block));

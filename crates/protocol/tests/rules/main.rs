@@ -302,3 +302,14 @@ fn a_forged_statement_is_not_believed() {
     bench.relay(0, Message::Statements(vec![Arc::new(forged)]));
     assert_eq!((bench.shows(), bench.machine.stats().peers_expelled), (Ok("a1"), 1));
 }
+
+#[test]
+fn a_provider_that_has_just_fallen_behind_keeps_its_standing_but_its_word_does_not_count() {
+    let mut bench = Bench::synced(3);
+    bench.reach(0..2, "a9");
+    bench.wait(2);
+    assert_eq!((bench.shows(), bench.standing(2)), (Ok("a9"), Standing::Current));
+    let reports = bench.machine.providers();
+    let counts = Vec::from_iter(reports.iter().map(|it| (it.is_current, it.up_to_date)));
+    assert_eq!(counts, [(true, true), (true, true), (false, false)]);
+}
