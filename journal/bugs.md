@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 21 open, 10 no fix possible, 9 not a bug, 263 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 18 open, 12 no fix possible, 10 not a bug, 267 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -10,7 +10,6 @@ The index of every known bug: 21 open, 10 no fix possible, 9 not a bug, 263 fixe
 | K11 | open | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
 | K12 | open | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
 | K13 | open | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
-| K14 | open | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_the_makers_owner_locks_it_during_the_swap` |
 | K15 | open | [K15.md](bugs/K15.md) | `crates/wallet/tests/trading/claims.rs::a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
@@ -19,19 +18,19 @@ The index of every known bug: 21 open, 10 no fix possible, 9 not a bug, 263 fixe
 | N18 | open | [N18.md](bugs/N18.md) | `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures.rs::a_provider_that_is_a_block_late_is_not_visited` |
-| N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | fast-blocks-outrun-rounds | open | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
-| full-book-quote-reads-open | open | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults.rs::a_quote_that_only_others_books_have_no_room_for_reads_paused` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
 | put-back-folder-forgets-an-unmined-order | open | [put-back-folder-forgets-an-unmined-order.md](bugs/put-back-folder-forgets-an-unmined-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
+| K14 | no fix possible | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended` |
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger` |
 | N24 | no fix possible | [N24.md](bugs/N24.md) | `crates/market/tests/market/shortlists.rs::a_lying_majority_steers_no_purchase_to_a_worse_row` |
 | N25 | no fix possible | [N25.md](bugs/N25.md) | `crates/market/tests/market/trading/faults.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider` |
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cost_a_block_each_and_a_rollback_for_each_start_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
+| N32 | no fix possible | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | outvoted-provider-misses-false-release | no fix possible | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest` |
 | put-back-folder-forgets-a-silent-withdrawal | no fix possible | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back` |
 | tied-digests-force-a-replay | no fix possible | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
@@ -40,6 +39,7 @@ The index of every known bug: 21 open, 10 no fix possible, 9 not a bug, 263 fixe
 | audit-takes-repeat-for-new-swap | not a bug | [audit-takes-repeat-for-new-swap.md](bugs/audit-takes-repeat-for-new-swap.md) | `audit/tests/test_rules.py::test_a_repeated_take_and_a_restart_in_place_break_nothing` |
 | evicted-payment-reads-pending | not a bug | [evicted-payment-reads-pending.md](bugs/evicted-payment-reads-pending.md) | none |
 | left-fork-snapshots | not a bug | [left-fork-snapshots.md](bugs/left-fork-snapshots.md) | `lab/scenario/tests/checker/promises.rs::a_snapshot_on_the_winning_fork_shows_that_a_node_has_left_the_other` |
+| quote-reads-cancelled-after-fork | not a bug | [quote-reads-cancelled-after-fork.md](bugs/quote-reads-cancelled-after-fork.md) | `crates/wallet/tests/trading/quotes.rs::a_fork_ends_no_quote_unless_it_brings_back_a_fill_that_uses_up_the_rest` |
 | refused-genesis-keeps-its-deposit | not a bug | [refused-genesis-keeps-its-deposit.md](bugs/refused-genesis-keeps-its-deposit.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
 | repaired-provider-takes-a-minute | not a bug | [repaired-provider-takes-a-minute.md](bugs/repaired-provider-takes-a-minute.md) | `scenarios/all-lie.toml` |
 | throttled-udp-delays-sync | not a bug | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | none |
@@ -154,6 +154,7 @@ The index of every known bug: 21 open, 10 no fix possible, 9 not a bug, 263 fixe
 | follower-keeps-dead-deposit | fixed | [follower-keeps-dead-deposit.md](bugs/follower-keeps-dead-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_copy_that_sends_nothing_ends_a_deposit_whose_parent_has_lost_and_what_spent_it` |
 | fresh-address-repeats | fixed | [fresh-address-repeats.md](bugs/fresh-address-repeats.md) | `crates/wallet/tests/trading/outputs.rs::each_fresh_address_is_new_and_is_found_by_a_restore` |
 | frozen-provider-holds-totals-six-blocks | fixed | [frozen-provider-holds-totals-six-blocks.md](bugs/frozen-provider-holds-totals-six-blocks.md) | `crates/protocol/tests/rules/annexes.rs::a_frozen_provider_whose_dissent_is_overruled_is_stuck` |
+| full-book-quote-reads-open | fixed | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults.rs::an_offer_that_the_book_has_no_room_for_reads_paused` |
 | full-disk-journal-eats-freed-room | fixed | [full-disk-journal-eats-freed-room.md](bugs/full-disk-journal-eats-freed-room.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
 | full-rpc-queue-drops-provider | fixed | [full-rpc-queue-drops-provider.md](bugs/full-rpc-queue-drops-provider.md) | `crates/provider/tests/rpc.rs::a_call_that_a_full_queue_turned_away_is_made_again` |
 | genesis-block-spend-sells-phantom-tokens | fixed | [genesis-block-spend-sells-phantom-tokens.md](bugs/genesis-block-spend-sells-phantom-tokens.md) | `crates/wallet/tests/trading/claims.rs::a_buyer_counts_no_tokens_from_a_parent_that_the_genesis_block_could_hold` |
@@ -179,6 +180,7 @@ The index of every known bug: 21 open, 10 no fix possible, 9 not a bug, 263 fixe
 | later-release-leaves-providers-false | fixed | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`, `crates/provider/tests/together/release.rs::a_true_release_corrects_a_node_before_its_providers`, `crates/provider/tests/together/release.rs::a_provider_keeps_its_true_entries_beside_a_false_release`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release` |
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | legs-are-quadratic | fixed | [legs-are-quadratic.md](bugs/legs-are-quadratic.md) | `crates/wallet/tests/trading/large_blocks.rs::a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole` |
+| lock-cuts-swap-short | fixed | [lock-cuts-swap-short.md](bugs/lock-cuts-swap-short.md) | `tests/market/trading.rs::a_wallet_that_is_locked_during_a_swap_first_completes_it` |
 | locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | lost-cancellation-kills-later-payment | fixed | [lost-cancellation-kills-later-payment.md](bugs/lost-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork` |
@@ -287,6 +289,8 @@ The index of every known bug: 21 open, 10 no fix possible, 9 not a bug, 263 fixe
 | taker-behind-calls-swap-void | fixed | [taker-behind-calls-swap-void.md](bugs/taker-behind-calls-swap-void.md) | `crates/market/tests/market/trading/faults.rs::a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it` |
 | taker-crashes-maker | fixed | [taker-crashes-maker.md](bugs/taker-crashes-maker.md) | `crates/wallet/tests/trading/claims.rs::a_maker_refuses_a_coin_whose_claimed_value_no_full_node_would_take` |
 | taker-sets-makers-cancellation-fee | fixed | [taker-sets-makers-cancellation-fee.md](bugs/taker-sets-makers-cancellation-fee.md) | `crates/wallet/tests/trading/claims.rs::a_maker_cancels_unasked_only_at_its_own_rate_and_out_of_its_fee_budget` |
+| taker-signs-on-a-parent-that-providers-lack | fixed | [taker-signs-on-a-parent-that-providers-lack.md](bugs/taker-signs-on-a-parent-that-providers-lack.md) | `crates/market/tests/market/trading.rs::a_taker_signs_no_swap_whose_own_parent_providers_lack` |
+| three-rules-for-a-current-provider | fixed | [three-rules-for-a-current-provider.md](bugs/three-rules-for-a-current-provider.md) | `crates/protocol/tests/rules/main.rs::a_provider_that_has_just_fallen_behind_keeps_its_standing_but_its_word_does_not_count` |
 | tie-draw-buys-dear-row | fixed | [tie-draw-buys-dear-row.md](bugs/tie-draw-buys-dear-row.md) | `crates/market/tests/market/shortlists.rs::the_draw_is_among_the_offers_that_suit_the_order` |
 | timed-unlock-never-ends | fixed | [timed-unlock-never-ends.md](bugs/timed-unlock-never-ends.md) | `crates/provider/tests/together/keys.rs::nothing_is_signed_once_an_unlocking_has_run_out_although_no_timer_has_fired` |
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |

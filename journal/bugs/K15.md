@@ -13,3 +13,6 @@ Three designs were worked through, and none was built, since each makes honest t
   know what that swap's ancestors paid. It would be refused after it has signed, and pay for a cancellation. If it asks the providers too, one liar can tell the two sides different fees.
 - The taker pays for all of its ancestors as if they had paid nothing. Behind a chain of 20 swaps, that is ten times the usual fee.
 - A quote that names its rate takes only mined coins. Tokens that were just bought could then not be sold to it, and the default rate could still be evaded.
+
+A fourth design needs nobody's word. The taker shows each unconfirmed ancestor with the outputs that it spends, whose values taproot signatures cover, and a Merkle proof for each mined one. Wallets keep no such
+proofs, and don't know what other people's ancestors spent, so it was not built either.

@@ -1,11 +1,11 @@
 # full-book-quote-reads-open: a listing that a full book has no room for reads open
 
-- **State:** open
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_quote_that_only_others_books_have_no_room_for_reads_paused`
+- **State:** fixed
+- **Test:** `crates/market/tests/market/trading/faults.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults.rs::an_offer_that_the_book_has_no_room_for_reads_paused`
 - **Found by:** a model that tested the market
 
-Nothing told the wallet that its listing had been turned away. A quote or a standing offer now says so if the node's own book has no room for it
-(`a_quote_that_the_book_has_no_room_for_reads_paused`, `an_offer_that_the_book_has_no_room_for_reads_paused`).
+Nothing told the wallet that its listing had been turned away. A node that carries the book sees that for itself, but a leaf holds only its own listings.
 
-A node that does not follow the book can't tell that it is full, since peers don't answer a listing. Every maker would have to ask the providers after each
-of its sheets. It follows the book for 15 minutes after `kestrel offer list`.
+A leaf now asks its carriers which of its listings they have no room for, when it has a new one and every 20 s. A quote or an offer reads paused once three of them say so, or most of fewer than four.
+
+The cost is two small notes for each carrier every 20 s, on a leaf with listings.

@@ -7,5 +7,11 @@
 This is the rest of [N12](N12.md). A proof holds the whole spending transaction, and one of over 8 KB fits no listing. A block that every provider has pruned
 gives no proof at all.
 
-Nobody pays for such an offer. A preview and an order both ask the providers first, pass it over and hide it. Larger listings were not tried, since every relay
-would carry up to 100 KB for each.
+Nobody pays for such an offer. Providers leave it out of their shortlists and best rows, as they do [one with a wrong value](unspendable-offers-block-purchases.md). A preview and an order both ask them first.
+
+The book still shows it. With one liar that has no fix: one provider calls the output spent and another unspent, and without a proof the node can't tell which is honest. Two ways are left for when all agree, and neither was built:
+
+| Way | Cost |
+|---|---|
+| Larger proofs | Every relay carries up to 100 KB for each, and a mined transaction can be larger still |
+| A node that shows the book asks the providers about its rows | Every open page calls every provider at each block |

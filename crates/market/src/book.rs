@@ -15,6 +15,7 @@ use crate::limits::{
     SHUN_BLOCKS, SLOT_BYTES,
 };
 use crate::listing::{Flaw, slots};
+use crate::message::Claim;
 use crate::row::Rate;
 use crate::{Fill, Id, Listing, Source, Stall};
 
@@ -56,6 +57,10 @@ impl Held {
     pub fn stall(&self) -> Option<&Stall> {
         let Listing::Sheet(sheet) = &self.listing else { return None };
         Some(self.amended.as_deref().unwrap_or(&sheet.stall))
+    }
+
+    pub fn claim(&self) -> Claim {
+        Claim { outpoint: self.listing.outpoint(), stake: self.stake, slots: self.slots }
     }
 
     /// An upper bound on its listing's length.
@@ -107,6 +112,11 @@ impl Book {
         tokens.zip(slots).is_none_or(|(tokens, slots)| {
             self.room_for(listing.outpoint(), (tokens.0 / slots as u64).max(1), slots).is_some()
         })
+    }
+
+    /// The same for a listing that a peer has only described.
+    pub(crate) fn would_hold(&self, Claim { outpoint, stake, slots }: Claim) -> bool {
+        self.room_for(outpoint, stake, slots.into()).is_some()
     }
 
     /// The listings that stand at the last block checked.

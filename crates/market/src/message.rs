@@ -1,5 +1,6 @@
 //! What nodes say to each other about the market.
 
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::{Bond, Offer, Quote, Share, Stamp, Terms};
 use serde::de::DeserializeOwned;
@@ -43,6 +44,18 @@ pub enum Note {
         listings: Vec<Listing>,
         cuts: Option<[Option<Terms>; 2]>,
     },
+    /// A leaf asks which of its own listings the book has no room for.
+    AskRoom(Vec<Claim>),
+    NoRoom(Vec<OutPoint>),
+}
+
+/// What a listing needs of the book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub outpoint: OutPoint,
+    /// Tokens for each slot.
+    pub stake: u64,
+    pub slots: u8,
 }
 
 /// Names a maker at one host. It is the hash of a secret, so no other peer can claim it.

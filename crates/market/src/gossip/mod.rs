@@ -11,6 +11,7 @@ mod best;
 mod compare;
 mod fetch;
 mod news;
+mod room;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -40,6 +41,8 @@ struct Link {
     watches: bool,
     /// Bounds the work that it can ask of this node.
     given: Allowance,
+    /// This node's listings that it has last said it has no room for.
+    no_room: BTreeSet<OutPoint>,
     supply: fetch::Supply,
     comparison: compare::Comparison,
 }
@@ -67,6 +70,8 @@ pub struct Gossip {
     links: BTreeMap<PeerId, Link>,
     fetching: fetch::Fetching,
     news: news::News,
+    /// Whether it has a listing that no carrier has been asked about.
+    asks_for_room: bool,
     round: compare::Round,
     outputs: VecDeque<Output>,
 }
@@ -88,6 +93,7 @@ impl Gossip {
             links,
             fetching,
             news,
+            asks_for_room: false,
             round,
             outputs,
         }
@@ -197,6 +203,7 @@ impl Gossip {
     pub fn carry(&mut self, carries: bool) {
         if self.carries != carries {
             self.end_round();
+            self.links.values_mut().for_each(|link| link.no_room.clear());
             (self.carries, self.wants) = (carries, true);
         }
     }
@@ -244,8 +251,10 @@ impl Gossip {
     pub fn publish(&mut self, listing: Listing, ledger: &dyn Ledger, now: Duration) {
         let (outpoint, is_own) = (listing.outpoint(), !matches!(listing, Listing::Spent { .. }));
         self.follow(ledger);
+        let is_new = self.book.at(&outpoint).is_none();
         if self.book.admit(listing, is_own, ledger, now) == Ok(true) {
             self.add_news(outpoint);
+            self.asks_for_room |= is_new;
         }
     }
 
@@ -304,10 +313,19 @@ impl Gossip {
             }
             Note::GetBest if self.carries => self.on_get_best(peer, ledger, now),
             Note::Best { listings, cuts } => self.on_best(peer, listings, cuts),
+            Note::AskRoom(claims) if self.carries => self.on_ask_room(peer, claims, now),
+            Note::NoRoom(outpoints) if !self.carries => {
+                let is_own = |at: &OutPoint| self.book.standing(at).is_some_and(|it| it.is_own);
+                link.no_room = outpoints.into_iter().filter(is_own).collect();
+            }
             Note::Want(ids) => self.on_want(peer, &ids, now),
             Note::Listings(listings) => self.on_listings(peer, listings, ledger, now),
-            Note::Compare { .. } | Note::Have { .. } | Note::Differences { .. } | Note::GetBest => {
-            }
+            Note::Compare { .. }
+            | Note::Have { .. }
+            | Note::Differences { .. }
+            | Note::GetBest
+            | Note::AskRoom(_)
+            | Note::NoRoom(_) => {}
         }
     }
 
@@ -322,6 +340,9 @@ impl Gossip {
         self.want(self.interest.is_some());
         let (best, fetch, news) =
             (self.ask_for_best(ledger, now), self.fetch(ledger, now), self.announce(now));
+        if std::mem::take(&mut self.asks_for_room) {
+            self.carriers().into_iter().for_each(|peer| self.ask_for_room(peer));
+        }
         // A comparison brings up to the whole book, which must not slow a catch-up.
         let compare = ledger.is_synced().then(|| [self.rotate(now), self.compare(now)]);
         [self.interest, best, fetch, news]

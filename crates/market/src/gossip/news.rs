@@ -74,6 +74,7 @@ impl Gossip {
         let own = self.book.all().filter(|held| held.is_own && held.received >= since);
         let own: Vec<_> = own.map(|held| held.id).collect();
         self.tell_of(peer, &own);
+        self.ask_for_room(peer);
     }
 
     fn tell_of(&mut self, peer: PeerId, ids: &[Id]) {

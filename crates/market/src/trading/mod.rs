@@ -133,8 +133,8 @@ impl Trading {
         self.agenda.answered(call, body);
     }
 
-    /// The elapsed time at which a turn is due. One is also due when the wallet or the node's view
-    /// changes, and as the two methods below say.
+    /// The elapsed time at which a turn is due. One is also due when the wallet, the node's view
+    /// or [`Gossip::left_out`] changes, and as the two methods below say.
     pub fn deadline(&self) -> Option<Duration> {
         self.agenda.deadline()
     }

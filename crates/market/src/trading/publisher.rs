@@ -25,6 +25,8 @@ pub(super) struct Publisher {
     stock: Option<Stock>,
     hosts: Hosts,
     handover: Handover,
+    /// The standing offers that this node's own book has no room for.
+    left_out: BTreeSet<OutPoint>,
     /// The last sheet published.
     sheet: Option<Sheet>,
     published: Duration,
@@ -93,6 +95,7 @@ impl Publisher {
         self.stock = Some(stock);
         let obstacle = self.obstacle(turn);
         turn.wallet.set_obstacle(obstacle);
+        turn.wallet.set_left_out(&self.left_out | &turn.gossip.left_out());
         if !turn.has_reached(self.sought.1) {
             turn.agenda.awaits_book = true;
             find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
@@ -113,7 +116,8 @@ impl Publisher {
             return Some("the node has no relay or provider that passes takers' calls on");
         }
         let has_room =
-            turn.gossip.book().has_room_for(&Listing::Sheet(sheet.clone().into()), turn.ledger);
+            turn.gossip.book().has_room_for(&Listing::Sheet(sheet.clone().into()), turn.ledger)
+                && !turn.gossip.left_out().contains(&sheet.voucher.outpoint);
         (!has_room).then_some("the book is full of listings that have more tokens behind them")
     }
 
@@ -128,15 +132,14 @@ impl Publisher {
             find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         }
         self.sought.0 = unpriced;
-        let mut left_out = BTreeSet::new();
+        self.left_out.clear();
         for offer in turn.wallet.open_offers() {
             let (book, listing) = (turn.gossip.book(), Listing::offer(offer, turn.height()));
             if book.at(&listing.outpoint()).is_none() && !book.has_room_for(&listing, turn.ledger) {
-                left_out.insert(listing.outpoint());
+                self.left_out.insert(listing.outpoint());
             }
             turn.emit(Effect::Publish(listing));
         }
-        turn.wallet.set_left_out(left_out);
         self.handover.set(turn, turn.wallet.coming_offers());
         // A split that can't be made now is tried again after the next change.
         let _ = (!self.is_resuming).then(|| turn.wallet.restock(turn.ledger, turn.time()));

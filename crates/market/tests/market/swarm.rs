@@ -53,7 +53,7 @@ impl Swarm {
         swarm
     }
 
-    fn connect(&mut self, a: usize, b: usize) {
+    pub fn connect(&mut self, a: usize, b: usize) {
         for (own, other) in [(a, b), (b, a)].into_iter().filter(|_| a != b) {
             let node = &mut self.nodes[own];
             node.peers.insert(PeerId(other as u64), other < self.relays);

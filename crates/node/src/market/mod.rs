@@ -38,6 +38,8 @@ struct Shared {
     /// Whoever needs the wallet too takes this first, so that no balance call waits for the book.
     gossip: Arc<tokio::sync::Mutex<Gossip>>,
     standing: watch::Sender<Standing>,
+    /// The listings of this node that its peers have no room for.
+    left_out: watch::Sender<BTreeSet<OutPoint>>,
     /// The book has work that no peer's note brought.
     stir: Notify,
     trading: mpsc::UnboundedSender<trading::Input>,
@@ -61,6 +63,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
     let market = Market(Arc::new(Shared {
         gossip: Arc::new(gossip.into()),
         standing: watch::Sender::default(),
+        left_out: watch::Sender::default(),
         handle,
         purse,
         stir: Notify::new(),
@@ -265,6 +268,8 @@ impl Shared {
             coverage: [Side::Sell, Side::Buy].map(|side| gossip.coverage(side)),
         };
         self.standing.send_if_modified(|last| std::mem::replace(last, standing) != standing);
+        let left_out = gossip.left_out();
+        self.left_out.send_if_modified(|last| std::mem::replace(last, left_out) != *last);
     }
 }
 

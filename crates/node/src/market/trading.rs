@@ -7,8 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_market::api::{Order, Traded};
 use kestrel_market::{Effect, OrderError, Situation, Trading};
-use kestrel_protocol::limits::MAX_LAG;
-use kestrel_protocol::{Callee, PeerId, Service, Standing, Target};
+use kestrel_protocol::{Callee, PeerId, Service, Target};
 use kestrel_wallet::Side;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -75,6 +74,7 @@ pub(super) async fn run(
         (Arc::new(Trading::new(seed).into()), Default::default());
     let mut driver =
         Driver { market: market.clone(), trading, orders, callers, waiters, last_caller: 0 };
+    let mut left_out = market.0.left_out.subscribe();
     progress.mark_changed();
     loop {
         let (deadline, awaits_book, awaits_peers) = {
@@ -93,6 +93,7 @@ pub(super) async fn run(
             _ = handle.changed(&view), if purse.exists() => {}
             _ = progress.changed() => {}
             _ = unlocked.changed() => {}
+            _ = left_out.changed() => {}
             _ = peers.changed(), if awaits_peers => {}
             _ = standing.changed(), if awaits_book => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
@@ -183,12 +184,7 @@ impl Driver {
 /// Makes a call. A provider's word on coins releases a signature, and so counts only if the provider
 /// is current. One that is behind has missed spends, and does not show that the node hears the chain.
 async fn ask(handle: &Handle, to: Callee, service: Service, body: Bytes) -> Option<Bytes> {
-    let height = handle.view().block().height;
     let answer = handle.ask(to, service, body).await?;
     let (Callee::Provider(id), Service::Wallet) = (to, service) else { return Some(answer) };
-    let report = handle.report().await?;
-    let provider = report.providers.get(usize::from(id))?;
-    // A provider that has just fallen behind keeps its standing until it has had time to dissent.
-    let is_near = provider.tip?.height + MAX_LAG >= height;
-    (is_near && provider.standing == Standing::Current).then_some(answer)
+    handle.report().await?.providers.get(usize::from(id))?.is_current.then_some(answer)
 }

@@ -10,6 +10,7 @@ use kestrel_wallet::{Action, Ledger, Quote, Share};
 
 use super::*;
 use crate::cheat::{Cheat, output, prevout};
+use crate::swarm::Swarm;
 use crate::trader::{offer_of, sell, send};
 
 const ASK: Terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
@@ -283,17 +284,30 @@ fn an_offer_that_the_book_has_no_room_for_reads_paused() {
 }
 
 #[test]
-#[should_panic(expected = "open bug full-book-quote-reads-open")]
-fn a_quote_that_only_others_books_have_no_room_for_reads_paused() {
+fn a_listing_that_only_others_books_have_no_room_for_reads_paused() {
     let mut floor = Floor::new();
-    for gossip in [&mut floor.sheets, &mut floor.nodes[TAKER].gossip] {
-        *gossip = Gossip::new(Book::new(floor.world.network, 0), true);
-    }
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), false);
+    floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
+    floor.mine();
     floor.reprice(101);
-    floor.run(seconds(30.0));
-    assert_eq!(floor.asks(), 0);
-    let quote = floor.nodes[MAKER].trader.items().remove(0);
-    assert!(quote.paused.is_some(), "open bug full-book-quote-reads-open");
+    floor.run(Duration::ZERO);
+    // One carrier of three is a liar's word.
+    for (full, is_paused) in [(1, false), (2, true), (0, false)] {
+        let mut swarm = Swarm::new(3, 1, 0);
+        for (index, node) in swarm.nodes[..3].iter_mut().enumerate() {
+            let slots = if index < full { 0 } else { 100 };
+            node.gossip = Gossip::new(Book::new(floor.world.network, slots), true);
+        }
+        std::mem::swap(&mut swarm.nodes[3].gossip, &mut floor.nodes[MAKER].gossip);
+        (0..3).for_each(|carrier| swarm.connect(3, carrier));
+        swarm.run(&floor.world.shown(), 1.0);
+        std::mem::swap(&mut swarm.nodes[3].gossip, &mut floor.nodes[MAKER].gossip);
+        floor.turn(MAKER);
+        let items =
+            floor.nodes[MAKER].trader.items().into_iter().filter(|it| it.kind == Kind::Sell);
+        let paused = items.map(|it| it.paused.is_some_and(|why| why.contains("book is full")));
+        assert_eq!(Vec::from_iter(paused), [is_paused; 2]);
+    }
 }
 
 #[test]
@@ -538,29 +552,36 @@ fn a_taker_with_another_roster_reaches_a_maker_through_its_provider() {
     assert_eq!(state_of(&floor.order(purchase(100, 10_000)).unwrap()), State::Pending);
 }
 
-/// The maker's wallet locks while a swap would be on its way to it. Gives the taker's outcome.
-fn lock_during_a_swap(is_timed: bool) -> (usize, usize) {
+#[test]
+fn a_maker_begins_no_swap_that_its_timed_lock_would_cut_short() {
     let mut floor = Floor::new();
     floor.use_lockable_maker();
     assert_eq!(floor.asks(), 1);
-    floor.nodes[MAKER].locks_at = is_timed.then_some(seconds(2.5));
+    floor.nodes[MAKER].locks_at = Some(seconds(2.5));
     floor.nodes[TAKER].delay = seconds(1.0);
     floor.buy(seconds(2.5));
     floor.nodes[MAKER].trader.wallet.lock();
     floor.run(seconds(30.0));
     floor.mine();
-    floor.outcome()
-}
-
-#[test]
-fn a_maker_begins_no_swap_that_its_timed_lock_would_cut_short() {
-    assert_eq!(lock_during_a_swap(true), (0, 0));
+    assert_eq!(floor.outcome(), (0, 0));
 }
 
 #[test]
 #[should_panic(expected = "open bug K14")]
-fn a_taker_pays_nothing_if_the_makers_owner_locks_it_during_the_swap() {
-    assert_eq!(lock_during_a_swap(false).1, 0, "open bug K14");
+fn a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended() {
+    let mut floor = Floor::new();
+    floor.nodes[TAKER].delay = seconds(1.0);
+    floor.buy(Duration::ZERO);
+    while !floor.has_signed() {
+        floor.run(seconds(0.1));
+    }
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    let held = std::mem::take(&mut floor.effects).into_iter();
+    floor.effects = held.map(|((at, number), it)| ((at + FIRM_FOR, number), it)).collect();
+    floor.nodes[TAKER].delay = FIRM_FOR;
+    floor.run(seconds(60.0));
+    floor.mine();
+    assert_eq!(floor.outcome().1, 0, "open bug K14");
 }
 
 /// `journal/bugs/N25.md` has the argument that rests on this.
