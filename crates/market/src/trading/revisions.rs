@@ -20,7 +20,7 @@ use crate::message::{Call, decode, encode};
 pub(super) struct Revisions {
     /// How the quotes stood at the start.
     first: Mark,
-    /// Another copy's revision, and the last quote that it ends. They are kept, since a failed save
+    /// A revision that the wallet must pass, and the last quote that it ends. They are kept, since a failed save
     /// undoes what followed from them.
     later: Option<Mark>,
     is_resuming: bool,
@@ -82,10 +82,16 @@ impl Revisions {
         let roster = &turn.situation.roster;
         self.providers.retain(|key, _| roster.contains(key));
         roster.iter().for_each(|key| _ = self.providers.entry(*key).or_default());
+        // A liar may have kept stamps that honest providers have forgotten, and that this file is too
+        // old to know. Counting on from the clock passes them all at once.
+        let clock = turn.situation.now.unix.as_millis() as u64;
+        if self.first.quote.is_none() && Mark::of(turn.wallet).quote.is_some() {
+            self.later.get_or_insert(Mark { revision: clock, quote: None });
+        }
         for provider in self.providers.values_mut() {
             // A quote that is newer than the provider's last answer is in no other copy that it knows.
             let quote = provider.has.map_or(self.first, |(mark, _)| mark).quote;
-            if let Some(revision) = provider.read_answer(turn) {
+            if let Some(revision) = provider.read_answer(turn).map(|it| it.max(clock)) {
                 let later = self.later.get_or_insert(Mark { revision, quote });
                 (later.revision, later.quote) =
                     (later.revision.max(revision), later.quote.max(quote));

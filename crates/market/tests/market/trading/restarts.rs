@@ -344,3 +344,23 @@ fn a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order() {
         assert_eq!(floor.tokens(), held);
     }
 }
+
+#[test]
+fn a_liar_that_has_kept_old_stamps_ends_no_quote_of_a_restored_wallet() {
+    let mut floor = Floor::new();
+    floor.run(seconds(10.0));
+    (101..110).for_each(|price| floor.reprice(price));
+    floor.run(seconds(10.0));
+    let maker = &mut floor.nodes[MAKER];
+    let old = maker.trader.wallet.stamp(&[0; 32], maker.trader.wallet.quotes_revision());
+    maker.trader = maker.trader.restored(&mut floor.world, 0);
+    floor.stamps.clear();
+    floor.start_maker(&[Habit::Honest]);
+    let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 10_000 };
+    let posting = Posting::new(terms, Tokens(100), 600);
+    floor.nodes[MAKER].trader.wallet.quote(&floor.world.shown(), 0, &posting).unwrap();
+    floor.mine();
+    floor.stamps.get_mut(&0).unwrap().exchange(Origin::own(1), old, 0).unwrap();
+    floor.mine();
+    assert_eq!(floor.nodes[MAKER].trader.items()[0].state, State::Negotiating);
+}
