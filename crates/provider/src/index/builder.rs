@@ -1,13 +1,15 @@
 //! Keeps the index in step with the provider's ledger, by reading blocks from the full node.
 
+use std::io;
 use std::sync::Arc;
 
 use kestrel_chain::{BlockId, RawBlock};
 use kestrel_node::{Handle, Setup, blocking};
 use kestrel_wallet::filter::count_fingerprints;
+use kestrel_wallet::lookup::Fingerprint;
 use tokio::time::{sleep, timeout};
 
-use super::Index;
+use super::{Chain, Index};
 use crate::limits::{INDEX_BATCH_BLOCKS, PRUNING_CHECK, RETRY_PAUSE};
 use crate::{BaseNode, RpcError};
 
@@ -18,7 +20,7 @@ enum Trouble {
     #[error("the full node's block {0} does not match its header")]
     BadBlock(u32),
     #[error(transparent)]
-    Disk(#[from] std::io::Error),
+    Disk(#[from] io::Error),
 }
 
 pub fn attach(setup: &mut Setup, base: BaseNode) -> Arc<Index> {
@@ -46,7 +48,7 @@ async fn run(handle: Handle, base: BaseNode, index: Arc<Index>) {
         if let Err(cause) = result {
             let cause = cause.to_string();
             if complaint.replace(cause.clone()) != Some(cause.clone()) {
-                tracing::warn!(cause, "the index of wallets' transactions can't go on for now");
+                tracing::warn!(cause, "the index of wallets' transactions is held up");
             }
             sleep(RETRY_PAUSE).await;
             continue;
@@ -68,15 +70,22 @@ fn read_block(base: &BaseNode, id: BlockId, mark: u8) -> Result<RawBlock, Troubl
 
 fn read_blocks(handle: &Handle, base: &BaseNode, index: &Index) -> Result<(), Trouble> {
     index.set_floor(base.chain_info()?.pruneheight.unwrap_or(0));
+    let read = |block| Ok(count_fingerprints(&read_block(base, block, handle.network().mark)?));
+    add_batch(index, || handle.view().ledger, read)
+}
+
+/// A merge that fails stops no block from being added, because wallets wait for this provider's answers.
+pub(super) fn add_batch<C: Chain, E: From<io::Error>>(
+    index: &Index,
+    chain: impl Fn() -> C,
+    read: impl Fn(BlockId) -> Result<Vec<(Fingerprint, u8)>, E>,
+) -> Result<(), E> {
+    let mut tidied = Ok(());
     for _ in 0..INDEX_BATCH_BLOCKS {
-        let chain = handle.view().ledger;
-        index.tidy(&chain)?;
+        let chain = chain();
+        tidied = tidied.and_then(|()| index.tidy(&chain));
         let Some(wanted) = index.wanted(&chain) else { break };
-        let block = read_block(base, wanted, handle.network().mark);
-        index.add(
-            wanted,
-            &count_fingerprints(&block.inspect_err(|_| index.failed_to_read(wanted))?),
-        );
+        index.add(wanted, &read(wanted).inspect_err(|_| index.failed_to_read(wanted))?);
     }
-    Ok(())
+    Ok(tidied?)
 }

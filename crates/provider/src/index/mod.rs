@@ -28,6 +28,8 @@ use crate::limits::{SAVED_SEGMENT_BLOCKS, SEGMENT_BLOCKS, UNREADABLE_TRIES};
 pub use builder::attach;
 
 const DRAFT: &str = "index.draft";
+/// While merges can't be written, only so many of the newest blocks wait for them in memory.
+const UNSAVED_BLOCKS: u32 = SEGMENT_BLOCKS[2];
 
 /// The chain that the index is to cover.
 pub trait Chain {
@@ -55,6 +57,8 @@ pub struct Index {
     floor: AtomicU32,
     /// The block that the full node last failed to give, and how many times in a row.
     unreadable: Mutex<Option<(BlockId, u32)>>,
+    /// While merges fail: the first block that the index can cover, and how many have failed in a row.
+    unwritable: Mutex<Option<(u32, u32)>>,
     /// Rings when a segment comes or goes.
     changes: watch::Sender<()>,
 }
@@ -62,8 +66,8 @@ pub struct Index {
 impl Index {
     /// An index with nothing in it, until it is [loaded](Index::load).
     pub fn new(disk: Arc<dyn Disk>, genesis_height: u32) -> Self {
-        let (segments, floor, unreadable, changes) = Default::default();
-        Self { disk, genesis_height, segments, floor, unreadable, changes }
+        let (segments, floor, unreadable, unwritable, changes) = Default::default();
+        Self { disk, genesis_height, segments, floor, unreadable, unwritable, changes }
     }
 
     /// Takes up the saved segments, and removes those that a crash in a merge has left behind.
@@ -124,10 +128,12 @@ impl Index {
     }
 
     /// The first block from which the index has, or can get, every block. One that the full node keeps
-    /// failing to give counts as pruned, or wallets would wait for this provider for ever.
+    /// failing to give, or the disk to take, counts as pruned, or wallets would wait for this provider for ever.
     pub fn floor(&self) -> u32 {
         let lost = self.unreadable().filter(|(_, tries)| *tries >= UNREADABLE_TRIES);
-        self.pruned_below().max(lost.map_or(0, |(block, _)| block.height + 1))
+        let shed = self.unwritable().filter(|(_, tries)| *tries >= UNREADABLE_TRIES);
+        let floors = [lost.map(|(block, _)| block.height + 1), shed.map(|(first, _)| first)];
+        floors.into_iter().flatten().fold(self.pruned_below(), u32::max)
     }
 
     fn pruned_below(&self) -> u32 {
@@ -136,6 +142,10 @@ impl Index {
 
     fn unreadable(&self) -> MutexGuard<'_, Option<(BlockId, u32)>> {
         self.unreadable.lock().expect("nothing panics under this lock")
+    }
+
+    fn unwritable(&self) -> MutexGuard<'_, Option<(u32, u32)>> {
+        self.unwritable.lock().expect("nothing panics under this lock")
     }
 
     /// Notes that the full node, which answers other calls, did not give the [wanted](Index::wanted) block.
@@ -151,14 +161,19 @@ impl Index {
 
     /// The block to add next. The newest come first, since most wallets were away for a short time.
     pub fn wanted(&self, chain: &impl Chain) -> Option<BlockId> {
-        let mut height = chain.height();
+        let lowest = self.pruned_below().max(self.unwritable().map_or(0, |(first, _)| first));
+        chain.block_at(self.gap(chain.height()).filter(|&height| height >= lowest)?)
+    }
+
+    /// The highest block that no segment covers, from this height down.
+    fn gap(&self, mut height: u32) -> Option<u32> {
         for (&first, segment) in self.segments().range(..=height).rev() {
             if segment.span.last.height < height {
                 break;
             }
             height = first.checked_sub(1)?;
         }
-        chain.block_at(Some(height).filter(|&height| height >= self.pruned_below())?)
+        Some(height)
     }
 
     /// `block` must be the one that was [wanted](Index::wanted).
@@ -177,6 +192,26 @@ impl Index {
         if !dead.is_empty() {
             self.replace(&dead, None);
         }
+        let merged = self.merge_all(chain);
+        let first = merged.is_err().then(|| self.shed(chain));
+        let mut unwritable = self.unwritable();
+        let tries = unwritable.map_or(0, |(_, tries)| tries);
+        *unwritable = first.map(|first| (first, tries.saturating_add(1)));
+        merged
+    }
+
+    /// Frees the memory of all but the newest blocks. Returns the first block that can still be covered.
+    fn shed(&self, chain: &impl Chain) -> u32 {
+        let Some(old) = chain.height().checked_sub(UNSAVED_BLOCKS) else { return 0 };
+        let spans = self.all().into_iter().map(|segment| segment.span);
+        let unsaved = spans.filter(|it| !is_saved(it) && it.last.height <= old).collect_vec();
+        if !unsaved.is_empty() {
+            self.replace(&unsaved, None);
+        }
+        self.gap(old).map_or(0, |height| height + 1)
+    }
+
+    fn merge_all(&self, chain: &impl Chain) -> io::Result<()> {
         for size in SEGMENT_BLOCKS {
             for group in self.all().chunk_by(|a, b| a.span.first / size == b.span.first / size) {
                 let parts: Vec<_> = group.iter().map(|part| &**part).collect();

@@ -9,6 +9,7 @@ use super::*;
 const GENESIS: u32 = 3;
 
 /// Each block is known by the number of the fork that it was mined on.
+#[derive(Clone)]
 struct Forks(Vec<u8>);
 
 impl Chain for Forks {
@@ -158,6 +159,31 @@ fn a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_co
         index.failed_to_read(index.wanted(&chain).unwrap());
     }
     assert_eq!((index.floor(), is_whole(&index, &chain, 21)), (21, true));
+    build(&index, &chain).unwrap();
+    assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
+}
+
+#[test]
+fn on_a_full_disk_the_newest_blocks_are_served_from_memory_and_the_rest_count_as_pruned() {
+    let (disk, mut chain) = (MemoryDisk::new(), Forks(vec![0; 700]));
+    let index = open(&disk);
+    build(&index, &chain).unwrap();
+    let failures = |chain: &Forks| {
+        let read = |block| Ok::<_, io::Error>(contents(block));
+        (0..60).filter(|_| builder::add_batch(&index, || chain.clone(), read).is_err()).count()
+    };
+    disk.set_capacity(Some(disk.used_bytes()));
+    chain.0.resize(1_100, 0);
+    assert!(failures(&chain) > UNREADABLE_TRIES as usize);
+    assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
+
+    chain.0.resize(1_504, 0);
+    assert!(failures(&chain) > UNREADABLE_TRIES as usize);
+    let first = 1_504 - UNSAVED_BLOCKS;
+    assert_eq!((index.floor(), is_whole(&index, &chain, first)), (first, true));
+    assert!(index.all().iter().all(|it| is_saved(&it.span) || it.span.last.height >= first));
+
+    disk.set_capacity(None);
     build(&index, &chain).unwrap();
     assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
 }
