@@ -1,13 +1,14 @@
 # fast-blocks-outrun-rounds: while half of the providers hang, blocks a few seconds apart leave a node unsynced
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang`
+- **State:** no fix possible
+- **Test:** `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang`
 - **Found by:** a model that tested the core
 
 With one of two providers paused and a block every 4 s, 20 modelled nodes were synced 46% of the time. No answer was wrong.
-They were always synced with a block every 12 s, with that provider killed and not paused, or with one paused of 3 or of 14.
-
 While half of the roster hangs, each block waits 10 s for them: see [Time takes no vote](../votes.md#the-price). A node that trails by more than 2 blocks says that it is unsynced.
 
-In one world the missing provider is dead, and in the other it is honest, 9 s away, and about to dissent. So no node can stay within 2 blocks that come under 5 s apart, unless it shows some invalid blocks.
-That argument leaves a part. A node holds one round at a time, so a block that comes during a round waits up to 20 s. Overlapping rounds would halve that, and have not been tried.
+**The part that is fixed.** A node held one round at a time, so a block that came during a round waited up to 20 s. Rounds about blocks now overlap, and a node stays synced with a block every 5 s or more.
+It calls the missing providers for each such block, where it used to call them once for several. It holds at most three rounds, since with more blocks waiting it is unsynced anyway.
+
+**What remains** is three blocks within 10 s. In one world the missing providers are dead. In the other they are honest, 9 s away, and about to dissent from the first of those blocks.
+The node has the same bytes when the third comes. It must show the first block in the one world, and must not in the other, so it says that it is unsynced. The second test is the expected failure.

@@ -86,6 +86,10 @@ impl Round {
         matches!(self.stage, Stage::Closing | Stage::LastCall)
     }
 
+    pub fn is_listening(&self) -> bool {
+        self.stage == Stage::Listening
+    }
+
     /// Whether every missing provider is sent a nonce at this instant.
     pub fn is_calling(&self, now: Duration) -> bool {
         self.called_at == Some(now)

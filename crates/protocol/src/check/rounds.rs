@@ -15,7 +15,7 @@ use crate::sync::tree::distance;
 use crate::timing::Alarm;
 use crate::{ProviderId, Standing};
 
-/// What a round is to find out, most urgent first. A node holds one round at a time.
+/// What a round is to find out, most urgent first. A node holds one kind at a time.
 #[derive(Clone, PartialEq)]
 enum Question {
     /// Where the chain stands, after a start, a wake or a time with no provider.
@@ -38,7 +38,8 @@ struct Open {
 }
 
 pub(super) struct Rounds {
-    open: Option<Open>,
+    /// Oldest first. Only rounds about blocks overlap, so that no block waits for two deadlines.
+    open: Vec<Open>,
     /// A round has found out where the chain stands, and some provider has been heard ever since.
     knows_tip: bool,
     /// The providers that are absent have missed a round that was held after this block was known.
@@ -65,6 +66,11 @@ impl Open {
             Question::Block(_) => has_proved || watch.is_absent() && !watch.is_away(now),
             Question::Silence => has_proved || watch.is_absent(),
         }
+    }
+
+    /// Whether the missing providers have been asked since this block was known, or have yet to be.
+    fn may_cover(&self, block: BlockId) -> bool {
+        self.round.is_listening() || self.covers.as_ref().is_some_and(|it| it.contains(block))
     }
 
     fn decide(&self, now: Duration, roster: &Roster, target: &Chain) -> Decision {
@@ -108,7 +114,7 @@ impl Rounds {
     /// At a start or a wake no provider's clock is anchored, so only a nonce can get an answer.
     pub fn starting(now: Duration, roster: &Roster) -> Self {
         let round = Round::asked(now, roster.ids().collect());
-        let open = Some(Open { question: Question::Tip, since: now, round, covers: None });
+        let open = vec![Open { question: Question::Tip, since: now, round, covers: None }];
         Self { open, knows_tip: false, asked: None, last_branch: None }
     }
 
@@ -117,7 +123,7 @@ impl Rounds {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.open.is_some() || !self.knows_tip
+        !self.open.is_empty() || !self.knows_tip
     }
 
     /// The absent providers have had their chance to speak against this block and its ancestors.
@@ -132,7 +138,7 @@ impl Rounds {
 
     /// Whether the nonces of a start or a wake are too new for any answer to be overdue.
     pub fn has_just_asked(&self, now: Duration, alarm: &mut Alarm) -> bool {
-        let asked = self.open.as_ref().and_then(|open| open.round.unanswered_since());
+        let asked = self.open.first().and_then(|open| open.round.unanswered_since());
         asked.is_some_and(|at| !alarm.reached(now, at + ANSWER_TAKES))
     }
 
@@ -143,10 +149,10 @@ impl Rounds {
     /// The node must find out again where the chain stands.
     pub fn forget_tip(&mut self) {
         self.knows_tip = false;
-        self.open.take_if(|open| open.question != Question::Tip);
+        self.open.retain(|open| open.question == Question::Tip);
     }
 
-    /// Opens the round that is needed, and takes it as far as it can go. `wanted` is the block that
+    /// Opens the rounds that are needed, and takes them as far as they can go. `wanted` is the block that
     /// most voters have reached.
     pub fn advance(
         &mut self,
@@ -159,52 +165,61 @@ impl Rounds {
         if !roster.is_any_heard(now) {
             self.forget_tip();
         }
-        match self.question(now, alarm, roster, choice, wanted) {
-            None => self.open = None,
-            Some(question) if self.open.as_ref().is_some_and(|it| it.question == question) => {}
-            Some(question) => {
-                let since = match question {
-                    // Relays hold each provider's last heartbeat, and pass on any change at once.
-                    Question::Tip | Question::Silence => now.saturating_sub(HEARTBEAT),
-                    Question::Dissent(_) | Question::Block(_) => now,
-                };
-                let round = Round::listening(now, roster.ids().collect());
-                let covers = highest_signed(roster, &choice.target).cloned();
-                self.open = Some(Open { question, since, round, covers });
+        let mut questions = self.questions(now, alarm, roster, choice, wanted);
+        self.open.retain(|open| questions.contains(&open.question));
+        questions.retain(|question| self.open.iter().all(|open| open.question != *question));
+        for question in questions {
+            let since = match question {
+                // Relays hold each provider's last heartbeat, and pass on any change at once.
+                Question::Tip | Question::Silence => now.saturating_sub(HEARTBEAT),
+                Question::Dissent(_) | Question::Block(_) => now,
+            };
+            let round = Round::listening(now, roster.ids().collect());
+            let covers = highest_signed(roster, &choice.target).cloned();
+            self.open.push(Open { question, since, round, covers });
+        }
+        let mut progress = Progress::default();
+        for (place, open) in self.open.iter_mut().enumerate() {
+            match open.decide(now, roster, &choice.target) {
+                Decision::Continue { round, ask, until } => {
+                    // At a start the node learns of blocks only from the first answers.
+                    if round.is_calling(now)
+                        || open.question == Question::Tip && round.is_young(now)
+                    {
+                        open.covers = highest_signed(roster, &choice.target).cloned();
+                    }
+                    open.round = round;
+                    alarm.set(until);
+                    progress.ask = progress.ask.with(ask);
+                }
+                Decision::End { absent } => {
+                    self.end(place, roster, absent);
+                    return Progress { has_ended: true, ..progress };
+                }
             }
         }
-        let Some(open) = &mut self.open else { return Progress::default() };
-        match open.decide(now, roster, &choice.target) {
-            Decision::Continue { round, ask, until } => {
-                // At a start the node learns of blocks only from the first answers.
-                if round.is_calling(now) || open.question == Question::Tip && round.is_young(now) {
-                    open.covers = highest_signed(roster, &choice.target).cloned();
-                }
-                open.round = round;
-                alarm.set(until);
-                Progress { ask, has_ended: false }
+        progress
+    }
+
+    /// Ends a round, and with it those about earlier blocks.
+    fn end(&mut self, place: usize, roster: &mut Roster, absent: ProviderSet) {
+        let Open { question, since, covers, .. } = self.open.remove(place);
+        self.open.drain(..place);
+        absent.iter().for_each(|provider| roster[provider].miss_deadline(since));
+        match question {
+            Question::Tip => {
+                (self.knows_tip, self.asked) = (true, covers.filter(|_| !absent.is_empty()));
             }
-            Decision::End { absent } => {
-                absent.iter().for_each(|provider| roster[provider].miss_deadline(open.since));
-                let covers = open.covers.take();
-                match self.open.take().map(|open| open.question) {
-                    Some(Question::Tip) => {
-                        (self.knows_tip, self.asked) =
-                            (true, covers.filter(|_| !absent.is_empty()));
-                    }
-                    Some(Question::Dissent(Poll { branch, dissents })) => {
-                        // A withdrawn dissent is overruled too, or a liar could stop the node anew
-                        // every few blocks. One that half of the voters have joined still holds.
-                        for (provider, block) in dissents {
-                            roster[provider].record.overrule(block);
-                        }
-                        (self.asked, self.last_branch) = (Some(branch.clone()), Some(branch));
-                    }
-                    Some(Question::Block(_)) => self.asked = covers,
-                    Some(Question::Silence) | None => {}
+            Question::Dissent(Poll { branch, dissents }) => {
+                // A withdrawn dissent is overruled too, or a liar could stop the node anew
+                // every few blocks. One that half of the voters have joined still holds.
+                for (provider, block) in dissents {
+                    roster[provider].record.overrule(block);
                 }
-                Progress { ask: ProviderSet::default(), has_ended: true }
+                (self.asked, self.last_branch) = (Some(branch.clone()), Some(branch));
             }
+            Question::Block(_) => self.asked = covers,
+            Question::Silence => {}
         }
     }
 
@@ -216,36 +231,38 @@ impl Rounds {
         roster: &Roster,
         target: &Chain,
     ) {
-        let Some(open) = &mut self.open else { return self.knows_tip = true };
+        let Some(open) = self.open.first_mut() else { return self.knows_tip = true };
         match open.decide(now, roster, target) {
             Decision::Continue { round, until, .. } => {
                 open.round = round;
                 alarm.set(until);
             }
-            Decision::End { .. } => (self.open, self.knows_tip) = (None, true),
+            Decision::End { .. } => (self.open, self.knows_tip) = (Vec::new(), true),
         }
     }
 
-    /// The question to ask now. An open one stays until it lapses or a more urgent kind comes up.
-    fn question(
+    /// The questions to ask now. An open one stays until it lapses or a more urgent kind comes up.
+    fn questions(
         &self,
         now: Duration,
         alarm: &mut Alarm,
         roster: &Roster,
         choice: &Choice,
         wanted: Option<&Chain>,
-    ) -> Option<Question> {
-        let (open, target) = (self.open.as_ref().map(|open| &open.question), &choice.target);
+    ) -> Vec<Question> {
+        let (open, target) = (self.open.first().map(|open| &open.question), &choice.target);
         if !self.knows_tip {
             // With nobody in reach, the round waits for the first provider to be heard.
-            return (open.is_some() || roster.is_any_heard(now)).then_some(Question::Tip);
+            return Vec::from_iter(
+                (open.is_some() || roster.is_any_heard(now)).then_some(Question::Tip),
+            );
         }
         // This one never lapses, or a liar could restart it for ever by withdrawing its dissent.
         if let Some(Question::Dissent(_)) = open {
-            return open.cloned();
+            return Vec::from_iter(open.cloned());
         }
         if let Some(poll) = &choice.to_poll {
-            return Some(Question::Dissent(poll.clone()));
+            return vec![Question::Dissent(poll.clone())];
         }
 
         let lacks_votes = |block: &BlockId| {
@@ -262,11 +279,21 @@ impl Rounds {
         }
         // If the silent could hold the next block up, the node finds out before that block comes.
         let silence_matters = overdue > 0 && (held_up.is_some() || 2 * overdue >= voters.len());
-        match open {
-            Some(Question::Block(block)) if lacks_votes(block) => open.cloned(),
-            Some(Question::Silence) if silence_matters => open.cloned(),
-            _ if held_up.as_ref().is_some_and(is_new) => held_up.map(Question::Block),
-            _ => silence_matters.then_some(Question::Silence),
+        if silence_matters && open == Some(&Question::Silence) {
+            return vec![Question::Silence];
+        }
+        let is_needed =
+            |it: &&Open| matches!(&it.question, Question::Block(block) if lacks_votes(block));
+        let needed = Vec::from_iter(self.open.iter().filter(is_needed));
+        // A node that waits for more blocks than this is unsynced anyway, so it spares the providers.
+        let has_room = needed.len() <= MAX_LAG as usize;
+        let new = held_up.filter(|block| {
+            has_room && is_new(block) && !needed.iter().any(|it| it.may_cover(*block))
+        });
+        let blocks = needed.iter().map(|it| it.question.clone()).chain(new.map(Question::Block));
+        match Vec::from_iter(blocks) {
+            blocks if blocks.is_empty() && silence_matters => vec![Question::Silence],
+            blocks => blocks,
         }
     }
 }

@@ -484,6 +484,26 @@ fn a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign() {
 }
 
 #[test]
+fn a_block_that_comes_during_a_round_waits_for_one_deadline_only() {
+    for (roster, hung) in [(2, 1..2), (14, 3..14)] {
+        for gap in 5..10u32 {
+            let mut bench = Bench::synced(roster);
+            bench.heartbeat = HEARTBEAT / 2;
+            bench.change(hung.clone(), |script| script.mute = true);
+            for second in 0..90 {
+                if second % gap == 0 {
+                    bench.reach(0..hung.start, &format!("a{}", 2 + second / gap));
+                }
+                let due = format!("a{}", 1 + (second + gap).saturating_sub(10) / gap);
+                assert_eq!(bench.shows(), Ok(&*due), "after {second} s, with gaps of {gap} s");
+                bench.wait(1);
+            }
+        }
+    }
+}
+
+/// `journal/bugs/fast-blocks-outrun-rounds.md` says why no node can do this.
+#[test]
 #[should_panic(expected = "open bug fast-blocks-outrun-rounds")]
 fn a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang() {
     let mut bench = Bench::synced(2);
@@ -491,8 +511,10 @@ fn a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang() {
     bench.change(1..2, |script| script.mute = true);
     for height in 2..12 {
         bench.reach(0..1, &format!("a{height}"));
-        bench.wait(4);
-        assert!(bench.shows().is_ok(), "open bug fast-blocks-outrun-rounds");
+        for _ in 0..4 {
+            bench.wait(1);
+            assert!(bench.shows().is_ok(), "open bug fast-blocks-outrun-rounds");
+        }
     }
 }
 
