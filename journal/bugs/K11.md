@@ -26,5 +26,7 @@ In one world that has happened. In the other the block is valid and public, and 
 If the dissenter then signs the block, it can't be blamed, because an honest provider from which a valid block was withheld does just the same. If it lost its say for that, the backers would first withhold a valid block.
 So the liar does it again at every block, and every node downloads the whole base chain from then on. The brief rules that out twice: users never download the whole chain, and one lying provider must not make every node revalidate again and again.
 
-**What is still open** is a block that is published, with a fault that the dissenter could prove in a few kilobytes. That would help when most providers run a faulty full node, and not against liars. It was not built, for two reasons.
+No delay helps either, as [K13](K13.md#why-the-node-does-not-stay-behind) shows for silent providers: both cases begin at a lead of 3, where the brief's 2 blocks are used up.
+
+**The one fix that is left** is for a block that is published, with a fault that the dissenter could prove in a few kilobytes. That would help when most providers run a faulty full node, and not against liars. It was not built, for two reasons.
 A full node gives only a word for its verdict and has no index of spends, so a provider would need a validator and an index of its own. And the node would need a script interpreter that agrees with the base chain's in every case, or one liar could keep it off the valid chain for good.

@@ -17,5 +17,22 @@ The objector supplies the bundles, which an honest one reads from its full node.
 **What no node can do.** The false ledger is shown until the sweep reaches its block, which takes at least a round trip for each block above it. Until then the node has the same bytes as beside a liar, and must stay synced.
 That lasts for good if every honest provider has pruned the false block and lacks its hashes. The backers then say that they have pruned it too, just as honest ones would beside one liar.
 
-**Why it is open.** An [independent reading](../changed-checks.md) found that the last argument leaves out the relays, which [keep all of history](../../docs/history.md). A bundle proves itself whoever sends it, but a sweep asks only the objector.
-So a false ledger stays for good where the node could have found it out. A node with `--run-proofs false` never shows it at all, so the time before a sweep ends is a price of the default, and no limit on every node. The first test named above is the expected failure.
+**Why it is open.** A node with `--run-proofs false` never shows the false ledger, so the time before a sweep ends is a price of the default. And a sweep asks only the objector, though [relays keep history](../../docs/history.md) too.
+The first test named above is the expected failure. It needs an honest provider that prunes, which [providers are told not to do](../../docs/provider.md).
+
+## Asking relays
+
+We tried letting a sweep ask the node's relays for each bundle that the objector refuses. In the rule tests' world of 591 proven blocks:
+
+| Case | Result |
+|---|---|
+| The honest objector has pruned the false block, and a relay has its bundle | The node finds the false proof |
+| The relay's bundles begin above that block | The false ledger stays |
+| The proofs are true, and one liar objects and refuses every bundle | The node takes all 591 bundles from the relay, and the liar sends none. It begins again at each start |
+
+The second case is the usual one. Relays keep bundles for a few days, and a provider's own log has as many. They keep older blocks as runs, and replace a bare run with the proven one, so they may hold the false proof itself.
+Fetching those runs would expose it only from a holder that has a true edition, and would let the liar of the third case cost every node all its proven history at each start.
+
+That needs one liar and no broken proof system, and the brief forbids it: one lying provider must not make every node revalidate again and again. So the change was not kept.
+
+One cure is untried. Relays could give their past ledger hashes, as providers do, so that a node finds the false span and fetches only that one. It needs a new message, and a relay's hashes are as free to invent as a liar's.

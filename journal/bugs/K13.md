@@ -20,7 +20,21 @@ An [independent reading](../changed-checks.md) proposed that the backers of a th
   The node has only the txid of the earlier spend, no header commits to the unspent outputs, and nobody dissents. To tell the worlds apart it must read every transaction since that output, whose age the liar chooses. That is the whole chain, which the brief says that users never download.
 - **The check of scripts alone is ruled out too.** Nobody names the bad transaction, so the node must fetch the whole block and the parent of each input. It would do so for every block while half of the providers are down, and the brief requires it to follow the chain with one.
 
-## Why it is open
+## Why the node does not stay behind
 
-An [independent reading](../changed-checks.md) found that the argument holds only from a lead of 3. The brief lets a node stay 2 blocks behind its honest provider, so it does not require the node to show the newest block in the second world.
-A node that stayed behind while most of the roster is silent would show no lone invalid block, which is the case of the expected failure. It would always be a block or two late while most providers are down. Nobody has tried that.
+The two worlds need opposite answers only from a lead of 3, because the brief lets a node stay 2 blocks behind its honest provider. From there on no fix is possible.
+
+Below that lead, we tried holding back the newest one or two blocks for as long as absent providers could outvote them. The expected failure then passed, and so did every test in which 13 providers lie or lag.
+Seven tests failed that require a node to follow the providers that are left. Real nodes beside one live provider of three, on `litecoind`, gave these figures:
+
+| | Today | One block held back | Two |
+|---|---|---|---|
+| Blocks until a new offer is in the book | 1 | 2 | 3 |
+| Blocks until a buyer's balance has its tokens | 1 | 2 | 3 |
+| An offer whose sale is mined | Leaves the book | Stays listed, and an order for it fails | The same |
+| A trader can swap | Yes | Yes | Yes |
+
+Every trader would pay that in each ordinary outage of half of the providers. With two blocks held back, a node would also be 3 behind, and read `synced`, whenever a new header is on its way.
+
+The gain is small. A liar would need three invalid blocks instead of one. With the work of one it can already mine a valid block that a fork then replaces, and a trader who trusts one confirmation loses the same.
+So the change was not kept, and we know of no other fix to try.

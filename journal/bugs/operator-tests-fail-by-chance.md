@@ -8,6 +8,6 @@
 |---|---|---|
 | A provider did not start, in 3 of 42 runs | In the one whose log was kept, a connection had taken the free port before the provider used it | Ports come from below the range that the system hands out |
 | A node read `synced` after a pause, in 1 of 42 | By reading, the test timed exactly 3 s from the signal, and a busy machine stops the node later than that | It times them from when every thread has stopped |
-| A node beside one honest provider stayed in `disputed_branch`, once | Not reproduced. Its own chain had no fork, so the heavier branch must have been another test's. Tests that began in the same second had one genesis, and their nodes can meet at the default port | Each test's network has a mark of its own |
+| A node beside one honest provider stayed in `disputed_branch`, once | Tests that began in the same second had one genesis, and their nodes can meet at the default port. That run's logs are lost, but [such a meeting](stray-branch-holds-node.md) gives the same state on real nodes | Each test's network has a mark of its own |
 
 No assertion changed, and 80 of 80 runs then passed. No other model has yet judged these changes.

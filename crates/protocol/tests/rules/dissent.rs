@@ -38,6 +38,19 @@ fn one_dissent_holds_a_branch_back_until_it_leads_by_three() {
 }
 
 #[test]
+fn a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three() {
+    let mut bench = Bench::synced(1);
+    bench.fork("x", "a0", 10);
+    bench.announce(0, "x10");
+    bench.change(0..1, |script| script.dissent = Some("x1".into()));
+    for (tip, shown) in [("a1", CONFLICT), ("a7", CONFLICT), ("a8", Ok("a8")), ("a11", Ok("a11"))] {
+        bench.reach(0..1, tip);
+        bench.wait(60);
+        assert_eq!(bench.shows(), shown, "with the provider at {tip}");
+    }
+}
+
+#[test]
 fn a_lone_dissent_does_not_keep_a_node_from_starting_though_nobody_signs_the_block_under_it() {
     for (dissent, shown) in [("a9", "a8"), ("a8", "a7")] {
         let mut bench = Bench::new(7);
