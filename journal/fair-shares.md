@@ -62,14 +62,14 @@ A provider whose `--upload-mbit` is far above its real line sheds too late, and 
 
 Twelve other scenarios at 2,000 nodes have a p99 within 3% of the released build's, or better (modelled, one seed each). The largest change is `release-storm`, from 10.4 s to 10.6 s.
 
-## Where a crowd still does not drain
+## A crowd on a very thin line
 
 The audit first played its crowd with 150 nodes, seven providers on 75 kbit/s, and a block every 4.5 s. Nobody was synced for 90 s, and the model agreed (p99 228 s).
 A trace of one provider showed why: announcing those blocks to its members took about 60% of its cap before any greeting. Greeting 150 nodes and calling them back
-then needs about two minutes of what is left, so no policy could have met that test. With a block every 63 s the same crowd drains in 40 s (modelled), and the audit now plays that.
+then needs about two minutes of what is left, so no share for greetings could have met that test. With a block every 63 s the same crowd drains in 40 s (modelled), and the audit now plays that.
 
-We tried taking the announcements' rate off the greetings' two thirds, down to a quarter of it. The p99 was 221 and 234 s on two seeds, so it was not kept. Nodes that
-were already following still lose their blocks to the crowd on such a line.
+We tried taking the announcements' rate off the greetings' two thirds, down to a quarter of it. The p99 was 221 and 234 s on two seeds, so it was not kept.
+What helps is to announce to fewer members: see [N17](bugs/N17.md).
 
 ## What went wrong on the way
 

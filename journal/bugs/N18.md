@@ -4,6 +4,9 @@
 - **Test:** `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks`
 - **Found by:** a run of the model
 
-History gets only the uplink that new blocks leave, so with a full block about every second a late node stays unsynced until they stop. No answer is wrong. [The swarm](../swarm.md#left-as-it-is) has the one attempt so far.
+History gets only the uplink that new blocks leave, so with a full block about every second a late node stays unsynced until they stop. No answer is wrong. [The swarm](../swarm.md#left-as-it-is) has the first attempt.
 
 In the test's world of 200 modelled nodes, with a full block every 0.8 s, the late nodes took up to 41 s, and the others were themselves unsynced half of the time. With one every 1.2 s they took under 5 s, and the others stayed synced.
+
+We also tried sending history before new blocks, and in equal turns with them. Either way the median late node took 1.7 s and not 8.6 s, but the slowest took 44 or 45 s, and the fleet was synced a little less.
+So the order of the queues is not the cause: at that rate the fleet's uplinks can't carry the new blocks themselves. Neither change was kept.

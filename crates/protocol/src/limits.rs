@@ -224,6 +224,9 @@ pub const RELAYS_PER_GROUP: usize = 3;
 pub(crate) const KEPT_PROVIDERS: usize = 2;
 /// Lite nodes that a provider admits. Each takes a new block at most once.
 pub const PROVIDER_MEMBERS: usize = 16;
+/// It admits fewer if its upload cap lacks so many bytes a second for each, or announcing blocks
+/// to them would leave it no room to greet anyone.
+pub(crate) const UPLOAD_PER_PROVIDER_MEMBER: u64 = 2_500;
 /// A provider with fewer members than this asks a visitor to stay.
 pub(crate) const NEEDED_BELOW: usize = 2;
 /// A relay admits one peer for each of these bytes a second of its upload cap.

@@ -1,4 +1,4 @@
-//! Loads under which nodes stay unsynced, though an honest provider is in reach.
+//! Loads that fill the uplinks, and so can keep nodes unsynced beside an honest provider.
 
 use kestrel_model::{Settings, play};
 use kestrel_scenario::{Mode, Options, Report, Timeline};
@@ -10,7 +10,6 @@ fn report(scenario: &str, nodes: u32) -> Report {
 }
 
 #[test]
-#[should_panic(expected = "open bug N17")]
 fn a_crowd_drains_on_thin_uplinks_under_fast_blocks() {
     let scenario = "
         [run]
@@ -38,7 +37,7 @@ fn a_crowd_drains_on_thin_uplinks_under_fast_blocks() {
         nodes = 'all'
         event = 'crowd'";
     let report = report(scenario, 150);
-    assert!(report.waits["crowd"].max_s < 90.0, "open bug N17\n{report}");
+    assert!(report.waits["crowd"].max_s < 90.0, "{report}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::balance::Occupancy;
 use crate::limits::{
     ASSUMED_UPLOAD_RATE, MEMBERS_PER_ADDRESS, MOST_VISITS_PER_SECOND, NEEDED_BELOW, NEEDY_STRETCH,
     PROVIDER_MEMBERS, PROVIDER_VISITORS, RELAY_MEMBERS, RELAY_VISITORS, UPLOAD_PER_PEER,
-    VISIT_BYTES, VISIT_UPLINK_PERCENT,
+    UPLOAD_PER_PROVIDER_MEMBER, VISIT_BYTES, VISIT_UPLINK_PERCENT,
 };
 use crate::share::{Budget, Origin, Shares};
 use crate::{Admission, Config, PeerId, Role};
@@ -100,9 +100,12 @@ impl Members {
 
     /// `None` on a lite node, which has no places until it has been called.
     pub fn of_provider(config: &Config) -> Option<Self> {
+        let by_uplink =
+            config.upload_rate.unwrap_or(ASSUMED_UPLOAD_RATE) / UPLOAD_PER_PROVIDER_MEMBER;
+        let places = (by_uplink as usize).clamp(*RELAY_MEMBERS.start(), PROVIDER_MEMBERS);
         matches!(config.role, Role::Provider { .. }).then(|| Self {
             provider_places: Some(2 * config.rules.roster.len()),
-            ..Self::of_relay(config.max_inbound.unwrap_or(PROVIDER_MEMBERS), true)
+            ..Self::of_relay(config.max_inbound.unwrap_or(places), true)
         })
     }
 
