@@ -127,12 +127,17 @@ impl Wallet {
         };
         // The search may find an offer's opening after a replay has shown its end.
         let earlier = activity.state.or(self.listing(activity).map(|_| State::Signed));
-        match earlier.filter(|_| has_ended_later) {
-            // It was mined in a block that has since been replaced.
-            Some(State::Confirmed | State::Final) => (State::Reorged, txid),
-            Some(State::Cancelled) => (State::Cancelling, txid),
-            earlier => (earlier.unwrap_or(state), txid),
-        }
+        let Some(earlier) = earlier.filter(|_| has_ended_later) else { return (state, txid) };
+        let earlier = match earlier {
+            // The block that had ended it has since been replaced.
+            State::Confirmed | State::Final => State::Reorged,
+            State::Conflicted if matches!(state, State::Confirmed | State::Final) => State::Reorged,
+            State::Cancelled => State::Cancelling,
+            earlier => earlier,
+        };
+        let is_cancelled_later = state == State::Cancelled && earlier != State::Cancelling;
+        let order = self.versions(activity, Role::Deal).max_by_key(|(_, known)| known.stamp);
+        (earlier, if is_cancelled_later { order.map(|(txid, _)| txid) } else { txid })
     }
 
     /// The same for an item that has ended on the old chain, while the history is of that chain.

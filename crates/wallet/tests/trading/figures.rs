@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::{Transaction, Txid};
-use kestrel_wallet::api::{Change, History, Kind, Outputs, State, Units};
+use kestrel_wallet::api::{Activity, Change, History, Kind, Outputs, State, Units};
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Annex, Archive, Ledger, Origin, backup};
 
@@ -781,4 +781,74 @@ fn a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan() {
     let unknown = trader.balance(&world).coin.unknown;
     assert!(unknown.is_some());
     assert_eq!(trader.wallet.outputs(&world.shown()).unwrap().incomplete, unknown);
+}
+
+/// Has the history fall to the fork, as it does once most providers have hidden a token transaction.
+fn fall_to_the_fork(world: &World, trader: &mut Trader, fork: u32) {
+    let mut line = Line::to([failing(), Provider::hiding(), Provider::hiding()]);
+    pass(&mut line, world, trader, &[0, 1, 2], 30);
+    assert_eq!(trader.wallet.history(None, 1, false).block.unwrap().height, fork);
+}
+
+#[test]
+fn a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened() {
+    for is_sold in [true, false] {
+        let (mut world, mut seller, mut buyer) = market();
+        world.mine(20);
+        let (id, offer) = seller.list(&mut world, 400, 50_000);
+        let (mut fork, mut last) = (world.height() - 1, offer.outpoint.txid);
+        if is_sold {
+            buyer.sync(&mut world);
+            (fork, last) = (fork + 1, buyer.place(&mut world, Action::Take(offer)).txid.unwrap());
+        }
+        world.mine(fork + 16 - world.height());
+        seller.sync(&mut world);
+        world.reorganise(16, vec![world.transaction(last).unwrap().clone()]);
+        seller.skip(&world);
+        fall_to_the_fork(&world, &mut seller, fork);
+        seller.save();
+        for copy in [&seller, &seller.backed_up(&world)] {
+            assert!(!copy.wallet.activity(id).unwrap().offer.unwrap().open, "{is_sold}");
+        }
+        seller.audit(&mut world);
+        assert_eq!(seller.wallet.activity(id).unwrap().offer.unwrap().open, !is_sold);
+    }
+}
+
+#[test]
+fn a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain() {
+    let (mut world, mut trader, mut other) = market();
+    let to = other.wallet.receive(false);
+    world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(20);
+    trader.sync(&mut world);
+    let (fork, mut copy) = (world.height(), trader.copied(&world));
+    // The old chain mines the payment and a rival of the transfer, and the new one does the opposite.
+    let transfer = trader.place(&mut world, send(&to.token_address, 70));
+    let rival = copy.order(&mut world, send(&to.token_address, 80)).unwrap();
+    let paid = trader.place(&mut world, send(&to.coin_address, 9_000));
+    let cancellation = trader.place(&mut world, Action::Cancel(paid.id));
+    let mined = |world: &World, items: [&Activity; 2]| {
+        let sent = |txid| world.offered.iter().find(|it| Some(it.compute_txid()) == txid);
+        items.map(|it| sent(it.txid).unwrap().clone()).to_vec()
+    };
+    world.mine_only(mined(&world, [&rival, &paid]));
+    world.base.forget_pending();
+    world.mine(15);
+    trader.sync(&mut world);
+    assert_eq!(
+        [transfer.id, paid.id].map(|id| trader.state(id)),
+        [State::Conflicted, State::Final]
+    );
+    world.reorganise(16, mined(&world, [&transfer, &cancellation]));
+    world.pay(&trader.wallet.receive(false).token_script, 546, 5);
+    world.mine(1);
+    trader.skip(&world);
+    trader.wallet.follow(&world.shown());
+    trader.search_to(&world, HONEST, true, fork + 1);
+    fall_to_the_fork(&world, &mut trader, fork);
+    for before in [transfer, paid] {
+        let item = trader.wallet.activity(before.id).unwrap();
+        assert_eq!((item.state, item.txid), (State::Reorged, before.txid));
+    }
 }

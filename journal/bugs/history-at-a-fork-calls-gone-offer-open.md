@@ -1,0 +1,15 @@
+# history-at-a-fork-calls-gone-offer-open: a history that is held at a fork calls a sold offer open
+
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`
+- **Found by:** a model that checked the record of a load
+
+A fork of 20 blocks kept an offer and its sale, and most providers were slow. The history fell to the fork, where the offer read `reorged` and open, although it was sold on both chains and did not exist at that block.
+A backup that was written then did the same. In such a history a swap that the new chain held still read `conflicted`, and a payment had the txid of its later cancellation.
+
+Slow providers [no longer make a history fall to the fork](slow-search-announces-kept-deposit-reorged.md), and the case now passes on `litecoind`. Liars that hide a token transaction still can, so the causes are fixed too:
+
+- Where the wallet has no ledger at the history's block, it used a flag that was saved before the sale. A `reorged` offer now reads closed until the search has caught up, and so does one whose opening lies above that block.
+- An item that ends above that block kept its earlier state beside the later txid. It now shows its order's txid, and reads `reorged` if the fork has replaced its rival.
+
+So an offer whose sale a fork has really removed may read closed for as long as that search takes.
