@@ -7,13 +7,15 @@
 It strikes words that another BIP86 wallet used before the token existed. A lite node has no headers below the genesis, and providers index no blocks
 there, so nothing can be found or proved in them.
 
-The balance has `counted_from`, and `kestrel balance` and the page tell a restored wallet's owner what is not counted. That is no fix. The coin is safe, and any BIP86 wallet finds it.
+A restored wallet's balance says so in `not_counted`, which `kestrel balance` and the page show. That is no fix. The coin is safe, and any BIP86 wallet finds it.
 
-These cures were weighed, and none was built:
+One cure was built and taken out: no base-coin total after a restore from words. It passed this bug's test and failed 50 others of the wallet's, which hold a restore to the promise that the words give both balances back.
+No later event could bring the total back, since no provider can be asked about those blocks. Every trader who restores would lose a right total for good, and programs that wait for one would hang, to spare those who import older words a total that is too low.
+
+These cures were weighed:
 
 | Cure | Why not |
 |---|---|
-| Call every restored total unknown | It is right, and leaves everyone who ever restores without a total or a CSV for good |
 | Call it unknown if a change address was paid from unknown coins | It misses coin that was never spent, and any stranger could end a wallet's total for the price of dust |
 | Mark the words that Kestrel makes, and give a total only for those | The words of both releases have no mark |
 | Have providers run `scantxoutset` | Its answer has no proof, so one liar could end every restored total. It also gives away the wallet's keys, and holds a full node for minutes |

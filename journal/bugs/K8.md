@@ -15,4 +15,6 @@ An [independent reading](../changed-checks.md) found the part that this does not
 That part is fixed. Each `kestrel wallet rescan --more-keys COUNT` adds up to 50,000 keys to every chain, for good, and `rescans_with_more_keys_reach_tokens_after_any_run_of_unused_keys` shows it.
 On `litecoind` one such rescan found tokens at index 40,000, and a migration moved them into the rings. As with all far keys, plain coin is found only near a key of its own chain that a token transaction has paid; any BIP86 wallet with a high gap limit finds the rest.
 
-`kestrel balance` and the page tell a restored wallet's owner what the total leaves out, and `kestrel wallet migrate` on the old folder ends the risk.
+A restored wallet's balance says in `not_counted` what it may leave out, and `kestrel wallet migrate` on the old folder ends the risk.
+
+No fix is left to try. A larger bound, or a derivation that goes on in the background, only moves the index at which the total is wrong. To give no total in both worlds is the cure that [failed for K7](K7.md).

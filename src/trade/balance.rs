@@ -2,7 +2,7 @@
 
 use kestrel_node::api::ConfirmedBalances;
 use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Balance, Info, Units};
+use kestrel_wallet::api::{Balance, Units};
 
 use super::text;
 use crate::cli::Context;
@@ -16,11 +16,7 @@ pub struct Args {
 pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
     let client = context.client()?;
     if addresses.is_empty() {
-        let balance = client.get("/v1/wallet/balance", &[])?;
-        let Info { restored, .. } = client.get("/v1/wallet", &[])?;
-        return context.show(&balance, |balance: &Balance| {
-            describe(balance) + &if restored { omissions(balance) } else { String::new() }
-        });
+        return context.show(&client.get("/v1/wallet/balance", &[])?, describe);
     }
     let query: Vec<_> = addresses.iter().map(|address| ("address", address.as_str())).collect();
     context.show(&client.get("/v1/balances", &query)?, |ConfirmedBalances { figures, .. }| {
@@ -35,14 +31,7 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
     })
 }
 
-/// What a restore from words can't find, and so can't rule out.
-fn omissions(Balance { counted_from, .. }: &Balance) -> String {
-    format!(
-        "Not counted: base coin that these words received before block {counted_from}, and anything that release 5b2e521 left after over 10,000 unused keys (`kestrel wallet rescan --more-keys` looks further).\n"
-    )
-}
-
-fn describe(Balance { block, tokens, coin, outside_ring, .. }: &Balance) -> String {
+fn describe(Balance { block, tokens, coin, outside_ring, not_counted, .. }: &Balance) -> String {
     let some = |units: Units| Some(units).filter(|units| units.0 != 0);
     let part = |units, asset, note: &str| some(units).map(|units| units.named(asset) + note);
     let token = Asset::TOKEN;
@@ -92,9 +81,10 @@ fn describe(Balance { block, tokens, coin, outside_ring, .. }: &Balance) -> Stri
         format!("{outside_ring} outputs are on keys that a restore may miss; `kestrel wallet migrate` moves them.\n")
     });
     format!(
-        "{} at {}\n{token_parts}{coin_total}\n{coin_parts}{}",
+        "{} at {}\n{token_parts}{coin_total}\n{coin_parts}{}{}",
         tokens.total.named(Asset::TOKEN),
         text::block(*block),
         migration.unwrap_or_default(),
+        not_counted.as_ref().map(|what| format!("{what}\n")).unwrap_or_default(),
     )
 }

@@ -75,6 +75,7 @@ interface Balance {
   coin: Holding & { block: Block; total: Units | null; unknown: string | null; with_tokens: Units };
   outside_ring: number;
   counted_from: number;
+  not_counted: string | null;
 }
 
 interface Addresses {

@@ -202,6 +202,9 @@ pub struct Balance {
     /// The token's first block. Base coin that the wallet's keys got before it is not counted.
     #[serde(default)]
     pub counted_from: u32,
+    /// What the totals may leave out, since a restore from words can't find it.
+    #[serde(default)]
+    pub not_counted: Option<String>,
 }
 
 /// `total` + `pending` = `spendable` + `waiting` + `offered` + `detached` + `maturing`.

@@ -88,7 +88,14 @@ impl Wallet {
         };
         let (outside_ring, counted_from) =
             (self.outside_ring().count() as u32, self.network.genesis_height);
-        Ok(Balance { block, tokens, coin, outside_ring, counted_from })
+        let not_counted = coverage.first.map(|_| {
+            format!(
+                "Not counted: base coin that these words received before block {counted_from}, and \
+                 anything that release 5b2e521 left after over 10,000 unused keys \
+                 (`kestrel wallet rescan --more-keys` looks further)."
+            )
+        });
+        Ok(Balance { block, tokens, coin, outside_ring, counted_from, not_counted })
     }
 
     /// The transactions above `height` that bring the wallet base coin, and all that descend from

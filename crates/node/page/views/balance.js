@@ -38,12 +38,7 @@ export function balance() {
       ["Detached", tokens.detached],
     ]),
     holding("coin", coin.block, coin, [["Carrying tokens", coin.with_tokens]]),
-    feeds.wallet.value?.restored &&
-      h(
-        "p.hint",
-        {},
-        `Not counted: base coin that these words received before block ${held.counted_from}, and anything that release 5b2e521 left after over 10,000 unused keys.`,
-      ),
+    held.not_counted && h("p.hint", {}, held.not_counted),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),
     held.outside_ring > 0 && remedy(OUTSIDE_RING, "Move older funds", "/v1/wallet/migrate"),
     foundNothing() && h("a.hint", { href: "#wallet" }, "Did you expect funds here?"),

@@ -294,6 +294,14 @@ fn a_provider_that_is_a_block_late_is_not_visited() {
 }
 
 #[test]
+fn the_balance_of_a_restore_from_words_says_what_it_may_leave_out() {
+    let (mut world, mut trader, _) = market();
+    assert_eq!(trader.balance(&world).not_counted, None);
+    let said = trader.restored(&mut world, 0).balance(&world).not_counted.unwrap();
+    assert!(said.contains(&format!("before block {}", world.network.genesis_height)), "{said}");
+}
+
+#[test]
 #[should_panic(expected = "open bug K7")]
 fn a_restore_counts_coin_from_before_the_genesis_or_gives_no_total() {
     let mut world = World::new();
