@@ -22,6 +22,6 @@ The costs:
 
 - Each change of a quote is one call to every provider, and a synced write there, which calls that wait together share.
 - A start with a provider down pauses quotes for 3 s. A withdrawal's reply takes up to 3 s longer if most providers are slow.
-- Whoever has all of a wallet's descriptors can end its quotes at its next start.
+- Whoever has all of a wallet's descriptors can end its quotes, or raise the revision so far that no older folder is noticed. They can sign no swap.
 
 What is left is [put-back-folder-forgets-a-silent-withdrawal](put-back-folder-forgets-a-silent-withdrawal.md).

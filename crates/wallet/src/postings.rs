@@ -101,7 +101,7 @@ impl Postings {
         self.running.insert(quote);
         self.by_item.insert(quote, quote);
         self.last_expiry = self.last_expiry.max(settings.quoted.expires);
-        self.revision += 1;
+        self.revision = self.revision.saturating_add(1);
     }
 
     /// None if there is no such quote.
@@ -110,7 +110,7 @@ impl Postings {
         match part {
             Part::Fill => {
                 posted.fills.push(id);
-                self.revision += 1;
+                self.revision = self.revision.saturating_add(1);
             }
             Part::Split => posted.splits.push(id),
             Part::Cancellation => _ = posted.cancellations.insert(id),
@@ -128,7 +128,7 @@ impl Postings {
 
     pub fn end(&mut self, quote: u64) {
         self.running.remove(&quote);
-        self.revision += 1;
+        self.revision = self.revision.saturating_add(1);
     }
 
     pub fn get(&self, quote: u64) -> Option<&Posted> {

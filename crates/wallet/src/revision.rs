@@ -40,8 +40,9 @@ impl Wallet {
 
     /// Counts on from past another copy's revision.
     pub fn overtake(&mut self, revision: u64) {
-        if self.postings.revision <= revision {
-            self.record(Record::Recounted { revision: revision.saturating_add(1) });
+        let revision = revision.saturating_add(1);
+        if self.postings.revision < revision {
+            self.record(Record::Recounted { revision });
         }
     }
 

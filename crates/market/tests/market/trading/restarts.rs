@@ -364,3 +364,17 @@ fn a_liar_that_has_kept_old_stamps_ends_no_quote_of_a_restored_wallet() {
     floor.mine();
     assert_eq!(floor.nodes[MAKER].trader.items()[0].state, State::Negotiating);
 }
+
+#[test]
+fn a_wallet_goes_on_quoting_after_a_stamp_with_the_highest_revision() {
+    let mut floor = Floor::new();
+    let highest = floor.nodes[MAKER].trader.wallet.stamp(&[0; 32], u64::MAX);
+    floor.stamps.get_mut(&0).unwrap().exchange(Origin::own(1), highest, 0).unwrap();
+    floor.mine();
+    assert_eq!(floor.first_quote().state, State::Cancelled);
+    let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 10_000 };
+    let posting = Posting::new(terms, Tokens(100), 600);
+    floor.nodes[MAKER].trader.wallet.quote(&floor.world.shown(), 0, &posting).unwrap();
+    floor.mine();
+    assert!(floor.buy(seconds(5.0)).unwrap().is_ok());
+}
