@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 16 open, 13 no fix possible, 11 not a bug, 271 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 16 open, 13 no fix possible, 11 not a bug, 272 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -313,5 +313,6 @@ The index of every known bug: 16 open, 13 no fix possible, 11 not a bug, 271 fix
 | void-recovery-reads-as-reattach | fixed | [void-recovery-reads-as-reattach.md](bugs/void-recovery-reads-as-reattach.md) | `crates/wallet/tests/trading/guesses.rs::a_payment_with_a_void_recovery_is_a_receipt` |
 | vouched-node-falls-back-on-false-release | fixed | [vouched-node-falls-back-on-false-release.md](bugs/vouched-node-falls-back-on-false-release.md) | `crates/provider/tests/together/release.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on` |
 | withdrawing-by-a-fill-does-nothing | fixed | [withdrawing-by-a-fill-does-nothing.md](bugs/withdrawing-by-a-fill-does-nothing.md) | `crates/wallet/tests/trading/changes.rs::withdrawing_by_the_id_of_a_partial_fill_is_refused_and_names_the_quote` |
+| woken-copy-repeats-keyed-purchase | fixed | [woken-copy-repeats-keyed-purchase.md](bugs/woken-copy-repeats-keyed-purchase.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_before_the_search_has_found_the_coin_that_paid_for_its_purchase` |
 | words-backup-omits-extension | fixed | [words-backup-omits-extension.md](bugs/words-backup-omits-extension.md) | `tests/market/seeds.rs::words_that_need_an_extension_say_so_and_are_not_restored_without_it` |
 | zero-budget-quote-is-split | fixed | [zero-budget-quote-is-split.md](bugs/zero-budget-quote-is-split.md) | `crates/wallet/tests/trading/changes.rs::one_quotes_budget_pays_for_no_split_that_only_another_needs` |

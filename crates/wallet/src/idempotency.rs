@@ -96,13 +96,17 @@ impl Wallet {
         }
     }
 
-    /// Names what another copy of the wallet has signed with this key.
+    /// Names what another copy of the wallet has signed with this key. The search may have yet to
+    /// show that its inputs are the wallet's.
     fn signed_elsewhere(&self, key: &str) -> Option<String> {
         let tagger = self.tagger(key);
         let has_tag = |it: &TxIn| is_tagged(it) && it.sequence == tagger.tag(it.previous_output);
-        let tagged = Vec::from_iter(self.graph.txs.iter().filter(|(_, known)| {
-            known.made.is_none() && known.tx.input.iter().any(has_tag) && self.spends_own(known)
-        }));
+        let tagged = Vec::from_iter(
+            self.graph
+                .txs
+                .iter()
+                .filter(|(_, known)| known.made.is_none() && known.tx.input.iter().any(has_tag)),
+        );
         let (txid, _) = tagged.first()?;
         let ids = BTreeSet::from_iter(tagged.iter().filter_map(|(_, known)| known.activity));
         Some(if ids.is_empty() {

@@ -3,7 +3,7 @@
 use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::{Action, Error, FeeLimit, Ledger, Order};
 
-use crate::steps::{quoted, stranger};
+use crate::steps::{quoted, stranger, wait};
 use crate::trader::{COIN, Trader, market, sell, send};
 use crate::world::World;
 
@@ -69,6 +69,23 @@ fn a_key_holds_whichever_version_of_its_live_swap_is_mined() {
             assert_eq!(copy.wallet.recall(Some("k"), &()), Err(used_for_newest(&copy)));
         }
     }
+}
+
+#[test]
+fn a_key_holds_before_the_search_has_found_the_coin_that_paid_for_its_purchase() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (_, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    let mut copy = buyer.copied(&world);
+    seller.place(&mut world, send(&buyer.wallet.receive(false).coin_address, 50_000));
+    wait(&mut world, &mut buyer, 1);
+    buyer.wallet.place_tagged(&world.shown(), 0, &Action::Take(offer).into(), Some("k")).unwrap();
+    buyer.flush(&mut world);
+    world.mine(1);
+    copy.observe(&world, &world.shown());
+    copy.wallet.follow(&world.shown());
+    let recalled = copy.wallet.recall(Some("k"), &());
+    assert!(matches!(recalled, Err(Error::KeyUsedElsewhere(_))), "{recalled:?}");
 }
 
 #[test]
