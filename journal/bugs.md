@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 16 open, 13 no fix possible, 11 not a bug, 272 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 16 open, 14 no fix possible, 11 not a bug, 273 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -29,6 +29,7 @@ The index of every known bug: 16 open, 13 no fix possible, 11 not a bug, 272 fix
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cost_a_block_each_and_a_rollback_for_each_start_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
 | N32 | no fix possible | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
+| copy-from-before-upgrade-skips-events | no fix possible | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | None. A test can't tell the two worlds below apart either |
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
 | outvoted-provider-misses-false-release | no fix possible | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest` |
 | put-back-folder-forgets-a-silent-withdrawal | no fix possible | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back` |
@@ -274,6 +275,7 @@ The index of every known bug: 16 open, 13 no fix possible, 11 not a bug, 272 fix
 | saved-snapshot-path-stops-provider | fixed | [saved-snapshot-path-stops-provider.md](bugs/saved-snapshot-path-stops-provider.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | saved-words-restore-another-wallet | fixed | [saved-words-restore-another-wallet.md](bugs/saved-words-restore-another-wallet.md) | `crates/wallet/tests/words.rs::a_layout_that_misleads_never_gives_another_wallet` |
 | second-move-is-not-learnt | fixed | [second-move-is-not-learnt.md](bugs/second-move-is-not-learnt.md) | `crates/node/src/services/roster/book.rs::a_provider_moves_only_itself_only_forward_and_not_too_often` |
+| second-put-back-skips-events | fixed | [second-put-back-skips-events.md](bugs/second-put-back-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::two_copies_of_a_wallet_that_was_just_restored_share_no_event_number` |
 | second-restore-ends-makers-quote | fixed | [second-restore-ends-makers-quote.md](bugs/second-restore-ends-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_second_restore_in_one_run_leaves_the_makers_quote_alone` |
 | sheets-lose-a-withdrawal | fixed | [sheets-lose-a-withdrawal.md](bugs/sheets-lose-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_wallets_withdrawal_outlasts_a_folder_that_is_put_back`, `crates/market/tests/market/trading/restarts.rs::a_slow_providers_answer_still_ends_the_quotes_of_an_old_folder`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_the_output_that_its_quote_was_listed_on`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_a_new_quote_from_a_still_older_folder`, `crates/market/tests/market/trading/restarts.rs::an_old_folders_quotes_end_even_if_the_first_save_of_that_fails`, `tests/market/providers.rs::a_provider_that_has_restarted_still_knows_of_a_withdrawal` |
 | shorter-heavier-deep-fork | fixed | [shorter-heavier-deep-fork.md](bugs/shorter-heavier-deep-fork.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |

@@ -167,7 +167,9 @@ impl Wallet {
     /// Gives the events numbers that no other copy of the wallet has used, so that a stream which
     /// began on another can't resume here and skip some. `time` is in Unix seconds.
     pub fn renumber_events(&mut self, time: u64) {
-        let base = (time.min(u32::MAX.into()) << 20).max(self.activities.event_base + (1 << 32));
+        let timed = time.min(u32::MAX.into()) << 20;
+        // The old numbers may be ahead of the clock. The step past them still differs with the time.
+        let base = timed.max(self.activities.event_base + (1 << 32) + timed % (1 << 32));
         self.record(Record::Renumbered { base: base.min(MAX_EVENT_BASE) });
     }
 

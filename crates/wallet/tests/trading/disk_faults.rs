@@ -258,3 +258,17 @@ fn a_copy_of_a_folder_has_no_open_quote_and_other_event_numbers_and_a_restart_ke
     assert_eq!((quotes, resumed), (0, Some(Error::EventsExpired)));
     assert_eq!(start(&copy, last), (0, None, last), "it is a copy only once");
 }
+
+#[test]
+fn two_copies_of_a_wallet_that_was_just_restored_share_no_event_number() {
+    let (world, mut trader, _) = market();
+    let restored_at = 1_800_000_000;
+    trader.wallet.renumber_events(restored_at);
+    trader.save();
+    let [first, second] = [60, 61].map(|later| {
+        let mut copy = trader.copied(&world).wallet;
+        copy.renumber_events(restored_at + later);
+        copy
+    });
+    assert_eq!(second.events(first.last_event()).err(), Some(Error::EventsExpired));
+}
