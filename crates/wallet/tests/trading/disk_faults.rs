@@ -100,6 +100,7 @@ fn fail_each_call(name: &str, start: &MemoryDisk, world: &World, command: &Comma
             if reply.is_err() {
                 assert_eq!(sent(&mut running), sent_before, "{case}");
                 assert_eq!(facts(&mut running), before, "{case}");
+                assert_eq!(running.vault().is_ok(), before.is_some(), "{case}: words");
                 if is_refused || before.is_some() {
                     assert_eq!(facts(&mut file(&disk.fork(), world)), before, "{case}");
                 }
