@@ -1,5 +1,6 @@
 //! A provider: a node that takes its blocks from a full node, and signs what it replays.
 
+mod archive;
 mod base;
 mod cache;
 mod check;
@@ -30,6 +31,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
     Node::start_with(config, hooks, |setup| {
         source::attach(setup, base.clone());
         doubt::attach(setup, base.clone());
+        archive::attach(setup, base.clone());
         proving::attach(setup);
         let index = index::attach(setup, base.clone());
         offers::attach(setup, base.clone(), index.clone());

@@ -61,3 +61,8 @@ pub const FEE_LIFETIME: Duration = Duration::from_secs(30);
 pub const WATCHED_BLOCKS: usize = 32;
 /// How often a provider asks its full node about the offers that are new in its book.
 pub(crate) const OFFER_CHECK: Duration = Duration::from_secs(1);
+
+/// An archive reads its bundle log through at each start, and again after this long.
+pub const ARCHIVE_CHECK: Duration = Duration::from_secs(24 * 60 * 60);
+/// It tries again sooner if it could not get a block back.
+pub const ARCHIVE_RETRY: Duration = Duration::from_secs(60 * 60);

@@ -125,11 +125,17 @@ impl BundleLog {
     /// Logs a block's bundle, unless it is there already. On a full disk a capped log gives up old
     /// bundles first. A failure need not stop replay: it costs only a later fetch.
     pub fn append(&self, block: &Chain, wire: &[u8]) -> Result<()> {
+        self.restore(block.height(), block.header(), wire)
+    }
+
+    /// The same for a block of any age, which the log has lost.
+    pub fn restore(&self, height: u32, header: &Header, wire: &[u8]) -> Result<()> {
+        let block = BlockId { height, hash: header.block_hash() };
         let mut frame = Frame {
             sum: 0.into(),
             magic: MAGIC,
-            height: block.height().into(),
-            header: bitcoin::consensus::serialize(block.header())
+            height: height.into(),
+            header: bitcoin::consensus::serialize(header)
                 .try_into()
                 .expect("a header has 80 bytes"),
             wire_bytes: (wire.len() as u32).into(),
@@ -138,11 +144,11 @@ impl BundleLog {
         frame.sum = frame.expected_sum().into();
 
         let mut state = lock(&self.0);
-        if state.find(block.id()).is_some() {
+        if state.find(block).is_some() {
             return Ok(());
         }
         loop {
-            let Err(error) = state.write(block, &frame, wire) else { return Ok(()) };
+            let Err(error) = state.write(block, header, &frame, wire) else { return Ok(()) };
             state.close();
             let full =
                 matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
@@ -209,10 +215,18 @@ impl BundleLog {
     /// The height from which bundles run up to `tip`, or one above it if there are none.
     /// It goes by the names of files, so a read may still miss.
     pub fn held_from(&self, tip: u32) -> u32 {
-        lock(&self.0).segments.iter().rev().fold(tip.saturating_add(1), |from, segment| {
+        let join = |from: u32, segment: &Segment| {
             let joins = from.checked_sub(1).is_some_and(|below| segment.heights.contains(&below));
             if joins { *segment.heights.start() } else { from }
-        })
+        };
+        let (state, mut from) = (lock(&self.0), tip.saturating_add(1));
+        // A segment that has mended a gap is newer than those above it, and takes a further pass.
+        loop {
+            match state.segments.iter().rev().fold(from, join) {
+                lower if lower < from => from = lower,
+                _ => return from,
+            }
+        }
     }
 
     /// The height up to which the log holds every block of `branch` above `height`.
@@ -282,8 +296,14 @@ impl State {
         segment.slots.get_or_insert_with(|| scan(&*self.disk, &segment.name))
     }
 
-    fn write(&mut self, block: &Chain, frame: &Frame, wire: &[u8]) -> io::Result<()> {
-        let height = block.height();
+    fn write(
+        &mut self,
+        block: BlockId,
+        header: &Header,
+        frame: &Frame,
+        wire: &[u8],
+    ) -> io::Result<()> {
+        let height = block.height;
         if self.open.is_some() && !self.last_has_room_for(height) {
             self.close();
         }
@@ -299,13 +319,7 @@ impl State {
         file.append(wire)?;
         segment.heights = height.min(*segment.heights.start())..=height.max(*segment.heights.end());
         let (wire_bytes, wire_sum) = (frame.wire_bytes.get(), frame.wire_sum.get());
-        self.slots(at).push(Slot {
-            block: block.id(),
-            header: *block.header(),
-            offset,
-            wire_bytes,
-            wire_sum,
-        });
+        self.slots(at).push(Slot { block, header: *header, offset, wire_bytes, wire_sum });
         Ok(())
     }
 

@@ -21,7 +21,7 @@ use crate::shelf::Shelf;
 /// No lock is held while bytes are hashed or read, so checks run in parallel.
 pub struct Pieces {
     pub mark: u8,
-    log: BundleLog,
+    pub log: BundleLog,
     /// `None` in a tool that has no peers.
     pub runs: Option<Runs>,
     waiting: Mutex<Shelf<Held>>,

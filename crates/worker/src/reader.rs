@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use kestrel_chain::{BlockId, Bundle, Checkpoint, Header, Params, Verifier};
 use kestrel_protocol::{Done, Job, Piece};
-use kestrel_store::{LedgerView, ProofNotes, Store};
+use kestrel_store::{BundleLog, LedgerView, ProofNotes, Store};
 
 use crate::pieces::Pieces;
 use crate::{Runs, lock};
@@ -133,6 +133,15 @@ impl Reader {
     /// The ledger at one of the last applied blocks.
     pub fn view_at(&self, block: BlockId) -> Option<LedgerView> {
         lock(&self.views).iter().find(|view| view.block() == block).cloned()
+    }
+
+    pub fn log(&self) -> &BundleLog {
+        &self.pieces.log
+    }
+
+    /// Whether a block's bundle is held, or is logged and sound.
+    pub fn has_bundle(&self, block: BlockId) -> bool {
+        self.pieces.read(block, Piece::Bundle).is_some()
     }
 
     /// A held or logged bundle.

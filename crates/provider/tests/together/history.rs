@@ -89,3 +89,33 @@ fn a_node_with_only_the_genesis_replays_history_from_relays_that_each_keep_a_sha
     let node = Node::start(config(&bench, "new", Some(HISTORY_BYTES)), bench.hooks()).unwrap();
     bench.expect_current(&node);
 }
+
+#[test]
+fn an_archive_gets_back_the_blocks_that_its_log_has_lost() {
+    let bench = Bench::new(1);
+    let start =
+        || bench.provider_with(0, config(&bench, "p0", None), rpc(&bench.base), bench.hooks());
+    let archive = start();
+    bench.expect_current(&archive);
+    eventually(|| {
+        status(&archive).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into())
+    });
+    bench.stop(archive);
+
+    let folder = Folder::open(bench.folder.path().join("p0")).unwrap();
+    let log = folder.list().unwrap().into_iter().find(|file| file.name.starts_with("bundles-"));
+    let path = folder.path().join(log.unwrap().name);
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes.truncate(bytes.len() / 2);
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+
+    let archive = start();
+    let (reader, blocks) =
+        (archive.handle().reader().unwrap(), bench.base.client().blocks(2).unwrap());
+    eventually(|| match blocks.iter().find(|block| reader.bundle(block.id).is_none()) {
+        Some(block) => Err(format!("it lacks {}", block.id)),
+        None => Ok(()),
+    });
+}

@@ -48,6 +48,16 @@ fn a_restart_finds_the_longest_branch_and_the_later_of_two_equal_ones() {
 }
 
 #[test]
+fn a_gap_that_is_mended_later_joins_the_blocks_around_it() {
+    let (_, main) = empty_blocks(30);
+    let disk = MemoryDisk::new();
+    for (top, below, held_from) in [(10, 0, 31), (30, 20, 21), (20, 10, 1)] {
+        append(&open(&disk, None), main.ancestor(top).unwrap(), below);
+        assert_eq!(open(&disk, None).held_from(30), held_from);
+    }
+}
+
+#[test]
 fn a_capped_log_keeps_the_newest_bundles_and_an_archive_keeps_all() {
     let (_, main) = empty_blocks(9000);
     for cap in [Some(100_000), None] {
