@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 16 open, 14 no fix possible, 11 not a bug, 273 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 16 open, 14 no fix possible, 11 not a bug, 275 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -100,6 +100,7 @@ The index of every known bug: 16 open, 14 no fix possible, 11 not a bug, 273 fix
 | N31 | fixed | [N31.md](bugs/N31.md) | `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes` |
 | N33 | fixed | [N33.md](bugs/N33.md) | `crates/wallet/tests/trading/claims.rs::no_reorganisation_however_deep_overfills_a_quote`, `crates/wallet/tests/trading/making.rs::a_quote_sells_out_although_the_output_of_its_failed_fill_is_gone` |
 | N34 | fixed | [N34.md](bugs/N34.md) | `crates/wallet/tests/trading/disk_faults.rs::the_seed_a_backup_and_the_history_need_no_write` |
+| archive-never-mends-its-log | fixed | [archive-never-mends-its-log.md](bugs/archive-never-mends-its-log.md) | `crates/provider/tests/together/history.rs::an_archive_gets_back_the_blocks_that_its_log_has_lost`, `crates/store/tests/store/bundle_log.rs::a_gap_that_is_mended_later_joins_the_blocks_around_it` |
 | archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
 | barred-majority-stays-barred | fixed | [barred-majority-stays-barred.md](bugs/barred-majority-stays-barred.md) | `crates/protocol/tests/rules/votes.rs::a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up` |
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
@@ -317,4 +318,5 @@ The index of every known bug: 16 open, 14 no fix possible, 11 not a bug, 273 fix
 | withdrawing-by-a-fill-does-nothing | fixed | [withdrawing-by-a-fill-does-nothing.md](bugs/withdrawing-by-a-fill-does-nothing.md) | `crates/wallet/tests/trading/changes.rs::withdrawing_by_the_id_of_a_partial_fill_is_refused_and_names_the_quote` |
 | woken-copy-repeats-keyed-purchase | fixed | [woken-copy-repeats-keyed-purchase.md](bugs/woken-copy-repeats-keyed-purchase.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_before_the_search_has_found_the_coin_that_paid_for_its_purchase` |
 | words-backup-omits-extension | fixed | [words-backup-omits-extension.md](bugs/words-backup-omits-extension.md) | `tests/market/seeds.rs::words_that_need_an_extension_say_so_and_are_not_restored_without_it` |
+| words-of-an-unmade-wallet | fixed | [words-of-an-unmade-wallet.md](bugs/words-of-an-unmade-wallet.md) | `crates/wallet/tests/trading/disk_faults.rs::a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_lost` |
 | zero-budget-quote-is-split | fixed | [zero-budget-quote-is-split.md](bugs/zero-budget-quote-is-split.md) | `crates/wallet/tests/trading/changes.rs::one_quotes_budget_pays_for_no_split_that_only_another_needs` |

@@ -2,10 +2,10 @@
 
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
+- A node that a new release has overtaken keeps its older snapshot, and can't compare that with the release. If an earlier release was false, a reorganisation below the new one would bring its entries back.
 - One node of a recorded load died of a SIGHUP. No code of Kestrel sends or handles that signal, so it is a crash like any other. The kernel sends it to an orphaned process group that has a stopped member, and that load paused nodes.
 - Three quotes read `cancelled` after deep forks, with no withdrawal. A revived fill may have used up the rest.
 - An honest maker called a swap unsound after its taker had signed, so the taker began a paid cancellation. Both had chains of unconfirmed transactions, and 50 further orders did not repeat it.
-- After `outcome_unknown` from making a wallet, `/words` gave the words of a wallet that other routes called missing, and a second try replaced it. No address had been given out.
 - With one provider paused and two full nodes at 3 s a call, a start took 17 s. Two balance calls took 3.7 s just after an upgrade, on a loaded machine.
 
-Not tried: disk faults while a false release's ledger is discarded, a keyed repeat after `outcome_unknown`, providers that disagree on mempool policy, and false proofs on real nodes.
+Not tried: a keyed repeat after `outcome_unknown`, providers that disagree on mempool policy, and false proofs on real nodes.

@@ -11,4 +11,7 @@ The wallet keeps each whole transaction that pays it, so a stranger can add 100 
 - A foreign output can't be dropped safely, since a restored wallet derives more keys as it finds payments, and never reads a known transaction again.
 - An input can't be dropped until all before it has been searched, since its parent may prove to be the wallet's. Inputs can fill a transaction as well as outputs can.
 
+A restore holds about four times the backup's decoded size while it parses the request, which only the holder of the API's token can send. Streaming that request was weighed too, and not built.
+The wallet, its writes and the journal's one atomic batch would still take about three times that size. Both figures are from reading the code.
+
 A fix must therefore rewrite the journal once a transaction is final and the search is whole. No answer is wrong meanwhile.

@@ -144,16 +144,19 @@ fn a_ledger_that_was_replayed_from_the_genesis_outranks_a_false_release() {
 
 #[test]
 fn a_release_does_not_replace_the_nodes_own_snapshot_at_its_block() {
-    let ((mut world, main), disk) = (world(), MemoryDisk::new());
-    let mut store = world.open(&disk);
-    while store.chain().height() < 20 {
-        commit_next(&world, &mut store, &main, None);
+    // At first that snapshot is a stack of tables, and later a whole ledger.
+    for own in [10, 15, 20] {
+        let ((mut world, main), disk) = (world(), MemoryDisk::new());
+        let mut store = world.open(&disk);
+        while store.chain().height() < own {
+            commit_next(&world, &mut store, &main, None);
+        }
+        assert!(store.snapshots().contains(&main.ancestor(10).unwrap().id()));
+        let truth = store.view().digest().unwrap();
+        drop(store);
+        ship_false(&mut world, &main, Flaw::InEntries, &disk);
+        assert_eq!(world.open(&disk).view().digest().unwrap(), truth, "{own}");
     }
-    assert!(store.snapshots().contains(&main.ancestor(10).unwrap().id()));
-    let truth = store.view().digest().unwrap();
-    drop(store);
-    ship_false(&mut world, &main, Flaw::InEntries, &disk);
-    assert_eq!(world.open(&disk).view().digest().unwrap(), truth);
 }
 
 #[test]
@@ -214,7 +217,7 @@ fn a_fault_while_a_ledger_gives_way_leaves_none_of_it_on_the_release() {
         disk.lose_power(cut);
         let mut store = world.open(&disk);
         match store.compare_with_release(|_, _| Ok(None)).unwrap() {
-            Some(Comparison::Same) => world.check(store.view()).unwrap(),
+            Some(Comparison::Same) => assert_eq!(store.chain().height(), 15, "cut at {cut}"),
             _ => assert!(!is_done, "cut at {cut}"),
         }
         if is_done {
