@@ -18,6 +18,7 @@ use crate::limits::{MAX_FILLS, MAX_SKIPPED, ORDER_TIME};
 use crate::{Fill, Source, Wish};
 
 const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
+const UNTRIED: &str = "the rest of the book, since the order ran out of time or tries";
 const WORSE_BOOK: &str = "what is left in the book is worse than was agreed";
 
 /// Why an order signed nothing.
@@ -28,9 +29,16 @@ pub enum OrderError {
     #[error("an order with that key is under way; ask again")]
     InProgress,
     /// It has the cause for which the last row was passed over.
-    #[error("nothing in the book can be traded for that amount and limit{}",
-        .0.as_ref().map_or(String::new(), |cause| format!(" ({cause})")))]
+    #[error("nothing in the book can be traded for that amount and limit{}", aside(.0))]
     NoMatch(Option<String>),
+    /// It has that cause too. The rows that failed are hidden, so the next order gets further.
+    #[error("the order ran out of time or tries; it signed nothing and has left rows untried, so \
+        order again{}", aside(.0))]
+    GaveUp(Option<String>),
+}
+
+fn aside(cause: &Option<String>) -> String {
+    cause.as_ref().map_or(String::new(), |cause| format!(" ({cause})"))
 }
 
 /// Why a row was not traded with.
@@ -126,6 +134,8 @@ struct Progress {
     most_fee: Option<u64>,
     /// The first cause of the wallet's or the order's own for which a row was passed over.
     shortfall: Option<Error>,
+    /// Whether it stopped with a row left to try.
+    has_given_up: bool,
 }
 
 impl Progress {
@@ -134,8 +144,10 @@ impl Progress {
         if self.fills.is_empty() {
             stopped?;
             self.shortfall.map_or(Ok(()), Err)?;
-            return Err(OrderError::NoMatch(self.skipped.pop()));
+            let refusal = if self.has_given_up { OrderError::GaveUp } else { OrderError::NoMatch };
+            return Err(refusal(self.skipped.pop()));
         }
+        self.skipped.extend(self.has_given_up.then(|| UNTRIED.into()));
         self.skipped.extend(stopped.err().map(|error| format!("the next swap: {error}")));
         let Self { block, fee_rate, limit, fills, skipped, most_fee, .. } = self;
         let traded = Traded::new(block, limit, fee_rate, fills, skipped);
@@ -214,6 +226,7 @@ impl Entry {
                     skipped: Vec::new(),
                     most_fee: order.dry_run.then_some(0),
                     shortfall: None,
+                    has_given_up: false,
                 };
                 if !done.fills.is_empty() {
                     return Poll::Ready(done.end(Ok(())));
@@ -322,10 +335,12 @@ impl Filling {
     }
 
     fn choose(&mut self, turn: &mut Turn) -> Poll<Option<Fill>> {
-        if self.done.skipped.len() >= MAX_SKIPPED || turn.now() >= self.deadline {
+        let Choice { fill, is_certain } = ready!(self.chooser.poll(turn, &mut self.wish));
+        if fill.is_some() && (self.done.skipped.len() >= MAX_SKIPPED || turn.now() >= self.deadline)
+        {
+            self.done.has_given_up = true;
             return Poll::Ready(None);
         }
-        let Choice { fill, is_certain } = ready!(self.chooser.poll(turn, &mut self.wish));
         if !is_certain && !self.done.skipped.iter().any(|cause| cause == PARTIAL_BOOK) {
             self.done.skipped.push(PARTIAL_BOOK.into());
         }

@@ -81,7 +81,8 @@ async fn book(
 
 /// Buys from the cheapest offers and live quotes, within a limit.
 ///
-/// `no_match` means that nothing was signed. `in_progress` means that the same key is still at work.
+/// `no_match` and `busy` mean that nothing was signed. `in_progress` means that the same key is still
+/// at work.
 #[utoipa::path(post, path = "/v1/market/buy", tag = "market", request_body = Order, params(Keyed),
     security(("token" = [])), responses((status = OK, body = Traded), Refusal))]
 async fn buy(
@@ -122,6 +123,7 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
     let mut traded = result.map_err(|error| match error {
         OrderError::Wallet(error) => purse.refusal(error),
         OrderError::InProgress => ApiError::new(StatusCode::CONFLICT, "in_progress", error),
+        OrderError::GaveUp(_) => ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "busy", error),
         OrderError::NoMatch(_) => {
             ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "no_match", error)
         }

@@ -20,6 +20,23 @@ fn purchase(tokens: u64, limit: u64) -> Order {
 }
 
 impl Floor {
+    /// Three makers ask 10,000 for 100 tokens and answer no call. Lots of 100 stand at these prices.
+    fn with_sleepers(prices: &[u64]) -> Self {
+        let posting = Posting::new(ASK, Tokens(100), 600);
+        let mut floor = Self::with(3, posting);
+        for &price in prices {
+            floor.nodes[MAKER].trader.list(&mut floor.world, 100, price);
+        }
+        floor.mine();
+        for node in &mut floor.nodes[TAKER + 1..] {
+            node.trader.wallet.quote(&floor.world.shown(), 0, &posting).unwrap();
+        }
+        floor.mine();
+        floor.hosts.iter_mut().for_each(|host| host.1 = Habit::Silent);
+        assert_eq!(floor.asks(), 3 + prices.len());
+        floor
+    }
+
     fn order(&mut self, order: Order) -> Result<Box<Traded>, OrderError> {
         self.nodes[TAKER].trading.order(Side::Buy, order, None);
         self.run(seconds(30.0));
@@ -143,6 +160,26 @@ fn orders_that_fail_together_hide_a_maker_no_longer_than_one_does() {
     assert_eq!((floor.results.len(), floor.asks()), (10, 0));
     (0..2).for_each(|_| floor.mine());
     assert_eq!(floor.asks(), 1);
+}
+
+#[test]
+fn an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left() {
+    let mut floor = Floor::with_sleepers(&[]);
+    let outcome = floor.order(purchase(100, 11_000));
+    assert!(matches!(outcome, Err(OrderError::NoMatch(Some(_)))), "{outcome:?}");
+
+    let mut floor = Floor::with_sleepers(&[10_500]);
+    let refusal = floor.order(purchase(100, 11_000)).unwrap_err().to_string();
+    assert!(refusal.contains("has left rows untried"), "{refusal}");
+    assert_eq!(floor.order(purchase(100, 11_000)).unwrap().price, Units(10_500));
+}
+
+#[test]
+fn an_order_that_gives_up_after_a_fill_says_that_it_left_rows_untried() {
+    let mut floor = Floor::with_sleepers(&[5_000, 10_500]);
+    let traded = floor.order(purchase(200, 22_000)).unwrap();
+    assert_eq!(traded.price, Units(5_000));
+    assert!(traded.skipped.last().unwrap().contains("ran out of time"), "{:?}", traded.skipped);
 }
 
 #[test]
