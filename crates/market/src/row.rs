@@ -118,7 +118,8 @@ impl Book {
     ) -> (BTreeSet<OutPoint>, Option<Terms>) {
         let (mut best, mut bytes) = (BTreeSet::new(), 0);
         for (rate, held) in self.by_rate(side) {
-            let is_open = |row: Row<'_>| row.rate == rate && row.least <= tokens;
+            // No order takes an offer at price 0, and no node accepts that rate as a cut.
+            let is_open = |row: Row<'_>| row.rate == rate && rate.price > 0 && row.least <= tokens;
             let outpoint = held.listing.outpoint();
             if held.rows(side, now).any(is_open) && !best.contains(&outpoint) {
                 bytes += held.bytes();

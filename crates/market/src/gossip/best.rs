@@ -4,7 +4,7 @@
 //! keeps all that are good. It takes the book as known only up to a rate that a quorum of them have
 //! reached, so one honest carrier in the quorum is enough to bring every better row.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_ledger::Tokens;
@@ -31,7 +31,7 @@ pub(super) struct Best {
     /// Listings wait here until the ledger is synced and the node wants them.
     unread: Vec<(PeerId, Vec<Listing>)>,
     /// The rates at which the carriers that have the whole book stopped, on each side.
-    cuts: Vec<[Option<Terms>; 2]>,
+    cuts: BTreeMap<PeerId, [Option<Terms>; 2]>,
 }
 
 impl Best {
@@ -44,8 +44,12 @@ impl Best {
         now < self.began + BEST_FRESH
     }
 
+    pub fn forget(&mut self, peer: PeerId) {
+        self.cuts.remove(&peer);
+    }
+
     pub fn coverage(&self, side: Side, quorum: usize) -> Coverage {
-        let cuts = self.cuts.iter().map(|cuts| cuts[usize::from(side == SIDES[1])]);
+        let cuts = self.cuts.values().map(|cuts| cuts[usize::from(side == SIDES[1])]);
         if self.unread.is_empty() {
             Coverage::of(cuts.collect(), quorum)
         } else {
@@ -89,7 +93,7 @@ impl Gossip {
         if best.answered.insert(peer) {
             listings.truncate(2 * BEST_LISTINGS);
             best.unread.push((peer, listings));
-            best.cuts.extend(cuts.filter(is_sound));
+            best.cuts.extend(cuts.filter(is_sound).map(|cuts| (peer, cuts)));
         }
     }
 

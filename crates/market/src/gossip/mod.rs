@@ -180,9 +180,15 @@ impl Gossip {
 
     /// Takes the lasting peers, each with whether it carries the book.
     pub fn set_peers(&mut self, peers: &BTreeMap<PeerId, bool>) {
+        let has_compared = self.has_compared();
         for (peer, mut gone) in self.links.extract_if(.., |peer, _| !peers.contains_key(peer)) {
             self.fetching.release(&mut gone.supply);
             self.round.forget(peer);
+            // It may come back under another id, and must not count twice towards a quorum.
+            self.best.iter_mut().for_each(|best| best.forget(peer));
+            if !has_compared {
+                self.round.drained.remove(&peer);
+            }
         }
         if self.links.is_empty() {
             // News was missed, as it is during a sleep.

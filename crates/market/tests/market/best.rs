@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use kestrel_ledger::Tokens;
 use kestrel_market::api::Book;
-use kestrel_market::limits::{BEST_FRESH, BEST_LISTINGS};
+use kestrel_market::limits::{BEST_FRESH, BEST_LISTINGS, SHORTLIST_ROWS};
 use kestrel_market::message::Note;
 use kestrel_market::{Coverage, Gossip};
 use kestrel_protocol::PeerId;
@@ -83,6 +84,45 @@ fn two_quick_liars_can_neither_hide_the_best_rows_nor_make_the_book_seem_complet
     assert_eq!(swarm.nodes[LEAF].gossip.coverage(Side::Sell), Coverage::Unknown);
     started.set(true);
     follow(&mut swarm, &stock);
+}
+
+#[test]
+fn a_liar_that_connects_again_and_again_counts_once() {
+    for slow in [1, 2, 5] {
+        let (stock, mut now) = (Stock::new(), Duration::ZERO);
+        let mut leaf = Gossip::new(kestrel_market::Book::new(crate::stock::network(), 100), false);
+        let honest = (0..slow).map(|peer| (PeerId(peer), true));
+        for liar in (10..20).map(PeerId) {
+            leaf.set_peers(&honest.clone().collect());
+            assert_eq!(leaf.coverage(Side::Sell), Coverage::Unknown, "{slow} {liar:?} has left");
+            leaf.set_peers(&honest.clone().chain([(liar, true)]).collect());
+            for _ in 0..30 {
+                now += Duration::from_millis(250);
+                leaf.look(&stock, now);
+                leaf.advance(&stock, now);
+                let best = Note::Best { listings: Vec::new(), cuts: Some([None; 2]) };
+                let (height, ids) = (stock.height, Vec::new());
+                for lie in [best, Note::Differences { height, ids, more: false, is_sure: true }] {
+                    leaf.receive(liar, lie, &stock, now);
+                }
+                assert_eq!(leaf.coverage(Side::Sell), Coverage::Unknown, "{slow} {liar:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn offers_that_no_order_could_take_do_not_crowd_out_the_best_rows() {
+    let (mut stock, mut swarm) = market();
+    for number in 0..=BEST_LISTINGS as u32 {
+        swarm.publish(0, stock.listing(OFFERS + number, 1, 0), &stock);
+    }
+    swarm.run(&stock, 10.0);
+    let list = swarm.nodes[1].gossip.shortlist(Tokens(10), &stock, swarm.now).unwrap();
+    assert_eq!(list.cut.unwrap().price, 1_000 + SHORTLIST_ROWS as u64);
+    swarm.nodes[LEAF].gossip.look(&stock, swarm.now);
+    swarm.run(&stock, ROUND_TRIP_S);
+    assert!(swarm.nodes[LEAF].gossip.knows_best(BEST_LISTINGS, swarm.now));
 }
 
 #[test]
