@@ -58,7 +58,8 @@ const STATES = {
   cancelling: {
     tone: "warn",
     label: "Cancelling",
-    meaning: "The cancellation is sent, and can still lose the race.",
+    meaning:
+      "Its cancellation is not yet in a block. Until then it can go through, unless another transaction has ended it.",
   },
   cancelled: {
     tone: "plain",
