@@ -22,6 +22,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         } else {
             println!("not confirmed: {}", view.reason);
         }
-        view = node.handle().changed(&view).await;
+        tokio::select! {
+            next = node.handle().changed(&view) => view = next,
+            () = node.handle().stopping() => break,
+        }
     }
+    Ok(node.wait()?)
 }

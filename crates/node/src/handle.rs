@@ -151,7 +151,8 @@ impl Handle {
         self.board().wait(self.clock(), accept).await
     }
 
-    /// The first view with another block or reason than `seen`.
+    /// The first view with another block or reason than `seen`. A node that has stopped has no
+    /// further view, so wait for [`Handle::stopping`] beside it.
     pub async fn changed(&self, seen: &View) -> View {
         self.wait_for(|view| (view.reason, view.block()) != (seen.reason, seen.block())).await
     }
@@ -303,7 +304,8 @@ impl Handle {
         *self.0.stopping.borrow()
     }
 
-    pub(crate) async fn stopping(&self) {
+    /// Returns once the node has begun to stop, because of [`Handle::stop`] or a fault.
+    pub async fn stopping(&self) {
         let _ = self.0.stopping.subscribe().wait_for(|stopping| *stopping).await;
     }
 

@@ -37,6 +37,21 @@ fn a_node_follows_blocks_a_reorganisation_and_its_own_restart() {
     bench.expect_current(&node);
 }
 
+#[test]
+fn a_program_that_waits_for_the_next_view_can_learn_that_the_node_has_stopped() {
+    let bench = Bench::new(1);
+    let node = bench.node("program");
+    let handle = node.handle().clone();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let stops_within = |millis| {
+        let time = Duration::from_millis(millis);
+        runtime.block_on(async { tokio::time::timeout(time, handle.stopping()).await.is_ok() })
+    };
+    assert!(!stops_within(100));
+    node.stop().unwrap();
+    assert!(stops_within(10_000));
+}
+
 /// A clock that can be made to jump, as after a laptop's sleep.
 #[derive(Default)]
 struct Sleepy(AtomicU64);
