@@ -14,16 +14,15 @@ use kestrel_network::{Provider, Roster};
 use kestrel_reference::Validator;
 use kestrel_traffic::{History, Load, World};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
-use programs::{Running, command, eventually, free_address, kestrel};
+use programs::{Running, TestFolder, command, eventually, free_address, kestrel};
 
 const PROVIDERS: [&str; 3] = ["p0", "p1", "p2"];
 const LOAD: Load = Load::new(5, 10);
 const RELEASE: u32 = 500;
 
 struct Market {
-    folder: TempDir,
+    folder: TestFolder,
     base: Process,
     reference: Validator,
     /// The busiest holder.
@@ -34,7 +33,7 @@ impl Market {
     /// Three providers that are set up, and a release with exactly 100 blocks on top. Only `p0`
     /// and the trader `old` have run, both from the genesis.
     fn new() -> Self {
-        let folder = TempDir::new().unwrap();
+        let folder = TestFolder::new();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
         let history = History::new(3, 500, now);
         let history = history.clone().then(RELEASE + 100 - history.height(), LOAD);
@@ -97,7 +96,8 @@ impl Market {
 
     fn balances(&self, name: &str) -> Result<Value, String> {
         let api = kestrel_node::folder::read_address(&self.folder.path().join(name));
-        let url = format!("http://{}/v1/balances?address={}", api.ok_or("no API")?, self.owner);
+        let api = api.ok_or_else(|| format!("{name} has no API"))?;
+        let url = format!("http://{api}/v1/balances?address={}", self.owner);
         let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
         let body = agent.get(url).call().and_then(|mut it| it.body_mut().read_to_string());
         let refusal = |_| format!("{name} says {:?}", self.status(name));

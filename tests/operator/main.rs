@@ -22,10 +22,10 @@ use kestrel_traffic::{History, Load, World};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use programs::{Running, eventually, free_address, json, kestrel, refuses};
+use programs::{Running, TestFolder, eventually, free_address, json, kestrel, refuses};
 
 struct Site {
-    folder: TempDir,
+    folder: TestFolder,
     base: Process,
     network: Network,
     listen: String,
@@ -36,7 +36,7 @@ struct Site {
 impl Site {
     /// A provider makes its key, and the maintainer puts it in the network file.
     fn new() -> Self {
-        let folder = TempDir::new().unwrap();
+        let folder = TestFolder::new();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
         // Tests run side by side, and their nodes meet at the default port. With one genesis they
         // would be one network, and each would hear of the others' blocks as a rival branch.

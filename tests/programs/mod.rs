@@ -9,9 +9,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use tempfile::TempDir;
 
 /// Only ever reached by a test that has failed.
 const PATIENCE: Duration = Duration::from_secs(180);
+const SHOWN_LOG_BYTES: usize = 6_000;
 
 /// A process that ends with its test.
 pub struct Running(pub Child);
@@ -36,8 +38,40 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        if std::thread::panicking()
+            && let Ok(Some(status)) = self.0.try_wait()
+        {
+            eprintln!("Process {} had ended before the test failed: {status}", self.0.id());
+        }
         let _ = self.0.kill();
         let _ = self.0.wait();
+    }
+}
+
+/// A folder that goes with its test. If the test fails, it first prints the end of each log in it.
+pub struct TestFolder(TempDir);
+
+impl TestFolder {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for TestFolder {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return;
+        }
+        let paths = std::fs::read_dir(self.path()).into_iter().flatten().flatten();
+        for log in paths.map(|it| it.path()).filter(|it| it.extension() == Some("log".as_ref())) {
+            let bytes = std::fs::read(&log).unwrap_or_default();
+            let end = &bytes[bytes.len().saturating_sub(SHOWN_LOG_BYTES)..];
+            eprintln!("The end of {}:\n{}", log.display(), String::from_utf8_lossy(end));
+        }
     }
 }
 
