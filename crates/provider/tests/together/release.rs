@@ -28,7 +28,7 @@ fn pin_release(bench: &mut Bench, forged: bool) -> PathBuf {
 }
 
 /// The same, with undo steps to these heights.
-fn pin_undoable_release(bench: &mut Bench, forged: bool, undo_to: &[u32]) -> PathBuf {
+pub fn pin_undoable_release(bench: &mut Bench, forged: bool, undo_to: &[u32]) -> PathBuf {
     pin_release_at(bench, RELEASE_HEIGHT, forged, undo_to)
 }
 

@@ -86,6 +86,7 @@ pub struct Download {
     next: Option<Piece>,
     file: Option<Box<dyn Appender>>,
     written_bytes: u64,
+    _guard: Option<Box<dyn Send>>,
 }
 
 impl Download {
@@ -126,7 +127,14 @@ impl Download {
             next,
             file,
             written_bytes: 0,
+            _guard: None,
         })
+    }
+
+    /// Two downloads of one file would rename each other's drafts. This keeps the `guard` of a lock
+    /// against that for as long as the download lives, on whichever thread.
+    pub fn holding(self, guard: impl Send + 'static) -> Download {
+        Download { _guard: Some(Box::new(guard)), ..self }
     }
 
     /// Stores what has arrived, and returns the pieces to ask for now, most urgent first.

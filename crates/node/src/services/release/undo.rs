@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_store::{Disk, Release, Undo, UndoStep, map_file};
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use super::fetch::fetch;
@@ -18,11 +19,15 @@ use crate::{Handle, blocking};
 /// Starts afresh whenever the ledger is reopened, or loses its release.
 pub async fn keep_ready(handle: Handle, disk: Arc<dyn Disk>) {
     let mut held = handle.0.release.subscribe();
+    let downloading = Arc::new(Mutex::new(()));
     loop {
         let release = held.borrow_and_update().clone();
         let tend = async {
             match release.filter(|release| !release.undo_steps().is_empty()) {
-                Some(release) => Undoer::new(&handle, release, disk.clone()).run().await,
+                Some(release) => {
+                    let undo = Undo::new(release.clone(), disk.clone());
+                    Undoer { handle: &handle, release, undo, downloading: &downloading }.run().await
+                }
                 None => std::future::pending().await,
             }
         };
@@ -37,13 +42,11 @@ struct Undoer<'a> {
     handle: &'a Handle,
     release: Release,
     undo: Undo,
+    /// A download that is given up still ends its write on another thread, and the next must wait for that.
+    downloading: &'a Arc<Mutex<()>>,
 }
 
-impl<'a> Undoer<'a> {
-    fn new(handle: &'a Handle, release: Release, disk: Arc<dyn Disk>) -> Self {
-        Self { handle, undo: Undo::new(release.clone(), disk), release }
-    }
-
+impl Undoer<'_> {
     async fn run(self) -> Infallible {
         loop {
             tokio::select! {
@@ -100,8 +103,11 @@ impl<'a> Undoer<'a> {
     async fn gather(&self, steps: &[UndoStep]) -> kestrel_store::Result<()> {
         for &step in steps {
             let (undo, handle) = (self.undo.clone(), self.handle.clone());
-            let start =
-                move || (!undo.has(&step)).then(|| undo.download(&step, shipped(&handle).as_ref()));
+            let guard = self.downloading.clone().lock_owned().await;
+            let start = move || {
+                let download = || undo.download(&step, shipped(&handle).as_ref());
+                (!undo.has(&step)).then(|| download().map(|it| it.holding(guard)))
+            };
             if let Some(download) = blocking(start).await {
                 tracing::info!(bytes = step.bytes, "getting a step of the release's undo data");
                 fetch(self.handle, download?, UNDO_LONGEST_REST).await?;
