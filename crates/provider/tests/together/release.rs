@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use kestrel_basechain::Order;
 use kestrel_ledger::Tokens;
 use kestrel_network::{Roster, Signed};
 use kestrel_node::{Audit, Config, Error, Hooks, Node, store_options};
 use kestrel_protocol::HistoryPolicy;
-use kestrel_protocol::{Command, Input, Machine, Message, Now, Tap};
+use kestrel_protocol::{Command, Input, Machine, Message, Now, Reason, Tap};
 use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_traffic::{Payment, World};
 use kestrel_wallet::api::Units;
@@ -604,6 +605,40 @@ impl Tap for Pruned {
         }
         machine.handle(now, input);
     }
+}
+
+/// Loses the first 12 bundles until it is told that they are back.
+struct Regained(Arc<AtomicBool>);
+
+impl Tap for Regained {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        Pruned(if self.0.load(Ordering::Relaxed) { 0 } else { 12 }).handle(machine, now, input);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug disputed-node-waits-for-dead-release")]
+fn a_dispute_over_entries_ends_although_the_release_has_left_the_chain() {
+    let mut bench = Bench::new(3);
+    let odd = provider_with_other_entries(&mut bench);
+    let snapshot = Some(pin_undoable_release(&mut bench, false, &[16, 12, 4]));
+    // Without the first blocks, no replay can end the dispute before the fork.
+    let is_regained = Arc::new(AtomicBool::new(false));
+    let hooks = Hooks { tap: Box::new(Regained(is_regained.clone())), ..bench.hooks() };
+    let config = Config { snapshot: snapshot.clone(), ..bench.config("p1") };
+    let honest = bench.provider_with(1, config, rpc(&bench.base), hooks);
+    bench.expect_current(&honest);
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    let is_disputed = || node.handle().view().reason == Reason::LedgerMismatch;
+    eventually(|| is_disputed().then_some(()).ok_or("there is no dispute".into()));
+    bench.stop(odd);
+
+    bench.mine(Order::reorganise(bench.tip().height - 14, LOAD, 50));
+    let has_followed = || node.handle().view().block() == bench.tip();
+    eventually(|| has_followed().then_some(()).ok_or("it is on the old branch".into()));
+    is_regained.store(true, Ordering::Relaxed);
+    std::thread::sleep(Duration::from_secs(20));
+    assert!(node.handle().view().is_synced(), "open bug disputed-node-waits-for-dead-release");
 }
 
 fn undo_steps_in(bench: &Bench, node: &str) -> usize {
