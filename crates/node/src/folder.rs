@@ -141,6 +141,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_start_waits_for_a_process_that_takes_a_second_to_end() {
+        let folder = tempfile::tempdir().unwrap();
+        let ending = LockedFolder::open(folder.path()).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            drop(ending);
+        });
+        LockedFolder::open(folder.path()).unwrap();
+    }
+
+    #[test]
     fn the_copy_of_the_network_file_survives_a_power_cut() {
         let network = crate::fixtures::network();
         for seed in 0..20 {

@@ -129,8 +129,8 @@ pub const LONGEST_POLL: Duration = Duration::from_secs(100);
 /// Addresses in one balance call.
 pub const MAX_ADDRESSES: usize = 500;
 
-/// How long a start waits for the data folder's lock.
-pub const LOCK_TRIES: u32 = 50;
+/// How long a start waits for the data folder's lock. A killed process holds it until its last sync ends.
+pub const LOCK_TRIES: u32 = 300;
 pub const LOCK_PAUSE: Duration = Duration::from_millis(10);
 /// How long a stop waits for the services' blocking work.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(5);
