@@ -54,6 +54,7 @@ pub(crate) struct Activity {
     /// As last announced.
     pub state: Option<State>,
     /// Whether its offer's tokens were in the ledger, when the wallet last had that at its tip.
+    /// A sale since then makes it false.
     pub is_live: Option<bool>,
 }
 
@@ -252,6 +253,8 @@ impl Wallet {
                 self.listing(activity).filter(|_| is_on_offer(state) && self.has_entries_at_tip());
             let is_live = is_live.filter(|_| self.search.horizon().is_none());
             let is_live = is_live.map(|(lot, _)| self.entries.contains_key(lot));
+            let is_sold = matches!(state, State::Confirmed | State::Final);
+            let is_live = is_live.or(activity.is_live.filter(|_| is_sold).map(|_| false));
             let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));
             if activity.state != Some(state) {
                 self.record(Record::Changed { id, state, block: self.history_block() });

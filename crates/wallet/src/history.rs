@@ -111,7 +111,7 @@ impl Wallet {
             to: activity.to.clone(),
             offer: listing.map(|(outpoint, offer)| Listed {
                 text: offer.as_ref().map(Offer::to_string),
-                open: is_on_offer(state) && self.is_live(activity, state, outpoint),
+                open: is_on_offer(state) && self.is_live(activity, outpoint),
                 outpoint: *outpoint,
             }),
             expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),
@@ -131,17 +131,15 @@ impl Wallet {
     }
 
     /// Whether an offer's tokens are on its output at the history's block.
-    fn is_live(&self, activity: &Activity, state: State, lot: &OutPoint) -> bool {
+    fn is_live(&self, activity: &Activity, lot: &OutPoint) -> bool {
         if let Some(entries) = self.history_block().and_then(|block| self.entries.at(block)) {
             return entries.contains_key(lot);
         }
         if let Some(is_live) = activity.is_live {
-            // That was saved before any sale, and at a tip that may lie above the history's block.
-            let coverage = self.coverage();
-            let may_be_sold = state == State::Reorged && coverage.is_far_behind();
-            let is_unopened = coverage.horizon.is_some()
+            // That was saved at a tip that may lie above the history's block.
+            let is_unopened = self.search.horizon().is_some()
                 && self.listed_block(State::Confirmed, lot.txid).is_none();
-            return is_live && !may_be_sold && !is_unopened;
+            return is_live && !is_unopened;
         }
         // Release 0.1.0 did not save that. Its search may have yet to find the sale.
         let is_searched = self.search.rescanning_from().is_none();

@@ -352,3 +352,17 @@ fn a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_th
     assert!(mined.2 == first.coin && mined.3 > first.fee, "{mined:?}");
     assert_eq!(seen, mined);
 }
+
+#[test]
+fn an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (id, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(offer));
+    world.mine(1);
+    seller.sync(&mut world);
+    world.reorganise(1, Vec::new());
+    seller.sync(&mut world);
+    let item = seller.backed_up(&world).wallet.activity(id).unwrap();
+    assert_eq!((item.state, item.offer.unwrap().open), (State::Reorged, true));
+}
