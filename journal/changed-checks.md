@@ -120,4 +120,44 @@ The sweep, the digest of entries, the call for a last sheet and the query for an
 ## The operator's tests
 
 Another model read [their changes](bugs/operator-tests-fail-by-chance.md). The ports and the pause are as strict as before, and the wallet's test of two forks is stricter.
-Giving each test a network of its own could hide a fault in the product, since the node that stayed in `disputed_branch` was never reproduced.
+Giving each test a network of its own hides no known fault in the product. Two networks that meet [give the same `disputed_branch`](bugs/stray-branch-holds-node.md) on real nodes, and that refusal is right.
+
+## From cbd6699 to f95ff47
+
+Another model that wrote none of these changes read them in the same way, and ran nothing. No check was wrongly loosened, and no scenario, seed or planted fault changed.
+
+| Check | Verdict |
+|---|---|
+| Audit: the codes `key_used_elsewhere` and `busy` | Rightly added, since the manual has them. No rule checks that such a refusal is true |
+| Five comparisons of a restored balance leave out `not_counted` | As strict. Every figure is still compared, and two tests require the sentence |
+| `a_reorganisation_at_each_step` wants `conflicted` for a swap whose parent was replaced | Stricter. The old state was the bug |
+| `a_folder_that_is_put_back_lists_no_quote_…` has its three providers from the start, and a silent provider fails a stamp's call | Rightly changed. Each provider now keeps its own stamps, and a new test has one that answers late |
+| The expected failure of the full book is a plain test, whose maker is a leaf | Narrower, and rightly so. A carrier asks nobody for room, but every real book has the same size as its own |
+| The expected failures of K14 and the silent withdrawal | Each shows a part of what is left. Plain tests have the lock, and a withdrawal that providers hear |
+| `a_node_that_loses_its_tables_…` waits 1 s, where it waited for the note `.vouched` | Rightly changed, since a ledger from the genesis earns no note. It is weaker: on a busy machine it could miss the old fault, and nobody has seen this form fail |
+| Nine more expected failures are plain tests | As strict or stricter. N17 keeps its scenario and its 90 s. Two tests of ancestors now sync directly, where they ran the searcher for 120 s |
+| The table in `vouch.rs`, the fast blocks, `full_disk.rs`, the words in `disk_faults.rs`, the archive's second case | Stricter |
+| The tests that left `cancelling.rs` | All are kept, with the same assertions |
+| A start waits 3 s for the folder's lock, where it waited 0.5 s | This is [a fix](bugs/start-after-a-kill-finds-the-lock-held.md). A second node is still refused |
+
+These arguments leave a part that could be fixed.
+
+| Argument | What it misses | A fix |
+|---|---|---|
+| [An outvoted provider](bugs/outvoted-provider-misses-false-release.md) | One agreeing digest is enough if the honest ones take over 10 s, and a late answer is dropped. A provider asks nobody. The two worlds also need a network with no archive | Wait for most of the providers that are heard, and let a provider compare too |
+| [A silent withdrawal](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | A revision is only a count. An image that makes as many changes as it has lost, and restarts before a provider answers, is never noticed, even by an honest provider that has the withdrawal | Save the revision that providers last confirmed, and ask with that first |
+| [A copy from before the upgrade](bugs/copy-from-before-upgrade-skips-events.md) | One answer is safe in both worlds: `events_expired`, which 7457b59 documents. The argument prefers a silent gap to one refusal. A test can show the gap | Give new numbers to a journal that has no marker |
+| [K14](bugs/K14.md) | It holds for a slow taker. A prompt one also pays if the maker's node is stopped cleanly during the swap, or the maker's providers give no verdict on its coins in time | Let a stop wait as a lock does. A maker could also hear a provider before it gives a share |
+| [Tied digests](bugs/tied-digests-force-a-replay.md) | It holds for a new node. One whose ledger was vouched for or reproduced under the last release, and matches the new one, forgets that and can be made to replay | Carry that verdict over to a release that matches |
+| [N32](bugs/N32.md) | It holds for a crowd that fills a chain of swaps, but the test has six takers. The worlds look alike only because `Wait` carries no evidence | Name the last swap in `Wait`, and wait on while providers confirm new ones. Only a free refusal is at stake |
+
+These hold.
+
+| Argument | Note |
+|---|---|
+| [K8](bugs/K8.md) | No restore can give a right total at once. The keys are finite, though, so a derivation in the background would end, in about a week, and not merely move the bound. That price is too high, and the bug is rightly open |
+| [Fast blocks](bugs/fast-blocks-outrun-rounds.md) | It follows from the 10 s in which a provider may dissent, and the node only refuses |
+| [A stray branch](bugs/stray-branch-holds-node.md) | The refusal is right. In the first world it breaks the promise of 2 blocks, so "no fix possible" is the truer state |
+| [An evicted payment](bugs/evicted-payment-reads-pending.md) | The manual says that `pending` means sent |
+| [A quote after a fork](bugs/quote-reads-cancelled-after-fork.md) | The manual describes this case. Nobody has shown that the three items which were seen are of this kind |
+| [An unpublished roster](bugs/unpublished-roster-stops-nodes.md) | The operators left the manual, and the node refuses. Its log could name the cause |
