@@ -135,7 +135,7 @@ Another model that wrote none of these changes read them in the same way, and ra
 | The expected failure of the full book is a plain test, whose maker is a leaf | Narrower, and rightly so. A carrier asks nobody for room, but every real book has the same size as its own |
 | The expected failures of K14 and the silent withdrawal | Each shows a part of what is left. Plain tests have the lock, and a withdrawal that providers hear |
 | `a_node_that_loses_its_tables_…` waits 1 s, where it waited for the note `.vouched` | Rightly changed, since a ledger from the genesis earns no note. It is weaker: on a busy machine it could miss the old fault, and nobody has seen this form fail |
-| Nine more expected failures are plain tests | As strict or stricter. N17 keeps its scenario and its 90 s. Two tests of ancestors now sync directly, where they ran the searcher for 120 s |
+| Eight more expected failures are plain tests | As strict or stricter. N17 keeps its scenario and its 90 s. Two tests of ancestors now sync directly, where they ran the searcher for 120 s |
 | The table in `vouch.rs`, the fast blocks, `full_disk.rs`, the words in `disk_faults.rs`, the archive's second case | Stricter |
 | The tests that left `cancelling.rs` | All are kept, with the same assertions |
 | A start waits 3 s for the folder's lock, where it waited 0.5 s | This is [a fix](bugs/start-after-a-kill-finds-the-lock-held.md). A second node is still refused |
