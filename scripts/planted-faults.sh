@@ -40,7 +40,7 @@ for patch in "${patches[@]}"; do
   git apply "$patch"
   build
   while read -r command; do
-    if ! lab "$command" && violation=$(grep -m 1 -E "(promise|VIOLATION) ${name%%-*}( \(|:)" lab.log); then
+    if ! lab "$command" && violation=$(grep -m 1 -E "(promise|VIOLATION|seed [0-9]+:) ${name%%-*}( \(|:)" lab.log); then
       printf 'caught %s: lab %s\n    %s\n' "$name" "$command" "$violation"
     else
       tail -n 5 lab.log

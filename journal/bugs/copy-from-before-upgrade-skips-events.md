@@ -1,10 +1,10 @@
 # copy-from-before-upgrade-skips-events: a folder that an earlier release wrote is not seen to be a copy
 
-- **State:** no fix possible
-- **Test:** None. A test can't tell the two worlds below apart either
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/disk_faults.rs::a_folder_of_an_earlier_release_gives_out_no_event_number_twice_if_it_is_put_back`
 - **Found by:** a model that tested the fixes
 
 A folder was copied under 7457b59, and put back after the upgrade. A resumed stream then missed events, as in [put-back-folder-skips-events](put-back-folder-skips-events.md), whose marker that release did not write.
 
-In one world the owner moves the folder to a new laptop and upgrades there. In the other it has upgraded once before, and puts the copy back. The files and their times are the same.
-In the first a stream must resume, since event numbers survive an upgrade. To give every upgraded wallet new numbers would end every program's stream once, for the sake of the second.
+The node can't tell that from a first upgrade. It could give new numbers to every wallet that has no marker, as an [independent reading](../changed-checks.md) points out.
+Every program's stream would then end once with `events_expired`, although the manual says that numbers survive a restart and the audit holds an upgrade to that. It has not been built.

@@ -10,4 +10,4 @@
 | A node read `synced` after a pause, in 1 of 42 | By reading, the test timed exactly 3 s from the signal, and a busy machine stops the node later than that | It times them from when every thread has stopped |
 | A node beside one honest provider stayed in `disputed_branch`, once | Tests that began in the same second had one genesis, and their nodes can meet at the default port. That run's logs are lost, but [such a meeting](stray-branch-holds-node.md) gives the same state on real nodes | Each test's network has a mark of its own |
 
-No assertion changed, and 80 of 80 runs then passed. No other model has yet judged these changes.
+No assertion changed, and 80 of 80 runs then passed. Another model has [judged these changes](../changed-checks.md).

@@ -1,6 +1,6 @@
 # outvoted-provider-misses-false-release: a false release passes if most providers that answer share its entries
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`
 - **Found by:** a model that fixed N8
 
@@ -16,3 +16,6 @@ The liars of each world do what the honest providers of the other do, so a node 
 
 Where some provider has the whole history, a replay tells the worlds apart. Starting one for any single dissent lost: one liar could make every node download the history, and the node would have to stall or guess meanwhile.
 `--verify-release` does it for one node. A provider does not ask the others, so one that starts from a false release shows its balances too.
+
+**Why it is open.** An [independent reading](../changed-checks.md) found parts that the argument leaves out. One agreeing digest confirms if the honest ones take over 10 s, and an answer that comes later is dropped.
+Providers could compare their entries too. And the two worlds have no archive. None of those has been built.

@@ -1,6 +1,6 @@
 # stray-branch-holds-node: a stranger's heavier branch holds a node in conflict, although no provider backs it
 
-- **State:** not a bug
+- **State:** no fix possible
 - **Test:** `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three`
 - **Found by:** a model that traced a [failure of the operator's tests](operator-tests-fail-by-chance.md)
 

@@ -134,7 +134,9 @@ impl Wish {
         self.has_worsened = best.is_none() && (self.has_worsened || !worse.is_empty());
         let best = best?;
         let is_tied = |(row, fit): &&(Row<'_>, (Terms, u64))| {
+            // Another amount could leave a rest that no lot fits.
             row.id.quote.or(best.0.id.quote).is_none()
+                && fit.0.tokens == best.1.0.tokens
                 && better(row.rate, near_tie(best.0.rate)).is_le()
                 && better(self.with_fee(fit), near_tie(self.with_fee(&best.1))).is_le()
         };

@@ -151,6 +151,12 @@ fn the_draw_is_among_the_offers_that_suit_the_order() {
 }
 
 #[test]
+fn the_draw_takes_no_smaller_lot_that_would_leave_the_order_short() {
+    let lots = [(100, 100_000), (100, 100_000), (99, 99_000), (99, 99_000), (99, 99_000)];
+    assert_eq!(Scene::with(1, &lots, &[]).prices(0, &naming(&[])), [100_000]);
+}
+
+#[test]
 fn a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds() {
     let mut scene = Scene::with(30, &[(10, 10_000); 30 + SHORTLIST_ROWS + 1], &[]);
     (scene.wanted, scene.has_book) = (10, true);

@@ -6,7 +6,7 @@ use bitcoin::Txid;
 use kestrel_ledger::Tokens;
 use kestrel_store::{Disk, Folder, Journal, MemoryDisk};
 use kestrel_wallet::api::Activity;
-use kestrel_wallet::{Action, Error, Posting, Side, Terms, Wallet, backup};
+use kestrel_wallet::{Action, Error, Posting, Side, Signer, Terms, Wallet, backup};
 use kestrel_worker::wallet::WalletFile;
 
 use crate::trader::{Trader, market, sell, send};
@@ -272,4 +272,23 @@ fn two_copies_of_a_wallet_that_was_just_restored_share_no_event_number() {
         copy
     });
     assert_eq!(second.events(first.last_event()).err(), Some(Error::EventsExpired));
+}
+
+#[test]
+#[should_panic(expected = "open bug copy-from-before-upgrade-skips-events")]
+fn a_folder_of_an_earlier_release_gives_out_no_event_number_twice_if_it_is_put_back() {
+    let (world, maker, _) = market();
+    let [saved, ..] = folders(&maker);
+    // Earlier releases wrote no marker.
+    let markers = saved.list().unwrap().into_iter().filter(|it| it.name.contains("-last-"));
+    markers.for_each(|it| saved.remove(&it.name).unwrap());
+    let [first, second] = [Side::Sell, Side::Buy].map(|side| {
+        let mut wallet = file(&saved.fork(), &world).last_saved().unwrap();
+        wallet.unlock(Signer::new(&maker.seed(), 1)).unwrap();
+        let terms = Terms { side, tokens: Tokens(300), price: 10_000 };
+        wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(1), 600)).unwrap();
+        wallet
+    });
+    let resumed = second.events(first.last_event());
+    assert!(resumed.is_err(), "open bug copy-from-before-upgrade-skips-events");
 }
