@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 281 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 19 open, 13 no fix possible, 11 not a bug, 283 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -17,9 +17,11 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 281 fix
 | N18 | open | [N18.md](bugs/N18.md) | `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures.rs::a_provider_that_is_a_block_late_is_not_visited` |
+| copy-from-before-upgrade-skips-events | open | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_folder_of_an_earlier_release_gives_out_no_event_number_twice_if_it_is_put_back` |
 | disputed-node-waits-for-dead-release | open | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release.rs::a_dispute_over_entries_ends_although_the_release_has_left_the_chain` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
+| outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest` |
 | put-back-folder-forgets-an-unmined-order | open | [put-back-folder-forgets-an-unmined-order.md](bugs/put-back-folder-forgets-an-unmined-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
@@ -30,10 +32,9 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 281 fix
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cost_a_block_each_and_a_rollback_for_each_start_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
 | N32 | no fix possible | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
-| copy-from-before-upgrade-skips-events | no fix possible | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | None. A test can't tell the two worlds below apart either |
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
-| outvoted-provider-misses-false-release | no fix possible | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest` |
 | put-back-folder-forgets-a-silent-withdrawal | no fix possible | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back` |
+| stray-branch-holds-node | no fix possible | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
 | tied-digests-force-a-replay | no fix possible | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
 | audit-misses-restart-in-place | not a bug | [audit-misses-restart-in-place.md](bugs/audit-misses-restart-in-place.md) | `audit/tests/test_rules.py::test_a_repeated_take_and_a_restart_in_place_break_nothing` |
@@ -43,7 +44,6 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 281 fix
 | quote-reads-cancelled-after-fork | not a bug | [quote-reads-cancelled-after-fork.md](bugs/quote-reads-cancelled-after-fork.md) | `crates/wallet/tests/trading/quotes.rs::a_fork_ends_no_quote_unless_it_brings_back_a_fill_that_uses_up_the_rest` |
 | refused-genesis-keeps-its-deposit | not a bug | [refused-genesis-keeps-its-deposit.md](bugs/refused-genesis-keeps-its-deposit.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
 | repaired-provider-takes-a-minute | not a bug | [repaired-provider-takes-a-minute.md](bugs/repaired-provider-takes-a-minute.md) | `scenarios/all-lie.toml` |
-| stray-branch-holds-node | not a bug | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
 | throttled-udp-delays-sync | not a bug | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | none |
 | unbudgeted-fill-stays-open | not a bug | [unbudgeted-fill-stays-open.md](bugs/unbudgeted-fill-stays-open.md) | `crates/wallet/tests/trading/random_market.rs::an_owner_can_end_a_fill_that_the_fee_budget_cannot` |
 | unpublished-roster-stops-nodes | not a bug | [unpublished-roster-stops-nodes.md](bugs/unpublished-roster-stops-nodes.md) | None. Both cases were repeated with real processes, and the node stayed `unsynced` |
@@ -141,6 +141,7 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 281 fix
 | demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
 | doubted-ledger-gives-last-verified | fixed | [doubted-ledger-gives-last-verified.md](bugs/doubted-ledger-gives-last-verified.md) | `crates/provider/tests/together/release.rs::a_node_whose_entries_are_in_doubt_gives_no_last_verified_figures` |
 | downloading-full-node-refuses-swaps | fixed | [downloading-full-node-refuses-swaps.md](bugs/downloading-full-node-refuses-swaps.md) | `crates/provider/tests/together/refusals.rs::providers_that_lack_the_newest_blocks_do_not_outvote_a_sound_one` |
+| draw-buys-a-short-lot | fixed | [draw-buys-a-short-lot.md](bugs/draw-buys-a-short-lot.md) | `crates/market/tests/market/shortlists.rs::the_draw_takes_no_smaller_lot_that_would_leave_the_order_short` |
 | dropping-proofs-skips-release | fixed | [dropping-proofs-skips-release.md](bugs/dropping-proofs-skips-release.md) | `crates/store/tests/store/trail.rs::dropping_the_proofs_goes_back_no_further_than_a_later_release` |
 | dry-run-ignored | fixed | [dry-run-ignored.md](bugs/dry-run-ignored.md) | `tests/market/guards.rs::a_dry_run_that_a_route_does_not_read_is_refused` |
 | dust-blocks-second-swap | fixed | [dust-blocks-second-swap.md](bugs/dust-blocks-second-swap.md) | `crates/wallet/tests/trading/fees.rs::tiny_deposits_do_not_make_a_payment_dearer` |
@@ -235,6 +236,7 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 281 fix
 | payment-in-gap-reads-refused | fixed | [payment-in-gap-reads-refused.md](bugs/payment-in-gap-reads-refused.md) | `crates/wallet/tests/trading/figures.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused` |
 | payment-spends-falsely-freed-coin | fixed | [payment-spends-falsely-freed-coin.md](bugs/payment-spends-falsely-freed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_payment_spends_last_what_only_a_refusal_has_freed` |
 | pending-differs-from-items-after-fork | fixed | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
+| planted-faults-go-stale | fixed | [planted-faults-go-stale.md](bugs/planted-faults-go-stale.md) | None, since the faults were in the checks. Run `scripts/planted-faults.sh` |
 | preview-offers-what-the-wallet-has-taken | fixed | [preview-offers-what-the-wallet-has-taken.md](bugs/preview-offers-what-the-wallet-has-taken.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_preview_passes_over_an_offer_that_the_wallet_has_taken_though_providers_refuse_that` |
 | prompt-takes-half-of-24-words | fixed | [prompt-takes-half-of-24-words.md](bugs/prompt-takes-half-of-24-words.md) | `src/trade/secret.rs::words_are_read_up_to_an_empty_line_that_nothing_follows` |
 | proofs-never-reach-other-providers | fixed | [proofs-never-reach-other-providers.md](bugs/proofs-never-reach-other-providers.md) | `crates/provider/tests/together/runs.rs::a_provider_that_proves_nothing_gets_the_proofs_of_another` |
