@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 19 open, 13 no fix possible, 11 not a bug, 283 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 19 open, 13 no fix possible, 11 not a bug, 284 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -174,7 +174,7 @@ The index of every known bug: 19 open, 13 no fix possible, 11 not a bug, 283 fix
 | hidden-coin-total-claims-to-be-right | fixed | [hidden-coin-total-claims-to-be-right.md](bugs/hidden-coin-total-claims-to-be-right.md) | `crates/wallet/tests/trading/figures.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures.rs::a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins` |
 | hidden-sweep-reads-as-receipt | fixed | [hidden-sweep-reads-as-receipt.md](bugs/hidden-sweep-reads-as-receipt.md) | `crates/wallet/tests/trading/figures.rs::a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | highest-rate-cannot-be-replaced | fixed | [highest-rate-cannot-be-replaced.md](bugs/highest-rate-cannot-be-replaced.md) | `crates/wallet/tests/trading/fees.rs::a_payment_at_the_highest_rate_can_be_sped_up_and_cancelled_at_its_previews_rate` |
-| history-at-a-fork-calls-gone-offer-open | fixed | [history-at-a-fork-calls-gone-offer-open.md](bugs/history-at-a-fork-calls-gone-offer-open.md) | `crates/wallet/tests/trading/figures.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search` |
+| history-at-a-fork-calls-gone-offer-open | fixed | [history-at-a-fork-calls-gone-offer-open.md](bugs/history-at-a-fork-calls-gone-offer-open.md) | `crates/wallet/tests/trading/figures.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search`, `crates/wallet/tests/trading/random.rs::an_offer_whose_opening_a_liar_hides_is_open_after_a_restart` |
 | hung-up-orders-queue | fixed | [hung-up-orders-queue.md](bugs/hung-up-orders-queue.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |
 | hung-up-unlocks-fill-memory | fixed | [hung-up-unlocks-fill-memory.md](bugs/hung-up-unlocks-fill-memory.md) | `crates/node/src/wallet/keys.rs::work_keeps_its_turn_after_its_caller_has_hung_up` |
 | init-without-snapshot-keeps-old-one | fixed | [init-without-snapshot-keeps-old-one.md](bugs/init-without-snapshot-keeps-old-one.md) | `tests/operator/init.rs::a_network_file_with_no_snapshot_beside_it_unties_a_provider_from_the_last_one` |
@@ -283,6 +283,7 @@ The index of every known bug: 19 open, 13 no fix possible, 11 not a bug, 283 fix
 | saved-snapshot-path-stops-provider | fixed | [saved-snapshot-path-stops-provider.md](bugs/saved-snapshot-path-stops-provider.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | saved-words-restore-another-wallet | fixed | [saved-words-restore-another-wallet.md](bugs/saved-words-restore-another-wallet.md) | `crates/wallet/tests/words.rs::a_layout_that_misleads_never_gives_another_wallet` |
 | second-move-is-not-learnt | fixed | [second-move-is-not-learnt.md](bugs/second-move-is-not-learnt.md) | `crates/node/src/services/roster/book.rs::a_provider_moves_only_itself_only_forward_and_not_too_often` |
+| second-offer-takes-the-fallbacks-coin | fixed | [second-offer-takes-the-fallbacks-coin.md](bugs/second-offer-takes-the-fallbacks-coin.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_two_offers_whose_cancellations_one_order_has_replaced` |
 | second-put-back-skips-events | fixed | [second-put-back-skips-events.md](bugs/second-put-back-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::two_copies_of_a_wallet_that_was_just_restored_share_no_event_number` |
 | second-restore-ends-makers-quote | fixed | [second-restore-ends-makers-quote.md](bugs/second-restore-ends-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_second_restore_in_one_run_leaves_the_makers_quote_alone` |
 | sheets-lose-a-withdrawal | fixed | [sheets-lose-a-withdrawal.md](bugs/sheets-lose-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_wallets_withdrawal_outlasts_a_folder_that_is_put_back`, `crates/market/tests/market/trading/restarts.rs::a_slow_providers_answer_still_ends_the_quotes_of_an_old_folder`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_the_output_that_its_quote_was_listed_on`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_a_new_quote_from_a_still_older_folder`, `crates/market/tests/market/trading/restarts.rs::an_old_folders_quotes_end_even_if_the_first_save_of_that_fails`, `tests/market/providers.rs::a_provider_that_has_restarted_still_knows_of_a_withdrawal` |

@@ -107,7 +107,6 @@ impl Wallet {
                 let _ = self.answer(ledger, id, threat, rate);
             }
         }
-        self.sign_fallbacks(ledger, id, rate);
     }
 
     /// Signs the very cancellation that another copy of the wallet made, and that a fork has removed.

@@ -138,6 +138,7 @@ impl Wallet {
         if let Some(is_live) = activity.is_live {
             // That was saved at a tip that may lie above the history's block.
             let is_unopened = self.search.horizon().is_some()
+                && self.graph.txs[&lot.txid].was_mined
                 && self.listed_block(State::Confirmed, lot.txid).is_none();
             return is_live && !is_unopened;
         }

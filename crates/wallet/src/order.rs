@@ -224,14 +224,11 @@ impl Wallet {
         }
         stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
         // It may have taken the coin of a cancellation, and the wallet may be locked after this.
-        for its in self.activities.unsettled.clone() {
-            let is_own = its == id && role == Role::Cancel;
-            self.answer_threats(
-                ledger,
-                its,
-                if is_own { funded.rate } else { self.fee_estimate() },
-            );
-        }
+        let (open, usual) = (self.activities.unsettled.clone(), self.fee_estimate());
+        let rate = |its| if its == id && role == Role::Cancel { funded.rate } else { usual };
+        open.iter().for_each(|&its| self.answer_threats(ledger, its, rate(its)));
+        // Only now is it known which coins those have left.
+        open.iter().for_each(|&its| self.sign_fallbacks(ledger, its, rate(its)));
         Ok(id)
     }
 

@@ -435,6 +435,15 @@ fn a_sale_has_one_item_if_it_is_found_before_another_copys_version_of_its_openin
     trade_beside_a_copy(&[HONEST], moves.into_iter().zip(fates.concat()));
 }
 
+#[test]
+fn an_offer_whose_opening_a_liar_hides_is_open_after_a_restart() {
+    use {Fate::*, Move::*};
+    let moves = [&[(Sell, 0, 1), (Mine, 0, 1)][..], &[(Sync, 1, 1); 5]].concat();
+    let hidden = [(Fate::Restart, 0), (Misled, 0), (Fate::Restart, 0), (Outrun, 0)];
+    let fates = [&[(Replay, 0), (OldFolder, 0)][..], &hidden, &[(Fate::Restart, 0)]].concat();
+    trade_beside_a_copy(&[HONEST], moves.into_iter().zip(fates));
+}
+
 proptest! {
     #![proptest_config(config())]
 

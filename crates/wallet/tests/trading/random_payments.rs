@@ -346,6 +346,14 @@ fn a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_g
     pay(&[&first[..], &second, &[(FeeFloor, 106), (Reorganise, 49)]].concat(), true);
 }
 
+#[test]
+fn a_locked_wallet_ends_two_offers_whose_cancellations_one_order_has_replaced() {
+    use Move::*;
+    let listed = [(Pay, 1), (Sell, 1), (Sell, 1), (MineAny, 1), (Sell, 1), (Cancel, 10), (Sell, 1)];
+    let dropped = [(Pay, 1), (FeeFloor, 1), (ForgetMempool, 1), (Cancel, 111), (Mine, 1)];
+    pay(&[&listed[..], &dropped, &[(Cancel, 129)]].concat(), false);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
