@@ -1,7 +1,7 @@
 # K14: a taker can pay for a cancellation although its maker is at work
 
-- **State:** no fix possible
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended`
+- **State:** open
+- **Test:** `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended`, `crates/market/tests/market/trading/faults.rs::a_prompt_taker_pays_nothing_if_the_makers_providers_give_no_verdict`
 - **Found by:** a model that read the project's journal and docs
 
 Four cases are fixed:
@@ -14,7 +14,12 @@ Four cases are fixed:
 - A timed lock cut a swap short. A maker now pauses its quotes 15 s before it (`a_maker_begins_no_swap_that_its_timed_lock_would_cut_short`).
 - So did [a lock by the owner](lock-cuts-swap-short.md).
 
-What is left needs a taker that is too slow, and costs it at most its swap's fee. Its signed swap comes after the maker's 10 s, when the quote has gone, or more than three such takers lose their parts to one share.
+Each case that is left costs the taker at most its swap's fee. Two strike a prompt taker and could be fixed, though no fix has been tried:
+
+- The maker's node is stopped cleanly between its share and the signed swap. A stop could wait as a lock does. This case comes from reading the code, and has no test.
+- The maker's providers give no verdict on the taker's coins in time. A maker could hear a provider before it gives a share, which would leave only an outage that begins during the swap.
+
+No fix is possible for a taker that is too slow. Its signed swap comes after the maker's 10 s, when the quote has gone, or more than three such takers lose their parts to one share.
 
 The maker can't wait for it. In one world the taker is slow, and in the other it has asked for a share and will never finish. The maker hears the same until the swap comes. If it waited without a bound,
 free requests would hold up its quote, its withdrawal and its lock. If it shut out every such share, free requests would raise each honest taker's fee by up to 12 inputs.

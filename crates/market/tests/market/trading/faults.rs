@@ -621,6 +621,16 @@ fn a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended() {
     assert_eq!(floor.outcome().1, 0, "open bug K14");
 }
 
+#[test]
+#[should_panic(expected = "open bug K14")]
+fn a_prompt_taker_pays_nothing_if_the_makers_providers_give_no_verdict() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].providers = vec![Habit::Silent];
+    floor.buy(seconds(60.0));
+    floor.mine();
+    assert_eq!(floor.outcome().1, 0, "open bug K14");
+}
+
 /// `journal/bugs/N25.md` has the argument that rests on this.
 #[test]
 fn a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider() {

@@ -170,6 +170,27 @@ fn a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back() {
 }
 
 #[test]
+#[should_panic(expected = "open bug put-back-folder-forgets-a-silent-withdrawal")]
+fn an_old_folder_is_noticed_though_it_changes_and_restarts_before_the_provider_answers() {
+    for other in [Habit::Silent, Habit::Honest] {
+        let mut floor = Floor::new();
+        floor.nodes[MAKER].trader.save();
+        let folder = floor.nodes[MAKER].trader.folder();
+        withdraw(&mut floor);
+        floor.nodes[MAKER].trader.put_back(&floor.world, &folder);
+        for price in [120, 130] {
+            floor.start_maker(&[Habit::Silent, other]);
+            floor.reprice(price);
+            floor.run(seconds(1.0));
+            floor.nodes[MAKER].trader.restart(&floor.world);
+        }
+        floor.start_maker(&[Habit::Honest, other]);
+        let running = floor.nodes[MAKER].trader.wallet.running_quotes();
+        assert!(running.is_empty(), "open bug put-back-folder-forgets-a-silent-withdrawal");
+    }
+}
+
+#[test]
 fn a_slow_providers_answer_still_ends_the_quotes_of_an_old_folder() {
     let change = |floor: &mut Floor| {
         floor.nodes[MAKER].providers = vec![Habit::Silent, Habit::Honest];
