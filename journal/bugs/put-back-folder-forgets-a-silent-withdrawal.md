@@ -1,14 +1,12 @@
 # put-back-folder-forgets-a-silent-withdrawal: a disk image that is put back lists a quote whose withdrawal no provider holds
 
-- **State:** open
-- **Test:** `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back`, `crates/market/tests/market/trading/restarts.rs::an_old_folder_is_noticed_though_it_changes_and_restarts_before_the_provider_answers`
+- **State:** no fix possible
+- **Test:** `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back`
 - **Found by:** a model that fixed the market
 
-This is the rest of [put-back-folder-forgets-a-withdrawal](put-back-folder-forgets-a-withdrawal.md). Most cases in which the node could reach an honest provider are fixed, as [sheets-lose-a-withdrawal](sheets-lose-a-withdrawal.md) tells.
+This is the rest of [put-back-folder-forgets-a-withdrawal](put-back-folder-forgets-a-withdrawal.md). The known cases in which the node could reach an honest provider are fixed, as [sheets-lose-a-withdrawal](sheets-lose-a-withdrawal.md) and [old-folder-counts-past-a-withdrawal](old-folder-counts-past-a-withdrawal.md) tell.
 
-One is not. A revision is only a count, so an image that makes as many changes as it has lost, and restarts before the provider answers, is never noticed. The wallet could save the revision to ask with.
-
-A copy of the folder [is noticed](put-back-folder-skips-events.md) and ends its quotes, unless it keeps the times at which its files were made. For a disk image two more cases are left, and each has two worlds that give the node the same bytes.
+A copy of the folder [is noticed](put-back-folder-skips-events.md) and ends its quotes, unless it keeps the times at which its files were made. For a disk image two cases are left, and each has two worlds that give the node the same bytes.
 
 - A node is stopped with a quote open, and started an hour later. Another ran for that hour with no network, withdrew the quote, and had its disk put back. Both start from the
   same files and hear the same from every provider.

@@ -82,6 +82,7 @@ pub(crate) struct Postings {
     pub serial: u64,
     /// How often a quote has been posted, changed, filled or ended.
     pub revision: u64,
+    pub unheard: BTreeMap<crate::ProviderKey, u64>,
     /// The latest expiry that any quote has had, in Unix seconds.
     pub last_expiry: u64,
     /// Whether the node was synced when the wallet last looked.

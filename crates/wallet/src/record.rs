@@ -1,5 +1,7 @@
 //! The wallet's file: a list of writes, each a list of records. Replaying them gives the wallet.
 
+use std::collections::BTreeMap;
+
 use bitcoin::bip32::Xpub;
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_chain::BlockId;
@@ -187,6 +189,8 @@ pub(crate) enum Record {
         old_tip: BlockId,
         height: u32,
     },
+    /// The providers that have not answered since a start with running quotes, and the revision then.
+    Unheard(BTreeMap<ProviderKey, u64>),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

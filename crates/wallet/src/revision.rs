@@ -2,6 +2,8 @@
 //!
 //! A withdrawal, a new price or an unmined fill leaves no trace on the chain, so providers keep the count.
 
+use std::collections::BTreeMap;
+
 use bitcoin::secp256k1::{Keypair, Message, XOnlyPublicKey, schnorr};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +45,18 @@ impl Wallet {
         let revision = revision.saturating_add(1);
         if self.postings.revision < revision {
             self.record(Record::Recounted { revision });
+        }
+    }
+
+    /// The providers that have not answered since some start, each with the revision at that start.
+    /// This file has given them no higher one.
+    pub fn unheard(&self) -> &BTreeMap<ProviderKey, u64> {
+        &self.postings.unheard
+    }
+
+    pub fn set_unheard(&mut self, providers: BTreeMap<ProviderKey, u64>) {
+        if self.postings.unheard != providers {
+            self.record(Record::Unheard(providers));
         }
     }
 

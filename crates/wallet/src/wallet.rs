@@ -133,6 +133,7 @@ impl Wallet {
         // The listing and the revision are another node's, which may still be running.
         wallet.set_listed_stake(None);
         wallet.record(Record::Recounted { revision: 0 });
+        wallet.set_unheard(Default::default());
         Ok(wallet)
     }
 
@@ -251,6 +252,7 @@ impl Wallet {
             }
             Record::Staked(stake) => self.postings.stake = stake,
             Record::Recounted { revision } => self.postings.revision = revision,
+            Record::Unheard(providers) => self.postings.unheard = providers,
             Record::Serial(serial) => self.postings.serial = serial,
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,

@@ -2,8 +2,9 @@
 //!
 //! An answer with a higher revision than the call had can only come from another copy of the file. It
 //! ends the quotes which that copy may have had too. The first call to each provider has the revision from
-//! the start of this run, so that no later change hides such an answer, and a maker asks again at each
-//! block. One honest provider is enough to bring the answer, and no liar can forge it.
+//! the start of this run, or of the first run in which it went unheard, so that no later change hides such an
+//! answer. A maker asks again at each block. One honest provider is enough to bring the answer, and no liar
+//! can forge it.
 
 use std::collections::BTreeMap;
 use std::task::Poll;
@@ -104,8 +105,20 @@ impl Revisions {
             turn.wallet.overtake(later.revision);
             turn.wallet.end_quotes(&ended);
         }
+        let has_old_quote =
+            turn.wallet.running_quotes().iter().any(|&quote| Some(quote) <= self.first.quote);
+        // A provider leaves the list in the save that precedes its first call with a higher revision.
+        let mut unheard = turn.wallet.unheard().clone();
+        for (key, provider) in &self.providers {
+            match provider.has {
+                Some(_) => _ = unheard.remove(key),
+                None => _ = unheard.entry(*key).or_insert(self.first.revision),
+            }
+        }
+        unheard.retain(|_, _| has_old_quote);
+        turn.wallet.set_unheard(unheard);
         self.is_resuming = self.is_resuming
-            && turn.wallet.running_quotes().iter().any(|&quote| Some(quote) <= self.first.quote)
+            && has_old_quote
             && !self.answered_at.is_some_and(|at| {
                 self.providers.values().all(|it| it.has.is_some())
                     || turn.has_reached(at + STAMP_WAIT)
@@ -126,7 +139,8 @@ impl Revisions {
                 its.revision < now.revision || is_listed && asked_at != block
             });
             if is_due && provider.call.is_none() && turn.has_reached(provider.due) {
-                let mark = provider.has.map_or(self.first, |_| now);
+                let revision = *turn.wallet.unheard().get(key).unwrap_or(&self.first.revision);
+                let mark = provider.has.map_or(Mark { revision, ..self.first }, |_| now);
                 let stamp = turn.wallet.stamp(key, mark.revision);
                 let call =
                     turn.ask(Callee::Provider(id), Service::Market, encode(&Call::Stamp(stamp)));

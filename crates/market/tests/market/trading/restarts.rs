@@ -170,7 +170,6 @@ fn a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back() {
 }
 
 #[test]
-#[should_panic(expected = "open bug put-back-folder-forgets-a-silent-withdrawal")]
 fn an_old_folder_is_noticed_though_it_changes_and_restarts_before_the_provider_answers() {
     for other in [Habit::Silent, Habit::Honest] {
         let mut floor = Floor::new();
@@ -185,9 +184,24 @@ fn an_old_folder_is_noticed_though_it_changes_and_restarts_before_the_provider_a
             floor.nodes[MAKER].trader.restart(&floor.world);
         }
         floor.start_maker(&[Habit::Honest, other]);
-        let running = floor.nodes[MAKER].trader.wallet.running_quotes();
-        assert!(running.is_empty(), "open bug put-back-folder-forgets-a-silent-withdrawal");
+        assert!(floor.nodes[MAKER].trader.wallet.running_quotes().is_empty());
     }
+}
+
+#[test]
+fn a_quote_survives_changes_and_restarts_while_providers_come_and_go() {
+    let (honest, silent, slow) = (Habit::Honest, Habit::Silent, Habit::Slow);
+    let mut floor = Floor::new();
+    let runs = [[silent; 2], [silent, honest], [slow, silent], [silent; 2], [honest; 2]];
+    for (providers, price) in runs.iter().zip(95..) {
+        floor.nodes[MAKER].trader.restart(&floor.world);
+        floor.start_maker(providers);
+        floor.reprice(price);
+        floor.run(seconds(1.0));
+    }
+    floor.nodes[MAKER].trader.restart(&floor.world);
+    floor.start_maker(&[honest; 2]);
+    assert_eq!(floor.buy(seconds(5.0)).unwrap().unwrap().price, Units(9_900));
 }
 
 #[test]
