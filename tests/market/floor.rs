@@ -35,12 +35,14 @@ pub struct Trader<'a> {
     node: Option<Node>,
     /// How many more of the market's calls its node hears.
     pub hearing: Arc<AtomicUsize>,
+    /// How many calls it has not heard.
+    pub missed: Arc<AtomicUsize>,
 }
 
 /// A node that is given this `hearing` also hears the calls that it has missed.
 pub const CATCH_UP: usize = usize::MAX / 2;
 
-struct Deaf(Arc<AtomicUsize>, Vec<Input>);
+struct Deaf(Arc<AtomicUsize>, Vec<Input>, Arc<AtomicUsize>);
 
 impl Tap for Deaf {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
@@ -57,6 +59,7 @@ impl Tap for Deaf {
             machine.handle(now, input);
         } else {
             self.1.push(input);
+            self.2.fetch_add(1, Ordering::SeqCst);
         }
         if self.0.compare_exchange(CATCH_UP, usize::MAX, Ordering::SeqCst, Ordering::SeqCst).is_ok()
         {
@@ -86,8 +89,14 @@ impl Floor {
     /// Its node has no wallet.
     pub fn newcomer(&self, name: &'static str) -> Trader<'_> {
         let hearing = Arc::new(AtomicUsize::new(usize::MAX));
-        let mut trader =
-            Trader { bench: &self.bench, name, disk: MemoryDisk::new(), node: None, hearing };
+        let mut trader = Trader {
+            bench: &self.bench,
+            name,
+            disk: MemoryDisk::new(),
+            node: None,
+            hearing,
+            missed: Arc::default(),
+        };
         trader.start();
         trader
     }
@@ -131,8 +140,10 @@ impl Floor {
 
 impl Trader<'_> {
     pub fn start(&mut self) {
-        let (disk, tap) =
-            (Arc::new(self.disk.clone()), Box::new(Deaf(self.hearing.clone(), Vec::new())));
+        let (disk, tap) = (
+            Arc::new(self.disk.clone()),
+            Box::new(Deaf(self.hearing.clone(), Vec::new(), self.missed.clone())),
+        );
         let hooks = Hooks { disk: Some(disk), tap, ..self.bench.hooks() };
         self.bench.expect_current(
             self.node.insert(Node::start(self.bench.config(self.name), hooks).unwrap()),

@@ -152,6 +152,9 @@ fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
     let _call =
         Running(taker.command(order).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
     eventually(|| taker.get::<Activity>("/v1/wallet/history/2"));
+    // A signed swap that was still on its way would reach the maker, which would complete it.
+    let is_lost = || maker.missed.load(Ordering::SeqCst) > 0;
+    eventually(|| is_lost().then_some(()).ok_or("the swap is on its way".into()));
     taker.lose_power();
     maker.hearing.store(usize::MAX, Ordering::SeqCst);
     taker.start();

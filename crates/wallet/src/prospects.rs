@@ -115,6 +115,14 @@ impl Wallet {
         ancestry(&self.graph, [txid]).iter().any(|txid| self.is_superseded(&self.graph.txs[txid]))
     }
 
+    /// The same, if that word is a transaction which providers do not refuse.
+    pub(crate) fn is_raced(&self, txid: Txid) -> bool {
+        ancestry(&self.graph, [txid]).iter().map(|txid| &self.graph.txs[txid]).any(|known| {
+            self.is_superseded(known)
+                && self.contenders(known).any(|it| it.stamp > known.stamp && !self.is_refused(it))
+        })
+    }
+
     /// Whether the wallet no longer sends an open transaction.
     pub(crate) fn is_withdrawn(&self, txid: Txid) -> bool {
         let known = &self.graph.txs[&txid];

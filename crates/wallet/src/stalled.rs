@@ -87,7 +87,7 @@ impl Wallet {
     pub(crate) fn pause_of_cancellation(&self, activity: &Activity) -> Option<&'static str> {
         let threats = self.threats(activity);
         let is_missing = |txid: &Txid| self.is_missing(*txid);
-        let is_shut_out = || threats.iter().all(|it| self.is_shut_out(it.txid));
+        let is_raced = || threats.iter().all(|it| self.is_raced(it.txid));
         Some(match self.check_unlocked() {
             _ if threats.is_empty() || activity.kind.is_none() => return None,
             Ok(()) if self.has_lost_cancellation(activity) => {
@@ -96,7 +96,7 @@ impl Wallet {
             Err(_) if self.has_lost_cancellation(activity) => {
                 "its cancellation was lost, and is made again once the wallet is unlocked"
             }
-            _ if activity.has_ended && !self.is_called_off(activity) && !is_shut_out() => {
+            _ if activity.has_ended && !self.is_called_off(activity) && !is_raced() => {
                 "it had ended, but a reorganisation has made it possible again; the wallet does not \
                  send or list it, and only a cancellation keeps others from completing it"
             }

@@ -444,6 +444,15 @@ fn an_offer_whose_opening_a_liar_hides_is_open_after_a_restart() {
     trade_beside_a_copy(&[HONEST], moves.into_iter().zip(fates));
 }
 
+#[test]
+fn a_revived_swap_says_so_if_providers_refuse_the_order_that_has_taken_its_coin() {
+    use Move::*;
+    let stalled = [(Deposit, 2, 3), (Stall, 0, 33), (Sell, 1, 1), (SendTokens, 2, 1)];
+    let paid = [(SendTokens, 0, 1), (Mine, 0, 1), (Swap(Side::Buy), 1, 1), (Take, 2, 85)];
+    let raced = [(SendTokens, 1, 1), (Take, 0, 66), (Reorganise, 0, 1), (Sync, 0, 1)];
+    trade(&[stalled, paid, raced].concat());
+}
+
 proptest! {
     #![proptest_config(config())]
 
