@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 21 open, 11 no fix possible, 11 not a bug, 286 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 21 open, 12 no fix possible, 11 not a bug, 288 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -33,6 +33,7 @@ The index of every known bug: 21 open, 11 no fix possible, 11 not a bug, 286 fix
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cost_a_block_each_and_a_rollback_for_each_start_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
+| fast-clock-waits-for-a-block | no fix possible | [fast-clock-waits-for-a-block.md](bugs/fast-clock-waits-for-a-block.md) | The audit's rule `served_nodes_get_synced`, which failed for this with seed 2703 |
 | put-back-folder-forgets-a-silent-withdrawal | no fix possible | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back` |
 | stray-branch-holds-node | no fix possible | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
 | tied-digests-force-a-replay | no fix possible | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
@@ -140,6 +141,7 @@ The index of every known bug: 21 open, 11 no fix possible, 11 not a bug, 286 fix
 | dead-opening-leaves-purchase-open | fixed | [dead-opening-leaves-purchase-open.md](bugs/dead-opening-leaves-purchase-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer`, `crates/wallet/tests/trading/ancestors.rs::a_live_swap_ends_once_a_fork_has_replaced_the_parent_of_its_makers_tokens` |
 | deep-fork-announces-kept-deposit-reorged | fixed | [deep-fork-announces-kept-deposit-reorged.md](bugs/deep-fork-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
 | demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
+| disk-fills-during-index-build | fixed | [disk-fills-during-index-build.md](bugs/disk-fills-during-index-build.md) | `crates/provider/src/index/tests.rs::a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned` |
 | doubted-ledger-gives-last-verified | fixed | [doubted-ledger-gives-last-verified.md](bugs/doubted-ledger-gives-last-verified.md) | `crates/provider/tests/together/release.rs::a_node_whose_entries_are_in_doubt_gives_no_last_verified_figures` |
 | downloading-full-node-refuses-swaps | fixed | [downloading-full-node-refuses-swaps.md](bugs/downloading-full-node-refuses-swaps.md) | `crates/provider/tests/together/refusals.rs::providers_that_lack_the_newest_blocks_do_not_outvote_a_sound_one` |
 | draw-buys-a-short-lot | fixed | [draw-buys-a-short-lot.md](bugs/draw-buys-a-short-lot.md) | `crates/market/tests/market/shortlists.rs::the_draw_takes_no_smaller_lot_that_would_leave_the_order_short` |
@@ -323,6 +325,7 @@ The index of every known bug: 21 open, 11 no fix possible, 11 not a bug, 286 fix
 | unreadable-block-stalls-restore | fixed | [unreadable-block-stalls-restore.md](bugs/unreadable-block-stalls-restore.md) | `crates/provider/src/index/tests.rs::a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes` |
 | unsent-rival-hides-a-refused-payment | fixed | [unsent-rival-hides-a-refused-payment.md](bugs/unsent-rival-hides-a-refused-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up` |
 | unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
+| upgrade-calls-unopened-offer-open | fixed | [upgrade-calls-unopened-offer-open.md](bugs/upgrade-calls-unopened-offer-open.md) | `crates/wallet/src/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again` |
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
 | verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release.rs::a_damaged_verdict_is_reached_anew` |
 | verify-release-ignores-newer-roster | fixed | [verify-release-ignores-newer-roster.md](bugs/verify-release-ignores-newer-roster.md) | `crates/provider/tests/together/release.rs::an_audit_goes_to_the_providers_of_the_newest_roster` |

@@ -65,6 +65,9 @@ impl Activity {
 
     pub fn set_state(&mut self, state: State) {
         self.state = Some(state);
+        if matches!(state, State::Confirmed | State::Final) {
+            self.is_live = self.is_live.and(Some(false));
+        }
         self.has_ended |=
             matches!(state, State::Cancelled | State::Conflicted) && !self.txs.is_empty();
     }
@@ -253,8 +256,6 @@ impl Wallet {
                 self.listing(activity).filter(|_| is_on_offer(state) && self.has_entries_at_tip());
             let is_live = is_live.filter(|_| self.search.horizon().is_none());
             let is_live = is_live.map(|(lot, _)| self.entries.contains_key(lot));
-            let is_sold = matches!(state, State::Confirmed | State::Final);
-            let is_live = is_live.or(activity.is_live.filter(|_| is_sold).map(|_| false));
             let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));
             if activity.state != Some(state) {
                 self.record(Record::Changed { id, state, block: self.history_block() });
@@ -361,5 +362,18 @@ impl Wallet {
             },
         };
         (state, by.map(|(txid, _)| txid))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Release 7457b59 saved these states, and no change of the flag between them.
+    #[test]
+    fn an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again() {
+        let mut offer = Activity { is_live: Some(true), ..Activity::default() };
+        [State::Confirmed, State::Reorged].into_iter().for_each(|state| offer.set_state(state));
+        assert_eq!(offer.is_live, Some(false));
     }
 }

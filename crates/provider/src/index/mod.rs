@@ -57,10 +57,20 @@ pub struct Index {
     floor: AtomicU32,
     /// The block that the full node last failed to give, and how many times in a row.
     unreadable: Mutex<Option<(BlockId, u32)>>,
-    /// While merges fail: the first block that the index can cover, and how many have failed in a row.
-    unwritable: Mutex<Option<(u32, u32)>>,
+    /// From a merge that fails until one is saved.
+    unwritable: Mutex<Option<Unwritable>>,
     /// Rings when a segment comes or goes.
     changes: watch::Sender<()>,
+}
+
+#[derive(Clone, Copy)]
+struct Unwritable {
+    /// The first block that the index can cover.
+    first: u32,
+    /// How many merges have failed in a row.
+    tries: u32,
+    /// If not, the failed merge's parts were dropped, and only reading them again can try the disk.
+    is_due: bool,
 }
 
 impl Index {
@@ -131,8 +141,8 @@ impl Index {
     /// failing to give, or the disk to take, counts as pruned, or wallets would wait for this provider for ever.
     pub fn floor(&self) -> u32 {
         let lost = self.unreadable().filter(|(_, tries)| *tries >= UNREADABLE_TRIES);
-        let shed = self.unwritable().filter(|(_, tries)| *tries >= UNREADABLE_TRIES);
-        let floors = [lost.map(|(block, _)| block.height + 1), shed.map(|(first, _)| first)];
+        let shed = self.unwritable().filter(|it| it.tries >= UNREADABLE_TRIES);
+        let floors = [lost.map(|(block, _)| block.height + 1), shed.map(|it| it.first)];
         floors.into_iter().flatten().fold(self.pruned_below(), u32::max)
     }
 
@@ -144,7 +154,7 @@ impl Index {
         self.unreadable.lock().expect("nothing panics under this lock")
     }
 
-    fn unwritable(&self) -> MutexGuard<'_, Option<(u32, u32)>> {
+    fn unwritable(&self) -> MutexGuard<'_, Option<Unwritable>> {
         self.unwritable.lock().expect("nothing panics under this lock")
     }
 
@@ -161,7 +171,8 @@ impl Index {
 
     /// The block to add next. The newest come first, since most wallets were away for a short time.
     pub fn wanted(&self, chain: &impl Chain) -> Option<BlockId> {
-        let lowest = self.pruned_below().max(self.unwritable().map_or(0, |(first, _)| first));
+        let shed = self.unwritable().filter(|it| it.is_due).map_or(0, |it| it.first);
+        let lowest = self.pruned_below().max(shed);
         chain.block_at(self.gap(chain.height()).filter(|&height| height >= lowest)?)
     }
 
@@ -195,9 +206,13 @@ impl Index {
         let merged = self.merge_all(chain);
         let first = merged.is_err().then(|| self.shed(chain));
         let mut unwritable = self.unwritable();
-        let tries = unwritable.map_or(0, |(_, tries)| tries);
-        *unwritable = first.map(|first| (first, tries.saturating_add(1)));
-        merged
+        let tries = unwritable.map_or(0, |it| it.tries).saturating_add(1);
+        *unwritable = match merged {
+            Ok(true) => None,
+            Ok(false) => unwritable.map(|it| Unwritable { is_due: false, ..it }),
+            Err(_) => first.map(|first| Unwritable { first, tries, is_due: true }),
+        };
+        merged.map(drop)
     }
 
     /// Frees the memory of all but the newest blocks. Returns the first block that can still be covered.
@@ -211,17 +226,20 @@ impl Index {
         self.gap(old).map_or(0, |height| height + 1)
     }
 
-    fn merge_all(&self, chain: &impl Chain) -> io::Result<()> {
+    /// Says whether it has written to the disk.
+    fn merge_all(&self, chain: &impl Chain) -> io::Result<bool> {
+        let mut has_saved = false;
         for size in SEGMENT_BLOCKS {
             for group in self.all().chunk_by(|a, b| a.span.first / size == b.span.first / size) {
                 let parts: Vec<_> = group.iter().map(|part| &**part).collect();
-                match Span::joining(&parts).filter(|span| self.is_due(span, size, &parts, chain)) {
-                    Some(span) => self.merge(span, &parts)?,
-                    None => continue,
+                let due = Span::joining(&parts).filter(|it| self.is_due(it, size, &parts, chain));
+                if let Some(span) = due {
+                    self.merge(span, &parts)?;
+                    has_saved |= is_saved(&span);
                 }
             }
         }
-        Ok(())
+        Ok(has_saved)
     }
 
     /// Whether `parts` fill a whole run of `size` blocks, on this chain. The run must be a quarter of

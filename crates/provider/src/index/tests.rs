@@ -187,3 +187,21 @@ fn on_a_full_disk_the_newest_blocks_are_served_from_memory_and_the_rest_count_as
     build(&index, &chain).unwrap();
     assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
 }
+
+#[test]
+fn a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned() {
+    let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 2_000]));
+    let index = open(&disk);
+    let add =
+        || builder::add_batch(&index, || chain.clone(), |it| Ok::<_, io::Error>(contents(it)));
+    while !is_whole(&index, &chain, 1_280) {
+        add().unwrap();
+    }
+    disk.set_capacity(Some(disk.used_bytes()));
+    assert!((0..600).filter(|_| add().is_err()).count() > UNREADABLE_TRIES as usize);
+    assert!(index.floor() > GENESIS && is_whole(&index, &chain, index.floor()));
+
+    disk.set_capacity(None);
+    build(&index, &chain).unwrap();
+    assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
+}
