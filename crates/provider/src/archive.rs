@@ -30,12 +30,11 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
     });
 }
 
-/// Reads every block that the provider has replayed, newest first, since a release needs those.
+/// Reads every block since the genesis, newest first, since a release needs those.
 fn mend(handle: &Handle, base: &BaseNode) -> Result<(), Box<dyn Error>> {
     let reader = || handle.reader().ok_or("the ledger is being reopened");
-    let view = reader()?.view();
-    let heights = (view.trail_start() + 1..=view.block().height).rev();
-    drop(view);
+    let genesis = handle.network().genesis.block;
+    let heights = (genesis.height + 1..=reader()?.view().block().height).rev();
     for height in heights.take_while(|_| !handle.is_stopping()) {
         // A view that was kept would keep tables on the disk that the ledger has left.
         let Some(header) = reader()?.view().header(height)? else { continue };

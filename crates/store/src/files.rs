@@ -51,12 +51,13 @@ pub fn snapshot_name(span: &Span) -> String {
 pub struct Files {
     pub disk: Arc<dyn Disk>,
     pub pin: Option<Pin>,
+    pub builds_on_release: bool,
     scratch_count: AtomicU64,
 }
 
 impl Files {
-    pub fn new(disk: Arc<dyn Disk>, pin: Option<Pin>) -> Files {
-        Files { disk, pin, scratch_count: AtomicU64::new(0) }
+    pub fn new(disk: Arc<dyn Disk>, pin: Option<Pin>, builds_on_release: bool) -> Files {
+        Files { disk, pin, builds_on_release, scratch_count: AtomicU64::new(0) }
     }
 
     pub fn open(&self, name: &str) -> Result<Table> {

@@ -16,7 +16,7 @@ use crate::files::{Files, RELEASE_PREFIX, SCRATCH_SUFFIX, is_release_file, snaps
 use crate::layer::Layer;
 use crate::limits::{ANCESTOR_BLOCKS, Limits};
 use crate::release::{Pin, Refutation, Release, is_first_hand, sweep_steps};
-use crate::view::{holds_block, read_headers};
+use crate::view::{holds_block, read_headers, rests_on_release};
 
 /// The layers of a snapshot, from a whole ledger up.
 type Stack = Vec<Arc<Layer>>;
@@ -67,6 +67,9 @@ pub fn resume(
             && tables.iter().any(|layer| layer.file_name().is_some_and(is_release_file));
         let awaits_release = may_be_refuted && !is_first_hand(&stacks[0]);
         stacks.retain(|stack| !may_be_refuted || is_first_hand(stack));
+        stacks.retain(|stack| {
+            files.builds_on_release || !stack[0].file_name().is_some_and(is_release_file)
+        });
         let newest = stacks.iter().find_map(|layers| {
             let block = top(layers).id;
             (block == genesis.span().to.id || acceptable(block)).then_some(())?;
@@ -108,11 +111,14 @@ fn top(stack: &[Arc<Layer>]) -> &Checkpoint {
 
 /// The node's own older snapshot, which a release has overtaken. The release may yet prove to be off
 /// the best chain, so that snapshot stays until the release is `depth` blocks deep.
+/// One that rests on an earlier release does not stay, since nothing can compare it with this one.
 fn fallback<'a>(stacks: &'a [Stack], chosen: &Stack, depth: u32) -> Option<&'a Stack> {
     let release = Some(&chosen[0]).filter(|it| it.file_name().is_some_and(is_release_file))?;
     let release = &release.span().to;
     let is_shallow = top(chosen).id.height - release.id.height < depth;
-    stacks.iter().find(|stack| is_shallow && top(stack).work < release.work)
+    stacks
+        .iter()
+        .find(|stack| is_shallow && top(stack).work < release.work && !rests_on_release(stack))
 }
 
 fn retire_all<'a>(files: &Files, tables: impl Iterator<Item = &'a Arc<Layer>>) {

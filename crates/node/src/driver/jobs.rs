@@ -59,9 +59,10 @@ impl Ledger {
     ) -> Result<Self, Error> {
         let (config, network) = (handle.config(), handle.network());
         let limits = if config.threads == 0 { Limits::lean() } else { Limits::roomy() };
-        let options = Options { limits, ..store_options(network) };
+        let builds_on_release = network.release.is_some() && !config.is_archive();
+        let options = Options { limits, builds_on_release, ..store_options(network) };
         if let (Some(pin), Some(shipped)) = (options.pin, &config.snapshot)
-            && !config.is_archive()
+            && builds_on_release
             && let Err(error) =
                 Folder::open(&config.folder).and_then(|folder| pin.install(shipped, &folder))
         {

@@ -556,6 +556,75 @@ fn an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given() {
     }
 }
 
+fn remove_files(bench: &Bench, node: &str, is_lost: impl Fn(&str) -> bool) {
+    let files = std::fs::read_dir(bench.config(node).folder).unwrap().map(Result::unwrap);
+    let lost = files.filter(|file| is_lost(&file.file_name().to_string_lossy()));
+    lost.for_each(|file| std::fs::remove_file(file.path()).unwrap());
+}
+
+#[test]
+fn a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned() {
+    for is_file_lost in [false, true] {
+        let mut bench = Bench::new(1);
+        let odd = provider_with_other_entries(&mut bench);
+        let node = bench.node("trader");
+        confirmed_entries(&bench, &node);
+        expect_own_whole_table(&bench, "trader");
+        drop((node, odd));
+        remove_files(&bench, "trader", |name| is_file_lost && name.starts_with("release-"));
+
+        bench.network.release = None;
+        let provider = bench.provider_with(0, bench.config("new"), rpc(&bench.base), bench.hooks());
+        let truth = confirmed_entries(&bench, &provider);
+        assert_eq!(confirmed_entries(&bench, &bench.node("trader")), truth, "{is_file_lost}");
+    }
+}
+
+/// Mines until the node has merged the release into a table of its own.
+fn expect_own_whole_table(bench: &Bench, node: &str) {
+    eventually(|| {
+        let mut files = std::fs::read_dir(bench.config(node).folder).unwrap().map(Result::unwrap);
+        if files.any(|file| file.file_name().to_string_lossy().ends_with("-whole.table")) {
+            return Ok(());
+        }
+        bench.mine(Order::extend(10, LOAD));
+        Err("it has no whole table".into())
+    });
+}
+
+#[test]
+fn an_archive_that_loses_its_tables_starts_from_the_genesis_again() {
+    let mut bench = Bench::new(1);
+    let shipped = pin_release(&mut bench, true);
+    let config =
+        Config { history: everything(), snapshot: Some(shipped.clone()), ..bench.config("p0") };
+    let first = bench.provider_with(0, config, rpc(&bench.base), bench.hooks());
+    expect_whole(&bench, "p0", &std::fs::read(shipped).unwrap());
+    let truth = confirmed_entries(&bench, &first);
+    bench.stop(first);
+
+    remove_files(&bench, "p0", |name| name.ends_with(".table"));
+    assert_eq!(confirmed_entries(&bench, &archive(&bench)), truth);
+}
+
+#[test]
+fn an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that() {
+    let mut bench = Bench::new(1);
+    let shipped = pin_release(&mut bench, false);
+    let provider = provider_from(&bench, shipped);
+    expect_own_whole_table(&bench, "p0");
+    bench.stop(provider);
+
+    let archive = archive(&bench);
+    let (reader, blocks) =
+        (archive.handle().reader().unwrap(), bench.base.client().blocks(2).unwrap());
+    assert!(reader.view().rests_on_release());
+    eventually(|| match blocks.iter().find(|block| reader.bundle(block.id).is_none()) {
+        Some(block) => Err(format!("it lacks {}", block.id)),
+        None => Ok(()),
+    });
+}
+
 /// Spoils every long answer, and counts them.
 struct WrongPieces(Arc<AtomicUsize>);
 

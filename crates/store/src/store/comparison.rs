@@ -50,7 +50,7 @@ impl Store {
         }
     }
 
-    /// Durably removes the node's own snapshots, and goes to the release.
+    /// Durably removes the node's own snapshots, and goes to the release, or else to the genesis.
     pub fn give_way_to_release(&mut self) -> Result<()> {
         let names = self.layers().iter().filter_map(|layer| layer.file_name());
         let disk = &self.files.disk;

@@ -36,13 +36,22 @@ pub struct Options {
     pub genesis_point: Checkpoint,
     /// The release snapshot to look for on the disk, under [`Pin::file_name`].
     pub pin: Option<Pin>,
+    /// Whether a release's file may be the bottom of the ledger.
+    pub builds_on_release: bool,
     pub limits: Limits,
 }
 
 impl Options {
     /// With no release snapshot, and the default limits.
     pub fn new(params: Params, genesis: Genesis, genesis_point: Checkpoint) -> Options {
-        Options { params, genesis, genesis_point, pin: None, limits: Limits::default() }
+        Options {
+            params,
+            genesis,
+            genesis_point,
+            pin: None,
+            builds_on_release: true,
+            limits: Limits::default(),
+        }
     }
 }
 
@@ -83,14 +92,14 @@ impl Store {
     /// Resumes from the whole snapshot with the most work, which may be the release or the genesis.
     /// A release on a branch that the ledger has left is passed over. It fails only if the disk can't be listed.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
-        let Options { params, genesis, genesis_point, pin, limits } = options;
+        let Options { params, genesis, genesis_point, pin, builds_on_release, limits } = options;
         let ledger = genesis.ledger_hash();
         let (from, marks, proven) = Default::default();
         let span = Span { network: ledger, from, to: genesis_point, ledger, marks, proven };
         let created = Delta { created: genesis.entries().collect(), ..Delta::default() };
         let first =
             Layer::of_block(span, Replayed::plain(ledger), Changes::new(&created, |_| None));
-        let files = Arc::new(Files::new(disk, pin));
+        let files = Arc::new(Files::new(disk, pin, builds_on_release));
         let mut store =
             Store::empty(files, params, limits, genesis.supply(), merge_in_memory(&[first])?);
         store.resume(&BTreeSet::new(), |_| true)?;

@@ -248,3 +248,57 @@ fn a_start_removes_no_file_that_the_node_did_not_name() {
         assert!(disk.map(name).is_ok_and(|kept| kept == download), "{name}");
     }
 }
+
+#[test]
+fn a_ledger_that_a_later_release_has_overtaken_never_comes_back() {
+    // By block 60 the node's own tables have absorbed the false release.
+    for (own, is_lost) in [(20, false), (60, false), (60, true)] {
+        let ((mut world, main), disk) = (world(), MemoryDisk::new());
+        ship_false(&mut world, &main, Flaw::InEntries, &disk);
+        let mut store = world.open(&disk);
+        while store.chain().height() < own {
+            commit_next(&world, &mut store, &main, None);
+        }
+        drop(store);
+        let pin = world.ship(main.ancestor(70).unwrap(), &disk);
+        let mut store = world.open(&disk);
+        if is_lost {
+            disk.remove(&pin.file_name()).unwrap();
+            store = world.open(&disk);
+        } else {
+            let fork = world.grow(main.ancestor(65).unwrap(), 20);
+            store.rewind(&fork).unwrap();
+        }
+        assert_eq!(store.chain(), &world.genesis(), "{own}, {is_lost}");
+    }
+}
+
+#[test]
+fn a_ledger_leaves_a_release_that_is_no_longer_pinned() {
+    for (before, after) in [(0, 10), (5, 10), (0, 15)] {
+        let ((mut world, main), disk) = (world(), MemoryDisk::new());
+        drop(world.synced(&disk, main.ancestor(before).unwrap_or(&world.genesis())));
+        let first_hand = world.open(&disk).chain().clone();
+        ship_false(&mut world, &main, Flaw::InEntries, &disk);
+        let mut store = world.open(&disk);
+        while store.chain().height() < after {
+            commit_next(&world, &mut store, &main, None);
+        }
+        drop(store);
+
+        (world.options.pin, world.options.builds_on_release) = (None, false);
+        for cut in 0.. {
+            let disk = disk.fork();
+            disk.fail_after(cut);
+            let _ = Store::open(std::sync::Arc::new(disk.clone()), world.options.clone());
+            let is_done = disk.sync_names().is_ok();
+            disk.lose_power(cut);
+            assert_eq!(world.open(&disk).chain(), &first_hand, "{before}, {after}, cut at {cut}");
+            if is_done {
+                world.check(world.synced(&disk, &main).view()).unwrap();
+                assert_eq!(world.open(&disk).chain(), &main);
+                break;
+            }
+        }
+    }
+}

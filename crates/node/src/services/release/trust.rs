@@ -11,7 +11,7 @@ use kestrel_protocol::Reason;
 use kestrel_store::{BundleLog, Comparison, Disk, Pin, Store};
 use tokio::sync::watch;
 
-use super::verdict::{Note, Verdict};
+use super::verdict::{Note, Verdict, has_had_release};
 use super::{audit, vouch};
 use crate::{Error, Handle, Setup, Transport, blocking};
 
@@ -43,7 +43,14 @@ pub fn judge(
     store: &mut Store,
     log: &BundleLog,
 ) -> Result<Doubt, Error> {
-    let Some(pin) = handle.network().release.map(|it| Pin(it.hash)) else { return Ok(Doubt::None) };
+    let Some(pin) = handle.network().release.map(|it| Pin(it.hash)) else {
+        // A ledger of release 5b2e521 has no trail, so it may only seem to rest on a release.
+        if store.view().rests_on_release() && has_had_release(disk)? {
+            tracing::warn!("discarding the ledger, since no release snapshot is pinned any more");
+            store.give_way_to_release()?;
+        }
+        return Ok(Doubt::None);
+    };
     let is_provider = handle.config().provider_key.is_some();
     let is_reproduced = matches!(Verdict::read(disk, pin)?, Some(Verdict::True));
     let comparison = match Note::Matched.exists(disk, pin) {

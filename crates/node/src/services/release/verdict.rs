@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kestrel_store::{Disk, Pin, Release, discard_ledger, replace_file};
+use kestrel_store::{Disk, Pin, RELEASE_PREFIX, Release, discard_ledger, replace_file};
 
 use crate::Error;
 
@@ -19,6 +19,8 @@ pub enum Note {
     Matched,
     /// Most providers had those entries too.
     Vouched,
+    /// The folder held that release when the network file pinned none.
+    Unpinned,
 }
 
 impl Note {
@@ -41,6 +43,7 @@ impl Note {
             Note::Cleared => ".cleared",
             Note::Matched => ".matched",
             Note::Vouched => ".vouched",
+            Note::Unpinned => ".unpinned",
         }
     }
 }
@@ -86,6 +89,9 @@ impl Verdict {
 pub fn leave_false_releases(disk: &dyn Disk, pinned: Option<Pin>) -> Result<(), Error> {
     let failed = |cause| Error::service(format!("cannot leave a false release: {cause}"));
     let files = disk.list().map_err(failed)?;
+    // Opening the ledger removes these files, and they may be the only sign of where it came from.
+    let held = files.iter().filter_map(|file| Pin::in_name(&file.name, RELEASE_PREFIX));
+    held.filter(|_| pinned.is_none()).for_each(|(pin, _)| Note::Unpinned.save(disk, pin));
     let notes = || files.iter().filter_map(|file| Pin::in_name(&file.name, PREFIX));
     for (pin, _) in notes().filter(|&(pin, suffix)| suffix == VERDICT_SUFFIX && Some(pin) != pinned)
     {
@@ -98,6 +104,13 @@ pub fn leave_false_releases(disk: &dyn Disk, pinned: Option<Pin>) -> Result<(), 
         }
     }
     Ok(())
+}
+
+pub fn has_had_release(disk: &dyn Disk) -> Result<bool, Error> {
+    let files = disk
+        .list()
+        .map_err(|cause| Error::service(format!("cannot list the data folder: {cause}")))?;
+    Ok(files.iter().any(|file| Pin::in_name(&file.name, PREFIX).is_some()))
 }
 
 fn file_name(pin: Pin, suffix: &str) -> String {

@@ -1,0 +1,12 @@
+# unpinned-release-is-confirmed: a node confirms a false release once no release is pinned
+
+- **State:** fixed
+- **Test:** `crates/store/tests/store/false_release.rs::a_ledger_leaves_a_release_that_is_no_longer_pinned`, `crates/provider/tests/together/release.rs::a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned`
+- **Found by:** a model that tested the operator's tools
+
+A node was in `conflict` over a false release. With the earlier network file, which pinned none, it confirmed that release's entries at once.
+
+**Cause.** With no pin, a start took any release in the folder and checked nothing.
+
+**Fix.** With no pin, a node builds on no release's file, and discards tables that have absorbed one. It replays from its own older snapshot or from the genesis, even if the release was true.
+Tables of 5b2e521 don't say where they began, so they stay unless the folder shows that it has had a release.
