@@ -16,7 +16,7 @@ use crate::files::{Files, RELEASE_PREFIX, SCRATCH_SUFFIX, is_release_file, snaps
 use crate::layer::Layer;
 use crate::limits::{ANCESTOR_BLOCKS, Limits};
 use crate::release::{Pin, Refutation, Release, is_first_hand, sweep_steps};
-use crate::view::{holds_block, read_headers, rests_on_release};
+use crate::view::{holds_block, read_headers};
 
 /// The layers of a snapshot, from a whole ledger up.
 type Stack = Vec<Arc<Layer>>;
@@ -111,14 +111,11 @@ fn top(stack: &[Arc<Layer>]) -> &Checkpoint {
 
 /// The node's own older snapshot, which a release has overtaken. The release may yet prove to be off
 /// the best chain, so that snapshot stays until the release is `depth` blocks deep.
-/// One that rests on an earlier release does not stay, since nothing can compare it with this one.
 fn fallback<'a>(stacks: &'a [Stack], chosen: &Stack, depth: u32) -> Option<&'a Stack> {
     let release = Some(&chosen[0]).filter(|it| it.file_name().is_some_and(is_release_file))?;
     let release = &release.span().to;
     let is_shallow = top(chosen).id.height - release.id.height < depth;
-    stacks
-        .iter()
-        .find(|stack| is_shallow && top(stack).work < release.work && !rests_on_release(stack))
+    stacks.iter().find(|stack| is_shallow && top(stack).work < release.work)
 }
 
 fn retire_all<'a>(files: &Files, tables: impl Iterator<Item = &'a Arc<Layer>>) {

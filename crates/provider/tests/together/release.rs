@@ -792,3 +792,27 @@ fn a_replay_from_the_genesis_reproduces_true_undo_data_and_exposes_other_data() 
         assert_eq!(found.unwrap() == pin(&bench), is_true);
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug tied-digests-force-a-replay")]
+fn a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay() {
+    let mut bench = Bench::new(3);
+    let odd = provider_with_other_entries(&mut bench);
+    let snapshot = Some(pin_release(&mut bench, false));
+    let config = Config { history: everything(), ..bench.config("p1") };
+    let _honest = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
+    let leaving = bench.provider(2);
+    let config = Config { snapshot, run_proofs: false, ..bench.config("trader") };
+    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
+    let node = Node::start(config.clone(), bench.hooks()).unwrap();
+    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
+    expect_own_snapshot(&node);
+    drop((node, leaving));
+
+    pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]);
+    let verdict = config.folder.join(format!("audit-{}.verdict", pin(&bench)));
+    let config = Config { network: bench.network.clone().into(), ..config };
+    bench.expect_current(&Node::start(config, bench.hooks()).unwrap());
+    drop(odd);
+    assert!(!verdict.exists(), "open bug tied-digests-force-a-replay");
+}
