@@ -161,3 +161,7 @@ These hold.
 | [An evicted payment](bugs/evicted-payment-reads-pending.md) | The manual says that `pending` means sent |
 | [A quote after a fork](bugs/quote-reads-cancelled-after-fork.md) | The manual describes this case. Nobody has shown that the three items which were seen are of this kind |
 | [An unpublished roster](bugs/unpublished-roster-stops-nodes.md) | The operators left the manual, and the node refuses. Its log could name the cause |
+
+## The last changes
+
+These came after that reading: [the test of a taker's crash](bugs/crashed-takers-test-fails-by-chance.md), [two planted faults](bugs/planted-faults-go-stale.md), and the argument on [a fast clock](bugs/fast-clock-waits-for-a-block.md).

@@ -453,6 +453,55 @@ fn a_revived_swap_says_so_if_providers_refuse_the_order_that_has_taken_its_coin(
     trade(&[stalled, paid, raced].concat());
 }
 
+/// Names the open bug if `case` fails with its `symptom`. Any other failure stays as it is.
+pub fn show_bug(bug: &str, symptom: &str, case: impl FnOnce() + std::panic::UnwindSafe) {
+    if let Err(failure) = std::panic::catch_unwind(case) {
+        let is_known = failure.downcast_ref::<String>().is_some_and(|it| it.contains(symptom));
+        assert!(!is_known, "open bug {bug}");
+        std::panic::resume_unwind(failure);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug late-restore-gives-a-sale-no-tokens")]
+fn a_restore_that_lacks_an_offers_opening_does_not_say_that_its_sale_moved_no_tokens() {
+    use {Fate::*, Move::*};
+    let steps = [
+        ((Sell, 0, 1), (Replay, 3099237852)),
+        ((Swap(Side::Buy), 2, 33), (Late, 3459766247)),
+        ((SendTokens, 0, 1), (Search, 3293038996)),
+        ((SendTokens, 0, 1), (Search, 2900748476)),
+        ((SendTokens, 0, 1), (Outrun, 220821489)),
+        ((SendTokens, 0, 1), (Search, 3061611739)),
+        ((Mine, 0, 5), (Search, 4054589916)),
+        ((Mine, 0, 2), (Replay, 1116125258)),
+        ((SendTokens, 0, 1), (Search, 979665735)),
+        ((Mine, 0, 1), (Skip, 2386068481)),
+        ((Take, 0, 1), (Skip, 921634372)),
+        ((SendTokens, 0, 1), (Outrun, 46064600)),
+        ((Take, 1, 1), (Outrun, 1734104278)),
+        ((SendTokens, 0, 1), (Skip, 1271993116)),
+        ((SendTokens, 0, 76), (Rescan, 23239838)),
+        ((Swap(Side::Buy), 0, 30), (Fate::Restart, 174343608)),
+        ((Take, 2, 184), (Replay, 18387361)),
+        ((Sync, 0, 121), (Search, 1852709480)),
+        ((Deposit, 1, 283), (Outrun, 954867225)),
+        ((Take, 0, 96), (Replay, 1702508052)),
+        ((Mine, 0, 261), (Outrun, 2209609905)),
+        ((MissBlocks, 2, 160), (Replay, 1803855250)),
+        ((Stall, 2, 67), (Fate::Restart, 928367551)),
+        ((Mine, 1, 48), (FromWords, 3686057321)),
+        ((Take, 2, 205), (Outrun, 3085542070)),
+        ((Sell, 1, 153), (Skip, 3431858638)),
+        ((Move::Restart, 1, 180), (Replay, 3662504263)),
+        ((SendCoin, 1, 224), (Outrun, 1779849545)),
+        ((Reorganise, 1, 95), (Replay, 3629368985)),
+    ];
+    show_bug("late-restore-gives-a-sale-no-tokens", "4 in Balance", || {
+        trade_beside_a_copy(&[HONEST], steps)
+    });
+}
+
 proptest! {
     #![proptest_config(config())]
 
