@@ -164,4 +164,5 @@ These hold.
 
 ## The last changes
 
-These came after that reading: [the test of a taker's crash](bugs/crashed-takers-test-fails-by-chance.md), [two planted faults](bugs/planted-faults-go-stale.md), and the argument on [a fast clock](bugs/fast-clock-waits-for-a-block.md).
+Another model read these. [The test of a taker's crash](bugs/crashed-takers-test-fails-by-chance.md) and [two planted faults](bugs/planted-faults-go-stale.md) were rightly changed, though that test no longer meets a crash between signing and sending by chance.
+The argument on [a fast clock](bugs/fast-clock-waits-for-a-block.md) holds only for a first start, so that bug is open.

@@ -129,3 +129,16 @@ fn one_providers_clock_does_not_make_a_drip_of_old_blocks_recent() {
     bench.wait(30);
     assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
 }
+
+#[test]
+#[should_panic(expected = "open bug fast-clock-waits-for-a-block")]
+fn a_node_whose_clock_is_fast_stays_synced_across_a_restart() {
+    let mut bench = Bench::new(3);
+    bench.clock_error_s = DAY_S;
+    bench.wait(1);
+    bench.reach(0..3, "a2");
+    assert_eq!(bench.shows(), Ok("a2"));
+    bench.restart();
+    bench.wait(5);
+    assert_ne!(bench.shows(), Err(Reason::ChainQuiet), "open bug fast-clock-waits-for-a-block");
+}
