@@ -1,9 +1,11 @@
 # refused-cancellation-unbalances-pending: `pending` and an item's fee disagree after a refused cancellation
 
-- **State:** open
+- **State:** not a bug
 - **Test:** `crates/wallet/tests/trading/random_payments.rs::pending_fits_the_items_if_a_payment_of_a_removed_deposit_cannot_be_cancelled`
 - **Found by:** the wallet's random tests, on a fresh seed
 
-A payment spends all of a deposit that a fork has removed, and a full node that replaces nothing refuses its cancellation. The item reads `cancelling` with the payment's fee, and `pending` is 0.
+A payment of 2,700 with a fee of 600 spent all of a deposit of 3,300 that a fork had removed. A full node that replaces nothing refused its cancellation. The item read `cancelling` with the payment's fee, and `pending` was 0.
 
-The payment and the deposit cancel out, so the wallet may be right and the test's sum wrong: that counts no item which is `cancelling`. Nobody has settled it. Either way it fails a fresh run now and then.
+The wallet was right. The mempool held the deposit and the payment, and the two cancel out. The test's sum counted that item's fee, but neither its amount nor the deposit, because it passed over every item that is `cancelling`.
+
+The sum now counts such a payment if the mempool holds it and has refused its cancellation. It must still match to the unit.

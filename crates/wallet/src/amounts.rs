@@ -72,15 +72,16 @@ impl<'a> Amounts<'a> {
 
     /// The tokens that a transaction took from one of the wallet's outputs.
     pub fn spent(&mut self, txid: Txid, outpoint: &OutPoint) -> Option<Tokens> {
-        if let Some(moved) = &self.wallet.graph.txs[&txid].moved {
+        let known = &self.wallet.graph.txs[&txid];
+        if let Some(moved) = &known.moved {
             let spent = moved.spent.iter().find(|(from, _)| from == outpoint);
             return Some(spent.map_or(Tokens::ZERO, |(_, amount)| *amount));
         }
         if !self.claims(txid)?.is_transfer {
             return Some(Tokens::ZERO);
         }
-        match self.wallet.history_entries() {
-            // Only the ledger can tell whether the transfer was valid.
+        match known.block.and(self.wallet.history_entries()) {
+            // Only the ledger of a chain that holds the transfer can tell whether it was valid.
             None => self.on(outpoint).filter(|amount| *amount == Tokens::ZERO),
             Some(entries) if entries.contains_key(outpoint) => Some(Tokens::ZERO),
             Some(_) => self.on(outpoint),

@@ -1,12 +1,13 @@
 //! What a transaction does to the wallet: whose its inputs and outputs are, what they hold, and the fee.
 
-use bitcoin::{OutPoint, TxOut, Txid};
+use bitcoin::{OutPoint, Txid};
 use kestrel_chain::is_marked;
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
 use crate::activity::Role;
 use crate::amounts::Amounts;
+use crate::draft::value_of;
 use crate::graph::{Known, is_recovery};
 use crate::keys::{Branch, KeyId};
 
@@ -152,7 +153,8 @@ impl Wallet {
             Some((old, old.made.as_ref().filter(|_| is_kept)?))
         })?;
         let added = known.spends().filter(|from| old.input_of(from).is_none());
-        Some(i128::from(made.fee) + sum(&old.tx.output) + self.left_to_miners(known, added)?)
+        let brought = i128::from(made.fee) + i128::from(value_of(&old.tx.output));
+        Some(brought + self.left_to_miners(known, added)?)
     }
 
     /// What `inputs` hold, less all of a transaction's outputs. None unless they are the wallet's.
@@ -162,10 +164,7 @@ impl Wallet {
         inputs: impl Iterator<Item = OutPoint>,
     ) -> Option<i128> {
         let own = inputs.map(|from| self.own_key(&from).and(self.graph.output(&from)));
-        Some(sum(own.collect::<Option<Vec<_>>>()?) - sum(&known.tx.output))
+        let brought = value_of(own.collect::<Option<Vec<_>>>()?);
+        Some(i128::from(brought) - i128::from(value_of(&known.tx.output)))
     }
-}
-
-fn sum<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> i128 {
-    outputs.into_iter().map(|output| i128::from(output.value.to_sat())).sum()
 }

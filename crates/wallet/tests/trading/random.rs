@@ -453,18 +453,8 @@ fn a_revived_swap_says_so_if_providers_refuse_the_order_that_has_taken_its_coin(
     trade(&[stalled, paid, raced].concat());
 }
 
-/// Names the open bug if `case` fails with its `symptom`. Any other failure stays as it is.
-pub fn show_bug(bug: &str, symptom: &str, case: impl FnOnce() + std::panic::UnwindSafe) {
-    if let Err(failure) = std::panic::catch_unwind(case) {
-        let is_known = failure.downcast_ref::<String>().is_some_and(|it| it.contains(symptom));
-        assert!(!is_known, "open bug {bug}");
-        std::panic::resume_unwind(failure);
-    }
-}
-
 #[test]
-#[should_panic(expected = "open bug late-restore-gives-a-sale-no-tokens")]
-fn a_restore_that_lacks_an_offers_opening_does_not_say_that_its_sale_moved_no_tokens() {
+fn a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens() {
     use {Fate::*, Move::*};
     let steps = [
         ((Sell, 0, 1), (Replay, 3099237852)),
@@ -497,9 +487,7 @@ fn a_restore_that_lacks_an_offers_opening_does_not_say_that_its_sale_moved_no_to
         ((SendCoin, 1, 224), (Outrun, 1779849545)),
         ((Reorganise, 1, 95), (Replay, 3629368985)),
     ];
-    show_bug("late-restore-gives-a-sale-no-tokens", "4 in Balance", || {
-        trade_beside_a_copy(&[HONEST], steps)
-    });
+    trade_beside_a_copy(&[HONEST], steps);
 }
 
 proptest! {

@@ -355,13 +355,10 @@ fn a_locked_wallet_ends_two_offers_whose_cancellations_one_order_has_replaced() 
 }
 
 #[test]
-#[should_panic(expected = "open bug refused-cancellation-unbalances-pending")]
 fn pending_fits_the_items_if_a_payment_of_a_removed_deposit_cannot_be_cancelled() {
     use Move::*;
     let paid = [(Deposit, 1), (PayNearlyAll, 1), (Bump, 28)];
-    let moves = [paid, [(Replacement, 1), (Reorganise, 1), (Cancel, 14)]].concat();
-    let case = || pay(&moves, true);
-    crate::random::show_bug("refused-cancellation-unbalances-pending", "Units(999946)", case);
+    pay(&[paid, [(Replacement, 1), (Reorganise, 1), (Cancel, 14)]].concat(), true);
 }
 
 proptest! {

@@ -9,7 +9,7 @@ use bitcoin::bip32::{ChildNumber, Xpub};
 use bitcoin::secp256k1::Secp256k1;
 use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use kestrel_chain::{Chain, MAX_PROOF_NODES, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
-use kestrel_wallet::api::{Activity, Balance, Change, Kind, Outcome, State, Units};
+use kestrel_wallet::api::{Activity, Balance, Change, Kind, Outcome, RefusedPart, State, Units};
 use kestrel_wallet::{
     Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Step, Vault, Wallet,
     filter,
@@ -437,7 +437,8 @@ impl Trader {
         assert!(possible.contains(&(coin_total.0 + coin.pending.0)), "{coin:?} {items:#?}");
         if coin.pending == Units(0) {
             // Nothing is pending also when unmined swaps and payments cancel out.
-            let unmined: i128 = expected(world, &items).map(|item| item.coin.unwrap().0).sum();
+            let unmined: i128 =
+                expected(world, &items).iter().map(|item| item.coin.unwrap().0).sum();
             assert_eq!(Units(moved + unmined - fees), coin_total, "{items:#?}");
         }
         (tokens.total.0, coin_total.0 - i128::from(CARRIER))
@@ -472,10 +473,18 @@ impl Trader {
 }
 
 /// The unmined items that count in `pending`: payments, swaps, and the deposits that those rest on.
-fn expected<'a>(world: &World, items: &'a [Activity]) -> impl Iterator<Item = &'a Activity> {
+fn expected<'a>(world: &World, items: &'a [Activity]) -> Vec<&'a Activity> {
+    // A payment goes on if the mempool holds it and has refused its cancellation.
+    let is_uncancelled = |item: &Activity| {
+        let pending = item.txid.and_then(|txid| world.base.pending(&txid));
+        item.state == State::Cancelling
+            && item.refusal.as_ref().is_some_and(|it| it.of == RefusedPart::Cancellation)
+            && item.rejected.is_none()
+            && pending.is_some()
+    };
     let is_open = |item: &&Activity| {
-        item.offer.is_none()
-            && matches!(item.state, State::Signed | State::Pending | State::Reorged)
+        let is_open = matches!(item.state, State::Signed | State::Pending | State::Reorged);
+        item.offer.is_none() && (is_open || is_uncancelled(item))
     };
     let orders = || items.iter().filter(is_open).filter(|it| it.kind != Kind::Receive);
     let inputs = |item: &Activity| world.inputs(item.txid.unwrap());
@@ -501,5 +510,5 @@ fn expected<'a>(world: &World, items: &'a [Activity]) -> impl Iterator<Item = &'
     let lost: BTreeSet<_> = orders().filter(is_lost).filter_map(|it| it.txid).collect();
     let chains = orders().map(|item| world.ancestry(item.txid.unwrap()));
     let counted: BTreeSet<_> = chains.filter(|it| it.is_disjoint(&lost)).flatten().collect();
-    items.iter().filter(is_open).filter(move |it| counted.contains(&it.txid.unwrap()))
+    items.iter().filter(is_open).filter(|it| counted.contains(&it.txid.unwrap())).collect()
 }
