@@ -20,14 +20,14 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures.rs::a_provider_that_is_a_block_late_is_not_visited` |
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | copy-from-before-upgrade-skips-events | open | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_folder_of_an_earlier_release_gives_out_no_event_number_twice_if_it_is_put_back` |
-| disputed-node-waits-for-dead-release | open | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release.rs::a_dispute_over_entries_ends_although_the_release_has_left_the_chain` |
+| disputed-node-waits-for-dead-release | open | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release/digests.rs::a_dispute_over_entries_ends_although_the_release_has_left_the_chain` |
 | fast-clock-waits-for-a-block | open | [fast-clock-waits-for-a-block.md](bugs/fast-clock-waits-for-a-block.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_stays_synced_across_a_restart` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
-| outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest` |
+| outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest` |
 | put-back-folder-forgets-an-unmined-order | open | [put-back-folder-forgets-an-unmined-order.md](bugs/put-back-folder-forgets-an-unmined-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined` |
 | spare-snapshot-revives-false-ledger | open | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_comes_back` |
-| tied-digests-force-a-replay | open | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`, `crates/provider/tests/together/release.rs::a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay` |
+| tied-digests-force-a-replay | open | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/digests.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`, `crates/provider/tests/together/release/digests.rs::a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger` |
@@ -88,7 +88,7 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | N4 | fixed | [N4.md](bugs/N4.md) | `crates/protocol/tests/rules/votes.rs::providers_that_came_back_unnoticed_are_asked_before_a_minoritys_block_is_shown`, `lab/model/tests/model.rs::a_minority_gets_no_invalid_block_shown_under_random_faults` |
 | N5 | fixed | [N5.md](bugs/N5.md) | `crates/protocol/tests/rules/votes.rs::repaired_providers_hold_a_block_back_while_they_are_still_blamed`, `crates/protocol/tests/rules/votes.rs::blamed_providers_carry_no_block` |
 | N7 | fixed | [N7.md](bugs/N7.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
-| N8 | fixed | [N8.md](bugs/N8.md) | `crates/provider/tests/together/release.rs::a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries`, `crates/provider/tests/together/release.rs::one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for` |
+| N8 | fixed | [N8.md](bugs/N8.md) | `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries`, `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for` |
 | N9 | fixed | [N9.md](bugs/N9.md) | `crates/wallet/tests/trading/cheating.rs::a_reorganisation_at_each_step`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends` |
 | N10 | fixed | [N10.md](bugs/N10.md) | `crates/wallet/tests/trading/guesses.rs::tokens_are_not_called_a_receipt_before_the_search_has_shown_who_paid` |
 | N11 | fixed | [N11.md](bugs/N11.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_payment_to_an_offers_key_is_never_listed_as_an_offer_though_a_provider_is_dead` |
@@ -105,9 +105,9 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | N31 | fixed | [N31.md](bugs/N31.md) | `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes` |
 | N33 | fixed | [N33.md](bugs/N33.md) | `crates/wallet/tests/trading/claims.rs::no_reorganisation_however_deep_overfills_a_quote`, `crates/wallet/tests/trading/making.rs::a_quote_sells_out_although_the_output_of_its_failed_fill_is_gone` |
 | N34 | fixed | [N34.md](bugs/N34.md) | `crates/wallet/tests/trading/disk_faults.rs::the_seed_a_backup_and_the_history_need_no_write` |
-| archive-falls-back-on-release | fixed | [archive-falls-back-on-release.md](bugs/archive-falls-back-on-release.md) | `crates/provider/tests/together/release.rs::an_archive_that_loses_its_tables_starts_from_the_genesis_again`, `crates/provider/tests/together/release.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that` |
+| archive-falls-back-on-release | fixed | [archive-falls-back-on-release.md](bugs/archive-falls-back-on-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_that_loses_its_tables_starts_from_the_genesis_again`, `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that` |
 | archive-never-mends-its-log | fixed | [archive-never-mends-its-log.md](bugs/archive-never-mends-its-log.md) | `crates/provider/tests/together/history.rs::an_archive_gets_back_the_blocks_that_its_log_has_lost`, `crates/store/tests/store/bundle_log.rs::a_gap_that_is_mended_later_joins_the_blocks_around_it` |
-| archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
+| archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
 | barred-majority-stays-barred | fixed | [barred-majority-stays-barred.md](bugs/barred-majority-stays-barred.md) | `crates/protocol/tests/rules/votes.rs::a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up` |
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
 | big-coinbase-stops-search | fixed | [big-coinbase-stops-search.md](bugs/big-coinbase-stops-search.md) | `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookups` |
@@ -134,7 +134,7 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
 | copys-version-misstates-price | fixed | [copys-version-misstates-price.md](bugs/copys-version-misstates-price.md) | `crates/wallet/tests/trading/copies.rs::a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid` |
-| corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_descends_from_an_earlier_release_waits_for_the_pinned_one`, `crates/provider/tests/together/release.rs::a_node_that_is_given_only_the_pin_of_a_correction_fetches_it_before_it_shows_its_ledger` |
+| corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_descends_from_an_earlier_release_waits_for_the_pinned_one`, `crates/provider/tests/together/release/corrections.rs::a_node_that_is_given_only_the_pin_of_a_correction_fetches_it_before_it_shows_its_ledger` |
 | crashed-takers-test-fails-by-chance | fixed | [crashed-takers-test-fails-by-chance.md](bugs/crashed-takers-test-fails-by-chance.md) | `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | create-leaves-wallet-unlocked | fixed | [create-leaves-wallet-unlocked.md](bugs/create-leaves-wallet-unlocked.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | damaged-spend-row-is-replayed | fixed | [damaged-spend-row-is-replayed.md](bugs/damaged-spend-row-is-replayed.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
@@ -145,7 +145,7 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | deep-fork-announces-kept-deposit-reorged | fixed | [deep-fork-announces-kept-deposit-reorged.md](bugs/deep-fork-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
 | demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
 | disk-fills-during-index-build | fixed | [disk-fills-during-index-build.md](bugs/disk-fills-during-index-build.md) | `crates/provider/src/index/tests.rs::a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned` |
-| doubted-ledger-gives-last-verified | fixed | [doubted-ledger-gives-last-verified.md](bugs/doubted-ledger-gives-last-verified.md) | `crates/provider/tests/together/release.rs::a_node_whose_entries_are_in_doubt_gives_no_last_verified_figures` |
+| doubted-ledger-gives-last-verified | fixed | [doubted-ledger-gives-last-verified.md](bugs/doubted-ledger-gives-last-verified.md) | `crates/provider/tests/together/release/digests.rs::a_node_whose_entries_are_in_doubt_gives_no_last_verified_figures` |
 | downloading-full-node-refuses-swaps | fixed | [downloading-full-node-refuses-swaps.md](bugs/downloading-full-node-refuses-swaps.md) | `crates/provider/tests/together/refusals.rs::providers_that_lack_the_newest_blocks_do_not_outvote_a_sound_one` |
 | draw-buys-a-short-lot | fixed | [draw-buys-a-short-lot.md](bugs/draw-buys-a-short-lot.md) | `crates/market/tests/market/shortlists.rs::the_draw_takes_no_smaller_lot_that_would_leave_the_order_short` |
 | dropping-proofs-skips-release | fixed | [dropping-proofs-skips-release.md](bugs/dropping-proofs-skips-release.md) | `crates/store/tests/store/trail.rs::dropping_the_proofs_goes_back_no_further_than_a_later_release` |
@@ -156,7 +156,7 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | events-restart-after-restore | fixed | [events-restart-after-restore.md](bugs/events-restart-after-restore.md) | `crates/provider/tests/together/keys.rs::a_stream_of_events_does_not_resume_on_a_restored_wallet` |
 | export-on-failing-disk-omits-payments | fixed | [export-on-failing-disk-omits-payments.md](bugs/export-on-failing-disk-omits-payments.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
 | extension-replaces-wallet-in-use | fixed | [extension-replaces-wallet-in-use.md](bugs/extension-replaces-wallet-in-use.md) | `crates/provider/tests/together/keys.rs::a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty` |
-| false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
+| false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
 | far-behind-provider-freezes-totals | fixed | [far-behind-provider-freezes-totals.md](bugs/far-behind-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | fast-clock-invalid-block | fixed | [fast-clock-invalid-block.md](bugs/fast-clock-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_provider_dissents_when_it_is_asked_about_a_block_that_its_tip_lacks` |
 | fifth-invalid-block | fixed | [fifth-invalid-block.md](bugs/fifth-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
@@ -193,7 +193,7 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | killed-build-spoils-last-release | fixed | [killed-build-spoils-last-release.md](bugs/killed-build-spoils-last-release.md) | `crates/store/tests/store/release.rs::a_build_that_dies_while_it_writes_leaves_the_last_release_whole` |
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | late-restore-gives-a-sale-no-tokens | fixed | [late-restore-gives-a-sale-no-tokens.md](bugs/late-restore-gives-a-sale-no-tokens.md) | `crates/wallet/tests/trading/random.rs::a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens` |
-| later-release-leaves-providers-false | fixed | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`, `crates/provider/tests/together/release.rs::a_true_release_corrects_a_node_before_its_providers`, `crates/provider/tests/together/release.rs::a_provider_keeps_its_true_entries_beside_a_false_release`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release` |
+| later-release-leaves-providers-false | fixed | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release/corrections.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`, `crates/provider/tests/together/release/corrections.rs::a_true_release_corrects_a_node_before_its_providers`, `crates/provider/tests/together/release/corrections.rs::a_provider_keeps_its_true_entries_beside_a_false_release`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release` |
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | legs-are-quadratic | fixed | [legs-are-quadratic.md](bugs/legs-are-quadratic.md) | `crates/wallet/tests/trading/large_blocks.rs::a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole` |
 | library-misses-a-stop | fixed | [library-misses-a-stop.md](bugs/library-misses-a-stop.md) | `crates/provider/tests/together/following.rs::a_program_that_waits_for_the_next_view_can_learn_that_the_node_has_stopped` |
@@ -218,20 +218,20 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | ninth-quote-reads-open-unlisted | fixed | [ninth-quote-reads-open-unlisted.md](bugs/ninth-quote-reads-open-unlisted.md) | `crates/wallet/tests/trading/changes.rs::a_ninth_quote_reads_paused` |
 | no-backup-from-a-failing-disk | fixed | [no-backup-from-a-failing-disk.md](bugs/no-backup-from-a-failing-disk.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
 | node-deletes-users-release-files | fixed | [node-deletes-users-release-files.md](bugs/node-deletes-users-release-files.md) | `crates/store/tests/store/false_release.rs::a_start_removes_no_file_that_the_node_did_not_name` |
-| odd-digest-stops-new-node | fixed | [odd-digest-stops-new-node.md](bugs/odd-digest-stops-new-node.md) | `crates/provider/tests/together/release.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
+| odd-digest-stops-new-node | fixed | [odd-digest-stops-new-node.md](bugs/odd-digest-stops-new-node.md) | `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
 | offer-is-not-listed-if-seller-leaves | fixed | [offer-is-not-listed-if-seller-leaves.md](bugs/offer-is-not-listed-if-seller-leaves.md) | `crates/market/tests/market/trading/faults.rs::providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled` |
 | old-false-ledger-survives-upgrade | fixed | [old-false-ledger-survives-upgrade.md](bugs/old-false-ledger-survives-upgrade.md) | `crates/store/tests/store/false_release.rs::a_ledger_with_no_trail_that_stood_on_another_release_gives_way_to_the_pinned_one` |
 | old-folder-counts-past-a-withdrawal | fixed | [old-folder-counts-past-a-withdrawal.md](bugs/old-folder-counts-past-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::an_old_folder_is_noticed_though_it_changes_and_restarts_before_the_provider_answers` |
 | old-opening-outlives-cancellation | fixed | [old-opening-outlives-cancellation.md](bugs/old-opening-outlives-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined` |
 | old-refusal-hides-pending-payment | fixed | [old-refusal-hides-pending-payment.md](bugs/old-refusal-hides-pending-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_payment_that_the_mempool_holds_is_pending_though_its_parent_was_once_refused` |
 | old-stamps-end-restored-quotes | fixed | [old-stamps-end-restored-quotes.md](bugs/old-stamps-end-restored-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_liar_that_has_kept_old_stamps_ends_no_quote_of_a_restored_wallet` |
-| old-verdict-blocks-upgraded-node | fixed | [old-verdict-blocks-upgraded-node.md](bugs/old-verdict-blocks-upgraded-node.md) | `crates/provider/tests/together/release.rs::the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node` |
+| old-verdict-blocks-upgraded-node | fixed | [old-verdict-blocks-upgraded-node.md](bugs/old-verdict-blocks-upgraded-node.md) | `crates/provider/tests/together/release/audits.rs::the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node` |
 | older-folder-erases-a-withdrawal | fixed | [older-folder-erases-a-withdrawal.md](bugs/older-folder-erases-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_an_older_folder_and_then_a_newer_one` |
 | one-dissenter-stops-all-signing | fixed | [one-dissenter-stops-all-signing.md](bugs/one-dissenter-stops-all-signing.md) | `crates/wallet/tests/trading/figures.rs::a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back` |
 | one-failed-call-stalls-catch-up | fixed | [one-failed-call-stalls-catch-up.md](bugs/one-failed-call-stalls-catch-up.md) | `crates/provider/tests/together/following.rs::a_block_that_the_only_provider_refused_once_is_asked_for_again` |
 | one-liar-hides-best-bid | fixed | [one-liar-hides-best-bid.md](bugs/one-liar-hides-best-bid.md) | `crates/market/tests/market/spreading.rs::peers_that_announce_a_listing_again_and_never_send_it_hide_it_for_one_turn_each` |
 | one-liar-sends-node-to-genesis | fixed | [one-liar-sends-node-to-genesis.md](bugs/one-liar-sends-node-to-genesis.md) | `crates/store/tests/store/trail.rs::a_long_catch_up_by_proofs_keeps_the_snapshot_before_it_until_they_are_confirmed`, `crates/store/tests/store/trail.rs::a_snapshot_in_the_midst_of_confirmed_proofs_is_verified_after_a_restart` |
-| one-odd-digest-holds-node | fixed | [one-odd-digest-holds-node.md](bugs/one-odd-digest-holds-node.md) | `crates/provider/tests/together/release.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
+| one-odd-digest-holds-node | fixed | [one-odd-digest-holds-node.md](bugs/one-odd-digest-holds-node.md) | `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
 | operator-tests-fail-by-chance | fixed | [operator-tests-fail-by-chance.md](bugs/operator-tests-fail-by-chance.md) | None, since the faults were in the tests. Run `cargo test --test operator` eight times at once, each in a network namespace of its own |
 | order-on-called-off-swap-is-never-sent | fixed | [order-on-called-off-swap-is-never-sent.md](bugs/order-on-called-off-swap-is-never-sent.md) | `crates/wallet/tests/trading/lost_cancellations.rs::nothing_is_built_on_a_swap_whose_cancellation_is_lost` |
 | order-waits-for-ever | fixed | [order-waits-for-ever.md](bugs/order-waits-for-ever.md) | `lab/fuzz/src/api.rs::the_seeds_get_past_the_guards_and_the_parsers` |
@@ -251,7 +251,7 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | provider-far-behind-is-not-searched | fixed | [provider-far-behind-is-not-searched.md](bugs/provider-far-behind-is-not-searched.md) | `crates/wallet/tests/trading/figures.rs::a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have_pruned`, `crates/wallet/tests/trading/figures.rs::a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan` |
 | provider-init-breaks-relative-paths | fixed | [provider-init-breaks-relative-paths.md](bugs/provider-init-breaks-relative-paths.md) | `tests/operator/init.rs::a_second_init_changes_only_what_it_is_given` |
 | provider-init-keeps-old-snapshot | fixed | [provider-init-keeps-old-snapshot.md](bugs/provider-init-keeps-old-snapshot.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
-| provider-keeps-proven-ledger | fixed | [provider-keeps-proven-ledger.md](bugs/provider-keeps-proven-ledger.md) | `crates/provider/tests/together/release.rs::a_provider_in_a_lite_nodes_folder_replays_the_blocks_that_came_by_proof` |
+| provider-keeps-proven-ledger | fixed | [provider-keeps-proven-ledger.md](bugs/provider-keeps-proven-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_provider_in_a_lite_nodes_folder_replays_the_blocks_that_came_by_proof` |
 | provider-lists-cancelled-offer | fixed | [provider-lists-cancelled-offer.md](bugs/provider-lists-cancelled-offer.md) | `tests/market/providers.rs::an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it` |
 | provider-moves-onto-release | fixed | [provider-moves-onto-release.md](bugs/provider-moves-onto-release.md) | `crates/store/tests/store/false_release.rs::a_release_does_not_replace_the_nodes_own_snapshot_at_its_block` |
 | provider-outage-leaves-spent-offer-listed | fixed | [provider-outage-leaves-spent-offer-listed.md](bugs/provider-outage-leaves-spent-offer-listed.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_early_in_a_long_run_of_new_blocks_is_not_shown` |
@@ -321,21 +321,21 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 291 fix
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
 | trailing-mark-changes-amount | fixed | [trailing-mark-changes-amount.md](bugs/trailing-mark-changes-amount.md) | `crates/wallet/src/typed.rs::a_mark_at_the_end_does_not_settle_what_the_other_one_means` |
-| true-release-clears-false-ledger | fixed | [true-release-clears-false-ledger.md](bugs/true-release-clears-false-ledger.md) | `crates/provider/tests/together/release.rs::a_disputed_ledger_from_an_earlier_release_gives_way_to_a_reproduced_one` |
-| two-downloads-lose-an-undo-step | fixed | [two-downloads-lose-an-undo-step.md](bugs/two-downloads-lose-an-undo-step.md) | `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/undo.rs` |
+| true-release-clears-false-ledger | fixed | [true-release-clears-false-ledger.md](bugs/true-release-clears-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_disputed_ledger_from_an_earlier_release_gives_way_to_a_reproduced_one` |
+| two-downloads-lose-an-undo-step | fixed | [two-downloads-lose-an-undo-step.md](bugs/two-downloads-lose-an-undo-step.md) | `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/release/undo_steps.rs` |
 | unconfirmed-tip-gets-silent-votes | fixed | [unconfirmed-tip-gets-silent-votes.md](bugs/unconfirmed-tip-gets-silent-votes.md) | `crates/protocol/tests/rules/votes.rs::silent_providers_do_not_vote_for_the_block_at_which_the_ledger_stood_at_the_start` |
 | undone-sale-reads-closed-for-good | fixed | [undone-sale-reads-closed-for-good.md](bugs/undone-sale-reads-closed-for-good.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed` |
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |
-| unpinned-release-is-confirmed | fixed | [unpinned-release-is-confirmed.md](bugs/unpinned-release-is-confirmed.md) | `crates/store/tests/store/false_release.rs::a_ledger_leaves_a_release_that_is_no_longer_pinned`, `crates/provider/tests/together/release.rs::a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned` |
+| unpinned-release-is-confirmed | fixed | [unpinned-release-is-confirmed.md](bugs/unpinned-release-is-confirmed.md) | `crates/store/tests/store/false_release.rs::a_ledger_leaves_a_release_that_is_no_longer_pinned`, `crates/provider/tests/together/release/corrections.rs::a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned` |
 | unreadable-block-stalls-restore | fixed | [unreadable-block-stalls-restore.md](bugs/unreadable-block-stalls-restore.md) | `crates/provider/src/index/tests.rs::a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes` |
 | unsent-rival-hides-a-refused-payment | fixed | [unsent-rival-hides-a-refused-payment.md](bugs/unsent-rival-hides-a-refused-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up` |
 | unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | upgrade-calls-unopened-offer-open | fixed | [upgrade-calls-unopened-offer-open.md](bugs/upgrade-calls-unopened-offer-open.md) | `crates/wallet/src/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again` |
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
-| verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release.rs::a_damaged_verdict_is_reached_anew` |
-| verify-release-ignores-newer-roster | fixed | [verify-release-ignores-newer-roster.md](bugs/verify-release-ignores-newer-roster.md) | `crates/provider/tests/together/release.rs::an_audit_goes_to_the_providers_of_the_newest_roster` |
+| verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release/audits.rs::a_damaged_verdict_is_reached_anew` |
+| verify-release-ignores-newer-roster | fixed | [verify-release-ignores-newer-roster.md](bugs/verify-release-ignores-newer-roster.md) | `crates/provider/tests/together/release/audits.rs::an_audit_goes_to_the_providers_of_the_newest_roster` |
 | void-recovery-reads-as-reattach | fixed | [void-recovery-reads-as-reattach.md](bugs/void-recovery-reads-as-reattach.md) | `crates/wallet/tests/trading/guesses.rs::a_payment_with_a_void_recovery_is_a_receipt` |
-| vouched-node-falls-back-on-false-release | fixed | [vouched-node-falls-back-on-false-release.md](bugs/vouched-node-falls-back-on-false-release.md) | `crates/provider/tests/together/release.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on` |
+| vouched-node-falls-back-on-false-release | fixed | [vouched-node-falls-back-on-false-release.md](bugs/vouched-node-falls-back-on-false-release.md) | `crates/provider/tests/together/release/corrections.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on` |
 | withdrawing-by-a-fill-does-nothing | fixed | [withdrawing-by-a-fill-does-nothing.md](bugs/withdrawing-by-a-fill-does-nothing.md) | `crates/wallet/tests/trading/changes.rs::withdrawing_by_the_id_of_a_partial_fill_is_refused_and_names_the_quote` |
 | woken-copy-repeats-keyed-purchase | fixed | [woken-copy-repeats-keyed-purchase.md](bugs/woken-copy-repeats-keyed-purchase.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_before_the_search_has_found_the_coin_that_paid_for_its_purchase` |
 | words-backup-omits-extension | fixed | [words-backup-omits-extension.md](bugs/words-backup-omits-extension.md) | `tests/market/seeds.rs::words_that_need_an_extension_say_so_and_are_not_restored_without_it` |

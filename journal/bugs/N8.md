@@ -1,7 +1,7 @@
 # N8: a release with the right ledger hash and wrong entries passes by default
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release.rs::a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries`, `crates/provider/tests/together/release.rs::one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for`
+- **Test:** `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries`, `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for`
 - **Found by:** a model that read the code
 
 The ledger hash chains each block's changes, so providers' statements say nothing of a snapshot's entries ([ledger-hash](../ledger-hash.md)). A node that started from such a release confirmed its wrong balances.

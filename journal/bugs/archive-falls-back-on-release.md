@@ -1,7 +1,7 @@
 # archive-falls-back-on-release: an archive with a damaged table starts from the release
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release.rs::an_archive_that_loses_its_tables_starts_from_the_genesis_again`, `crates/provider/tests/together/release.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`
+- **Test:** `crates/provider/tests/together/release/archives.rs::an_archive_that_loses_its_tables_starts_from_the_genesis_again`, `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`
 - **Found by:** a model that tested the operator's tools
 
 An archive whose whole table was damaged took the entries of a false release that it held only to serve. It also never got back lost blocks below the release.

@@ -1,7 +1,7 @@
 # archive-skips-to-release: an archive that was down jumps to the next release
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given`
+- **Test:** `crates/provider/tests/together/release/archives.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given`
 - **Found by:** a model that tested the operator's tools
 
 An archive ran with one true release, was down for 700 blocks, and started with the next. It lacked the blocks in between for good, and could not build a release at those heights.

@@ -1,7 +1,7 @@
 # disputed-node-waits-for-dead-release: a dispute over a release's entries has no end once its block is off the chain
 
 - **State:** open
-- **Test:** `crates/provider/tests/together/release.rs::a_dispute_over_entries_ends_although_the_release_has_left_the_chain`
+- **Test:** `crates/provider/tests/together/release/digests.rs::a_dispute_over_entries_ends_although_the_release_has_left_the_chain`
 - **Found by:** a model that tested the operator's tools
 
 A new node on a true release heard one honest provider and one with a wrong entry, and was in `conflict`. The odd provider left, and the chain reorganised below the release.

@@ -1,7 +1,7 @@
 # false-release-outlives-its-fix: a node goes on from a false release after it is given the corrected one
 
 - **State:** fixed
-- **Test:** `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next`
+- **Test:** `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next`
 - **Found by:** a model that tested the operators' tools
 
 Given the corrected snapshot, a node resumed from its own tables, which descended from the false one, and confirmed 0 KST for 777.

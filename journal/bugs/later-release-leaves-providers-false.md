@@ -1,7 +1,7 @@
 # later-release-leaves-providers-false: a true release at a later block corrects no provider's entries
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`, `crates/provider/tests/together/release.rs::a_true_release_corrects_a_node_before_its_providers`, `crates/provider/tests/together/release.rs::a_provider_keeps_its_true_entries_beside_a_false_release`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release`
+- **Test:** `crates/provider/tests/together/release/corrections.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`, `crates/provider/tests/together/release/corrections.rs::a_true_release_corrects_a_node_before_its_providers`, `crates/provider/tests/together/release/corrections.rs::a_provider_keeps_its_true_entries_beside_a_false_release`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release`
 - **Found by:** a model that tested the cross-check
 
 Providers and a node started from a release with the right ledger hash and one wrong entry. All then installed a true release at a later block. They went on confirming 999 KST for 777, and vouched for each other.

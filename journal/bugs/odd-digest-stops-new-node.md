@@ -1,7 +1,7 @@
 # odd-digest-stops-new-node: one provider with other entries stops a new node that hears only one more
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`
+- **Test:** `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`
 - **Found by:** a model that reviewed the fix of N8
 
 The fix of [N8](N8.md) replayed the history only if half of the roster disputed a release's entries. With fewer, but as many as agreed, the node stayed in `ledger_mismatch` until a further provider answered.

@@ -1,7 +1,7 @@
 # outvoted-provider-misses-false-release: a false release passes if most providers that answer share its entries
 
 - **State:** open
-- **Test:** `crates/provider/tests/together/release.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`
+- **Test:** `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`
 - **Found by:** a model that fixed N8
 
 It is what remains of [N8](N8.md). Providers that started from a false release, or lie, can outvote one that has the true entries.

@@ -1,7 +1,7 @@
 # tied-digests-force-a-replay: one liar beside one honest provider makes a node replay the history
 
 - **State:** open
-- **Test:** `crates/provider/tests/together/release.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`, `crates/provider/tests/together/release.rs::a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay`
+- **Test:** `crates/provider/tests/together/release/digests.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`, `crates/provider/tests/together/release/digests.rs::a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay`
 - **Found by:** a model that reviewed the fix of N8
 
 A node that has yet to be vouched for, and hears as many providers dispute its [entries](../../docs/storage.md#comparing-entries) as agree, replays the whole history. The brief says that users never download that.

@@ -1,7 +1,7 @@
 # true-release-clears-false-ledger: a replay that finds the release true frees a ledger that rests on another
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release.rs::a_disputed_ledger_from_an_earlier_release_gives_way_to_a_reproduced_one`
+- **Test:** `crates/provider/tests/together/release/corrections.rs::a_disputed_ledger_from_an_earlier_release_gives_way_to_a_reproduced_one`
 - **Found by:** a model that tested the cross-check
 
 A node had started from a release with the right ledger hash and one wrong entry, and was then given a true release at a later block. Every provider disputed its entries, so it replayed the history and reproduced the new pin.

@@ -1,7 +1,7 @@
 # two-downloads-lose-an-undo-step: two downloads of one undo step spoil each other
 
 - **State:** fixed
-- **Test:** `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/undo.rs`
+- **Test:** `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/release/undo_steps.rs`
 - **Found by:** a model that tested the operator's tools
 
 During a deep fork a provider once logged `cannot undo the release ... could not save undo-H.step: No such file`. No figure was wrong, since every step is checked against its pin.

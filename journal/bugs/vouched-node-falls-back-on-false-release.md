@@ -1,7 +1,7 @@
 # vouched-node-falls-back-on-false-release: a node that loses its tables confirms a release that it never compared
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on`
+- **Test:** `crates/provider/tests/together/release/corrections.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on`
 - **Found by:** a model that tested the cross-check
 
 A node with a true ledger installed a release that had the right ledger hash and one wrong entry. It stayed on its own tables, and the providers vouched for those.

@@ -15,5 +15,4 @@ mod roster;
 #[cfg(unix)]
 mod runs;
 mod trader;
-mod undo;
 mod wallet;

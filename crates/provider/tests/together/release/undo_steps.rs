@@ -9,8 +9,8 @@ use kestrel_basechain::Order;
 use kestrel_node::{Config, Hooks};
 use kestrel_store::{Appender, Disk, FileInfo, Folder};
 
+use super::pin_undoable_release;
 use crate::bench::{Bench, LOAD, eventually, rpc};
-use crate::release::pin_undoable_release;
 
 /// A folder in which the last act of a step's download waits for a lock.
 struct SlowSteps {

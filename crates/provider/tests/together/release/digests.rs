@@ -1,0 +1,209 @@
+//! Comparing a release's entries with the providers'.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use kestrel_basechain::Order;
+use kestrel_node::{Config, Error, Hooks, Node};
+use kestrel_protocol::{Command, Input, Machine, Now, Reason, Tap};
+
+use super::{
+    Pruned, RELEASE_HEIGHT, archive, confirmed_entries, everything, expect_own_snapshot, pin,
+    pin_release, pin_release_at, pin_undoable_release, provider_with_other_entries,
+};
+use crate::bench::{Bench, LOAD, call, eventually, rpc};
+
+#[test]
+fn a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries() {
+    let mut bench = Bench::new(1);
+    // It has yet to hear of the release.
+    let provider = archive(&bench);
+    bench.expect_current(&provider);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    let held = |node: &Node| {
+        let is_settled = || node.handle().is_stopping() || node.handle().view().is_synced();
+        eventually(|| is_settled().then_some(()).ok_or("it is not synced".into()));
+        let (view, mut owners) = (node.handle().view(), BTreeSet::new());
+        view.ledger.for_each_entry(|_, entry| _ = owners.insert(entry.owner)).ok()?;
+        let balances = owners.iter().map(|owner| view.ledger.balance(owner).unwrap().0);
+        view.is_synced().then(|| balances.collect::<Vec<_>>())
+    };
+    let truth = held(&provider).unwrap();
+    assert!(held(&node).is_none_or(|shown| shown == truth));
+    drop(node);
+    let restart = Node::start(bench.config("trader"), bench.hooks());
+    assert!(matches!(restart, Err(Error::FalseRelease { .. })), "a replay has settled it");
+}
+
+#[test]
+#[should_panic(expected = "open bug outvoted-provider-misses-false-release")]
+fn one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share() {
+    let mut bench = Bench::new(3);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let _honest = archive(&bench);
+    let _others = [1, 2].map(|number| {
+        let config = Config { snapshot: snapshot.clone(), ..bench.config(&format!("p{number}")) };
+        bench.provider_with(number, config, rpc(&bench.base), bench.hooks())
+    });
+    let config = Config { snapshot, ..bench.config("trader") };
+    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
+    let node = Node::start(config, bench.hooks()).unwrap();
+    let is_settled = || note.exists() || node.handle().is_stopping();
+    eventually(|| is_settled().then_some(()).ok_or("it has not settled".into()));
+    assert!(!note.exists(), "open bug outvoted-provider-misses-false-release");
+}
+
+#[test]
+fn one_provider_with_other_entries_stops_no_node_that_hears_only_one_more() {
+    let mut bench = Bench::new(3);
+    let _odd = provider_with_other_entries(&mut bench);
+    let snapshot = Some(pin_release(&mut bench, false));
+    let config = Config { history: everything(), ..bench.config("p1") };
+    let honest = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
+    bench.expect_current(&honest);
+    let config = Config { snapshot, ..bench.config("trader") };
+    let verdict = config.folder.join(format!("audit-{}.verdict", pin(&bench)));
+    let node = Node::start(config, bench.hooks()).unwrap();
+    bench.expect_current(&node);
+    assert!(verdict.exists(), "a replay has settled it");
+}
+
+#[test]
+fn one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for() {
+    let mut bench = Bench::new(3);
+    let _odd = provider_with_other_entries(&mut bench);
+    let snapshot = Some(pin_release(&mut bench, false));
+    let _others = [1, 2].map(|number| bench.provider(number));
+    let config = Config { snapshot, ..bench.config("trader") };
+    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
+    let node = Node::start(config.clone(), bench.hooks()).unwrap();
+    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
+    bench.expect_current(&node);
+    assert!(!config.folder.join("audit").exists());
+}
+
+#[test]
+fn a_node_whose_entries_are_in_doubt_gives_no_last_verified_figures() {
+    let mut bench = Bench::new(1);
+    let _provider = archive(&bench);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    eventually(|| {
+        let (status, body) = call(&node, &bench.balances_path(), &[]);
+        assert!(status == 503 && body["last_verified"].is_null(), "{body}");
+        (body["code"] == "ledger_mismatch").then_some(()).ok_or(body.to_string())
+    });
+}
+
+/// Loses every call for a digest.
+struct Unheard;
+
+impl Tap for Unheard {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Command(Command::Answer { body, .. }) = &mut input {
+            body.take_if(|body| body.len() == 32);
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_node_confirms_no_release_until_a_provider_has_given_a_digest() {
+    let mut bench = Bench::new(1);
+    let hooks = Hooks { tap: Box::new(Unheard), ..bench.hooks() };
+    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    eventually(|| {
+        (node.handle().view().block() == bench.tip()).then_some(()).ok_or("behind".into())
+    });
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!node.handle().view().is_synced());
+}
+
+#[test]
+fn a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard() {
+    let mut bench = Bench::new(3);
+    // Nobody has the first blocks, so the replay can't end by itself.
+    let start = |bench: &Bench, number: u8, snapshot: &PathBuf| {
+        let config =
+            Config { snapshot: Some(snapshot.clone()), ..bench.config(&format!("p{number}")) };
+        let hooks = Hooks { tap: Box::new(Pruned(12)), ..bench.hooks() };
+        let provider = bench.provider_with(number, config, rpc(&bench.base), hooks);
+        confirmed_entries(bench, &provider);
+        provider
+    };
+    let forged = pin_release(&mut bench, true);
+    let _odd = start(&bench, 0, &forged);
+    let snapshot = pin_release(&mut bench, false);
+    let _first = start(&bench, 1, &snapshot);
+    let config = Config { snapshot: Some(snapshot.clone()), ..bench.config("trader") };
+    let node = Node::start(config, bench.hooks()).unwrap();
+    let replay = bench.config("trader").folder.join("audit");
+    eventually(|| replay.exists().then_some(()).ok_or("no replay yet".into()));
+    let _second = start(&bench, 2, &snapshot);
+    bench.expect_current(&node);
+    eventually(|| (!replay.exists()).then_some(()).ok_or("it is still replaying".into()));
+}
+
+/// Loses the first 12 bundles until it is told that they are back.
+struct Regained(Arc<AtomicBool>);
+
+impl Tap for Regained {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        Pruned(if self.0.load(Ordering::Relaxed) { 0 } else { 12 }).handle(machine, now, input);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug disputed-node-waits-for-dead-release")]
+fn a_dispute_over_entries_ends_although_the_release_has_left_the_chain() {
+    let mut bench = Bench::new(3);
+    let odd = provider_with_other_entries(&mut bench);
+    let snapshot = Some(pin_undoable_release(&mut bench, false, &[16, 12, 4]));
+    // Without the first blocks, no replay can end the dispute before the fork.
+    let is_regained = Arc::new(AtomicBool::new(false));
+    let hooks = Hooks { tap: Box::new(Regained(is_regained.clone())), ..bench.hooks() };
+    let config = Config { snapshot: snapshot.clone(), ..bench.config("p1") };
+    let honest = bench.provider_with(1, config, rpc(&bench.base), hooks);
+    bench.expect_current(&honest);
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    let is_disputed = || node.handle().view().reason == Reason::LedgerMismatch;
+    eventually(|| is_disputed().then_some(()).ok_or("there is no dispute".into()));
+    bench.stop(odd);
+
+    bench.mine(Order::reorganise(bench.tip().height - 14, LOAD, 50));
+    let has_followed = || node.handle().view().block() == bench.tip();
+    eventually(|| has_followed().then_some(()).ok_or("it is on the old branch".into()));
+    is_regained.store(true, Ordering::Relaxed);
+    std::thread::sleep(Duration::from_secs(20));
+    assert!(node.handle().view().is_synced(), "open bug disputed-node-waits-for-dead-release");
+}
+
+#[test]
+#[should_panic(expected = "open bug tied-digests-force-a-replay")]
+fn a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay() {
+    let mut bench = Bench::new(3);
+    let odd = provider_with_other_entries(&mut bench);
+    let snapshot = Some(pin_release(&mut bench, false));
+    let config = Config { history: everything(), ..bench.config("p1") };
+    let _honest = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
+    let leaving = bench.provider(2);
+    let config = Config { snapshot, run_proofs: false, ..bench.config("trader") };
+    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
+    let node = Node::start(config.clone(), bench.hooks()).unwrap();
+    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
+    expect_own_snapshot(&node);
+    drop((node, leaving));
+
+    pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]);
+    let verdict = config.folder.join(format!("audit-{}.verdict", pin(&bench)));
+    let config = Config { network: bench.network.clone().into(), ..config };
+    bench.expect_current(&Node::start(config, bench.hooks()).unwrap());
+    drop(odd);
+    assert!(!verdict.exists(), "open bug tied-digests-force-a-replay");
+}

@@ -1,0 +1,147 @@
+//! Releases, and what their tests share.
+
+mod archives;
+mod audits;
+mod corrections;
+mod digests;
+mod fetching;
+mod undo_steps;
+mod undoing;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kestrel_basechain::Order;
+use kestrel_ledger::Tokens;
+use kestrel_node::{Config, Node, store_options};
+use kestrel_protocol::HistoryPolicy;
+use kestrel_protocol::{Input, Machine, Message, Now, Tap};
+use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
+use kestrel_traffic::World;
+
+use crate::bench::{Bench, LOAD, eventually, rpc, status};
+
+const RELEASE_HEIGHT: u32 = 20;
+
+/// Pins a snapshot and returns its file. A forged one has the right ledger hash, but extra tokens
+/// for one owner from a spend whose amount was misreported.
+fn pin_release(bench: &mut Bench, forged: bool) -> PathBuf {
+    pin_undoable_release(bench, forged, &[])
+}
+
+/// The same, with undo steps to these heights.
+fn pin_undoable_release(bench: &mut Bench, forged: bool, undo_to: &[u32]) -> PathBuf {
+    pin_release_at(bench, RELEASE_HEIGHT, forged, undo_to)
+}
+
+fn pin_release_at(bench: &mut Bench, at: u32, forged: bool, undo_to: &[u32]) -> PathBuf {
+    let mark = bench.network.mark;
+    let mut store =
+        Store::open(Arc::new(MemoryDisk::new()), store_options(&bench.network)).unwrap();
+    let mut earlier = Vec::new();
+    for block in
+        World::new(&bench.history).blocks().skip(2).take_while(|block| block.id().height <= at)
+    {
+        if undo_to.contains(&store.chain().height()) {
+            earlier.insert(0, Stage::from(store.view()));
+        }
+        let (height, bundle) = (block.id().height, block.bundle(mark).unwrap());
+        let mut delta =
+            store.read(|view| kestrel_ledger::apply(view, height, &bundle)).unwrap().unwrap();
+        if forged && height == at {
+            delta.spent[0].1.amount = Tokens(1);
+        }
+        store.commit(&block.chain, delta).unwrap();
+    }
+    let folder = Folder::open(bench.folder.path()).unwrap();
+    let release =
+        Release::build_undoable(store.view(), &earlier, &folder, "release.snapshot").unwrap();
+    let (hash, bytes, block) = (release.pin().0, release.bytes(), release.block());
+    bench.network.release = Some(kestrel_network::Release { hash, bytes, block });
+    folder.path().join("release.snapshot")
+}
+
+/// It starts from the snapshot, so it has no older blocks to give.
+fn provider_from(bench: &Bench, snapshot: PathBuf) -> Node {
+    let config = Config { snapshot: Some(snapshot), ..bench.config("p0") };
+    bench.provider_with(0, config, rpc(&bench.base), bench.hooks())
+}
+
+fn everything() -> HistoryPolicy {
+    HistoryPolicy { bytes: None, ..HistoryPolicy::default() }
+}
+
+fn archive(bench: &Bench) -> Node {
+    let config = Config { history: everything(), ..bench.config("p0") };
+    bench.provider_with(0, config, rpc(&bench.base), bench.hooks())
+}
+
+fn pin(bench: &Bench) -> Pin {
+    Pin(bench.network.release.unwrap().hash)
+}
+
+fn expect_whole(bench: &Bench, node: &str, sound: &[u8]) {
+    let copy = bench.folder.path().join(node).join(pin(bench).file_name());
+    eventually(|| match std::fs::read(&copy) {
+        Ok(bytes) if bytes == sound => Ok(()),
+        _ => Err("the snapshot is not whole".into()),
+    });
+}
+
+/// Provider 0, synced on a forged release. One of its balances is wrong by design.
+fn provider_with_other_entries(bench: &mut Bench) -> Node {
+    let forged = pin_release(bench, true);
+    let provider = provider_from(bench, forged);
+    eventually(|| {
+        let view = provider.handle().view();
+        let is_current = view.is_synced() && view.block() == bench.tip();
+        is_current.then_some(()).ok_or("it is not at the tip".into())
+    });
+    provider
+}
+
+fn expect_own_snapshot(node: &Node) {
+    eventually(|| status(node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into()));
+}
+
+/// A digest of the entries that the node confirms at the tip.
+fn confirmed_entries(bench: &Bench, node: &Node) -> [u8; 32] {
+    eventually(|| {
+        let view = node.handle().view();
+        let is_current = view.is_synced() && view.block() == bench.tip();
+        is_current.then(|| view.ledger.digest().unwrap()).ok_or("it is not at the tip".into())
+    })
+}
+
+fn remove_files(bench: &Bench, node: &str, is_lost: impl Fn(&str) -> bool) {
+    let files = std::fs::read_dir(bench.config(node).folder).unwrap().map(Result::unwrap);
+    let lost = files.filter(|file| is_lost(&file.file_name().to_string_lossy()));
+    lost.for_each(|file| std::fs::remove_file(file.path()).unwrap());
+}
+
+/// Mines until the node has merged the release into a table of its own.
+fn expect_own_whole_table(bench: &Bench, node: &str) {
+    eventually(|| {
+        let mut files = std::fs::read_dir(bench.config(node).folder).unwrap().map(Result::unwrap);
+        if files.any(|file| file.file_name().to_string_lossy().ends_with("-whole.table")) {
+            return Ok(());
+        }
+        bench.mine(Order::extend(10, LOAD));
+        Err("it has no whole table".into())
+    });
+}
+
+/// Loses the bundles up to this height, as if every full node were pruned.
+struct Pruned(u32);
+
+impl Tap for Pruned {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Received { message, .. } = &mut input
+            && let Message::Bundle { block, .. } = *message
+            && block.height <= self.0
+        {
+            *message = Message::NotHeld { block };
+        }
+        machine.handle(now, input);
+    }
+}
