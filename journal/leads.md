@@ -11,7 +11,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A provider with an empty disk and a pruned full node said that the full node was unreachable, and took no blocks from the other providers. The manual asks for an unpruned one.
 - Twice on a loaded machine, a script's first node was not synced 60 s after it and its provider had started, and the logs are lost. That did not recur in 2,700 starts, 32 of them with pauses. The script could give two processes one port, about once in 1,600 starts. A provider that takes over 30 s to start would also do it, since the node then dials only every 30 s.
 - An archive can still move onto an undone release after a deep fork.
-- The check of a key goes by the median provider and ignores a pruned gap, so it may miss a mined payment of base coin.
 - Right after a block, an order gave `no_match` for about 0.3 s although a live quote was open. With all 40 offers taken, the first order gave `busy`.
 - A book called the wallet's own offers `own: false` four times in one load.
 - The planted fault `trading-unsaved-quote` was missed in one run on a loaded machine. Its patch may be out of date.

@@ -1,14 +1,35 @@
 # put-back-folder-forgets-an-unmined-order: an older data folder repeats a keyed order that no block shows
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_spends_the_change_of_other_unmined_ones`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool`
 - **Found by:** a model that fixed the wallet
 
-This is the rest of [put-back-folder-forgets-a-key](put-back-folder-forgets-a-key.md). An older copy of the wallet can't see the key of an order that is not yet mined, of a live quote, or of what release 7457b59 signed.
-An order whose inputs all need a time lock has no tag either, as when the issuer spends only outputs of the genesis transaction.
-The repeat of an unmined order mostly takes the same coins, and only one of the two is then mined. If it takes others, both are.
+An older copy of the wallet looked for a key's [tag](put-back-folder-forgets-a-key.md) only in blocks. While the first order waited in the mempool, the repeat was signed. If it took other coins, both were mined.
 
-In one world the lost file signed a payment with the key, and a miner or a lying provider holds it. In the other, that order never reached the node. The folder, the chain and every provider's answers are the same.
-The repeat must be refused in the first and paid in the second. Likewise, a quote with this key and an equal quote with another leave the same fills, and so do two equal payments by release 7457b59.
+The first new key after each start now begins a *survey*. Each provider lists the tagged inputs in its mempool that spend the wallet's keys, and names its tip. The search then goes on with that provider up to that tip.
+A key whose tag turns up in either is refused with `key_used_elsewhere`. One honest provider is enough. A liar can't compute a tag, so it can only make the first key wait.
 
-Asking providers would narrow the first case, and not close it. The wallet would have to name all of its coins to every provider after each start, since it can't tell that its folder is old, and lying providers could then block every keyed order.
+| The wallet | Waits for | At most |
+|---|---|---|
+| Knows that it is a copy: it came from words, a backup or a copied folder | The providers for which the base-coin total waits | 45 s from the first one's answer. With no answer it takes no new key |
+| Has only been restarted, or is a disk image | The providers that the node hears | 5 s |
+
+| Cost | Size |
+|---|---|
+| The first new key after a start waits for the slowest provider | As above. The order gets `rescanning` after 20 s, and can be repeated |
+| Providers get 24 bits of a hash of each of the wallet's keys | A lookup after 16 blocks away gives them the same |
+| A provider reads its full node's mempool when a wallet asks | At most four times a second, and each transaction once. It needs `getrawmempool` and `getrawtransaction` |
+| A liar's made-up tags can refuse a key by chance | Once in 2^20 keys |
+
+| Option | Why not |
+|---|---|
+| Refuse new keys while most providers call some coin spent | One honest provider would not be enough, and a stuck payment would block every other order |
+| Make the repeat spend every coin that a provider calls spent | It would replace other orders of the lost file |
+| Ask for every new key | Each order would wait for the slowest provider |
+
+**What it can't see** is an order that no provider shows in that time. It may have reached only a miner, a liar or a slower provider, have left their mempools, or be a live swap that its maker has yet to sign.
+In one world the lost file signed such an order, and in the other the order never reached the node. The folder, the chain and every answer are the same, and the repeat must be refused in the first and paid in the second.
+The same holds for what has no tag: all that release 7457b59 signed, and an order whose inputs all need a time lock, as when the issuer spends only outputs of the genesis transaction.
+
+A copy that is already past its survey does not see what a second running copy signs later, until that is mined. The manual says to trade from one at a time.
+[put-back-folder-forgets-a-quotes-key](put-back-folder-forgets-a-quotes-key.md) has live quotes.

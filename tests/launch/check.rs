@@ -77,9 +77,15 @@ fn each_needed_call_that_the_full_node_forbids_is_named() {
     let output = command(folder.path(), &format!("{CHECK} {}", base.login())).output().unwrap();
     let said = String::from_utf8(output.stdout).unwrap();
     assert!(!output.status.success(), "{said}");
-    for call in
-        ["getblockheader", "sendrawtransaction", "submitblock", "gettxout", "estimatesmartfee"]
-    {
+    for call in [
+        "getblockheader",
+        "sendrawtransaction",
+        "submitblock",
+        "gettxout",
+        "estimatesmartfee",
+        "getrawmempool",
+        "getrawtransaction",
+    ] {
         assert!(said.contains(&format!("{call}: the full node forbids")), "{said}");
     }
 }

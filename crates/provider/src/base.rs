@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use bitcoin::consensus::encode::deserialize_hex;
-use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut, Txid};
+use bitcoin::consensus::encode::{deserialize, deserialize_hex};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use kestrel_chain::{BlockHash, BlockId, Header};
 use kestrel_network::Network;
 use kestrel_wallet::limits::FALLBACK_FEE_KVB;
@@ -110,6 +110,14 @@ impl BaseNode {
 
     /// Each of these outputs, unless it is unknown or spent. The mempool counts, both ways.
     pub fn unspent(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<TxOut>>, RpcError> {
+        self.outputs(outpoints, true)
+    }
+
+    fn outputs(
+        &self,
+        outpoints: &[OutPoint],
+        with_mempool: bool,
+    ) -> Result<Vec<Option<TxOut>>, RpcError> {
         #[derive(Deserialize)]
         struct Script {
             hex: ScriptBuf,
@@ -121,10 +129,43 @@ impl BaseNode {
             #[serde(rename = "scriptPubKey")]
             script: Script,
         }
-        let calls = outpoints.iter().map(|outpoint| json!([outpoint.txid, outpoint.vout, true]));
+        let calls =
+            outpoints.iter().map(|outpoint| json!([outpoint.txid, outpoint.vout, with_mempool]));
         let output = |Unspent { value, script }| TxOut { value, script_pubkey: script.hex };
         let replies = self.rpc.batch::<Option<Unspent>>("gettxout", calls)?;
         replies.into_iter().map(|reply| Ok(reply?.map(output))).collect()
+    }
+
+    pub fn mempool(&self) -> Result<Vec<Txid>, RpcError> {
+        self.rpc.call("getrawmempool", json!([]))
+    }
+
+    /// The bytes of each of these transactions that the mempool holds.
+    pub fn pending(&self, txids: &[Txid]) -> Result<Vec<Option<Vec<u8>>>, RpcError> {
+        const METHOD: &str = "getrawtransaction";
+        let bytes = |reply: Result<String, RpcError>| match reply {
+            Ok(hex) => {
+                const_hex::decode(hex).map(Some).map_err(|it| RpcError::malformed(METHOD, it))
+            }
+            Err(error) if error.is_not_found() => Ok(None),
+            Err(error) => Err(error),
+        };
+        self.rpc
+            .batch(METHOD, txids.iter().map(|txid| json!([txid])))?
+            .into_iter()
+            .map(bytes)
+            .collect()
+    }
+
+    /// The script of an output that no block has spent. The mempool is tried first, so that a parent
+    /// which is mined between the two calls is not missed.
+    pub fn script_spent_in_mempool(&self, from: OutPoint) -> Result<Option<ScriptBuf>, RpcError> {
+        let raw = self.pending(&[from.txid])?.pop().flatten();
+        let output = match raw.and_then(|raw| deserialize::<Transaction>(&raw).ok()) {
+            Some(parent) => parent.output.into_iter().nth(from.vout as usize),
+            None => self.outputs(&[from], false)?.pop().flatten(),
+        };
+        Ok(output.map(|it| it.script_pubkey))
     }
 
     /// Offers raw transactions to the mempool in order, and gives its verdict on each.

@@ -7,6 +7,7 @@ mod check;
 mod doubt;
 mod index;
 mod limits;
+mod mempool;
 mod offers;
 mod proving;
 mod rpc;

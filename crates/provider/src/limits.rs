@@ -53,6 +53,10 @@ pub const PRUNING_CHECK: Duration = Duration::from_secs(10);
 pub const UNREADABLE_TRIES: u32 = 45;
 /// Lookups in the index at once. Each may wait for the disk.
 pub const PARALLEL_LOOKUPS: usize = 4;
+/// Between two readings of the mempool, so that no flood of calls keeps the full node busy.
+pub const MEMPOOL_PAUSE: Duration = Duration::from_millis(250);
+/// Transactions of the mempool in one call. The largest that full nodes relay then fit [`MAX_REPLY_BYTES`].
+pub const MEMPOOL_BATCH: usize = 64;
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.
 pub const FEE_TARGET_BLOCKS: u32 = 2;
 pub const FEE_LIFETIME: Duration = Duration::from_secs(30);

@@ -1,4 +1,4 @@
-//! Answers wallets: relays their transactions, and serves lookups, filters, proofs and a fee rate.
+//! Answers wallets: relays their transactions, and serves lookups, filters, proofs, tags and a fee rate.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -25,6 +25,7 @@ use crate::limits::{
     PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS,
     WALLET_CALL_BYTES,
 };
+use crate::mempool::Mempool;
 use crate::{BaseNode, RpcError};
 
 pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
@@ -36,6 +37,7 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
         mark: handle.network().mark,
         blocks: Cache::new(CACHED_BLOCKS),
         filters: Cache::new(CACHED_FILTERS),
+        mempool: Mempool::default(),
         fee_rate: Default::default(),
         indexing: Turns::new(PARALLEL_INDEXING),
         submitting: Turns::new(PARALLEL_SUBMISSIONS),
@@ -82,6 +84,7 @@ struct Desk {
     mark: u8,
     blocks: Cache<Arc<Indexed>>,
     filters: Cache<Arc<Filter>>,
+    mempool: Mempool,
     fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
     indexing: Turns,
     submitting: Turns,
@@ -142,6 +145,10 @@ impl Caller {
             Query::Lookup(lookup) => self.look_up(lookup).await,
             Query::Ancestors { wanted, block } => {
                 self.ancestors(Ancestors::new(&wanted, block)).await
+            }
+            Query::Tags(owners) => {
+                self.can_judge().then_some(())?;
+                self.desk.mempool.answer(&self.desk.base, owners).await
             }
         }
     }

@@ -6,8 +6,9 @@ use kestrel_chain::BlockId;
 
 use crate::filter::{self, Indexed};
 use crate::limits::MAX_QUERY_BLOCKS;
+use crate::lookup::Fingerprint;
 use crate::query::{Answer, Query};
-use crate::{Ancestors, Digest, Excerpt};
+use crate::{Ancestors, Digest, Excerpt, Tagged};
 
 pub trait Archive {
     /// The height of the provider's tip.
@@ -20,6 +21,11 @@ pub trait Archive {
     /// Whether the block at this height may have anything that a lookup asks for.
     fn may_have_hits(&self, _height: u32) -> bool {
         true
+    }
+
+    /// The tagged inputs in the mempool, each with its [owner](Tagged::owner).
+    fn tagged(&self) -> Vec<(Fingerprint, Tagged)> {
+        Vec::new()
     }
 
     /// The block and as many of its ancestors as a digest covers, newest first.
@@ -73,6 +79,10 @@ pub trait Archive {
                     ancestors.read(self.indexed(next.hash)?);
                 }
                 ancestors.answer()
+            }
+            Query::Tags(owners) => {
+                let tags = Tagged::select(self.tagged().into_iter(), owners)?;
+                Answer::Tags { tip: self.block_at(self.height())?, tags }
             }
             _ => return None,
         })

@@ -1,7 +1,8 @@
 //! The keys by which an order that is repeated does nothing more.
 //!
 //! The file holds each key. An older copy of the file lacks the later ones, so the order's
-//! transaction also has a *tag*: a salted hash of the key, in the sequence number of one input.
+//! transaction also has a *tag*: a salted hash of the key, in the sequence number of one input. Such a
+//! copy finds it in a block, or by the [survey](crate::survey) of providers' mempools.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +17,7 @@ use crate::error::items;
 use crate::keys::{Branch, KeyId};
 use crate::limits::MAX_KEY_BYTES;
 use crate::record::Record;
-use crate::{Action, Error, Ledger, Wallet};
+use crate::{Action, Error, Ledger, Tagged, Wallet};
 
 /// A hash of a request.
 pub(crate) type Fingerprint = [u8; 16];
@@ -36,7 +37,7 @@ impl Tagger {
     }
 }
 
-fn is_tagged(input: &TxIn) -> bool {
+pub(crate) fn is_tagged(input: &TxIn) -> bool {
     input.sequence.0 >> TAG_BITS == TAG_PREFIX
 }
 
@@ -81,7 +82,7 @@ impl Wallet {
         self.activity(id).map(Outcome::Placed)
     }
 
-    /// The item that an earlier call with this idempotency key made. A key that only the chain
+    /// The item that an earlier call with this idempotency key made. A key that only a tag
     /// shows is refused, since a tag is too short to prove that the item is this order's.
     pub fn recall(
         &self,
@@ -100,15 +101,13 @@ impl Wallet {
     /// show that its inputs are the wallet's.
     fn signed_elsewhere(&self, key: &str) -> Option<String> {
         let tagger = self.tagger(key);
-        let has_tag = |it: &TxIn| is_tagged(it) && it.sequence == tagger.tag(it.previous_output);
-        let tagged = Vec::from_iter(
-            self.graph
-                .txs
-                .iter()
-                .filter(|(_, known)| known.made.is_none() && known.tx.input.iter().any(has_tag)),
-        );
-        let (txid, _) = tagged.first()?;
-        let ids = BTreeSet::from_iter(tagged.iter().filter_map(|(_, known)| known.activity));
+        let foreign = self.graph.txs.iter().filter(|(_, known)| known.made.is_none());
+        let all = foreign.flat_map(|(&txid, known)| Tagged::inputs(txid, &known.tx));
+        let has_tag = |it: &Tagged| it.sequence == tagger.tag(it.from);
+        let tagged = Vec::from_iter(all.chain(self.listed_tags()).filter(has_tag));
+        let txid = tagged.first()?.txid;
+        let item = |it: &Tagged| self.graph.txs.get(&it.txid)?.activity;
+        let ids = BTreeSet::from_iter(tagged.iter().filter_map(item));
         Some(if ids.is_empty() {
             format!("transaction {txid}")
         } else {
@@ -116,8 +115,9 @@ impl Wallet {
         })
     }
 
-    /// The height that the search must reach before a key counts as unused. `action` is None for a
-    /// market order. Replays show token transactions, but only the search shows plain ones.
+    /// Begins the check of a key, and gives the height for [`Wallet::check_key`]. None if the key needs
+    /// no check. `action` is None for a market order. Replays show token transactions, but only the
+    /// search shows plain ones.
     pub fn height_to_check_key(
         &mut self,
         ledger: &dyn Ledger,
@@ -129,11 +129,21 @@ impl Wallet {
             return Ok(None);
         }
         self.ready_to_sign(ledger)?;
+        self.survey.want();
         let tip = ledger.block().height;
         Ok(Some(match action.is_some_and(|it| it.may_be_plain(&self.network)) {
             true => tip,
             false => self.coverage().read_above.min(tip),
         }))
+    }
+
+    /// Succeeds once a new key counts as unused. It gives `Rescanning` while the search has yet to tell.
+    pub fn check_key(&mut self, key: &str, height: u32) -> Result<(), Error> {
+        if let Some(what) = self.signed_elsewhere(key) {
+            return Err(Error::KeyUsedElsewhere(what));
+        }
+        self.check_surveyed()?;
+        (self.scanned() >= height).then_some(()).ok_or(Error::Rescanning(self.scanned()))
     }
 
     /// Every copy has the salt, also while it is locked, and no transaction reveals it.

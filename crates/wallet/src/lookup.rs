@@ -30,6 +30,12 @@ const DECOYS: u64 = 1_000;
 pub struct Lookup {
     pub first: u32,
     pub last: u32,
+    prefixes: Prefixes,
+}
+
+/// The first bits of some fingerprints.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefixes {
     bits: u8,
     /// Each prefix less the one before, which takes about two bytes.
     steps: Vec<u64>,
@@ -50,9 +56,9 @@ pub struct Listing {
     pub hits: Vec<Hit>,
 }
 
-impl Lookup {
-    /// `fingerprints` must be sorted. The chain is expected to have `blocks` of the heights.
-    pub fn new(heights: RangeInclusive<u32>, blocks: u32, fingerprints: &[Fingerprint]) -> Self {
+impl Prefixes {
+    /// `fingerprints` must be sorted. They are to be looked for in this many `blocks`.
+    pub fn new(fingerprints: &[Fingerprint], blocks: u32) -> Self {
         let pairs = fingerprints.len() as u64 * u64::from(blocks) * ITEMS_PER_BLOCK;
         let bits = (pairs / DECOYS).next_power_of_two().ilog2() as u8;
         let bits = bits.clamp(SHORTEST_PREFIX_BITS, FINGERPRINT_BITS);
@@ -61,14 +67,13 @@ impl Lookup {
         prefixes.dedup();
         let befores = [&0].into_iter().chain(&prefixes);
         let steps = prefixes.iter().zip(befores).map(|(prefix, before)| prefix - before).collect();
-        Self { first: *heights.start(), last: *heights.end(), bits, steps }
+        Self { bits, steps }
     }
 
-    /// The fingerprints that are asked for, in rising order. None if the lookup is malformed or
-    /// asks for too much.
+    /// The fingerprints that are asked for, in rising order. None if the prefixes are malformed or
+    /// ask for too much.
     pub fn ranges(&self) -> Option<Vec<RangeInclusive<Fingerprint>>> {
-        let is_within_limits = self.last.checked_sub(self.first)? < LOOKUP_BLOCKS
-            && (SHORTEST_PREFIX_BITS..=FINGERPRINT_BITS).contains(&self.bits)
+        let is_within_limits = (SHORTEST_PREFIX_BITS..=FINGERPRINT_BITS).contains(&self.bits)
             && self.steps.len() <= MAX_PREFIXES
             && !self.steps.iter().skip(1).any(|&step| step == 0);
         is_within_limits.then_some(())?;
@@ -78,6 +83,19 @@ impl Lookup {
             Some(prefix << shift..=((prefix + 1) << shift) - 1)
         };
         self.steps.iter().map(range).collect()
+    }
+}
+
+impl Lookup {
+    /// `fingerprints` must be sorted. The chain is expected to have `blocks` of the heights.
+    pub fn new(heights: RangeInclusive<u32>, blocks: u32, fingerprints: &[Fingerprint]) -> Self {
+        let prefixes = Prefixes::new(fingerprints, blocks);
+        Self { first: *heights.start(), last: *heights.end(), prefixes }
+    }
+
+    /// See [`Prefixes::ranges`]. None also if the lookup spans too many blocks.
+    pub fn ranges(&self) -> Option<Vec<RangeInclusive<Fingerprint>>> {
+        (self.last.checked_sub(self.first)? < LOOKUP_BLOCKS).then(|| self.prefixes.ranges())?
     }
 
     /// Makes the answer from the `hits` up to height `last`. If they are too many, it ends earlier.
@@ -129,17 +147,18 @@ mod tests {
 
     #[test]
     fn a_lookup_that_asks_for_too_much_is_refused() {
-        let sound = Lookup { first: 1, last: 9, bits: 24, steps: vec![0, 5] };
+        let asking = |bits, steps| Lookup { first: 1, last: 9, prefixes: Prefixes { bits, steps } };
+        let sound = asking(24, vec![0, 5]);
         assert!(sound.ranges().is_some());
         for unsound in [
             Lookup { last: 0, ..sound.clone() },
             Lookup { last: LOOKUP_BLOCKS + 1, ..sound.clone() },
-            Lookup { bits: 23, ..sound.clone() },
-            Lookup { bits: 45, ..sound.clone() },
-            Lookup { steps: vec![5, 0], ..sound.clone() },
-            Lookup { steps: vec![1 << 24], ..sound.clone() },
-            Lookup { steps: vec![1, u64::MAX], ..sound.clone() },
-            Lookup { steps: vec![1; MAX_PREFIXES + 1], ..sound },
+            asking(23, vec![0, 5]),
+            asking(45, vec![0, 5]),
+            asking(24, vec![5, 0]),
+            asking(24, vec![1 << 24]),
+            asking(24, vec![1, u64::MAX]),
+            asking(24, vec![1; MAX_PREFIXES + 1]),
         ] {
             assert_eq!(unsound.ranges(), None);
         }

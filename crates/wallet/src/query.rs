@@ -6,9 +6,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::filter::FilterHash;
-use crate::lookup::{Fingerprint, Listing, Lookup};
+use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
 use crate::proofs::Proofs;
-use crate::{Annex, Excerpt};
+use crate::{Annex, Excerpt, Tagged};
 
 const VERSION: u8 = 2;
 
@@ -41,6 +41,8 @@ pub enum Query {
         wanted: Vec<Txid>,
         block: BlockId,
     },
+    /// The tagged inputs in the mempool whose [owners](Tagged::owner) begin so.
+    Tags(Prefixes),
 }
 
 /// Lists answer as many of the blocks as the provider could, in order.
@@ -73,6 +75,11 @@ pub enum Answer {
     Ancestors {
         shown: Vec<Vec<u8>>,
         next: BlockId,
+    },
+    /// The full node had this `tip` after its mempool was read.
+    Tags {
+        tip: BlockId,
+        tags: Vec<Tagged>,
     },
 }
 

@@ -191,6 +191,8 @@ pub(crate) enum Record {
     },
     /// The providers that have not answered since a start with running quotes, and the revision then.
     Unheard(BTreeMap<ProviderKey, u64>),
+    /// Whether the file is known to be a copy that may lack another's orders.
+    Copied(bool),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -14,6 +14,7 @@ use crate::outbox::Outbox;
 use crate::postings::Postings;
 use crate::record::{self, Birth, Record};
 use crate::search::{ProviderKey, Search};
+use crate::survey::Survey;
 use crate::{Error, Network, Signer, Vault};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
@@ -36,6 +37,7 @@ pub struct Wallet {
     pub(crate) activities: Activities,
     pub(crate) postings: Postings,
     pub(crate) requests: Requests,
+    pub(crate) survey: Survey,
     pub(crate) outbox: Outbox,
     pub(crate) search: Search,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
@@ -55,10 +57,14 @@ impl Wallet {
         wallet.unlock(signer).expect("the keys are the signer's");
         wallet.record(Record::Ringed);
         wallet.search = match origin {
-            Origin::New { height } => Search::after(height),
+            Origin::New { height } => {
+                wallet.survey = Survey::needless();
+                Search::after(height)
+            }
             Origin::Restored => {
                 // Words don't say which release has used them.
                 wallet.record(Record::ReachedFar);
+                wallet.record(Record::Copied(true));
                 Search::restoring(network.genesis_height)
             }
         };
@@ -128,6 +134,7 @@ impl Wallet {
     pub fn restore(network: Network, writes: &[Vec<u8>]) -> Result<Self, Error> {
         let mut wallet = Self::open(network, writes)?;
         wallet.rescan(u32::MAX);
+        wallet.record(Record::Copied(true));
         // No block tells whether a quote has since been withdrawn, or how much of it is left.
         wallet.withdraw_all();
         // The listing and the revision are another node's, which may still be running.
@@ -149,6 +156,7 @@ impl Wallet {
             reviewed: None,
             is_ringed: false,
             requests: Requests::default(),
+            survey: Survey::default(),
             entries: Entries::default(),
             fee_rates: BTreeMap::new(),
             outbox: Outbox::default(),
@@ -266,6 +274,7 @@ impl Wallet {
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
             Record::Keyed { key, request, id } => self.requests.insert(key, request, id),
+            Record::Copied(is_copy) => self.survey.is_copy = is_copy,
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.set_state(state);
                 self.activities.announce(Change::Activity { id, state, block, item: None });

@@ -26,7 +26,7 @@ use kestrel_wallet::{Action, Error, Ledger, Network, Parcel, ProviderKey, Wallet
 use kestrel_worker::Observer;
 use kestrel_worker::wallet::{Outlook, Shown, WalletFile, callee};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::api::ApiError;
 use crate::limits::{BALANCE_PATIENCE, ORDER_SEARCH_WAIT, PULSE, UNREAD_BUNDLE_BYTES};
@@ -162,46 +162,50 @@ impl Purse {
         self.await_search(Wallet::signs_from, ORDER_SEARCH_WAIT).await
     }
 
-    /// Waits until the wallet has seen each mined order in which another copy may have used `key`.
+    /// Waits until the wallet has seen each order in which another copy may have used `key`.
     pub(crate) async fn let_search_check_key(
         &self,
         key: Option<String>,
         action: Option<Action>,
     ) -> Result<(), ApiError> {
         let Some(key) = key else { return Ok(()) };
-        let goal = move |wallet: &mut Wallet, ledger: &dyn Ledger| {
-            wallet.height_to_check_key(ledger, &key, action.as_ref())
-        };
-        match self.search_to(goal, ORDER_SEARCH_WAIT).await {
+        match self.check_key(key, action).await {
             // The order meets a fault of the disk too, and tells a repeat from a new one.
             Err(error) if !error.is_storage() => Err(self.refusal(error)),
             _ => Ok(()),
         }
     }
 
-    async fn await_search(&self, goal: fn(&Wallet) -> Option<u32>, patience: Duration) {
-        let goal = move |wallet: &mut Wallet, ledger: &dyn Ledger| {
-            Ok(goal(wallet).filter(|_| ledger.is_synced()))
-        };
-        let _ = self.search_to(goal, patience).await;
+    async fn check_key(&self, key: String, action: Option<Action>) -> Result<(), Error> {
+        let (deadline, begun) = (Instant::now() + ORDER_SEARCH_WAIT, key.clone());
+        let goal = self.serve(move |wallet, ledger| {
+            wallet.height_to_check_key(ledger, &begun, action.as_ref())
+        });
+        let Some(height) = goal.await? else { return Ok(()) };
+        // Every turn of the search marks this as changed.
+        let mut turns = self.0.scanned.subscribe();
+        loop {
+            let key = key.clone();
+            let checked = self.with(move |wallet, _| wallet.check_key(&key, height)).await;
+            let is_early =
+                matches!(checked, Err(Error::Rescanning(_))) && Instant::now() < deadline;
+            if !is_early {
+                return checked;
+            }
+            let _ = timeout_at(deadline, turns.changed()).await;
+        }
     }
 
-    /// Fails if the search has not reached the height that `goal` gives in time.
-    async fn search_to(
-        &self,
-        goal: impl FnOnce(&mut Wallet, &dyn Ledger) -> Result<Option<u32>, Error> + Send + 'static,
-        patience: Duration,
-    ) -> Result<(), Error> {
+    async fn await_search(&self, goal: fn(&Wallet) -> Option<u32>, patience: Duration) {
         let scanned = self.0.scanned.clone();
         let goal = self.serve(move |wallet, ledger| {
             // A reorganisation may just have set the search back.
             scanned.send_replace(wallet.scanned());
-            goal(wallet, ledger)
+            Ok(goal(wallet).filter(|_| ledger.is_synced()))
         });
-        let Some(goal) = goal.await? else { return Ok(()) };
+        let Ok(Some(goal)) = goal.await else { return };
         let mut scanned = self.0.scanned.subscribe();
-        let is_there = timeout(patience, scanned.wait_for(|&height| height >= goal)).await.is_ok();
-        if is_there { Ok(()) } else { Err(Error::Rescanning(*scanned.borrow())) }
+        let _ = timeout(patience, scanned.wait_for(|&height| height >= goal)).await.is_ok();
     }
 
     /// Reads the history. That needs no ledger and no write, and so works even if the one proves

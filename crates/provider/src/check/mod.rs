@@ -94,13 +94,15 @@ pub fn check(
     findings.0
 }
 
-/// Each of these needs an argument, so with none a full node that allows the call only complains.
+/// Without arguments none of these changes anything, and a full node that allows one at most complains.
 fn check_calls(findings: &mut Findings, base: &BaseNode) {
     for method in [
         "estimatesmartfee",
         "getblock",
         "getblockhash",
         "getblockheader",
+        "getrawmempool",
+        "getrawtransaction",
         "gettxout",
         "sendrawtransaction",
         "submitblock",

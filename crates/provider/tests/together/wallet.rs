@@ -204,6 +204,32 @@ fn an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_se
 }
 
 #[test]
+fn an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
+    let backup = payer.get("/backup")["backup"].take();
+    let rent = json!({ "to": payer.addresses().coin_address, "amount": "9000" });
+    // The second spends an output of the first.
+    let orders = ["march", "april"].map(|key| {
+        let txid = payer.post("/send", Some(key), rent.clone()).1["txid"].take();
+        eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
+        (key, txid)
+    });
+    drop(payer);
+
+    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
+    copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
+    copy.expect(|balance| balance.coin.spendable == COIN.into());
+    for (key, txid) in orders {
+        let (status, reply) = copy.post("/send", Some(key), rent.clone());
+        assert_eq!((status, &reply["code"]), (409, &json!("key_used_elsewhere")), "{reply}");
+        assert!(reply["message"].as_str().unwrap().contains(txid.as_str().unwrap()), "{reply}");
+    }
+    assert_eq!(copy.post("/send", Some("may"), rent).0, 200);
+}
+
+#[test]
 fn every_method_of_every_wallet_route_needs_the_token() {
     let bench = Bench::new(1);
     let _provider = bench.provider(0);

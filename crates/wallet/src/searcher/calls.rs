@@ -34,6 +34,8 @@ pub(super) enum Purpose {
     Probe,
     /// Of an orphan, from this block down.
     Ancestors(Txid, BlockId),
+    /// Of the mempool.
+    Tags,
 }
 
 struct Call {

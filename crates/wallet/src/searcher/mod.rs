@@ -7,6 +7,7 @@
 mod calls;
 mod excerpts;
 mod filters;
+mod mempool;
 mod pages;
 mod pool;
 mod traces;
@@ -19,6 +20,7 @@ use kestrel_chain::BlockId;
 use self::calls::{Calls, Purpose};
 use self::excerpts::Excerpts;
 use self::filters::{FilterSearch, Filters};
+use self::mempool::Mempool;
 use self::pages::Pages;
 use self::pool::Pool;
 use self::traces::Traces;
@@ -100,6 +102,7 @@ struct Lane {
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
     probe: (Duration, u32),
     traces: Traces,
+    mempool: Mempool,
 }
 
 /// Why a lane starts again.
@@ -172,6 +175,9 @@ impl Searcher {
                 break;
             }
             before = after;
+        }
+        if let Some(time) = wallet.conclude_survey(ledger, &witnesses, now) {
+            self.shared.calls.wake_at(time);
         }
         wallet.fee_rates.retain(|provider, _| witnesses.contains(provider));
         self.wake_when_a_witness_lapses(wallet, situation);
@@ -306,7 +312,10 @@ impl Lane {
                 (Purpose::Ancestors(txid, block), Some(Answer::Ancestors { shown, next })) => {
                     self.traces.take((txid, block), (&shown, next), context)
                 }
-                (Purpose::Probe | Purpose::Ancestors(..), _) => {}
+                (Purpose::Tags, Some(Answer::Tags { tip, tags })) => {
+                    context.wallet.survey.note(context.provider, tip, tags)
+                }
+                (Purpose::Probe | Purpose::Ancestors(..) | Purpose::Tags, _) => {}
                 (Purpose::Filters(call), answer) => self.filters.take(call, answer, context)?,
                 (Purpose::Pages(call), answer) => self.pages.take(call, answer, context)?,
             }
@@ -316,6 +325,7 @@ impl Lane {
             context.estimated(listed.fee_rate);
         }
         self.probe(context);
+        self.mempool.ask(context);
         // While it holds the figures back it is asked all the same: only its ledger may be behind.
         if listed.is_exhausted(context.wallet) && self.has_lapsed(context.situation.now) {
             return Ok(());
@@ -365,7 +375,8 @@ impl Lane {
     fn set_back(&mut self, setback: Setback, context: &mut Context) {
         let (provider, now) = (context.provider, context.situation.now);
         (self.pages, self.filters) = Default::default();
-        context.shared.calls.retain(|asker, _| *asker != provider);
+        let is_kept = |asker: &_, it: &_| *asker != provider || matches!(it, &Purpose::Tags);
+        context.shared.calls.retain(is_kept);
         context.shared.pool.drop_unverified(&provider);
         self.setbacks = self.setbacks.saturating_add(1);
         // A call may fail only because the catch-up fills the line, and that must cost no provider its say.

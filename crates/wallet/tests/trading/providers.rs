@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bitcoin::BlockHash;
+use bitcoin::{BlockHash, OutPoint};
 use kestrel_chain::BlockId;
 use kestrel_wallet::filter::{self, Indexed};
+use kestrel_wallet::lookup::Fingerprint;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{self, Recipient, Searcher, Situation};
-use kestrel_wallet::{Annex, Archive, Ledger, Wallet};
+use kestrel_wallet::{Annex, Archive, Ledger, Tagged, Wallet};
 
 use crate::world::{Shown, World};
 
@@ -25,6 +26,16 @@ impl Archive for World {
 
     fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
         Some(&self.blocks.get(&block)?.indexed)
+    }
+
+    fn tagged(&self) -> Vec<(Fingerprint, Tagged)> {
+        let pending = self.sent.iter().filter_map(|tx| self.base.pending(&tx.compute_txid()));
+        let pending = pending.flat_map(|tx| Tagged::inputs(tx.compute_txid(), tx));
+        let script = |from: OutPoint| match self.base.pending(&from.txid) {
+            Some(parent) => parent.output[from.vout as usize].script_pubkey.clone(),
+            None => self.base.utxo(&from, false).unwrap().output.script_pubkey,
+        };
+        pending.filter_map(|it| Some((Tagged::owner(&script(it.from))?, it))).collect()
     }
 }
 
@@ -76,12 +87,13 @@ impl Provider {
         Self::new(move |world, query| world.answer(query).map(|mut it| (alter(&mut it), it).1))
     }
 
-    /// It says that no block holds anything.
+    /// It says that neither a block nor its mempool holds anything.
     pub fn hiding() -> Self {
         Self::altering(|answer| match answer {
             Answer::Listing { listing, .. } => listing.hits.clear(),
             Answer::Hashes { hashes, .. } => hashes.fill(filter::hash(&[0])),
             Answer::Filters(filters) => filters.fill(vec![0]),
+            Answer::Tags { tags, .. } => tags.clear(),
             _ => {}
         })
     }

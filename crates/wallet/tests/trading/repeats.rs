@@ -1,8 +1,13 @@
 //! Orders that are repeated with their keys, by a copy of the wallet whose file lacks those.
 
-use kestrel_wallet::api::{Holding, State};
-use kestrel_wallet::{Action, Error, FeeLimit, Ledger, Order};
+use std::time::Duration;
 
+use bitcoin::Sequence;
+use kestrel_wallet::api::{Holding, State};
+use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::{Action, Archive, Error, FeeLimit, Ledger, Order, Tagged};
+
+use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::steps::{quoted, stranger, wait};
 use crate::trader::{COIN, Trader, market, sell, send};
 use crate::world::World;
@@ -117,7 +122,7 @@ fn only_a_new_key_of_a_plain_order_waits_for_the_search_of_the_newest_block() {
 }
 
 #[test]
-fn a_repeat_that_takes_the_coin_of_its_unmined_order_pays_once() {
+fn a_repeat_that_takes_the_coin_of_its_unseen_order_pays_once() {
     let ((mut world, mut payer, _), (to, payee)) = (market(), stranger(1));
     let older = payer.folder();
     payer.place(&mut world, keyed("rent", send(&to, 9_000)));
@@ -129,18 +134,175 @@ fn a_repeat_that_takes_the_coin_of_its_unmined_order_pays_once() {
     assert_eq!((payer.state(id), world.payments_to(&payee)), (State::Confirmed, 1));
 }
 
+/// Checks a key as a node does before an order, and gives the outcome and the seconds that it took.
+fn check(
+    world: &World,
+    line: &mut Line,
+    trader: &mut Trader,
+    order: &Order,
+) -> (Result<(), Error>, u64) {
+    let (shown, key, began) = (world.shown(), order.key.as_deref().unwrap(), line.now);
+    trader.observe(world, &shown);
+    loop {
+        let (now, wallet) = (line.now, &mut trader.wallet);
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(now));
+        line.run((world, &shown), wallet, ROUND_TRIP, |_| {});
+        let height = wallet.height_to_check_key(&shown, key, Some(&order.action));
+        let checked = height.and_then(|height| wallet.check_key(key, height.unwrap()));
+        let waited = (line.now - began).as_secs();
+        if !matches!(checked, Err(Error::Rescanning(_))) || waited >= 300 {
+            return (checked, waited);
+        }
+    }
+}
+
+/// Two quick liars, and an honest provider whose every answer takes `seconds`.
+fn outnumbered(seconds: u64) -> Line {
+    let honest = Provider { delay: Duration::from_secs(seconds), ..Provider::honest() };
+    Line::to([Provider::hiding(), Provider::hiding(), honest])
+}
+
+#[track_caller]
+fn assert_used((checked, _): (Result<(), Error>, u64)) {
+    assert!(matches!(checked, Err(Error::KeyUsedElsewhere(_))), "{checked:?}");
+}
+
 #[test]
-#[should_panic(expected = "open bug put-back-folder-forgets-an-unmined-order")]
 fn a_key_holds_though_its_order_is_not_yet_mined() {
     let ((mut world, mut payer, _), (to, payee)) = (market(), stranger(1));
-    let older = payer.folder();
-    payer.place(&mut world, keyed("rent", send(&to, 9_000)));
+    let (older, rent) = (payer.folder(), keyed("rent", send(&to, 9_000)));
+    let first = payer.place(&mut world, rent.clone()).txid.unwrap();
     // The repeat prefers this smaller coin.
     let paid = world.pay(&payer.wallet.receive(false).coin_script, COIN / 2, 0).txid;
     world.mine_only(Vec::from_iter(world.transaction(paid).cloned()));
     payer.put_back(&world, &older);
     payer.sync(&mut world);
-    let _ = payer.order(&mut world, keyed("rent", send(&to, 9_000)));
+    let refusal = Error::KeyUsedElsewhere(format!("transaction {first}"));
+    assert_eq!(check(&world, &mut outnumbered(2), &mut payer, &rent).0, Err(refusal.clone()));
+    assert_eq!(payer.order(&mut world, rent), Err(refusal));
     world.mine(1);
-    assert_eq!(world.payments_to(&payee), 1, "open bug put-back-folder-forgets-an-unmined-order");
+    assert_eq!(world.payments_to(&payee), 1);
+}
+
+#[test]
+fn a_key_holds_though_its_order_spends_the_change_of_other_unmined_ones() {
+    let (mut world, mut payer, mut other) = market();
+    let (backup, to) = (payer.backed_up(&world), other.wallet.receive(false));
+    let orders =
+        [keyed("coin", send(&to.coin_address, 9_000)), keyed("tokens", send(&to.token_address, 5))];
+    for order in &orders {
+        payer.place(&mut world, order.action.clone());
+        payer.place(&mut world, order.clone());
+    }
+    for mut copy in [backup, payer.restored(&mut world, 0)] {
+        // A restart makes it forget neither that it is a copy, nor to ask again.
+        for _ in 0..2 {
+            copy.save();
+            copy.restart(&world);
+            let mut line = outnumbered(15);
+            orders.iter().for_each(|order| assert_used(check(&world, &mut line, &mut copy, order)));
+            let next = keyed("next", orders[0].action.clone());
+            assert_eq!(check(&world, &mut line, &mut copy, &next).0, Ok(()));
+        }
+    }
+}
+
+#[test]
+fn a_key_holds_though_most_providers_hide_its_mined_payment() {
+    let (mut world, mut payer, _) = market();
+    let (backup, image) = (payer.backed_up(&world), payer.copied(&world));
+    let rent = keyed("rent", send(&stranger(1).0, 9_000));
+    payer.place(&mut world, rent.clone());
+    world.mine(1);
+    for (mut copy, seconds) in [(backup, 10), (image, 1)] {
+        assert_used(check(&world, &mut outnumbered(seconds), &mut copy, &rent));
+    }
+}
+
+#[test]
+fn a_copy_takes_no_new_key_while_no_provider_has_some_of_its_blocks() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, rent) = (payer.backed_up(&world), keyed("rent", send(&stranger(1).0, 9_000)));
+    payer.place(&mut world, rent.clone());
+    world.mine(40);
+    let mut pruned = Line::to([Provider::pruned(world.base.tip().height() - 5)]);
+    let (checked, _) = check(&world, &mut pruned, &mut copy, &rent);
+    assert!(
+        matches!(&checked, Err(Error::WrongState(why)) if why.contains("pruned")),
+        "{checked:?}"
+    );
+    copy.sync(&mut world);
+    assert_used(check(&world, &mut Line::to([Provider::honest()]), &mut copy, &rent));
+}
+
+#[test]
+fn a_liar_holds_up_only_the_first_new_key_and_only_for_a_while() {
+    let (mut world, mut payer, _) = market();
+    let paid = world.pay(&payer.wallet.receive(false).coin_script, COIN, 0);
+    let liars: [&dyn Fn() -> Provider; 4] = [
+        &|| Provider::new(|_, _| None),
+        &|| Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Tags(_)))),
+        &|| {
+            Provider::altering(|it| {
+                if let Answer::Tags { tip, .. } = it {
+                    tip.height += 1
+                }
+            })
+        },
+        &|| {
+            let guess = move |n: u32| Tagged {
+                txid: paid.txid,
+                from: paid,
+                sequence: Sequence(1 << 31 | n),
+            };
+            Provider::altering(move |it| {
+                if let Answer::Tags { tags, .. } = it {
+                    tags.extend((0..5_000).map(guess));
+                }
+            })
+        },
+    ];
+    for liar in liars {
+        for (mut copy, most) in [(payer.backed_up(&world), 46), (payer.copied(&world), 6)] {
+            let mut line = Line::to([liar(), Provider::honest()]);
+            for (key, most) in [("first", most), ("second", 0)] {
+                let order = keyed(key, send(&stranger(1).0, 9_000));
+                let (checked, waited) = check(&world, &mut line, &mut copy, &order);
+                assert!(checked.is_ok() && waited <= most, "{checked:?} after {waited} s");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_copy_takes_no_new_key_until_some_provider_shows_its_mempool() {
+    let (world, payer, _) = market();
+    let (mut copy, rent) = (payer.backed_up(&world), keyed("rent", send(&stranger(1).0, 9_000)));
+    let mute =
+        Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Tags(_))));
+    let mut line = Line::to([mute]);
+    assert!(matches!(check(&world, &mut line, &mut copy, &rent).0, Err(Error::Rescanning(_))));
+    line.providers[0] = Provider::honest();
+    assert!(matches!(check(&world, &mut line, &mut copy, &rent), (Ok(()), ..=5)));
+}
+
+#[test]
+#[should_panic(expected = "open bug put-back-folder-forgets-a-quotes-key")]
+fn a_key_holds_once_its_quote_has_a_fill() {
+    let (mut world, mut maker, mut taker) = market();
+    let older = (maker.copied(&world), maker.backed_up(&world));
+    let ((quote, ask), shown) = (quoted(&world, &mut maker), world.shown());
+    maker.wallet.remember(Some("k"), &(), quote);
+    let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let (_, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
+    maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
+    maker.flush(&mut world);
+    for copy in older_copies(&mut world, older) {
+        let recalled = copy.wallet.recall(Some("k"), &());
+        assert_eq!(
+            recalled,
+            Err(used_for_newest(&copy)),
+            "open bug put-back-folder-forgets-a-quotes-key"
+        );
+    }
 }
