@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 293 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 294 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -285,6 +285,7 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 293 fix
 | restored-copy-misses-own-rows | fixed | [restored-copy-misses-own-rows.md](bugs/restored-copy-misses-own-rows.md) | `crates/market/tests/market/trading/faults.rs::a_restored_wallet_knows_its_bid_on_any_of_its_coins` |
 | restored-offer-stays-cancelling | fixed | [restored-offer-stays-cancelling.md](bugs/restored-offer-stays-cancelling.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_restored_wallet_makes_again_the_cancellation_that_a_fork_has_dropped` |
 | restored-reattach-reads-as-offer | fixed | [restored-reattach-reads-as-offer.md](bugs/restored-reattach-reads-as-offer.md) | `crates/wallet/tests/trading/guesses.rs::a_reattached_lot_is_not_restored_as_an_open_offer` |
+| revived-swap-is-silent-beside-a-lost-rival | fixed | [revived-swap-is-silent-beside-a-lost-rival.md](bugs/revived-swap-is-silent-beside-a-lost-rival.md) | `crates/wallet/tests/trading/random.rs::a_swap_that_a_fork_has_revived_says_so_if_providers_lack_its_rival` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |
 | roster-change-leaves-one-voter | fixed | [roster-change-leaves-one-voter.md](bugs/roster-change-leaves-one-voter.md) | `crates/provider/tests/together/roster.rs::no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_roster` |
 | run-proofs-false-keeps-proofs | fixed | [run-proofs-false-keeps-proofs.md](bugs/run-proofs-false-keeps-proofs.md) | `crates/protocol/tests/rules/disputes.rs::a_node_that_restarts_with_proofs_off_goes_back_below_those_that_it_took` |

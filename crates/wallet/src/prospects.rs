@@ -115,11 +115,12 @@ impl Wallet {
         ancestry(&self.graph, [txid]).iter().any(|txid| self.is_superseded(&self.graph.txs[txid]))
     }
 
-    /// The same, if that word is a transaction which providers do not refuse.
+    /// The same, if that word is a transaction which providers neither refuse nor lack.
     pub(crate) fn is_raced(&self, txid: Txid) -> bool {
+        let is_running = |it| !self.is_refused(it) && !self.is_missing(txid_of(&self.graph, it));
         ancestry(&self.graph, [txid]).iter().map(|txid| &self.graph.txs[txid]).any(|known| {
             self.is_superseded(known)
-                && self.contenders(known).any(|it| it.stamp > known.stamp && !self.is_refused(it))
+                && self.contenders(known).any(|it| it.stamp > known.stamp && is_running(it))
         })
     }
 

@@ -490,6 +490,17 @@ fn a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens()
     trade_beside_a_copy(&[HONEST], steps);
 }
 
+#[test]
+fn a_swap_that_a_fork_has_revived_says_so_if_providers_lack_its_rival() {
+    use Move::*;
+    let paid = [(SendCoin, 0, 1), (SendTokens, 0, 1), (Deposit, 1, 3), (SendTokens, 0, 1)];
+    let bumped = [(SendTokens, 0, 1), (Bump, 0, 1), (SendTokens, 0, 1), (SendTokens, 0, 1)];
+    let lost = [(Mine, 0, 1), (Stall, 1, 33), (Sell, 0, 1), (Swap(Side::Sell), 1, 222)];
+    let built = [(Mine, 0, 24), (Bump, 0, 1), (Swap(Side::Sell), 2, 95), (Reorganise, 2, 236)];
+    let moves = [&paid[..], &bumped, &lost, &built, &[(Cancel, 2, 292), (Sync, 1, 17)]].concat();
+    trade_beside_a_copy(&[HONEST], moves.into_iter().map(|it| (it, (Fate::Replay, 0))));
+}
+
 proptest! {
     #![proptest_config(config())]
 
