@@ -153,8 +153,14 @@ impl Trader<'_> {
     pub fn lose_power(&mut self) {
         let disk = self.disk.fork();
         disk.lose_power(1);
-        self.node.take().unwrap().stop().unwrap();
+        let node = self.node.take().unwrap();
+        node.handle().stop();
+        node.wait().unwrap();
         self.disk = disk;
+    }
+
+    pub fn stop(&mut self) {
+        self.node.take().unwrap().stop().unwrap();
     }
 
     pub fn folder(&self) -> PathBuf {

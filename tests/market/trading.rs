@@ -142,6 +142,25 @@ fn a_wallet_that_is_locked_during_a_swap_first_completes_it() {
 }
 
 #[test]
+fn a_node_that_is_stopped_during_a_swap_first_completes_it() {
+    let floor = Floor::new();
+    let [mut maker, taker] = floor.traders(["maker", "taker"]);
+    maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
+    taker.expect_book(&[(400, 400_000)], &[]);
+    let hearing = maker.hearing.clone();
+    hearing.store(1, Ordering::SeqCst);
+    std::thread::scope(|scope| {
+        let purchase = scope.spawn(|| taker.run::<Traded>("buy 30 --for 0.0003 --yes"));
+        eventually(|| taker.get::<Activity>("/v1/wallet/history/2"));
+        scope.spawn(|| maker.stop());
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        hearing.store(CATCH_UP, Ordering::SeqCst);
+        floor.bench.mine(Order::extend(1, LOAD));
+        assert_eq!(purchase.join().unwrap().undecided.0, 0);
+    });
+}
+
+#[test]
 fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
     let floor = Floor::new();
     let [maker, mut taker] = floor.traders(["maker", "taker"]);

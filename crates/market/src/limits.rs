@@ -119,8 +119,8 @@ pub(crate) const CALLS_AT_MAKER: usize = 12;
 pub const MAKER_TIMEOUT: Duration = ms(6_000);
 /// Further calls that may wait at the host, and calls that may wait to be read at the maker.
 pub(crate) const WAITING_CALLS: usize = 128;
-/// A maker opens its connections to the providers at most this often.
-pub(crate) const CONNECT_GAP: Duration = ms(1_000);
+/// How long a maker goes by its last test of whether providers answer.
+pub(crate) const PROBE_GAP: Duration = ms(1_000);
 /// Replies that a maker keeps for the copies of a request that its other hosts bring.
 pub(crate) const REMEMBERED_REPLIES: usize = 256;
 
@@ -178,6 +178,8 @@ pub(crate) const MAX_DISPLACED: usize = 3;
 pub(crate) const SETTLE_TIME: Duration = ms(5_000);
 /// A swap is over this long after its share was given. A wallet gives none this close to its lock.
 pub const SWAP_TIME: Duration = FIRM_FOR.saturating_add(SETTLE_TIME);
+/// A stopping node gives its last signed swap this long to reach the taker and the providers.
+pub(crate) const SEND_TIME: Duration = ms(2_000);
 /// How long a share is kept from other takers without a hold, and when its bond is checked for one.
 pub const COURTESY_FOR: Duration = ms(2_500);
 pub const BOND_CHECK_AFTER: Duration = ms(1_000);

@@ -116,8 +116,13 @@ impl Maker {
         self.firms.retain(|firm| now < firm.until);
         let open = self.firms.iter().filter(|firm| firm.is_held() || firm.is_young(now));
         wallet.set_promised(open.flat_map(|firm| firm.share.outpoints()).collect());
+        wallet.set_bound_until(self.all_over_at());
+    }
+
+    /// When the last of the firms that can still be completed lapses.
+    pub fn all_over_at(&self) -> Duration {
         let open = self.firms.iter().filter(|firm| firm.standing != Standing::Void);
-        wallet.set_bound_until(open.map(|firm| firm.until).max().unwrap_or_default());
+        open.map(|firm| firm.until).max().unwrap_or_default()
     }
 
     pub fn forget_firms(&mut self) {

@@ -15,7 +15,7 @@ use crate::setup::Task;
 use crate::view::Board;
 use crate::{Config, Error, Gateway, Handle, Hooks, Market, Setup, api, net, platform, services};
 
-/// A running node. Dropping it stops it.
+/// A running node. Dropping it stops it at once, as [`Handle::stop`] does.
 pub struct Node {
     handle: Handle,
     market: Market,
@@ -130,9 +130,9 @@ impl Node {
         self.listen
     }
 
-    /// Stops the node at Ctrl-C or SIGTERM. Handling signals is the program's choice, not the library's.
+    /// Does as [`Node::stop`] at Ctrl-C or SIGTERM. Handling signals is the program's choice, not the library's.
     pub fn stop_on_signal(self) -> Self {
-        let handle = self.handle.clone();
+        let market = self.market.clone();
         let interrupted = {
             let _runtime = self.services.enter();
             platform::interrupted()
@@ -143,7 +143,7 @@ impl Node {
         self.services.spawn(async move {
             interrupted.await;
             tracing::info!("stopping");
-            handle.stop();
+            market.wind_down().await;
         });
         self
     }
@@ -153,8 +153,9 @@ impl Node {
         self.join()
     }
 
+    /// Stops the node. It first completes the swaps that takers have begun with its quotes, for 15 s at most.
     pub fn stop(self) -> Result<(), Error> {
-        self.handle.stop();
+        self.services.spawn(self.market.clone().wind_down());
         self.wait()
     }
 

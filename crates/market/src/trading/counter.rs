@@ -11,11 +11,11 @@ use kestrel_protocol::{Origin, Shares};
 use rand::Rng;
 
 use super::revisions::Revisions;
-use super::unspent::{UnspentCheck, Verdict, connect};
+use super::unspent::{Probe, UnspentCheck, Verdict};
 use super::{Effect, Turn};
 use crate::channel::{Exchange, Key};
 use crate::host::enqueue;
-use crate::limits::{CONNECT_GAP, REMEMBERED_REPLIES, REQUEST_INTERVAL, STAMP_WAIT};
+use crate::limits::{REMEMBERED_REPLIES, REQUEST_INTERVAL, SEND_TIME, STAMP_WAIT};
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::{Maker, Settlement, Step};
 
@@ -25,13 +25,19 @@ pub(super) struct Counter {
     /// Requests that have not been read. Hosts take turns.
     waiting: Shares<(u64, Vec<u8>)>,
     refused: Vec<u64>,
-    /// The maker's rate of requests and the providers' time-out bound these.
+    /// Requests for a share. A taker must not sign for one while the maker could get no verdict on its coins.
+    probing: Vec<(Inquiry, Request)>,
+    probe: Probe,
+    /// The maker's rate of requests and the providers' time-out bound these, and `probing`.
     checking: Vec<(Inquiry, Box<Settlement>, UnspentCheck)>,
     /// The firms whose bonds providers have been asked about.
     bonds: Vec<(Ticket, UnspentCheck)>,
     /// The callers who wait for the firms of ended quotes, since when, and the revision then.
     draining: Vec<(u64, Option<(Duration, u64)>)>,
-    next_connect: Duration,
+    /// Once the node is stopping, the callers who wait for all firms.
+    closing: Option<Vec<u64>>,
+    /// Until then a signed swap may still be on its way out.
+    sending_until: Duration,
     /// The hashes of the latest requests with their sealed replies, oldest first.
     replies: VecDeque<(blake3::Hash, Option<Vec<u8>>)>,
 }
@@ -56,7 +62,10 @@ impl Counter {
             bonds,
             replies,
             draining,
-            next_connect: Duration::ZERO,
+            probing: Vec::new(),
+            probe: Probe::default(),
+            closing: None,
+            sending_until: Duration::ZERO,
         }
     }
 
@@ -72,6 +81,10 @@ impl Counter {
         self.draining.push((waiter, None));
     }
 
+    pub fn close(&mut self, waiter: u64) {
+        self.closing.get_or_insert_default().push(waiter);
+    }
+
     pub fn poll(&mut self, turn: &mut Turn, revisions: &Revisions) {
         self.maker.expire(turn.wallet, turn.situation.now.elapsed);
         self.answer_requests(turn);
@@ -84,6 +97,12 @@ impl Counter {
                 && (revisions.is_kept(turn, revision) || turn.has_reached(since + STAMP_WAIT));
             is_over.then(|| turn.emit(Effect::Drained { waiter: *waiter })).is_none()
         });
+        if let Some(waiters) = &mut self.closing
+            && turn.has_reached(self.maker.all_over_at())
+            && turn.has_reached(self.sending_until)
+        {
+            waiters.drain(..).for_each(|waiter| turn.emit(Effect::Drained { waiter }));
+        }
     }
 
     fn check_bonds(&mut self, turn: &mut Turn) {
@@ -102,7 +121,9 @@ impl Counter {
         self.refused.drain(..).for_each(|caller| turn.emit(Effect::Reply { caller, body: None }));
         while let Some((key, hash)) = self.next_waiting() {
             let known = self.replies.iter().find(|(its, _)| *its == hash);
-            let open = self.checking.iter_mut().find(|(inquiry, ..)| inquiry.hash == hash);
+            let (probing, checking) = (self.probing.iter_mut(), self.checking.iter_mut());
+            let mut open = probing.map(|it| &mut it.0).chain(checking.map(|it| &mut it.0));
+            let open = open.find(|inquiry| inquiry.hash == hash);
             if known.is_none() && open.is_none() && !self.maker.admit(turn.now()) {
                 turn.has_reached(turn.now() + REQUEST_INTERVAL);
                 break;
@@ -110,10 +131,11 @@ impl Counter {
             let (caller, sealed) = self.waiting.serve(key).expect("it was just found");
             match (known, open) {
                 (Some((_, body)), _) => turn.emit(Effect::Reply { caller, body: body.clone() }),
-                (_, Some((inquiry, ..))) => inquiry.callers.push(caller),
+                (_, Some(inquiry)) => inquiry.callers.push(caller),
                 _ => self.read(turn, caller, hash, &sealed),
             }
         }
+        self.give_shares(turn);
         for (inquiry, settlement, mut check) in std::mem::take(&mut self.checking) {
             let Poll::Ready(verdict) = check.poll(turn) else {
                 self.checking.push((inquiry, settlement, check));
@@ -124,6 +146,9 @@ impl Counter {
                 Verdict::Unknown => Reply::Refused(Refusal::Wait),
                 _ => self.maker.settle(turn.wallet, turn.ledger, now, *settlement, exist),
             };
+            if matches!(reply, Reply::Signed(_)) {
+                self.sending_until = turn.now() + SEND_TIME;
+            }
             self.reply(turn, inquiry, &reply);
         }
     }
@@ -137,18 +162,34 @@ impl Counter {
             return turn.emit(Effect::Reply { caller, body: None });
         };
         let inquiry = Inquiry { hash, exchange, callers: vec![caller] };
-        if matches!(request, Request::Share { .. }) && turn.is_about_to_lock() {
-            return self.reply(turn, inquiry, &Reply::Refused(Refusal::Gone));
+        match request {
+            Request::Share { .. } => self.probing.push((inquiry, request)),
+            Request::Settle { .. } => self.answer(turn, inquiry, request),
         }
-        match self.maker.answer(turn.wallet, turn.ledger, turn.situation.now, request) {
-            Step::Reply(reply) => {
-                self.reply(turn, inquiry, &reply);
-                // The taker's coins will have to be checked when it settles.
-                if matches!(reply, Reply::Firm(_)) && self.next_connect <= turn.now() {
-                    self.next_connect = turn.now() + CONNECT_GAP;
-                    connect(turn);
-                }
+    }
+
+    fn give_shares(&mut self, turn: &mut Turn) {
+        if self.probing.is_empty() {
+            return;
+        }
+        let refusal = if self.closing.is_some() || turn.is_about_to_lock() {
+            self.probe = Probe::default();
+            Some(Refusal::Gone)
+        } else {
+            let Poll::Ready(has_answer) = self.probe.poll(turn) else { return };
+            (!has_answer).then_some(Refusal::Wait)
+        };
+        for (inquiry, request) in std::mem::take(&mut self.probing) {
+            match refusal {
+                Some(refusal) => self.reply(turn, inquiry, &Reply::Refused(refusal)),
+                None => self.answer(turn, inquiry, request),
             }
+        }
+    }
+
+    fn answer(&mut self, turn: &mut Turn, inquiry: Inquiry, request: Request) {
+        match self.maker.answer(turn.wallet, turn.ledger, turn.situation.now, request) {
+            Step::Reply(reply) => self.reply(turn, inquiry, &reply),
             Step::Settle(settlement) => {
                 let check = UnspentCheck::begin(turn, settlement.inputs.clone());
                 self.checking.push((inquiry, settlement, check));
@@ -174,10 +215,14 @@ impl Counter {
         self.bonds.clear();
         self.maker.forget_firms();
         let waiting = std::mem::take(&mut self.waiting);
+        self.probe = Probe::default();
+        let probing = self.probing.drain(..).flat_map(|(inquiry, _)| inquiry.callers);
         let checking = self.checking.drain(..).flat_map(|(inquiry, ..)| inquiry.callers);
         let waiting = waiting.values().map(|(caller, _)| *caller);
-        let callers = waiting.chain(checking).chain(self.refused.drain(..));
-        let drained = self.draining.drain(..).map(|(waiter, _)| Effect::Drained { waiter });
+        let callers = waiting.chain(probing).chain(checking).chain(self.refused.drain(..));
+        let closing = self.closing.iter_mut().flat_map(std::mem::take);
+        let waiters = self.draining.drain(..).map(|(waiter, _)| waiter).chain(closing);
+        let drained = waiters.map(|waiter| Effect::Drained { waiter });
         callers.map(|caller| Effect::Reply { caller, body: None }).chain(drained).collect()
     }
 }

@@ -74,7 +74,7 @@ pub enum Effect {
     WantHost,
     /// An [order](Trading::order) is over.
     Traded { order: u64, result: Result<Box<Traded>, OrderError> },
-    /// A [wait](Trading::drain) is over.
+    /// The wait of a [drain](Trading::drain) or a [close](Trading::close) is over.
     Drained { waiter: u64 },
     /// For the log: an item was cancelled unasked, or could not be yet.
     Cancelled { id: u64, why: &'static str, result: Result<(), Error> },
@@ -127,6 +127,13 @@ impl Trading {
     pub fn drain(&mut self, waiter: u64) {
         self.agenda.wake_now();
         self.counter.drain(waiter);
+    }
+
+    /// Gives no further share, and starts a wait until the swaps under way are over. Call it before
+    /// the node stops, since a taker whose signed swap gets no reply must pay to cancel it.
+    pub fn close(&mut self, waiter: u64) {
+        self.agenda.wake_now();
+        self.counter.close(waiter);
     }
 
     pub fn answered(&mut self, call: u64, body: Option<Vec<u8>>) {

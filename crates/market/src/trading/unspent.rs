@@ -8,12 +8,13 @@
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use bitcoin::{OutPoint, TxOut};
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, TxOut, Txid};
 use kestrel_protocol::{Callee, Service};
 use kestrel_wallet::query::{self, Answer, Query};
 
 use super::Turn;
-use crate::limits::{RIVAL_PAUSE, UNSPENT_DOUBT, UNSPENT_TIMEOUT};
+use crate::limits::{PROBE_GAP, RIVAL_PAUSE, UNSPENT_DOUBT, UNSPENT_TIMEOUT};
 
 /// What providers say of some outputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +105,33 @@ impl SpendWatch {
             (self.check, self.next) = (None, self.deadline.min(turn.now() + RIVAL_PAUSE));
         }
         Poll::Pending
+    }
+}
+
+/// Tests whether any provider would give a verdict now, which also opens the connections for one.
+#[derive(Default)]
+pub(super) struct Probe {
+    check: Option<UnspentCheck>,
+    has_answer: bool,
+    /// Until then `has_answer` stands, so that free requests cause few calls.
+    fresh_until: Duration,
+}
+
+impl Probe {
+    /// Once it is pending, poll it in every turn until it is ready.
+    pub fn poll(&mut self, turn: &mut Turn) -> Poll<bool> {
+        if turn.now() >= self.fresh_until {
+            // The coin is made up, so that no taker can have the question refused.
+            let coin = (OutPoint::new(Txid::all_zeros(), 0), TxOut::NULL);
+            let check = self.check.get_or_insert_with(|| UnspentCheck::begin(turn, vec![coin]));
+            let is_over = check.poll(turn).is_ready();
+            self.has_answer = check.assents + check.denials > 0;
+            if !is_over && !self.has_answer {
+                return Poll::Pending;
+            }
+            (self.check, self.fresh_until) = (None, turn.now() + PROBE_GAP);
+        }
+        Poll::Ready(self.has_answer)
     }
 }
 

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_market::api::{Order, Traded};
+use kestrel_market::limits::SWAP_TIME;
 use kestrel_market::{Effect, OrderError, Situation, Trading};
 use kestrel_protocol::{Callee, PeerId, Service, Target};
 use kestrel_wallet::Side;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::under_way::Slot;
 use super::{Market, lock};
@@ -24,6 +25,7 @@ type Reply = (oneshot::Sender<Outcome>, Slot);
 pub(super) enum Input {
     Order { side: Side, order: Order, key: Option<String>, reply: Reply },
     Drain(oneshot::Sender<()>),
+    Close(oneshot::Sender<()>),
     Delivered(Call, Vec<u8>),
     Answered(u64, Option<Bytes>),
 }
@@ -48,6 +50,15 @@ impl Market {
         // A node that is stopping completes no more swaps either.
         let _ = self.0.trading.send(Input::Drain(reply));
         let _ = over.await;
+    }
+
+    /// Stops the node once the swaps that takers have begun with its quotes are over.
+    pub(crate) async fn wind_down(self) {
+        let (reply, over) = oneshot::channel();
+        let _ = self.0.trading.send(Input::Close(reply));
+        // A disk that hangs must not keep the node from stopping.
+        let _ = timeout(SWAP_TIME, over).await;
+        self.0.handle.stop();
     }
 }
 
@@ -124,6 +135,11 @@ impl Driver {
             Input::Drain(reply) => {
                 self.last_caller += 1;
                 trading.drain(self.last_caller);
+                self.waiters.insert(self.last_caller, reply);
+            }
+            Input::Close(reply) => {
+                self.last_caller += 1;
+                trading.close(self.last_caller);
                 self.waiters.insert(self.last_caller, reply);
             }
             Input::Answered(call, body) => trading.answered(call, body.map(Into::into)),

@@ -98,8 +98,12 @@ fn whatever_error_a_maker_causes_its_row_is_passed_over_and_hidden() {
 fn nobody_signs_for_coins_that_no_provider_vouches_for() {
     for index in [TAKER, MAKER] {
         let mut floor = Floor::new();
+        floor.nodes[TAKER].delay = seconds(1.0);
+        // The maker has given its share by then, and the taker has not asked about it.
+        assert_eq!(floor.buy(seconds(2.5)), None);
         floor.nodes[index].providers = vec![Habit::Silent];
-        let outcome = floor.order(purchase(100, 10_000));
+        floor.run(seconds(30.0));
+        let outcome = floor.results.pop().unwrap();
         assert_eq!((floor.has_signed(), outcome.is_ok()), (index == MAKER, index == MAKER));
         assert_eq!(floor.tokens(), [1_000, 1_000]);
         assert!(index == MAKER || floor.asks() == 1, "the maker is not at fault");
@@ -139,7 +143,7 @@ fn an_order_trades_no_more_than_its_preview_showed() {
 fn a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed() {
     let mut floor = Floor::new();
     floor.nodes[MAKER].delay = seconds(1.0);
-    assert_eq!(floor.buy(seconds(1.5)), None);
+    assert_eq!(floor.buy(seconds(2.5)), None);
     assert!(floor.has_signed());
     floor.nodes[MAKER].is_sending = true;
     floor.effects.clear();
@@ -622,13 +626,41 @@ fn a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended() {
 }
 
 #[test]
-#[should_panic(expected = "open bug K14")]
 fn a_prompt_taker_pays_nothing_if_the_makers_providers_give_no_verdict() {
     let mut floor = Floor::new();
     floor.nodes[MAKER].providers = vec![Habit::Silent];
     floor.buy(seconds(60.0));
     floor.mine();
-    assert_eq!(floor.outcome().1, 0, "open bug K14");
+    assert_eq!(floor.outcome().1, 0);
+}
+
+#[test]
+fn a_maker_trades_as_soon_as_one_of_its_providers_is_back() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].providers = vec![Habit::Silent; 3];
+    assert_eq!(floor.buy(seconds(5.0)), None);
+    assert!(!floor.has_signed());
+    floor.nodes[MAKER].providers[2] = Habit::Honest;
+    floor.run(seconds(2.0));
+    assert_eq!(state_of(&floor.results.pop().unwrap().unwrap()), State::Pending);
+}
+
+#[test]
+fn a_stopping_maker_completes_the_swap_under_way_and_begins_no_other() {
+    let mut floor = Floor::with(2, Posting::new(ASK, Tokens(100), 600));
+    floor.nodes[TAKER].delay = seconds(1.0);
+    assert_eq!(floor.buy(seconds(2.5)), None);
+    floor.nodes[MAKER].trading.close(1);
+    floor.nodes[TAKER + 1].trading.order(Side::Buy, purchase(100, 10_000), None);
+    floor.run(seconds(30.0));
+    floor.mine();
+    // The swap is signed at 4 s, and has 2 s to go out.
+    assert_eq!((floor.outcome(), floor.drained), ((1, 0), vec![seconds(6.0)]));
+
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].trading.close(1);
+    floor.run(Duration::ZERO);
+    assert_eq!(floor.drained, [Duration::ZERO]);
 }
 
 /// `journal/bugs/N25.md` has the argument that rests on this.
