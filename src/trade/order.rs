@@ -1,6 +1,7 @@
 //! What every command that signs shares: a preview, consent, and unlocking.
 
 use std::io::{IsTerminal, Write, stderr, stdin};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{bail, ensure};
 use kestrel_wallet::api::{Activity, Advice, Info, Lock, Options, Preview, Unlock};
@@ -12,6 +13,8 @@ use crate::cli::{ApiError, Client, Context, parse};
 
 /// Long enough for one order, if the command dies before it can lock the wallet again.
 const UNLOCK_S: u32 = 60;
+/// An order relies on no unlocking that ends sooner than this.
+const ORDER_TIME: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Consent {
@@ -102,8 +105,10 @@ pub fn show_placed<T: Serialize>(context: &Context, placed: &T, text: impl FnOnc
 /// Makes a call that signs. A locked wallet is unlocked for just that call.
 pub fn unlocked<T>(client: &Client, call: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
     // Another command may unlock the wallet meanwhile, and lock it again in the middle of this call.
-    let Info { locked, held, .. } = client.get("/v1/wallet", &[])?;
-    let unlocks_first = (locked && secret::is_passphrase_set()) || (held && secret::can_ask());
+    let Info { locked, held, locks_at, .. } = client.get("/v1/wallet", &[])?;
+    let is_soon = |at| UNIX_EPOCH + Duration::from_secs(at) < SystemTime::now() + ORDER_TIME;
+    let may_lock = held || locks_at.is_some_and(is_soon);
+    let unlocks_first = (locked && secret::is_passphrase_set()) || (may_lock && secret::can_ask());
     if !unlocks_first {
         match call() {
             Err(error) if is_refusal(&error, &Error::Locked) => {}

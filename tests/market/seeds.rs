@@ -176,3 +176,21 @@ fn a_command_ends_only_its_own_unlocking() {
     assert!(!trader.run::<Info>("wallet info").locked);
     assert!(trader.post::<Info>("/v1/wallet/lock", json!({ "holder": 1 })).locked);
 }
+
+#[test]
+fn a_command_does_not_lean_on_an_unlocking_that_is_about_to_end() {
+    let floor = Floor::new();
+    let trader = floor.newcomer("trader");
+    trader.post::<serde_json::Value>(
+        "/v1/wallet",
+        json!({"passphrase": "secret", "kdf_memory_mib": 8}),
+    );
+    let [trader] = floor.funded([trader]);
+    let send = format!("send {} 1 --yes", trader.run::<Addresses>("receive").token_address);
+    for (seconds, leans) in [(3_600, true), (20, false)] {
+        let unlock = json!({ "passphrase": "secret", "seconds": seconds });
+        trader.post::<Info>("/v1/wallet/unlock", unlock);
+        let sent = trader.command(&send).env("KESTREL_PASSPHRASE", "wrong").output().unwrap();
+        assert_eq!(sent.status.success(), leans, "{sent:?}");
+    }
+}

@@ -1,6 +1,7 @@
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use kestrel_basechain::Order;
 use kestrel_market::api::{Traded, Trades};
@@ -8,7 +9,7 @@ use kestrel_wallet::api::{Activity, Info, State};
 use serde_json::{Value, json};
 
 use crate::bench::{LOAD, eventually};
-use crate::floor::{CATCH_UP, COIN, Floor, TOKENS};
+use crate::floor::{CATCH_UP, COIN, Floor, TOKENS, Trader};
 use crate::programs::Running;
 
 #[test]
@@ -116,8 +117,8 @@ fn a_maker_that_falls_silent_after_the_takers_signature_gets_no_free_option() {
     );
 }
 
-#[test]
-fn a_wallet_that_is_locked_during_a_swap_first_completes_it() {
+/// A maker with a passphrase has given its share, and hears the signed swap only once `change` calls back.
+fn change_lock_during_a_swap(change: impl FnOnce(&Trader, &dyn Fn())) {
     let floor = Floor::new();
     let ([taker], maker) = (floor.traders(["taker"]), floor.newcomer("maker"));
     maker.post::<Value>("/v1/wallet", json!({"passphrase": "secret", "kdf_memory_mib": 8}));
@@ -125,19 +126,39 @@ fn a_wallet_that_is_locked_during_a_swap_first_completes_it() {
     maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
     taker.expect_book(&[(400, 400_000)], &[]);
     maker.hearing.store(1, Ordering::SeqCst);
-    let info = || maker.get::<Info>("/v1/wallet").unwrap();
-    let locks_at = info().locks_at.unwrap();
     std::thread::scope(|scope| {
         let purchase = scope.spawn(|| taker.run::<Traded>("buy 30 --for 0.0003 --yes"));
         eventually(|| taker.get::<Activity>("/v1/wallet/history/2"));
-        let lock = scope.spawn(|| maker.post::<Info>("/v1/wallet/lock", json!({})));
-        eventually(|| {
-            (info().locks_at < Some(locks_at - 60)).then_some(()).ok_or("it is open".into())
+        change(&maker, &|| {
+            maker.hearing.store(CATCH_UP, Ordering::SeqCst);
+            floor.bench.mine(Order::extend(1, LOAD));
         });
-        maker.hearing.store(CATCH_UP, Ordering::SeqCst);
-        floor.bench.mine(Order::extend(1, LOAD));
-        assert!(lock.join().unwrap().locked);
         assert_eq!(purchase.join().unwrap().undecided.0, 0);
+    });
+}
+
+#[test]
+fn a_wallet_that_is_locked_during_a_swap_first_completes_it() {
+    change_lock_during_a_swap(|maker, go_on| {
+        let info = || maker.get::<Info>("/v1/wallet").unwrap();
+        let locks_at = info().locks_at.unwrap();
+        std::thread::scope(|scope| {
+            let lock = scope.spawn(|| maker.post::<Info>("/v1/wallet/lock", json!({})));
+            eventually(|| {
+                (info().locks_at < Some(locks_at - 60)).then_some(()).ok_or("it is open".into())
+            });
+            assert!(info().held, "no command may lean on the keys meanwhile");
+            go_on();
+            assert!(lock.join().unwrap().locked);
+        });
+    });
+}
+
+#[test]
+fn a_short_unlocking_cuts_no_swap_short() {
+    change_lock_during_a_swap(|maker, go_on| {
+        maker.post::<Info>("/v1/wallet/unlock", json!({"passphrase": "secret", "seconds": 0}));
+        go_on();
     });
 }
 
@@ -153,7 +174,7 @@ fn a_node_that_is_stopped_during_a_swap_first_completes_it() {
         let purchase = scope.spawn(|| taker.run::<Traded>("buy 30 --for 0.0003 --yes"));
         eventually(|| taker.get::<Activity>("/v1/wallet/history/2"));
         scope.spawn(|| maker.stop());
-        std::thread::sleep(std::time::Duration::from_millis(500));
+        std::thread::sleep(Duration::from_millis(500));
         hearing.store(CATCH_UP, Ordering::SeqCst);
         floor.bench.mine(Order::extend(1, LOAD));
         assert_eq!(purchase.join().unwrap().undecided.0, 0);

@@ -144,7 +144,7 @@ pub struct Info {
     pub locked: bool,
     /// When the wallet locks itself, in Unix seconds. Null if it is locked, or has no such timer.
     pub locks_at: Option<u64>,
-    /// It is unlocked only for holders, such as a command at work, and so may lock at any moment.
+    /// It is unlocked only for holders, such as a command at work, or for swaps under way, and so may lock at any moment.
     #[serde(default)]
     pub held: bool,
     /// False until the owner is known to have the seed's words. Remind them until then.

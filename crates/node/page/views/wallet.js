@@ -67,7 +67,8 @@ function lock({ encrypted, locked, held, locks_at: locksAt }) {
     );
   }
   if (!locked) {
-    const end = held ? "a command has finished" : locksAt ? dateTime(locksAt) : "the node stops";
+    const timer = locksAt ? dateTime(locksAt) : "the node stops";
+    const end = held ? "a command or a swap has finished" : timer;
     return card(
       "Lock",
       badge("good", "Unlocked"),

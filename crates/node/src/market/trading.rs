@@ -111,12 +111,12 @@ pub(super) async fn run(
         }
         view = handle.view();
         progress.mark_unchanged();
-        let locks_at = unlocked.borrow_and_update().filter(|until| *until != Duration::MAX);
+        unlocked.mark_unchanged();
         standing.mark_unchanged();
         let dialled = (peers.borrow_and_update().iter())
             .filter_map(|(&id, peer)| Some((id, peer.dialled?)))
             .collect();
-        driver.turn(dialled, locks_at).await;
+        driver.turn(dialled).await;
     }
 }
 
@@ -146,12 +146,14 @@ impl Driver {
         }
     }
 
-    async fn turn(&mut self, dialled: Vec<(PeerId, Target)>, locks_at: Option<Duration>) {
+    async fn turn(&mut self, dialled: Vec<(PeerId, Target)>) {
         let (market, trading) = (self.market.clone(), self.trading.clone());
         let turn = self.market.with_wallet(move |wallet, ledger, gossip| {
             let roster = market.0.handle.roster();
             let roster = roster.providers.iter().map(|it| it.key.0.to_bytes()).collect();
             let target = market.0.handle.view().target.height;
+            // It changes only under the wallet's lock, so no share is given by an outdated one.
+            let locks_at = market.0.purse.unlocked().borrow().filter(|at| *at != Duration::MAX);
             let situation = Situation { now: market.now(), target, roster, dialled, locks_at };
             lock(&trading).turn(wallet, ledger, gossip, &situation);
         });

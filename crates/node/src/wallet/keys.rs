@@ -114,6 +114,15 @@ impl Purse {
         self.0.unlocking.send_modify(|unlocking| unlocking.grant(holder, now, seconds));
     }
 
+    /// Keeps the next change of the unlocking from cutting short a swap with the wallet's quotes.
+    fn keep_for_swaps(&self, file: &mut WalletFile) {
+        let now = self.0.handle.clock().elapsed();
+        let is_bound =
+            file.loaded().is_some_and(|it| it.vault().is_encrypted() && it.is_bound(now));
+        let over_by = is_bound.then_some(now + SWAP_TIME);
+        self.0.unlocking.send_modify(|unlocking| unlocking.keep_for_swaps(over_by));
+    }
+
     /// Refuses unless the wallet has searched all that it can, and found nothing.
     fn require_empty(&self, file: &mut WalletFile) -> Result<Info, Error> {
         let check = |wallet: &mut Wallet, ledger: &dyn Ledger| {
@@ -144,15 +153,12 @@ impl Purse {
     /// only looks at that again, so that it ends no unlocking which has been granted since.
     async fn release(&self, holder: Option<u64>, is_first: bool) -> bool {
         let release = self.with_file(move |purse, file| {
-            let (unlocking, now) = (&purse.0.unlocking, purse.0.handle.clock().elapsed());
-            let is_bound =
-                file.loaded().is_some_and(|it| it.vault().is_encrypted() && it.is_bound(now));
-            unlocking.send_modify(|unlocking| {
-                let latest = is_bound.then_some(now + SWAP_TIME);
-                if (is_first || unlocking.is_closing()) && unlocking.release(holder, latest) {
-                    file.lock();
-                }
-            });
+            let unlocking = &purse.0.unlocking;
+            if is_first || unlocking.borrow().is_closing() {
+                purse.keep_for_swaps(file);
+                unlocking
+                    .send_modify(|unlocking| _ = unlocking.release(holder).then(|| file.lock()));
+            }
             unlocking.borrow().is_closing()
         });
         release.await
@@ -379,6 +385,7 @@ async fn unlock(
         let wallet = file.wallet()?;
         wallet.unlock(signer)?;
         if wallet.vault().is_encrypted() {
+            purse.keep_for_swaps(file);
             purse.grant(holder, seconds);
         }
         Ok::<_, Error>(())
