@@ -6,7 +6,7 @@ use std::time::Duration;
 use kestrel_protocol::{Allowance, PeerId};
 use kestrel_wallet::Ledger;
 
-use super::{Gossip, Output};
+use super::{Gossip, Link, Output};
 use crate::limits::{
     FULL_NOTE_BYTES, LISTING_BURST, LISTING_INTERVAL, MAX_SILENCES, QUEUED_IDS, QUORUM,
     REFUSED_IDS, REST, SLOT_BYTES, TIMEOUT, WANT_IDS,
@@ -68,8 +68,7 @@ impl Supply {
     }
 
     /// One note may be lost, so it is asked again, after the others have had their turn.
-    fn missed(&mut self, asked: Vec<Id>, now: Duration) {
-        self.withheld.extend(&asked);
+    fn missed(&mut self, asked: &[Id], now: Duration) {
         self.offered.extend(asked);
         self.silences += 1;
         self.due = now + REST * self.silences.into();
@@ -81,13 +80,15 @@ impl Supply {
 
 impl Gossip {
     pub(super) fn fetch(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Duration> {
-        for supply in self.links.values_mut().map(|link| &mut link.supply) {
+        let mut silent = Vec::new();
+        for (&peer, Link { supply, .. }) in &mut self.links {
             if !supply.asked.is_empty() && supply.due <= now {
                 let asked = self.fetching.release(supply);
-                supply.missed(asked, now);
+                supply.missed(&asked, now);
+                silent.push((peer, asked));
             }
         }
-        self.forget_withheld();
+        silent.into_iter().for_each(|(peer, ids)| self.note_withheld(peer, ids));
         let height = Some(ledger.block().height).filter(|_| ledger.is_synced());
         let Fetching { asked, refused } = &mut self.fetching;
         let mut free: Vec<_> =
@@ -135,18 +136,18 @@ impl Gossip {
         busy.map(|supply| supply.due).filter(|&due| due > now).min()
     }
 
-    /// Keeps only what some other peer could still be asked for, which bounds what a liar can add.
-    fn forget_withheld(&mut self) {
-        if self.links.values().all(|link| link.supply.withheld.is_empty()) {
-            return;
-        }
-        let mut untried = BTreeSet::<Id>::new();
-        for Supply { offered, asked, withheld, .. } in self.links.values().map(|it| &it.supply) {
-            untried.extend(offered.iter().chain(asked).filter(|id| !withheld.contains(id)));
-        }
-        for link in self.links.values_mut() {
-            link.supply.withheld.retain(|id| untried.contains(id));
-        }
+    /// Adds to what a peer has withheld. It keeps only what some other peer could still be asked for,
+    /// which bounds what a liar can add.
+    fn note_withheld(&mut self, peer: PeerId, ids: impl IntoIterator<Item = Id>) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let mut all = std::mem::take(&mut link.supply.withheld);
+        all.extend(ids);
+        let others = self.links.iter().filter(|(other, _)| **other != peer);
+        let untried = others.flat_map(|(_, Link { supply, .. })| {
+            supply.offered.iter().chain(&supply.asked).filter(|id| !supply.withheld.contains(id))
+        });
+        let kept = untried.filter(|id| all.contains(id)).copied().collect();
+        self.links.entry(peer).and_modify(|link| link.supply.withheld = kept);
     }
 
     /// Only what was asked for is looked at, so this node sets the pace of its own checking.
@@ -176,10 +177,12 @@ impl Gossip {
                 _ => {}
             }
         }
-        supply.withheld.extend(asked);
         supply.was_useful |= !admitted.is_empty();
         if self.carries {
             admitted.into_iter().for_each(|outpoint| self.add_news(outpoint));
+        }
+        if !asked.is_empty() {
+            self.note_withheld(peer, asked);
         }
     }
 
