@@ -1,10 +1,10 @@
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kestrel_basechain::Order;
-use kestrel_market::api::{Traded, Trades};
+use kestrel_market::api::{Book, Traded, Trades};
 use kestrel_wallet::api::{Activity, Info, State};
 use serde_json::{Value, json};
 
@@ -239,4 +239,30 @@ fn the_example_bot_quotes_both_sides_and_earns_its_margin() {
     let stopped = command().arg("--stop").output().unwrap();
     assert_eq!(String::from_utf8(stopped.stdout).unwrap(), "withdrew 2 quotes\n");
     taker.expect_book(&[], &[]);
+}
+
+#[test]
+fn no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers() {
+    let floor = Floor::new();
+    let ([seller], copy) = (floor.traders(["seller"]), floor.newcomer("copy"));
+    let words = seller.text("wallet backup --words").unwrap();
+    std::fs::write(copy.folder().join("words"), words).unwrap();
+    copy.run::<Info>("wallet restore words --no-passphrase");
+    copy.holdings();
+    for count in 1..=8 {
+        seller.run::<Activity>("sell 10 --for 0.0002 --yes");
+        std::thread::scope(|scope| {
+            // With this many readers, some are under way when the offer comes.
+            let read = || {
+                let deadline = Instant::now() + Duration::from_secs(60);
+                let books = std::iter::repeat_with(|| copy.get::<Book>("/v1/market/book").unwrap());
+                let mut books = books.take_while(|_| Instant::now() < deadline);
+                let book = books.find(|book| book.asks.len() == count).unwrap();
+                assert!(book.asks.iter().all(|row| row.own), "{book:#?}");
+            };
+            (0..4).for_each(|_| _ = scope.spawn(read));
+            floor.mine(1);
+        });
+        seller.holdings();
+    }
 }

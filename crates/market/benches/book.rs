@@ -56,7 +56,10 @@ fn main() {
     );
 
     stock.height += 1;
-    println!("checking it against a block: {:.2?}", timed(|| leaf.gossip.follow(&stock)).1);
+    println!(
+        "checking it against a block: {:.2?}",
+        timed(|| leaf.gossip.follow(&stock, Duration::ZERO)).1
+    );
     let (rows, sorting) = timed(|| leaf.gossip.book().sorted_rows(Side::Sell, asked).len());
     println!("sorting {rows} rows for a reply: {sorting:.2?}");
 }

@@ -12,7 +12,7 @@ use kestrel_wallet::{Ledger, Network, Quote, Side, Terms, Wallet};
 
 use crate::limits::{
     CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, FORGIVEN_MISSES, IDS_PER_SUM, MISS_GAP,
-    SHUN_BLOCKS, SLOT_BYTES,
+    RESTAKE_TIME, SHUN_BLOCKS, SLOT_BYTES,
 };
 use crate::listing::{Flaw, slots};
 use crate::message::Claim;
@@ -33,8 +33,8 @@ pub(crate) struct Held {
     pub is_own: bool,
     /// Who signed it, if it is a sheet.
     signer: Option<Box<Owner>>,
-    /// The height at which its entry was found to have left the ledger.
-    dormant_since: Option<u32>,
+    /// The height and the elapsed time at which its entry was found to have left the ledger.
+    dormant_since: Option<(u32, Duration)>,
     /// When it came, in elapsed time.
     pub received: Duration,
     /// When its entry was last in this node's news.
@@ -164,6 +164,22 @@ impl Book {
         held.filter(|(_, held)| held.shunned_until <= self.height)
     }
 
+    /// The sheets whose stakes have just left the ledger and whose makers have yet to list on another,
+    /// each with the time until which that is expected.
+    pub(crate) fn restaking(&self, now: Duration) -> Vec<(&Held, Duration)> {
+        let key = |held: &Held| held.stall().map(|stall| stall.key);
+        let sheets =
+            self.held.values().filter(|it| key(it).is_some() && it.shunned_until <= self.height);
+        let dormant =
+            sheets.filter_map(|held| Some((held.as_ref(), held.dormant_since?.1 + RESTAKE_TIME)));
+        let mut recent: Vec<_> = dormant.filter(|(_, until)| now < *until).collect();
+        if !recent.is_empty() {
+            let listed: BTreeSet<_> = self.all().map(key).collect();
+            recent.retain(|(held, _)| !listed.contains(&key(held)));
+        }
+        recent
+    }
+
     /// Takes a listing if it is good, outranks its entry's present one, and has the stake for a
     /// place. Says whether it did. The signature is checked last, so junk costs one look-up.
     pub(crate) fn admit(
@@ -256,14 +272,14 @@ impl Book {
 
     /// Checks every listing against another block. It looks only at the ledger there, so no missed
     /// block or reorganisation can leave the book wrong.
-    pub(crate) fn follow(&mut self, ledger: &dyn Ledger) {
+    pub(crate) fn follow(&mut self, ledger: &dyn Ledger, now: Duration) {
         self.height = ledger.block().height;
         self.version += 1;
         let changes: Vec<_> = (self.held.iter())
             .filter_map(|(outpoint, held)| {
                 let has_expired = held.listing.has_expired(self.height);
                 let entry = (!has_expired).then(|| held.listing.entry(ledger)).flatten();
-                let given_up = |since: u32| entry.is_none() && since + DORMANT_BLOCKS < self.height;
+                let given_up = |(since, _)| entry.is_none() && since + DORMANT_BLOCKS < self.height;
                 let keep = !has_expired && !held.dormant_since.is_some_and(given_up);
                 (!keep || entry.is_some() == held.dormant_since.is_some())
                     .then_some((*outpoint, entry, keep))
@@ -273,7 +289,7 @@ impl Book {
             if let Some(mut held) = self.remove(&outpoint).filter(|_| keep) {
                 held.stake =
                     entry.map_or(0, |entry| (entry.amount.0 / u64::from(held.slots)).max(1));
-                held.dormant_since = entry.is_none().then_some(self.height);
+                held.dormant_since = entry.is_none().then_some((self.height, now));
                 self.insert(held);
             }
         }

@@ -30,6 +30,8 @@ pub const SHEET_BLOCKS: u32 = 12;
 pub(crate) const SLACK_BLOCKS: u32 = 6;
 /// How long a listing whose entry has left the ledger is kept, in case a reorganisation returns it.
 pub(crate) const DORMANT_BLOCKS: u32 = 12;
+/// How long orders wait for the new sheet of a maker whose stake a block has just spent.
+pub(crate) const RESTAKE_TIME: Duration = ms(3_000);
 /// How long a listing that could not be traded with is left out. Each further failure doubles it.
 pub(crate) const SHUN_BLOCKS: u32 = 2;
 /// Failures are forgotten this long after that.

@@ -40,7 +40,7 @@ pub enum Source<O = Offer, S = Stall> {
 }
 
 impl Held {
-    fn rows(&self, side: Side, now: Duration) -> impl Iterator<Item = Row<'_>> {
+    pub(crate) fn rows(&self, side: Side, now: Duration) -> impl Iterator<Item = Row<'_>> {
         let (outpoint, is_own) = (self.listing.outpoint(), self.is_own);
         let offer = match &self.listing {
             Listing::Offer { offer, .. } if side == Side::Sell => Some(offer),

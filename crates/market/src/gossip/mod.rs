@@ -227,7 +227,7 @@ impl Gossip {
             return now;
         }
         self.prefetch(now);
-        self.follow(ledger);
+        self.follow(ledger, now);
         self.read_best(ledger, now);
         self.patience.take_if(|until| *until + BEST_FRESH <= now);
         *self.patience.get_or_insert(now + BOOK_LOAD_WAIT)
@@ -256,7 +256,7 @@ impl Gossip {
     /// Lists something that this node made or found. One that the ledger does not bear out is left out.
     pub fn publish(&mut self, listing: Listing, ledger: &dyn Ledger, now: Duration) {
         let (outpoint, is_own) = (listing.outpoint(), !matches!(listing, Listing::Spent { .. }));
-        self.follow(ledger);
+        self.follow(ledger, now);
         let is_new = self.book.at(&outpoint).is_none();
         if self.book.admit(listing, is_own, ledger, now) == Ok(true) {
             self.add_news(outpoint);
@@ -301,7 +301,7 @@ impl Gossip {
     }
 
     pub fn receive(&mut self, peer: PeerId, note: Note, ledger: &dyn Ledger, now: Duration) {
-        self.follow(ledger);
+        self.follow(ledger, now);
         let Some(link) = self.links.get_mut(&peer) else { return };
         match note {
             Note::Compare { summary, back } if self.carries => {
@@ -338,7 +338,7 @@ impl Gossip {
     /// Does what is due, and says when to call again if nothing else happens. Also call it after
     /// any other call, and when the node shows another block.
     pub fn advance(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Duration> {
-        self.follow(ledger);
+        self.follow(ledger, now);
         if std::mem::replace(&mut self.expected_at, self.block) != self.block {
             self.list_expected(ledger, now);
         }
@@ -359,13 +359,13 @@ impl Gossip {
     }
 
     /// Checks the book against the block that the node shows, unless it is not synced.
-    pub fn follow(&mut self, ledger: &dyn Ledger) {
+    pub fn follow(&mut self, ledger: &dyn Ledger, now: Duration) {
         if self.block != Some(ledger.block()) && ledger.is_synced() {
             let last = self.block.replace(ledger.block());
             if last.is_some_and(|last| last.height + AWAY_BLOCKS < ledger.block().height) {
                 self.end_round();
             }
-            self.book.follow(ledger);
+            self.book.follow(ledger, now);
             self.fetching.refused.clear();
         }
     }

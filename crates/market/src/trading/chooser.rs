@@ -42,12 +42,27 @@ impl Chooser {
         let listed = self.shortlists.as_ref().map_or(Coverage::Unknown, Shortlists::coverage);
         let known = turn.gossip.coverage(self.side).or_further(listed);
         let is_certain = !wish.may_be_beaten(fill.as_ref(), known);
-        if !is_certain && !turn.has_reached(self.patience) {
+        let restaked_by = self.restaked_by(turn, wish, fill.as_ref());
+        if !is_certain && !turn.has_reached(self.patience)
+            || restaked_by.is_some_and(|at| !turn.has_reached(at))
+        {
             turn.agenda.awaits_book = true;
             return Poll::Pending;
         }
         (*wish, self.shortlists) = (next, None);
         Poll::Ready(Choice { fill, is_certain })
+    }
+
+    /// The time by which a quote that is better than `fill` should be back in the book, if the last
+    /// block has taken one out. That happens whenever a swap has spent its sheet's stake.
+    fn restaked_by(&self, turn: &Turn, wish: &Wish, fill: Option<&Fill>) -> Option<Duration> {
+        let (book, now) = (turn.gossip.book(), turn.now());
+        let restaking = book.restaking(now);
+        let chosen = fill.and_then(|fill| book.standing(&fill.row.outpoint));
+        let listings = chosen.into_iter().chain(restaking.iter().map(|(held, _)| *held));
+        let rows = listings.flat_map(|held| held.rows(self.side, now)).collect();
+        let best = wish.clone().next_among(rows, |_| None)?.row.outpoint;
+        restaking.iter().find(|(held, _)| held.listing.outpoint() == best).map(|(_, until)| *until)
     }
 
     /// The fill to try, and the wish as it is afterwards. Rows that the providers' answers speak

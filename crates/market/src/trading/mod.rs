@@ -163,7 +163,7 @@ impl Trading {
         gossip: &mut Gossip,
         situation: &Situation,
     ) {
-        gossip.follow(ledger);
+        gossip.follow(ledger, situation.now.elapsed);
         // The best rows come beside the catch-up. If that takes long, they come again beside the
         // wallet's search.
         let is_behind = ledger.block().height + AWAY_BLOCKS < situation.target;

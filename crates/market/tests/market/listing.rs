@@ -16,7 +16,7 @@ fn gossip(slots: usize) -> Gossip {
 
 /// The tokens and price of each ask, best first.
 fn asks(gossip: &mut Gossip, ledger: &dyn Ledger) -> Vec<(u64, u64)> {
-    gossip.follow(ledger);
+    gossip.follow(ledger, Duration::ZERO);
     let rows = gossip.book().sorted_rows(Side::Sell, Duration::ZERO);
     rows.iter().map(|row| (row.most.0, row.rate.price)).collect()
 }

@@ -166,7 +166,7 @@ fn only_an_entrys_owner_can_list_quotes_on_it_and_the_newest_sheet_counts() {
     assert_eq!(rows(&table.book(vec![listing(withdrawn), listing(first)]), 0), 0);
 
     table.world.mine(SHEET_BLOCKS + 1);
-    gossip.follow(&table.world.shown());
+    gossip.follow(&table.world.shown(), Duration::ZERO);
     assert!(gossip.book().is_empty());
 }
 
@@ -474,7 +474,7 @@ fn a_row_that_fails_is_left_out_for_longer_each_time() {
     }
     for (blocks, is_shown) in [(7, false), (1, true)] {
         table.world.mine(blocks);
-        gossip.follow(&table.world.shown());
+        gossip.follow(&table.world.shown(), Duration::ZERO);
         assert_eq!(next(&gossip).is_some(), is_shown);
     }
 }

@@ -313,6 +313,9 @@ impl Floor {
                 for node in self.nodes.iter_mut().skip(1).filter(|_| self.is_gossiping) {
                     give(&mut node.gossip, vec![listing.clone()], &shown, self.now);
                 }
+                let waiting =
+                    (0..self.nodes.len()).filter(|&it| self.nodes[it].trading.awaits_book());
+                Vec::from_iter(waiting).into_iter().for_each(|index| self.turn(index));
             }
             Effect::Traded { result, .. } => self.results.push(result),
             Effect::Drained { .. } => self.drained.push(self.now),

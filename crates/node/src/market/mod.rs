@@ -12,13 +12,14 @@ mod trading;
 mod under_way;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, TxOut};
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, find_own};
+use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, api, find_own};
 use kestrel_protocol::{Now, PeerId, Service};
 use kestrel_wallet::{Error, Ledger, Side, Wallet};
 use tokio::sync::{Notify, mpsc, watch};
@@ -145,8 +146,9 @@ impl Market {
         let (shared, mut gossip) = (self.0.clone(), self.0.gossip.clone().lock_owned().await);
         crate::blocking(move || {
             shared.purse.with_ledger(|ledger| {
-                gossip.follow(ledger);
-                work(&mut gossip, ledger, shared.handle.clock().elapsed())
+                let now = shared.handle.clock().elapsed();
+                gossip.follow(ledger, now);
+                work(&mut gossip, ledger, now)
             })
         })
         .await
@@ -171,34 +173,44 @@ impl Market {
             let patience = look.await;
             self.0.stir.notify_one();
             if patience.is_zero() || timeout(patience, standing.changed()).await.is_err() {
-                return self.find_own().await;
+                return;
             }
         }
     }
 
-    /// A node with no usable wallet has no listings of its own. If the save fails, the next look at
-    /// the book finds them again.
-    async fn find_own(&self) {
-        let find =
-            self.with_wallet(|wallet, ledger, gossip| find_own(wallet, ledger, gossip.book_mut()));
-        let _ = find.await;
+    /// Finds the wallet's own listings and reads `page` in one step, so that none comes in between. A
+    /// node with no usable wallet has no listings of its own.
+    async fn page(&self, page: Range<usize>) -> api::Book {
+        let (rows, market) = (page.clone(), self.clone());
+        let read = self.with_wallet(move |wallet, ledger, gossip| {
+            let now = market.now().elapsed;
+            gossip.follow(ledger, now);
+            find_own(wallet, ledger, gossip.book_mut());
+            api::Book::read(gossip, ledger, rows, now)
+        });
+        match read.await {
+            Ok(book) => book,
+            Err(_) => {
+                self.read(|gossip, ledger, now| api::Book::read(gossip, ledger, page, now)).await
+            }
+        }
     }
 
     /// Runs `work` on the wallet and the book, and returns once the wallet is saved.
-    async fn with_wallet(
+    async fn with_wallet<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&mut Wallet, &dyn Ledger, &mut Gossip) + Send + 'static,
-    ) -> Result<(), Error> {
+        work: impl FnOnce(&mut Wallet, &dyn Ledger, &mut Gossip) -> T + Send + 'static,
+    ) -> Result<T, Error> {
         let (shared, mut gossip) = (self.0.clone(), self.0.gossip.clone().lock_owned().await);
         let work = self.0.purse.with(move |wallet, ledger| {
             let was_idle = gossip.is_idle();
-            work(wallet, ledger, &mut gossip);
+            let result = work(wallet, ledger, &mut gossip);
             shared.carry_out(&mut gossip);
             // The work may have given the book something to ask for.
             if !gossip.is_idle() && (was_idle || !gossip.is_loaded()) {
                 shared.stir.notify_one();
             }
-            Ok(())
+            Ok(result)
         });
         work.await
     }

@@ -62,9 +62,8 @@ async fn book(
     let (handle, mut standing) = (&market.0.handle, market.0.standing.subscribe());
     let deadline = Instant::now() + wait.map_or(USUAL_POLL, Duration::from_secs).min(LONGEST_POLL);
     loop {
-        let (view, page) = (handle.view(), page.clone());
-        let book =
-            market.read(move |gossip, ledger, now| Book::read(gossip, ledger, page, now)).await;
+        let view = handle.view();
+        let book = market.page(page.clone()).await;
         if after.as_ref() != Some(&book.cursor) || Instant::now() >= deadline {
             return Ok(Json(book));
         }
@@ -75,7 +74,6 @@ async fn book(
             () = sleep_until(deadline.min(Instant::now() + Duration::from_secs(1))), if book.ask_count + book.bid_count > 0 => {}
             () = sleep_until(deadline) => {}
         }
-        market.find_own().await;
     }
 }
 

@@ -701,3 +701,26 @@ fn a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends() {
         floor.nodes[TAKER].trader.sync(&mut floor.world);
     }
 }
+
+#[test]
+fn an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent() {
+    // The last maker has gone, and is waited for only just after the block.
+    for (delay, pause, wait, price) in
+        [(0.3, 0.0, 2.5, 10_000), (60.0, 0.0, 3.0, 11_000), (60.0, 3.0, 0.0, 11_000)]
+    {
+        let mut floor = Floor::with(
+            2,
+            Posting { fee_budget: Some(Units(0)), ..Posting::new(ASK, Tokens(10), 600) },
+        );
+        floor.nodes[TAKER + 1].trader.list(&mut floor.world, 100, 11_000);
+        floor.mine();
+        floor.order(purchase(100, 10_000)).unwrap();
+        floor.nodes[MAKER].delay = seconds(delay);
+        floor.mine();
+        floor.run(seconds(pause));
+        assert_eq!(floor.asks(), 1);
+        floor.nodes[TAKER].trading.order(Side::Buy, purchase(100, 11_000), None);
+        floor.run(seconds(wait));
+        assert_eq!(floor.results.pop().unwrap().unwrap().price, Units(price));
+    }
+}
