@@ -27,6 +27,7 @@ pub(super) struct Revisions {
     is_resuming: bool,
     /// When a provider first answered.
     answered_at: Option<Duration>,
+    /// Also those that have left the roster, since one that returns still has this run's stamp.
     providers: BTreeMap<ProviderKey, Custodian>,
 }
 
@@ -67,10 +68,14 @@ impl Revisions {
     /// Whether most providers have `revision`, or all that can be reached.
     pub fn is_kept(&self, turn: &Turn, revision: u64) -> bool {
         let has_it = |it: &&Custodian| it.has.is_some_and(|(it, _)| it.revision >= revision);
-        let mut all = self.providers.values();
-        2 * all.clone().filter(has_it).count() > self.providers.len()
+        let mut all = self.in_roster(turn);
+        2 * all.clone().filter(has_it).count() > turn.situation.roster.len()
             || all.all(|it| has_it(&it) || it.failures > 0)
             || !turn.wallet.has_unexpired_quote(turn.time())
+    }
+
+    fn in_roster(&self, turn: &Turn) -> impl Iterator<Item = &Custodian> + Clone {
+        turn.situation.roster.iter().filter_map(|key| self.providers.get(key))
     }
 
     /// Forgets the open calls, which a failed save may have kept from being made.
@@ -81,7 +86,6 @@ impl Revisions {
     /// Call this before anything is listed or signed.
     pub fn read_answers(&mut self, turn: &mut Turn) {
         let roster = &turn.situation.roster;
-        self.providers.retain(|key, _| roster.contains(key));
         roster.iter().for_each(|key| _ = self.providers.entry(*key).or_default());
         // A liar may have kept stamps that honest providers have forgotten, and that this file is too
         // old to know. Counting on from the clock passes them all at once.
@@ -120,8 +124,7 @@ impl Revisions {
         self.is_resuming = self.is_resuming
             && has_old_quote
             && !self.answered_at.is_some_and(|at| {
-                self.providers.values().all(|it| it.has.is_some())
-                    || turn.has_reached(at + STAMP_WAIT)
+                self.in_roster(turn).all(|it| it.has.is_some()) || turn.has_reached(at + STAMP_WAIT)
             });
     }
 

@@ -205,6 +205,19 @@ fn a_quote_survives_changes_and_restarts_while_providers_come_and_go() {
 }
 
 #[test]
+fn a_provider_that_returns_to_the_roster_ends_no_quote() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].trader.restart(&floor.world);
+    floor.start_maker(&[Habit::Honest; 3]);
+    for (providers, price) in [(3, 99), (2, 98), (3, 97)] {
+        floor.nodes[MAKER].providers = vec![Habit::Honest; providers];
+        floor.reprice(price);
+        floor.run(seconds(1.0));
+    }
+    assert_eq!(floor.first_quote().state, State::Negotiating);
+}
+
+#[test]
 fn a_slow_providers_answer_still_ends_the_quotes_of_an_old_folder() {
     let change = |floor: &mut Floor| {
         floor.nodes[MAKER].providers = vec![Habit::Silent, Habit::Honest];
