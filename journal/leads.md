@@ -3,7 +3,6 @@
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
 - After an upgrade from 7457b59 and many forks, a payment on a dead deposit stayed `reorged`, and then `cancelling`, to the end of a load. It held no funds. Other such items ended six or more blocks late.
-- A command that starts while a lock is waiting for swaps can be locked in mid-order, and a short `unlock` can still cut a swap short.
 - Three loads with an upgrade had `reorged` events for mined items. The older release may have written them.
 - One node of a recorded load died of a SIGHUP. No code of Kestrel sends or handles that signal, so it is a crash like any other. The kernel sends it to an orphaned process group that has a stopped member, and that load paused nodes.
 - With one provider paused and two full nodes at 3 s a call, a start took 17 s. Two balance calls took 3.7 s just after an upgrade, on a loaded machine.
@@ -11,8 +10,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A provider with an empty disk and a pruned full node said that the full node was unreachable, and took no blocks from the other providers. The manual asks for an unpruned one.
 - Twice on a loaded machine, a script's first node was not synced 60 s after it and its provider had started, and the logs are lost. That did not recur in 2,700 starts, 32 of them with pauses. The script could give two processes one port, about once in 1,600 starts. A provider that takes over 30 s to start would also do it, since the node then dials only every 30 s.
 - An archive can still move onto an undone release after a deep fork.
-- Right after a block, an order gave `no_match` for about 0.3 s although a live quote was open. With all 40 offers taken, the first order gave `busy`.
-- A book called the wallet's own offers `own: false` four times in one load.
 - The planted fault `trading-unsaved-quote` was missed in one run on a loaded machine. Its patch may be out of date.
 
 Not tried: false proofs on real nodes, a full node that is really pruned, lies in a provider's answer on ancestors, and disk faults on a provider's stamps.

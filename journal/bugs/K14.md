@@ -1,10 +1,10 @@
 # K14: a taker can pay for a cancellation although its maker is at work
 
-- **State:** open
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended`, `crates/market/tests/market/trading/faults.rs::a_prompt_taker_pays_nothing_if_the_makers_providers_give_no_verdict`
+- **State:** no fix possible
+- **Test:** `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended`
 - **Found by:** a model that read the project's journal and docs
 
-Four cases are fixed:
+Six cases are fixed:
 
 - A beaten taker cancelled if a single provider still called the maker's coins unspent. It now goes by most of those that answer
   (`one_provider_that_misses_the_rival_costs_a_beaten_taker_nothing`).
@@ -13,13 +13,17 @@ Four cases are fixed:
   three more inputs, within what its preview showed.
 - A timed lock cut a swap short. A maker now pauses its quotes 15 s before it (`a_maker_begins_no_swap_that_its_timed_lock_would_cut_short`).
 - So did [a lock by the owner](lock-cuts-swap-short.md).
+- So did a clean stop of the maker's node, in 3 of 18 swaps on real nodes. A stop now gives no further share, waits for those that are out, and gives the last signed swap 2 s to leave
+  (`a_node_that_is_stopped_during_a_swap_first_completes_it`, `a_stopping_maker_completes_the_swap_under_way_and_begins_no_other`). A stop can so take 15 s.
+- The maker gave a share although no provider would give it a verdict on the taker's coins. It now first asks them about a made-up coin, and says `Wait` unless one answers
+  (`a_prompt_taker_pays_nothing_if_the_makers_providers_give_no_verdict`). A swap so takes one more round trip from the maker to its quickest provider, with the time to connect. Each provider gets at most one more lookup a second from a maker.
 
-Each case that is left costs the taker at most its swap's fee. Two strike a prompt taker and could be fixed, though no fix has been tried:
+Each case that is left costs the taker at most its swap's fee.
 
-- The maker's node is stopped cleanly between its share and the signed swap. A stop could wait as a lock does. This case comes from reading the code, and has no test.
-- The maker's providers give no verdict on the taker's coins in time. A maker could hear a provider before it gives a share, which would leave only an outage that begins during the swap.
+No fix is possible if the maker crashes, or loses every honest provider, between its answer from them and the signed swap. The maker hears the same before its share whether or not that will happen.
+Afterwards it hears nothing whether the taker's coins exist or are made up, and signing for made-up ones would let a free request use up its quote and its fee budget.
 
-No fix is possible for a taker that is too slow. Its signed swap comes after the maker's 10 s, when the quote has gone, or more than three such takers lose their parts to one share.
+Nor is one possible for a taker that is too slow. Its signed swap comes after the maker's 10 s, when the quote has gone, or more than three such takers lose their parts to one share.
 
 The maker can't wait for it. In one world the taker is slow, and in the other it has asked for a share and will never finish. The maker hears the same until the swap comes. If it waited without a bound,
 free requests would hold up its quote, its withdrawal and its lock. If it shut out every such share, free requests would raise each honest taker's fee by up to 12 inputs.
