@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 23 open, 11 no fix possible, 12 not a bug, 299 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 23 open, 11 no fix possible, 12 not a bug, 300 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -134,6 +134,7 @@ The index of every known bug: 23 open, 11 no fix possible, 12 not a bug, 299 fix
 | check-misses-relay-settings | fixed | [check-misses-relay-settings.md](bugs/check-misses-relay-settings.md) | `tests/launch/check.rs::each_setting_that_fails_wallets_is_named` |
 | clock-put-right-hides-quote | fixed | [clock-put-right-hides-quote.md](bugs/clock-put-right-hides-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_maker_that_restarts_with_its_clock_set_back_replaces_its_old_sheet` |
 | clock-step-ends-day-quote | fixed | [clock-step-ends-day-quote.md](bugs/clock-step-ends-day-quote.md) | `crates/wallet/tests/trading/changes.rs::a_quote_for_a_day_outlasts_a_small_step_back_of_the_clock` |
+| command-revives-paused-quote | fixed | [command-revives-paused-quote.md](bugs/command-revives-paused-quote.md) | `tests/market/trading.rs::a_commands_unlocking_revives_no_quote` |
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
 | copys-version-misstates-price | fixed | [copys-version-misstates-price.md](bugs/copys-version-misstates-price.md) | `crates/wallet/tests/trading/copies.rs::a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid` |

@@ -163,6 +163,27 @@ fn a_short_unlocking_cuts_no_swap_short() {
 }
 
 #[test]
+fn a_commands_unlocking_revives_no_quote() {
+    let floor = Floor::new();
+    let ([taker], maker) = (floor.traders(["taker"]), floor.newcomer("maker"));
+    maker.post::<Value>("/v1/wallet", json!({"passphrase": "secret", "kdf_memory_mib": 8}));
+    let [maker] = floor.funded([maker]);
+    let quote: Activity = maker.run("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
+    taker.expect_book(&[(400, 400_000)], &[]);
+    maker.post::<Info>("/v1/wallet/lock", json!({}));
+    taker.expect_book(&[], &[]);
+
+    maker.post::<Info>("/v1/wallet/unlock", json!({"passphrase": "secret", "holder": 1}));
+    eventually(|| {
+        let paused = maker.item(quote.id).paused;
+        paused.filter(|why| why.contains("only for a command")).ok_or("it is not paused".into())
+    });
+    assert!(taker.text("buy 30 --for 0.0003 --yes").unwrap_err().contains("nothing in the book"));
+    maker.post::<Info>("/v1/wallet/unlock", json!({"passphrase": "secret"}));
+    taker.expect_book(&[(400, 400_000)], &[]);
+}
+
+#[test]
 fn a_node_that_is_stopped_during_a_swap_first_completes_it() {
     let floor = Floor::new();
     let [mut maker, taker] = floor.traders(["maker", "taker"]);

@@ -51,7 +51,7 @@ pub struct Situation {
     pub roster: Vec<[u8; 32]>,
     /// The lasting peers that this node dialled.
     pub dialled: Vec<(PeerId, Target)>,
-    /// The elapsed time at which the wallet locks by itself, if it does.
+    /// The elapsed time after which the wallet may no longer sign for its quotes, if there is one.
     pub locks_at: Option<Duration>,
 }
 

@@ -104,7 +104,9 @@ impl Publisher {
 
     fn obstacle(&self, turn: &mut Turn) -> Option<&'static str> {
         if turn.is_about_to_lock() {
-            return Some("the wallet locks too soon to complete a swap");
+            return Some(
+                "the wallet locks too soon to complete a swap, or is unlocked only for a command",
+            );
         }
         if self.is_resuming {
             return Some(
@@ -142,7 +144,9 @@ impl Publisher {
         }
         self.handover.set(turn, turn.wallet.coming_offers());
         // A split that can't be made now is tried again after the next change.
-        let _ = (!self.is_resuming).then(|| turn.wallet.restock(turn.ledger, turn.time()));
+        if !self.is_resuming && !turn.is_about_to_lock() {
+            let _ = turn.wallet.restock(turn.ledger, turn.time());
+        }
         let mut quotes = turn.wallet.open_quotes(turn.time());
         let seconds = quotes.iter().map(|quote| quote.seconds).min();
         let last = self.sheet.as_ref().map(|sheet| sheet.voucher.outpoint);

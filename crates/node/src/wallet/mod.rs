@@ -49,7 +49,8 @@ struct Shared {
     swarm: mpsc::UnboundedSender<relay::Question>,
     /// The number of the newest saved event. None while there is no wallet.
     progress: watch::Sender<Option<u64>>,
-    /// The elapsed time until which the wallet can sign, if it can. `Duration::MAX` is no end.
+    /// If the wallet can sign, the elapsed time until which its owner has unlocked it. `Duration::MAX` is
+    /// no end. A holder's unlocking does not count, since it is for one order and not for quotes.
     unlocked: watch::Sender<Option<Duration>>,
     parcels: mpsc::UnboundedSender<Parcel>,
     /// Tells the search that there may be work.
@@ -257,7 +258,7 @@ impl Purse {
         self.0.progress.subscribe()
     }
 
-    /// Until when the wallet can sign, as that changes.
+    /// Until when the wallet can sign for its quotes, as that changes.
     pub(crate) fn unlocked(&self) -> watch::Receiver<Option<Duration>> {
         self.0.unlocked.subscribe()
     }
@@ -286,8 +287,8 @@ impl Purse {
         let result = work(&mut file);
         self.lock_if_due(&mut file);
         let until = file.loaded().filter(|wallet| wallet.check_unlocked().is_ok()).map(|wallet| {
-            let due = self.0.unlocking.borrow().due();
-            due.filter(|_| wallet.vault().is_encrypted()).unwrap_or(Duration::MAX)
+            let end = self.0.unlocking.borrow().owners_end();
+            if wallet.vault().is_encrypted() { end } else { Duration::MAX }
         });
         self.0.unlocked.send_if_modified(|last| std::mem::replace(last, until) != until);
         result

@@ -49,6 +49,11 @@ impl Unlocking {
         self.end().filter(|end| *end != Duration::MAX)
     }
 
+    /// When the owner's own unlocking ends, which is in the past if there is none.
+    pub fn owners_end(&self) -> Duration {
+        self.ends.get(&None).copied().unwrap_or_default()
+    }
+
     fn end(&self) -> Option<Duration> {
         self.ends.values().max().copied().max(self.closes_at)
     }
