@@ -39,7 +39,9 @@ pub enum Reason {
     Upgrade,
     #[error("the ledger can't be read or written: see the log")]
     LocalFault,
-    #[error("the provider's full node is unreachable or not ready")]
+    #[error(
+        "the provider's full node is unreachable, is not ready, or has pruned a block that the ledger needs: see the log"
+    )]
     NoFullNode,
     #[error("no provider agrees with this node's ledger hash")]
     LedgerMismatch,
