@@ -1,9 +1,10 @@
 //! How many tokens the wallet's outputs held, where no replay has told it.
 //!
 //! A restored wallet saw no replay of its past. What is still in the ledger is known exactly. An output
-//! that is gone from it was spent in a transfer or recovered, or never held tokens. The wallet spends an
-//! output of a token branch only if it has an entry, so the payload that made such an output was valid,
-//! and tells the amount unless that was the remainder.
+//! that is gone from it was spent in a transfer or recovered, or never held tokens. The wallet puts an
+//! output of a token branch into a transfer only if it has an entry, so the payload that made such an
+//! output was valid, and tells the amount unless that was the remainder. A transfer whose sums belie that
+//! is other software's. Anyone can send a recovery, so that counts only if its entry can be traced.
 
 use std::collections::BTreeMap;
 
@@ -30,16 +31,27 @@ struct Claims {
     is_transfer: bool,
 }
 
+/// What the payloads say that a transfer took from the wallet, and what it gave out.
+#[derive(Clone, Copy)]
+struct Sums {
+    /// An unknown remainder counts as zero, here and in `left`.
+    brought: u128,
+    needed: u128,
+    left: u128,
+    is_all_own: bool,
+    is_swap: bool,
+}
+
 /// Reads each transaction once, however many of its inputs and outputs are the wallet's.
 pub(crate) struct Amounts<'a> {
     wallet: &'a Wallet,
     claims: BTreeMap<Txid, Claims>,
-    spelt_out: BTreeMap<Txid, bool>,
+    sums: BTreeMap<Txid, Sums>,
 }
 
 impl<'a> Amounts<'a> {
     pub fn of(wallet: &'a Wallet) -> Self {
-        Self { wallet, claims: BTreeMap::new(), spelt_out: BTreeMap::new() }
+        Self { wallet, claims: BTreeMap::new(), sums: BTreeMap::new() }
     }
 
     /// The tokens that one of the wallet's outputs got.
@@ -55,13 +67,21 @@ impl<'a> Amounts<'a> {
         wallet.history_entries()?;
         if let Some((txid, spender)) = graph.mined_spender(outpoint) {
             let is_transfer = self.claims(txid)?.is_transfer;
-            if is_transfer || graph.recovered.contains(outpoint) {
-                return match claim {
-                    Claim::Amount(amount) => (!branch.is_coin()).then_some(amount),
-                    _ => (is_transfer && branch == Branch::CoinChange)
+            match claim {
+                Claim::Amount(amount) if self.was_recovered(outpoint) => {
+                    return (!branch.is_coin()).then_some(amount);
+                }
+                Claim::Amount(amount) if is_transfer && spender.moved.is_none() => {
+                    let sums = self.sums(txid, spender);
+                    let is_belied = sums.is_all_own && sums.brought > sums.needed + sums.left;
+                    return (!branch.is_coin() && !is_belied).then_some(amount);
+                }
+                Claim::Remainder if is_transfer || self.was_recovered(outpoint) => {
+                    return (is_transfer && branch == Branch::CoinChange)
                         .then(|| self.spells_out_its_inputs(txid, spender))?
-                        .then_some(Tokens::ZERO),
-                };
+                        .then_some(Tokens::ZERO);
+                }
+                _ => {}
             }
         }
         // The ledger says nothing about a transaction that a reorganisation has removed.
@@ -102,12 +122,44 @@ impl<'a> Amounts<'a> {
             .or_else(spent)
     }
 
+    /// Whether a recovery has moved an output's entry. It must have ended, perhaps after more
+    /// recoveries, on an output that is known to have had it or that went into a transfer.
+    fn was_recovered(&mut self, from: &OutPoint) -> bool {
+        let (wallet, mut detached) = (self.wallet, vec![*from]);
+        while let Some(from) = detached.pop() {
+            for to in wallet.graph.recovered.get(&from).into_iter().flatten() {
+                if wallet.graph.txs[&to.txid].block.is_none()
+                    || wallet.own_key(to) != wallet.own_key(&from)
+                    || !matches!(self.claim(to), Some(Claim::Remainder))
+                {
+                    continue;
+                }
+                let is_transferred =
+                    wallet.graph.mined_spender(to).is_some_and(|(txid, spender)| {
+                        spender.moved.is_none() && wallet.is_transfer(txid)
+                    });
+                if self.recorded(to).map_or(is_transferred, |amount| amount > Tokens::ZERO) {
+                    return true;
+                }
+                detached.push(*to);
+            }
+        }
+        false
+    }
+
     /// Whether a transfer shows that the remainders among the wallet's inputs were all zero. The wallet
     /// spells out all the tokens that it spends, and spends none as a buyer. So they were zero if its other
     /// inputs add up to that, and nothing was left over.
     fn spells_out_its_inputs(&mut self, txid: Txid, known: &Known) -> bool {
-        if let Some(&verdict) = self.spelt_out.get(&txid) {
-            return verdict;
+        let Sums { brought, needed, left, is_all_own, is_swap } = self.sums(txid, known);
+        let is_purchase =
+            is_swap && !is_all_own && self.wallet.own_key(&OutPoint::new(txid, 0)).is_none();
+        known.moved.is_some() || brought == if is_purchase { 0 } else { needed } && left == 0
+    }
+
+    fn sums(&mut self, txid: Txid, known: &Known) -> Sums {
+        if let Some(&sums) = self.sums.get(&txid) {
+            return sums;
         }
         let (wallet, mut brought) = (self.wallet, 0);
         for from in known.spends().filter(|from| wallet.own_key(from).is_some()) {
@@ -117,15 +169,13 @@ impl<'a> Amounts<'a> {
             });
         }
         let claims = &self.claims[&txid];
-        let is_purchase = Wallet::is_swap(known)
-            && !wallet.is_all_own(known)
-            && wallet.own_key(&OutPoint::new(txid, 0)).is_none();
-        let needed: u128 = claims.amounts.values().map(|it| u128::from(it.0)).sum();
+        let needed = claims.amounts.values().map(|it| u128::from(it.0)).sum();
         let left = claims.remainder.and_then(|vout| self.recorded(&OutPoint::new(txid, vout)));
-        let verdict = known.moved.is_some()
-            || brought == if is_purchase { 0 } else { needed } && left <= Some(Tokens::ZERO);
-        self.spelt_out.insert(txid, verdict);
-        verdict
+        let left = left.map_or(0, |it| it.0.into());
+        let (is_all_own, is_swap) = (wallet.is_all_own(known), Wallet::is_swap(known));
+        let sums = Sums { brought, needed, left, is_all_own, is_swap };
+        self.sums.insert(txid, sums);
+        sums
     }
 
     /// None if the wallet lacks the transaction that made the output.

@@ -67,12 +67,13 @@ pub(crate) fn is_pegout(transaction: &Transaction) -> bool {
     first.and_then(|it| it.script_pubkey.witness_version()) == Some(bitcoin::WitnessVersion::V8)
 }
 
-/// The output whose detached entry a recovery asks for.
-fn recovered_by(transaction: &Transaction) -> Option<OutPoint> {
-    let Ok(Payload::Recovery { input, proof, .. }) = Payload::from_transaction(transaction) else {
+/// The output whose detached entry a recovery asks for, and its own output that is to get it.
+fn recovered_by(transaction: &Transaction) -> Option<(OutPoint, u32)> {
+    let Ok(Payload::Recovery { vout, input, proof }) = Payload::from_transaction(transaction)
+    else {
         return None;
     };
-    Some(Tx::parse(&proof.spender)?.inputs().nth(input as usize)?.outpoint)
+    Some((Tx::parse(&proof.spender)?.inputs().nth(input as usize)?.outpoint, vout))
 }
 
 pub(crate) fn spends(transaction: &Transaction) -> impl Iterator<Item = OutPoint> {
@@ -180,8 +181,8 @@ pub(crate) struct Graph {
     pub coins: BTreeMap<OutPoint, Coin>,
     /// Neither mined nor dead.
     pub open: BTreeSet<Txid>,
-    /// The outputs that some known recovery names.
-    pub recovered: BTreeSet<OutPoint>,
+    /// The outputs that some known recovery names, with where each would put the entry. It may be void.
+    pub recovered: BTreeMap<OutPoint, Vec<OutPoint>>,
     /// Rises whenever a transaction joins or leaves the chain.
     pub revision: u64,
     last_stamp: u64,
@@ -215,7 +216,9 @@ impl Graph {
         for input in tx.input.iter().filter(|_| !tx.is_coinbase()) {
             self.spenders.entry(input.previous_output).or_default().push(order);
         }
-        self.recovered.extend(recovered_by(&tx));
+        if let Some((from, vout)) = recovered_by(&tx) {
+            self.recovered.entry(from).or_default().push(OutPoint::new(txid, vout));
+        }
         let (moved, moved_with, block, activity) = Default::default();
         self.last_stamp += 1;
         let known = Known {

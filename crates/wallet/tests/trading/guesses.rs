@@ -1,6 +1,7 @@
 //! An item's kind, amounts and time come from what its transaction did, and never from its shape alone.
 
-use bitcoin::{OutPoint, ScriptBuf};
+use bitcoin::{OutPoint, Script, ScriptBuf, Txid};
+use kestrel_chain::Tx;
 use kestrel_ledger::{Payload, Tokens};
 use kestrel_wallet::api::{Activity, Kind, Units};
 use kestrel_wallet::{Action, Ledger, Posting, Side, Terms};
@@ -74,6 +75,79 @@ fn a_payment_with_a_void_recovery_is_a_receipt() {
     world.mine_only(vec![payment]);
     assert_restores(&mut world, &mut trader);
     assert_eq!(trader.items()[0].kind, Kind::Receive);
+}
+
+/// Mines a payment of coin to `to` with this payload, from an output that holds no tokens.
+fn pay_with(world: &mut World, payer: &Cheat, to: &Script, payload: bitcoin::TxOut) -> OutPoint {
+    let from = payer.coin(world);
+    let coin = prevout(world, from);
+    let change = output(coin.value.to_sat() - 200_000, &coin.script_pubkey);
+    let payment = payer.sign(world, build(&[from], vec![output(100_000, to), change, payload]));
+    world.sent.push(payment.clone());
+    world.mine_only(vec![payment.clone()]);
+    OutPoint::new(payment.compute_txid(), 0)
+}
+
+fn restored_item(world: &mut World, trader: &Trader, txid: Txid) -> Activity {
+    trader.restored(world, 0).items().into_iter().find(|it| it.txid == Some(txid)).unwrap()
+}
+
+#[test]
+fn void_recoveries_do_not_make_a_void_transfer_a_receipt_of_tokens() {
+    let (mut world, mut trader, other) = market();
+    let (own, stranger) = (Cheat::new(&trader), Cheat::new(&other));
+    let to = trader.wallet.receive(false).token_script;
+    let void = pay_with(&mut world, &stranger, &to, payload(&[(0, 500_000)], 1));
+    let mut last = void;
+    for _ in 0..2 {
+        let coin = own.coin(&world);
+        let sweep = own.spend_plainly(&mut world, last, coin);
+        world.mine(1);
+        let proofs = world.shown().at.proofs(1);
+        let mut proof = proofs.single(2, &proofs.transactions[0]).unwrap();
+        proof.spender = Tx::strip(&sweep);
+        let recovery = output(0, &Payload::Recovery { vout: 0, input: 0, proof }.script(0));
+        last = pay_with(&mut world, &stranger, &to, recovery);
+        assert_eq!(restored_item(&mut world, &trader, void.txid).tokens, Some(Units(0)));
+        assert_restores(&mut world, &mut trader);
+    }
+}
+
+#[test]
+fn a_restore_has_the_amount_of_tokens_that_were_detached_twice_and_then_sent() {
+    let (mut world, mut trader, mut other) = market();
+    let own = Cheat::new(&trader);
+    let first = own.tokens(&world);
+    let mut at = first;
+    for _ in 0..2 {
+        let coin = own.coin(&world);
+        own.spend_plainly(&mut world, at, coin);
+        world.mine(101);
+        trader.sync(&mut world);
+        trader.place(&mut world, Action::Reattach);
+        world.mine(101);
+        at = own.tokens(&world);
+    }
+    trader.sync(&mut world);
+    trader.place(&mut world, send(&other.wallet.receive(false).token_address, 1_000));
+    world.mine(1);
+    assert_eq!(restored_item(&mut world, &trader, first.txid).tokens, Some(Units(1_000)));
+}
+
+#[test]
+fn a_void_output_that_other_software_put_into_a_transfer_is_not_restored_as_a_receipt_of_tokens() {
+    let (mut world, mut trader, mut other) = market();
+    let (own, stranger) = (Cheat::new(&trader), Cheat::new(&other));
+    let (to, payee) = (trader.wallet.receive(false), other.wallet.receive(false));
+    let void = pay_with(&mut world, &stranger, &to.token_script, payload(&[(0, 500_000)], 1));
+    let outputs = vec![
+        output(546, &payee.token_script),
+        output(50_000, &to.coin_script),
+        payload(&[(0, 1_000)], 1),
+    ];
+    world.send(own.sign(&world, build(&[own.tokens(&world), void], outputs))).unwrap();
+    world.mine(1);
+    assert_eq!(restored_item(&mut world, &trader, void.txid).tokens, None);
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# void-transfer-reads-as-receipt: a restored history listed tokens as received that never moved
+
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/guesses.rs::void_recoveries_do_not_make_a_void_transfer_a_receipt_of_tokens`, `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_put_into_a_transfer_is_not_restored_as_a_receipt_of_tokens`
+- **Found by:** a model that tested the core and the figures
+
+A stranger paid coin to a token address, with a void transfer that claimed 500,000 KST. The owner swept that output with other software, and the stranger sent a void recovery of it.
+After a restore from the words, the history listed 500,000 KST as received and final. The balance was right.
+
+A restore has no replay of the past, so it believed a payload's amount if any known recovery named the output. A recovery now counts only if it is mined, keeps the owner, and leads to an output that has the entry or went into a transfer.
+
+The amount was also believed if other software had put the output into a transfer. It is now zero if that transfer was replayed. Otherwise it is unknown if the transfer's own sums belie it.
+
+**What is left** needs other software that signs token transfers with the wallet's keys, and spends a void output in one that has a stranger's input too, or that spells out the false amount.
+In one world the stranger's own inputs held those tokens, and in the other they did not. The wallet's transactions and entries are the same in both, and only a replay from before them differs.
+Coin that a void transfer has paid to a token address still needs other software to spend it.
