@@ -46,6 +46,8 @@ pub struct Journal {
     lost: Vec<Marker>,
     /// These files are copies, and the originals may have gone on.
     is_copy: bool,
+    /// When they were copied, in Unix nanoseconds. That is only a guess if they have no marker.
+    copied_at: Option<u128>,
     is_in_doubt: bool,
 }
 
@@ -82,6 +84,11 @@ impl Journal {
         let marked = outdated.pop();
         outdated.into_iter().for_each(|it| discard(&*disk, &it.file_name(name)));
         let is_copy = marked.is_some_and(|it| it.is_copy(&*disk, name));
+        let copied_at = match marked {
+            Some(marker) => disk.birth(&marker.file_name(name)).filter(|_| is_copy),
+            // Earlier releases wrote no marker.
+            None => segment::copied_at(&*disk, &segments),
+        };
         // The room that litter takes may be all that the disk has.
         let is_sound = chain.last.is_some() && orphans.is_empty() && lost.is_empty();
         let (litter, kept): (Vec<_>, Vec<_>) = segments.iter().partition(|it| {
@@ -104,10 +111,12 @@ impl Journal {
             marked,
             lost,
             is_copy,
+            copied_at,
             is_in_doubt: false,
         };
         if wants_fold
             && !journal.was_put_back()
+            && copied_at.is_none()
             && let Err(error) = journal.fold(&chain.records)
         {
             tracing::warn!(%error, "could not renew the journal's files");
@@ -136,10 +145,10 @@ impl Journal {
         self.is_copy || self.has_lost_records()
     }
 
-    /// When the folder was copied, in Unix seconds. None again after a write.
+    /// When the folder was copied, in Unix seconds. None again after a write. If an earlier release
+    /// wrote the files, their times only suggest this, and they don't count as put back.
     pub fn copied_at(&self) -> Option<u64> {
-        let marker = self.marked.filter(|_| self.is_copy)?;
-        (self.disk.birth(&marker.file_name(&self.name))? / 1_000_000_000).try_into().ok()
+        (self.copied_at? / 1_000_000_000).try_into().ok()
     }
 
     fn has_lost_records(&self) -> bool {
@@ -284,6 +293,7 @@ impl Journal {
 
     fn mark(&mut self, last: BatchId) -> io::Result<()> {
         let was_copy = std::mem::take(&mut self.is_copy);
+        self.copied_at = None;
         self.marked = Some(Marker::advance(&*self.disk, &self.name, self.marked, last)?);
         // A power cut must not make it a copy again.
         if was_copy { self.disk.sync_names() } else { Ok(()) }

@@ -93,6 +93,11 @@ impl Disk for Folder {
         Some(made.duration_since(UNIX_EPOCH).ok()?.as_nanos())
     }
 
+    fn last_write(&self, name: &str) -> Option<u128> {
+        let written = fs::metadata(self.path.join(name)).ok()?.modified().ok()?;
+        Some(written.duration_since(UNIX_EPOCH).ok()?.as_nanos())
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path.join(from), self.path.join(to))
     }

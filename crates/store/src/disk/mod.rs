@@ -37,6 +37,11 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// When the file was last written, in the same way. A copy may keep that.
+    fn last_write(&self, _name: &str) -> Option<u128> {
+        None
+    }
+
     /// Renames atomically, replacing any file called `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 

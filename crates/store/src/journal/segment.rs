@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -11,6 +12,8 @@ use crate::error::{During, Error, Result};
 
 /// A batch is synced to the first copy before any of it is written to the second.
 pub(super) const COPIES: [&str; 2] = ["journal", "mirror"];
+/// How long the copying of one file may take, for that to be recognised.
+const COPYING_TAKES: Duration = Duration::from_millis(250);
 pub(super) const MISSING: &str = "saved records are missing from both of its copies";
 
 pub(super) struct Segment {
@@ -51,6 +54,17 @@ pub(super) fn list(disk: &dyn Disk, journal: &str) -> Result<BTreeMap<u32, Vec<F
 pub(super) fn read_all(disk: &dyn Disk, journal: &str) -> Result<Vec<Segment>> {
     let segments = list(disk, journal)?.into_iter();
     segments.map(|(number, files)| Segment::read(disk, number, files)).collect()
+}
+
+/// When the files were made, in Unix nanoseconds, if each got all of its bytes at that moment as a
+/// copy does. A journal that is in use has some file that grew later.
+pub(super) fn copied_at(disk: &dyn Disk, segments: &[Segment]) -> Option<u128> {
+    let files = segments.iter().flat_map(|segment| &segment.files);
+    let births = files.map(|file| {
+        let (birth, written) = (disk.birth(&file.name)?, disk.last_write(&file.name)?);
+        (written <= birth + COPYING_TAKES.as_nanos()).then_some(birth)
+    });
+    births.collect::<Option<Vec<_>>>()?.into_iter().max()
 }
 
 impl Segment {

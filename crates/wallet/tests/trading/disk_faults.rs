@@ -6,7 +6,7 @@ use bitcoin::Txid;
 use kestrel_ledger::Tokens;
 use kestrel_store::{Disk, Folder, Journal, MemoryDisk};
 use kestrel_wallet::api::Activity;
-use kestrel_wallet::{Action, Error, Posting, Side, Signer, Terms, Wallet, backup};
+use kestrel_wallet::{Action, Error, Posting, Side, Terms, Wallet, backup};
 use kestrel_worker::wallet::WalletFile;
 
 use crate::trader::{Trader, market, sell, send};
@@ -229,6 +229,14 @@ fn a_strangers_large_transaction_adds_little_to_a_backup() {
     assert!(growth < 10_000, "open bug N16: {growth} bytes");
 }
 
+/// Starts on a folder. Gives the number of open quotes, why a stream can't resume, and the last event.
+fn start(world: &World, folder: &Folder, after: u64) -> (usize, Option<Error>, u64) {
+    let mut file = WalletFile::new(Arc::new(folder.clone()), world.network);
+    file.wallet().unwrap();
+    let wallet = file.save().unwrap();
+    (wallet.open_quotes(1).len(), wallet.events(after).err(), wallet.last_event())
+}
+
 #[test]
 #[expect(clippy::disallowed_methods, reason = "the files are real")]
 fn a_copy_of_a_folder_has_no_open_quote_and_other_event_numbers_and_a_restart_keeps_both() {
@@ -247,12 +255,7 @@ fn a_copy_of_a_folder_has_no_open_quote_and_other_event_numbers_and_a_restart_ke
         copy.create(&file.name).unwrap().append(&first.map(&file.name).unwrap()).unwrap();
     }
 
-    let start = |folder: &Folder, after| {
-        let mut file = WalletFile::new(Arc::new(folder.clone()), world.network);
-        file.wallet().unwrap();
-        let wallet = file.save().unwrap();
-        (wallet.open_quotes(1).len(), wallet.events(after).err(), wallet.last_event())
-    };
+    let start = |folder, after| start(&world, folder, after);
     let seen = maker.wallet.last_event();
     assert_eq!([start(&first, seen), start(&first, seen)], [(1, None, seen), (1, None, seen)]);
     let (quotes, resumed, last) = start(&copy, seen);
@@ -275,20 +278,37 @@ fn two_copies_of_a_wallet_that_was_just_restored_share_no_event_number() {
 }
 
 #[test]
-#[should_panic(expected = "open bug copy-from-before-upgrade-skips-events")]
-fn a_folder_of_an_earlier_release_gives_out_no_event_number_twice_if_it_is_put_back() {
-    let (world, maker, _) = market();
-    let [saved, ..] = folders(&maker);
-    // Earlier releases wrote no marker.
-    let markers = saved.list().unwrap().into_iter().filter(|it| it.name.contains("-last-"));
-    markers.for_each(|it| saved.remove(&it.name).unwrap());
-    let [first, second] = [Side::Sell, Side::Buy].map(|side| {
-        let mut wallet = file(&saved.fork(), &world).last_saved().unwrap();
-        wallet.unlock(Signer::new(&maker.seed(), 1)).unwrap();
-        let terms = Terms { side, tokens: Tokens(300), price: 10_000 };
-        wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(1), 600)).unwrap();
-        wallet
-    });
-    let resumed = second.events(first.last_event());
-    assert!(resumed.is_err(), "open bug copy-from-before-upgrade-skips-events");
+#[expect(clippy::disallowed_methods, reason = "the files are real")]
+fn a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own() {
+    let (world, mut maker, _) = market();
+    let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 10_000 };
+    maker.wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(1), 600)).unwrap();
+    maker.save();
+    let root = tempfile::tempdir().unwrap();
+    let [first, copy] = ["first", "copy"].map(|it| Folder::open(root.path().join(it)).unwrap());
+    let (mut journal, _) = Journal::open(Arc::new(first.clone()), "wallet").unwrap();
+    journal.append(&maker.writes[0]).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    journal.append_all(&maker.writes[1..]).unwrap();
+    for file in first.list().unwrap() {
+        // Earlier releases wrote no marker.
+        if file.name.contains("-last-") {
+            first.remove(&file.name).unwrap();
+            continue;
+        }
+        // A copy that keeps the time of the last write, however busy this machine is.
+        let [from, to] = ["first", "copy"].map(|it| root.path().join(it).join(&file.name));
+        std::fs::copy(&from, &to).unwrap();
+        let written = from.metadata().unwrap().modified().unwrap();
+        std::fs::File::options().write(true).open(to).unwrap().set_modified(written).unwrap();
+    }
+
+    let seen = maker.wallet.last_event();
+    assert_eq!(
+        [start(&world, &first, seen), start(&world, &first, seen)],
+        [(1, None, seen), (1, None, seen)]
+    );
+    let (quotes, resumed, last) = start(&world, &copy, seen);
+    assert_eq!((quotes, resumed), (1, Some(Error::EventsExpired)));
+    assert_eq!(start(&world, &copy, last), (1, None, last), "it is a copy only once");
 }

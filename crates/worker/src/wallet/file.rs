@@ -59,11 +59,13 @@ impl WalletFile {
     /// A copy of the wallet as the file has it, which needs no write to succeed.
     pub fn last_saved(&mut self) -> Result<Wallet, Error> {
         let writes = self.read()?;
-        let Some(journal) = self.journal.as_ref().filter(|it| it.was_put_back()) else {
-            return Wallet::open(self.network, &writes);
-        };
-        let mut wallet = Wallet::restore(self.network, &writes)?;
-        wallet.renumber_events(journal.copied_at().unwrap_or(0));
+        let was_put_back = self.journal.as_ref().is_some_and(Journal::was_put_back);
+        let copied_at = self.journal.as_ref().and_then(Journal::copied_at);
+        let open = if was_put_back { Wallet::restore } else { Wallet::open };
+        let mut wallet = open(self.network, &writes)?;
+        if was_put_back || copied_at.is_some() {
+            wallet.renumber_events(copied_at.unwrap_or(0));
+        }
         Ok(wallet)
     }
 
