@@ -1,12 +1,15 @@
-# fast-clock-waits-for-a-block: a node whose clock is far ahead is unsynced after a start, until the next block
+# fast-clock-waits-for-a-block: a node whose clock is far ahead was unsynced after each restart, until the next block
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_stays_synced_across_a_restart`
+- **State:** fixed
+- **Test:** `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_stays_synced_across_a_restart`, `crates/provider/tests/together/following.rs::a_node_whose_clock_is_fast_needs_no_new_block_after_a_restart`
 - **Found by:** the audit
 
 The rule `served_nodes_get_synced` failed with seed 2703. A node's clock was a year ahead, and it restarted. The run had stopped mining for two minutes, to wait for a prover on a loaded machine. The node said `chain_quiet`, and that its clock may be wrong, until the next block came.
 
-A first start has no fix. In one world the clock is wrong and the chain has paused. In the other the clock is right, and every provider has been frozen for a year and lies about the time.
-A restart has one, as an [independent reading](../changed-checks.md) found: the node could save the block that providers vouched for, with its deadline by its own clock. That has not been built.
+Providers' clocks count only for a block that the node sees arrive, and a restart forgot that it had. A node whose clock is over a minute ahead of theirs now saves that block, with its deadline by its own clock.
+After a restart or a sleep, that block and those above it are recent until the same deadline. No restart moves it. A clock that is set back between two runs gains nothing either, unless it is set back by about the time that has passed
+and most providers lie about theirs, which is [N6](N6.md).
 
-The rule was not changed, so the audit can fail in this way again.
+**The cost.** Such a node writes one small file for each block.
+
+**What has no fix** is a first start, or one after the deadline, which still waits for the next block. In one world the clock is wrong and the chain has paused. In the other the clock is right, and every provider has been frozen for a year and lies about the time.

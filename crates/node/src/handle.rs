@@ -198,7 +198,7 @@ impl Handle {
         *self.0.catch_up.borrow()
     }
 
-    /// `Blamed`, `RolledBack` and `Doubt`, from now on. A slow listener is told what it missed.
+    /// Such events as `Blamed`, `RolledBack` and `Doubt`, from now on. A slow listener is told what it missed.
     pub fn events(&self) -> broadcast::Receiver<Event> {
         self.0.events.subscribe()
     }

@@ -7,7 +7,7 @@ use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use kestrel_chain::{Chain, Header, HeaderError, Params};
 use kestrel_ledger::{LedgerHash, Proven};
 
-use crate::{Blame, ConflictRecord, HistoryPolicy, Statement};
+use crate::{Blame, ConflictRecord, HistoryPolicy, RecentBlock, Statement};
 
 /// Whether nodes take run proofs, and providers make them, unless told otherwise.
 ///
@@ -77,13 +77,15 @@ pub struct Config {
     pub history: HistoryPolicy,
 }
 
-/// What earlier runs held against the providers.
+/// What earlier runs learnt from the providers, and held against them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Records {
     /// As [`Event::Blamed`](crate::Event::Blamed) gave it.
     pub blame: Vec<Blame>,
     /// As [`Event::ConflictCounted`](crate::Event::ConflictCounted) gave them.
     pub conflicts: Vec<ConflictRecord>,
+    /// As [`Event::CalledRecent`](crate::Event::CalledRecent) last gave it.
+    pub recent: Option<RecentBlock>,
 }
 
 /// Where the ledger on disk stands.

@@ -8,8 +8,8 @@ use kestrel_chain::{BlockId, Chain, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Annex, Blame, ConflictRecord, Done, Job, Machine, Message, Origin, ProviderId, Reach, Service,
-    Status,
+    Annex, Blame, ConflictRecord, Done, Job, Machine, Message, Origin, ProviderId, Reach,
+    RecentBlock, Service, Status,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -227,6 +227,8 @@ pub enum Event {
     Blamed(Box<Blame>),
     /// The same, in place of that provider's earlier record.
     ConflictCounted(Box<ConflictRecord>),
+    /// The same, in place of the last one. Only a node whose clock is fast gives it.
+    CalledRecent(RecentBlock),
     RolledBack {
         from: BlockId,
         to: BlockId,

@@ -25,7 +25,7 @@ mod status;
 mod sync;
 mod timing;
 
-pub use check::ConflictRecord;
+pub use check::{ConflictRecord, RecentBlock};
 pub use config::*;
 pub use history::HistoryPolicy;
 pub use io::*;

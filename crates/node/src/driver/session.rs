@@ -27,7 +27,7 @@ use super::{Cause, Driver};
 use crate::handle::Request;
 use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
 use crate::platform::random;
-use crate::services::blame;
+use crate::services::{blame, recent_block};
 use crate::{Call, Error, Mail, Peer, Report};
 
 pub enum End {
@@ -78,7 +78,10 @@ impl Session {
                 genesis_height: config.network.genesis.block.height,
                 ..config.history
             },
-            records: blame::load(&*driver.disk, &roster),
+            records: kestrel_protocol::Records {
+                recent: recent_block::load(&*driver.disk),
+                ..blame::load(&*driver.disk, &roster)
+            },
         };
         let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;
         let now = engine::now(handle.clock());

@@ -1,6 +1,7 @@
 //! The services that every node runs.
 
 pub mod blame;
+pub mod recent_block;
 pub mod release;
 pub mod roster;
 
@@ -11,6 +12,7 @@ use crate::{Error, Setup, Transport};
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     setup.open_routes(crate::page::routes());
     blame::attach(setup);
+    recent_block::attach(setup);
     roster::attach(setup);
     release::attach(setup, transport)?;
     let purse = crate::wallet::attach(setup)?;

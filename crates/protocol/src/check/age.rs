@@ -3,15 +3,24 @@
 //!
 //! The age comes from the time in the block's header, which no provider can change. Frozen
 //! providers can set their clocks back, though, so their clocks never overrule the node's about a
-//! block that was there before it looked.
+//! block that was there before it looked, unless that builds on one which it saw arrive lately.
 
 use std::time::Duration;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{BlockId, Chain};
+use serde::{Deserialize, Serialize};
 
 use super::roster::Roster;
 use crate::Now;
 use crate::limits::MINER_CLOCK_SLACK;
+
+/// A block that came while the node followed the chain, and that the providers' clocks called recent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentBlock {
+    pub block: BlockId,
+    /// When it becomes old, in Unix seconds by the node's own clock.
+    pub until_unix: u64,
+}
 
 pub(super) struct TipAge {
     /// A chain with no block for this long may be frozen.
@@ -19,8 +28,11 @@ pub(super) struct TipAge {
     /// The last new block that the node showed, and when. A replay shows old ones again.
     newest: Option<Chain>,
     shown_at: Duration,
-    /// Until when the providers' clocks call the block recent, if it came as the node followed.
+    /// Until when the providers' clocks make that block recent.
     vouched_until: Duration,
+    /// The last block that came as the node followed, and until when their clocks made it recent.
+    followed: Option<(BlockId, Duration)>,
+    unsaved: Option<RecentBlock>,
 }
 
 /// The latest time in the newest three headers, so that one miner's slow clock changes nothing.
@@ -30,8 +42,18 @@ fn mined_at(block: &Chain) -> Duration {
 }
 
 impl TipAge {
-    pub fn new(quiet: Duration) -> Self {
-        Self { quiet, newest: None, shown_at: Duration::ZERO, vouched_until: Duration::ZERO }
+    pub fn new(now: Now, quiet: Duration, kept: Option<RecentBlock>) -> Self {
+        let followed = kept.and_then(|RecentBlock { block, until_unix }| {
+            let left = Duration::from_secs(until_unix).saturating_sub(now.unix);
+            // No block is given longer, so the clock has been set back and says nothing of this one.
+            (left <= quiet).then(|| (block, now.elapsed + left))
+        });
+        let (newest, shown_at, vouched_until, unsaved) = Default::default();
+        Self { quiet, newest, shown_at, vouched_until, followed, unsaved }
+    }
+
+    pub fn take_unsaved(&mut self) -> Option<RecentBlock> {
+        self.unsaved.take()
     }
 
     /// How much longer a block is recent by a clock that reads `clock` now.
@@ -40,18 +62,28 @@ impl TipAge {
     }
 
     /// `is_next` says that the node was following the chain when this block came.
-    pub fn on_shown(&mut self, now: Duration, block: &Chain, roster: &Roster, is_next: bool) {
+    pub fn on_shown(&mut self, time: Now, block: &Chain, roster: &Roster, is_next: bool) {
         if self.newest.as_ref().is_some_and(|newest| newest.contains(block.id())) {
             return;
         }
-        self.newest = Some(block.clone());
+        let now = time.elapsed;
+        (self.newest, self.shown_at, self.vouched_until) = (Some(block.clone()), now, now);
         let credible = roster.iter().filter(|(_, watch)| watch.is_credible(now));
         let mut clocks: Vec<_> = credible.filter_map(|(_, watch)| watch.clock(now)).collect();
         clocks.sort_unstable();
         // Most of the roster have a clock that reads this or earlier.
-        let clock = clocks.get(roster.ids().len() / 2).filter(|_| is_next);
-        let left = clock.map(|clock| self.time_left(block, *clock)).unwrap_or_default();
-        (self.shown_at, self.vouched_until) = (now, now + left);
+        let Some(&clock) = clocks.get(roster.ids().len() / 2) else { return };
+        let left = self.time_left(block, clock).min(self.quiet);
+        if is_next {
+            self.followed = Some((block.id(), now + left));
+            let recent =
+                RecentBlock { block: block.id(), until_unix: (time.unix + left).as_secs() };
+            self.unsaved = (time.unix > clock + MINER_CLOCK_SLACK).then_some(recent);
+        }
+        // A start or a wake never moves the deadline, and the providers must still agree with it.
+        if let Some((_, until)) = self.followed.filter(|(followed, _)| block.contains(*followed)) {
+            self.vouched_until = until.min(now + left);
+        }
     }
 
     /// The elapsed time from which the block is too old.

@@ -32,6 +32,8 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::{LedgerHash, Proven};
 
+pub use self::age::RecentBlock;
+use self::age::TipAge;
 use self::audit::Audit;
 use self::choice::{Choice, choose};
 use self::contact::Contact;
@@ -75,6 +77,7 @@ pub(crate) enum CheckEvent {
     Ask(ProviderId),
     Blamed(Box<Blame>),
     ConflictCounted(Box<ConflictRecord>),
+    CalledRecent(RecentBlock),
     /// Every current provider has contradicted the replay, from this block on.
     Mismatch(BlockId),
     /// The ledger should be replayed again from a snapshot.
@@ -117,6 +120,7 @@ impl CrossCheck {
         let Resume { tip, ledger, proven, verified, false_proof, .. } = resume;
         let is_confirmed = verified == tip;
         let quiet = Duration::from_secs(rules.params.spacing_s.into()) * QUIET_INTERVALS;
+        let age = TipAge::new(now, quiet, records.recent);
         let roster = Roster::new(now, rules.roster.len(), records, tip.clone());
         Self {
             audit: Audit::new(tip.id(), ledger),
@@ -124,7 +128,7 @@ impl CrossCheck {
             contact: Contact::default(),
             mismatch: Mismatch::default(),
             proofs: ProofGuard::new(proven, is_confirmed, false_proof, takes_proofs),
-            showing: Showing::new(verified, quiet),
+            showing: Showing::new(verified, age),
             met_newer_version: false,
             events: VecDeque::new(),
             alarm: Alarm::default(),
@@ -392,6 +396,7 @@ impl CrossCheck {
                 &choice,
                 wanted,
             ));
+            self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         }
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
         let shown = if is_held { Shown::Trailing } else { shown };

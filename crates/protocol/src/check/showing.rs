@@ -32,12 +32,11 @@ pub(super) struct Showing {
     is_following: bool,
     /// Since when most providers have had a block that the node can't show.
     trailing_since: Option<Duration>,
-    age: TipAge,
+    pub age: TipAge,
 }
 
 impl Showing {
-    pub fn new(block: Chain, quiet: Duration) -> Self {
-        let age = TipAge::new(quiet);
+    pub fn new(block: Chain, age: TipAge) -> Self {
         Self { block, confirmed: false, is_following: false, trailing_since: None, age }
     }
 
@@ -89,7 +88,7 @@ impl Showing {
         }
         let agreed = audit.agreed_height(wanted).filter(|height| *height >= lowest)?;
         let block = wanted.ancestor(agreed).filter(|block| !covers(block))?;
-        self.age.on_shown(view.now.elapsed, block, roster, self.is_following);
+        self.age.on_shown(view.now, block, roster, self.is_following);
         (self.block, self.confirmed, self.trailing_since) = (block.clone(), true, None);
         self.is_following.then(|| CheckEvent::Advanced(block.height()))
     }

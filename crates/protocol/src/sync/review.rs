@@ -66,6 +66,7 @@ impl Machine {
                 CheckEvent::ConflictCounted(record) => {
                     self.out.event(Event::ConflictCounted(record))
                 }
+                CheckEvent::CalledRecent(recent) => self.out.event(Event::CalledRecent(recent)),
                 CheckEvent::Mismatch(block) => self.out.event(Event::LedgerMismatch { block }),
                 CheckEvent::Revalidate => {
                     let (why, tip) =

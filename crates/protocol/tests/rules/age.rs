@@ -1,6 +1,8 @@
 //! An old tip is not current, however freshly it is signed.
 
-use kestrel_protocol::Reason;
+use std::time::Duration;
+
+use kestrel_protocol::{Input, Reason};
 
 use crate::bench::Bench;
 
@@ -130,15 +132,80 @@ fn one_providers_clock_does_not_make_a_drip_of_old_blocks_recent() {
     assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
 }
 
-#[test]
-#[should_panic(expected = "open bug fast-clock-waits-for-a-block")]
-fn a_node_whose_clock_is_fast_stays_synced_across_a_restart() {
+/// A node whose clock is a day ahead, and which has just seen `a2` arrive.
+fn fast_node() -> Bench {
     let mut bench = Bench::new(3);
     bench.clock_error_s = DAY_S;
     bench.wait(1);
     bench.reach(0..3, "a2");
     assert_eq!(bench.shows(), Ok("a2"));
-    bench.restart();
+    bench
+}
+
+fn set_providers_clocks(bench: &mut Bench, error_s: i64) {
+    bench.providers.iter_mut().for_each(|script| script.clock_error_s = error_s);
+}
+
+#[test]
+fn a_node_whose_clock_is_fast_stays_synced_across_a_restart() {
+    for tip in ["a2", "a4"] {
+        let mut bench = fast_node();
+        bench.providers.iter_mut().for_each(|script| script.tip = tip.into());
+        bench.restart();
+        bench.wait(5);
+        assert_eq!(bench.shows(), Ok(tip));
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_fast_is_synced_after_a_short_sleep_in_which_a_block_came() {
+    let mut bench = fast_node();
+    bench.providers.iter_mut().for_each(|script| script.tip = "a3".into());
+    bench.now += Duration::from_secs(100);
+    bench.give(Input::Woke);
     bench.wait(5);
-    assert_ne!(bench.shows(), Err(Reason::ChainQuiet), "open bug fast-clock-waits-for-a-block");
+    assert_eq!(bench.shows(), Ok("a3"));
+}
+
+#[test]
+fn restarts_give_a_frozen_tip_no_more_time_although_providers_set_their_clocks_back() {
+    let (mut running, mut restarted) = (fast_node(), fast_node());
+    let mut synced_for = 0;
+    for second in 1..QUIET_S + 200 {
+        if second % 100 == 0 {
+            set_providers_clocks(&mut restarted, -(second as i64));
+            restarted.restart();
+        }
+        running.wait(1);
+        restarted.wait(1);
+        assert!(running.shows().is_ok() || restarted.shows().is_err(), "after {second} s");
+        synced_for += u64::from(restarted.shows().is_ok());
+    }
+    assert!(synced_for > QUIET_S - 20, "{synced_for}");
+}
+
+#[test]
+fn a_fast_clock_that_is_set_back_between_two_runs_does_not_make_a_frozen_tip_younger() {
+    // Either the providers' clocks tell the truth, or the node can see that its own went back.
+    for (set_back_s, providers_error_s) in [(5_900, 0), (7_000, -6_000), (DAY_S, -6_000)] {
+        let mut bench = fast_node();
+        bench.now += Duration::from_secs(6_000);
+        bench.clock_error_s -= set_back_s;
+        set_providers_clocks(&mut bench, providers_error_s);
+        bench.restart();
+        bench.wait(5);
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet), "{set_back_s}");
+    }
+}
+
+#[test]
+fn a_recent_block_of_the_last_run_says_nothing_of_its_parent_or_of_another_branch() {
+    for tip in ["a1", "b2"] {
+        let mut bench = fast_node();
+        bench.mine("b", "a1");
+        bench.providers.iter_mut().for_each(|script| script.tip = tip.into());
+        bench.restart();
+        bench.wait(5);
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet), "{tip}");
+    }
 }

@@ -75,7 +75,7 @@ pub struct Bench {
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,
     signed: u64,
-    conflicts: Vec<ConflictRecord>,
+    records: Records,
     /// Dials to providers, and when each will succeed.
     dials: Vec<(Duration, PeerId, ProviderId)>,
     /// Answers that are on their way, and when each will come.
@@ -109,7 +109,7 @@ impl Bench {
             links: BTreeMap::new(),
             inputs: VecDeque::new(),
             signed: 0,
-            conflicts: Vec::new(),
+            records: Records::default(),
         }
     }
 
@@ -118,7 +118,7 @@ impl Bench {
         let now = START + Duration::from_secs(seconds);
         let bench = Self::new(providers);
         Self {
-            machine: bench.blocks.machine_at(Role::Leaf, providers, now, Records::default()),
+            machine: bench.blocks.machine_at(Role::Leaf, providers, at(now), Records::default()),
             now,
             ..bench
         }
@@ -126,9 +126,8 @@ impl Bench {
 
     /// Starts the node again from `a0`, with what it asked to have kept.
     pub fn restart(&mut self) {
-        let records = Records { conflicts: self.conflicts.clone(), ..Records::default() };
-        self.machine =
-            self.blocks.machine_at(Role::Leaf, self.providers.len() as u8, self.now, records);
+        let (providers, records) = (self.providers.len() as u8, self.records.clone());
+        self.machine = self.blocks.machine_at(Role::Leaf, providers, self.clocks(), records);
         (self.applied, self.status) = (self.blocks["a0"].clone(), None);
         self.links.clear();
         self.settle();
@@ -138,7 +137,7 @@ impl Bench {
     pub fn resume(&mut self) {
         let kept = (self.ledger.resume(&self.applied), Records::default());
         let (providers, verifier) = (self.providers.len() as u8, Arc::new(DirectVerifier));
-        self.machine = self.blocks.build(Role::Leaf, providers, self.now, verifier, kept);
+        self.machine = self.blocks.build(Role::Leaf, providers, self.clocks(), verifier, kept);
         self.links.clear();
         self.settle();
     }
@@ -287,6 +286,12 @@ impl Bench {
         }
     }
 
+    fn clocks(&self) -> Now {
+        let (now, error) = (at(self.now), Duration::from_secs(self.clock_error_s.unsigned_abs()));
+        let unix = if self.clock_error_s < 0 { now.unix - error } else { now.unix + error };
+        Now { unix, ..now }
+    }
+
     fn settle(&mut self) {
         loop {
             for (_, peer, provider) in self.dials.extract_if(.., |(at, ..)| *at <= self.now) {
@@ -295,11 +300,9 @@ impl Bench {
             }
             self.inputs
                 .extend(self.answers.extract_if(.., |(at, _)| *at <= self.now).map(|it| it.1));
-            let (now, error) =
-                (at(self.now), Duration::from_secs(self.clock_error_s.unsigned_abs()));
-            let unix = if self.clock_error_s < 0 { now.unix - error } else { now.unix + error };
+            let now = self.clocks();
             while let Some(input) = self.inputs.pop_front() {
-                self.machine.handle(Now { unix, ..now }, input);
+                self.machine.handle(now, input);
             }
             match self.machine.poll() {
                 Some(output) => self.carry_out(output),
@@ -345,7 +348,8 @@ impl Bench {
                 self.status = Some(status);
             }
             Output::Event(Event::RolledBack { cause, .. }) => self.rollbacks.push(cause),
-            Output::Event(Event::ConflictCounted(record)) => self.conflicts.push(*record),
+            Output::Event(Event::ConflictCounted(record)) => self.records.conflicts.push(*record),
+            Output::Event(Event::CalledRecent(recent)) => self.records.recent = Some(recent),
             Output::Punch { .. } | Output::Event(_) => {}
         }
     }

@@ -137,16 +137,10 @@ impl Blocks {
 
     /// A machine at `a0` that has not run yet.
     pub fn machine(&self, role: Role, providers: u8) -> Machine {
-        self.machine_at(role, providers, START, Records::default())
+        self.machine_at(role, providers, at(START), Records::default())
     }
 
-    pub fn machine_at(
-        &self,
-        role: Role,
-        providers: u8,
-        start: Duration,
-        records: Records,
-    ) -> Machine {
+    pub fn machine_at(&self, role: Role, providers: u8, start: Now, records: Records) -> Machine {
         self.build(role, providers, start, Arc::new(DirectVerifier), (plain(&self["a0"]), records))
     }
 
@@ -169,14 +163,14 @@ impl Blocks {
         verifier: Arc<dyn Verifier>,
         tip: &Chain,
     ) -> Machine {
-        self.build(role, providers, start, verifier, (plain(tip), Records::default()))
+        self.build(role, providers, at(start), verifier, (plain(tip), Records::default()))
     }
 
     pub fn build(
         &self,
         role: Role,
         providers: u8,
-        start: Duration,
+        start: Now,
         verifier: Arc<dyn Verifier>,
         (resume, records): (Resume, Records),
     ) -> Machine {
@@ -198,6 +192,6 @@ impl Blocks {
             history: HistoryPolicy::default(),
             proves: true,
         };
-        Machine::new(config, resume, verifier, at(start))
+        Machine::new(config, resume, verifier, start)
     }
 }

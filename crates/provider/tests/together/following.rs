@@ -87,6 +87,39 @@ fn nothing_is_confirmed_after_a_sleep_until_a_provider_is_heard_again() {
     bench.expect_current(&node);
 }
 
+struct YearAhead;
+
+impl Clock for YearAhead {
+    fn elapsed(&self) -> Duration {
+        SystemClock.elapsed()
+    }
+
+    fn wall(&self) -> Duration {
+        SystemClock.wall() + Duration::from_secs(365 * 86_400)
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_fast_needs_no_new_block_after_a_restart() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let start = || {
+        let hooks = Hooks { clock: Arc::new(YearAhead), ..bench.hooks() };
+        Node::start(bench.config("trader"), hooks).unwrap()
+    };
+    let node = start();
+    eventually(|| match status(&node).condition.code {
+        Reason::ChainQuiet => Ok(()),
+        other => Err(other.to_string()),
+    });
+    bench.mine(Order::extend(1, LOAD));
+    bench.expect_current(&node);
+    let file = bench.config("trader").folder.join("recent-block.json");
+    eventually(|| std::fs::read(&file).map_err(|error| error.to_string()));
+    node.stop().unwrap();
+    bench.expect_current(&start());
+}
+
 #[test]
 fn a_provider_rides_out_a_restart_of_its_full_node_with_a_new_cookie() {
     let mut bench = Bench::new(1);
@@ -250,6 +283,35 @@ impl Tap for RefusesOnce {
         }
         machine.handle(now, input);
     }
+}
+
+/// Turns every bundle into a refusal, as a full node does that has pruned the block.
+struct Pruned;
+
+impl Tap for Pruned {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Received { message, .. } = &mut input
+            && let Message::Bundle { block, .. } = *message
+        {
+            *message = Message::NotHeld { block };
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_new_provider_beside_a_pruned_full_node_names_pruning() {
+    let bench = Bench::with_history(1, 25, LOAD);
+    let hooks = Hooks { tap: Box::new(Pruned), ..bench.hooks() };
+    let provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    eventually(|| {
+        let status = status(&provider);
+        let (code, reason) = (status.condition.code, status.condition.reason);
+        // It has the headers, so its full node has answered.
+        let has_tried = status.target.height == bench.tip().height;
+        let is_named = code == Reason::NoFullNode && reason.contains("pruned");
+        if has_tried && is_named { Ok(()) } else { Err(reason) }
+    });
 }
 
 #[test]

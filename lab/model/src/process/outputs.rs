@@ -123,6 +123,7 @@ impl Process {
                 host.records.conflicts.retain(|old| old.provider != record.provider);
                 return host.records.conflicts.push(*record);
             }
+            Event::CalledRecent(recent) => return host.records.recent = Some(recent),
             Event::RolledBack { cause, .. } => {
                 if let (Host::Node(node), RollbackCause::Proofs) = (host.who, cause) {
                     context.note(Note::Seen(Seen::DroppedProofs { node }));
