@@ -1,7 +1,7 @@
 # K1: a copy whose search was behind gave too high a `spendable`
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_receipt_is_not_counted_as_spendable_before_the_spends_beside_it_are_searched`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::a_receipt_is_not_counted_as_spendable_before_the_spends_beside_it_are_searched`
 - **Found by:** a model that wrote the audit
 
 A replay shows receipts at once, and only the search shows another copy's plain payments. `spendable` counted the first without the second, and so

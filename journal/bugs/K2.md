@@ -1,7 +1,7 @@
 # K2: a history called a sale `signed` that was 49 blocks deep at its block
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_history_stays_at_its_last_right_block_until_the_search_has_the_sale_that_the_node_skipped`, `crates/wallet/tests/trading/false_proofs.rs::a_history_does_not_pass_a_sale_in_a_proven_block_until_it_lists_it_and_it_then_stays_final`
+- **Test:** `crates/wallet/tests/trading/figures/forks.rs::a_history_stays_at_its_last_right_block_until_the_search_has_the_sale_that_the_node_skipped`, `crates/wallet/tests/trading/false_proofs.rs::a_history_does_not_pass_a_sale_in_a_proven_block_until_it_lists_it_and_it_then_stays_final`
 - **Found by:** a model that wrote the audit
 
 After a catch-up by run proofs the history moved to the tip before the search had the sale's Merkle branch. Promise 5 had been narrowed to allow it.

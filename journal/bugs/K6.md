@@ -1,7 +1,7 @@
 # K6: a payment that liars hid was missing from the total while an honest provider trailed them by over 5 s
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`
 - **Found by:** a model that read the project's journal and docs
 
 This is the slow way of [hidden-coin-total-claims-to-be-right](hidden-coin-total-claims-to-be-right.md), which has the cause and the costs. The wallet

@@ -1,7 +1,7 @@
 # K7: a restore misses base coin from before the token's genesis, and gives a total all the same
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total`
 - **Found by:** a model that read the project's journal and docs
 
 It strikes words that another BIP86 wallet used before the token existed. A lite node has no headers below the genesis, and providers index no blocks

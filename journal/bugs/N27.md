@@ -1,7 +1,7 @@
 # N27: providers can link a wallet's addresses
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/figures.rs::no_provider_learns_that_two_addresses_are_one_wallets`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets`
 - **Found by:** a model that read the project's journal and docs
 
 A wallet asks each provider for the proofs of its own transactions, and sends the same prefixes of its keys in every lookup. No figure or coin is at

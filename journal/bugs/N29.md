@@ -1,7 +1,7 @@
 # N29: every wallet visits a provider that is late, at each block
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_provider_that_is_a_block_late_is_not_visited`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited`
 - **Found by:** a model that read the project's journal and docs
 
 A wallet that has no annex from a provider 1.5 s after a block asks it directly, since relays might be withholding the annex. So a late provider meets the whole fleet, and sheds most of it.

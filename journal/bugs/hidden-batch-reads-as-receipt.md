@@ -1,7 +1,7 @@
 # hidden-batch-reads-as-receipt: other software's payment can read as a receipt while liars hide its coin
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt`
+- **Test:** `crates/wallet/tests/trading/figures/hidden.rs::other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt`
 - **Found by:** the model that fixed [hidden-sweep-reads-as-receipt](hidden-sweep-reads-as-receipt.md)
 
 Other software with the same words paid a stranger and one of the wallet's receiving addresses at once, with no change, while most providers hid the coin that it spent. The item read as a receipt until its block was whole. The total was right.

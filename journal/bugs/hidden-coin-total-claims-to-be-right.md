@@ -1,7 +1,7 @@
 # hidden-coin-total-claims-to-be-right: the coin total was wrong, and not unknown, when liars hid a transaction and the honest provider was slow, failing or away
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures.rs::a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins`
 - **Found by:** a model that followed the leads
 
 Two providers of three left a block's payments out. The wallet stopped waiting for the third after 5 s, or at once if a call to it failed, and gave a

@@ -1,7 +1,7 @@
 # hidden-sweep-reads-as-receipt: another copy's sweep can read as a receipt while liars hide its deposit
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt`
+- **Test:** `crates/wallet/tests/trading/figures/hidden.rs::a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt`
 - **Found by:** a model that judged the arguments
 
 The wallet took an input with an unknown parent for a stranger's once most providers had been searched, unless the transaction paid a change address. A sweep to a receiving address has no change.

@@ -1,7 +1,7 @@
 # history-at-a-fork-calls-gone-offer-open: a history that is held at a fork calls a sold offer open
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search`, `crates/wallet/tests/trading/random.rs::an_offer_whose_opening_a_liar_hides_is_open_after_a_restart`
+- **Test:** `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search`, `crates/wallet/tests/trading/random.rs::an_offer_whose_opening_a_liar_hides_is_open_after_a_restart`
 - **Found by:** a model that checked the record of a load
 
 A fork of 20 blocks kept an offer and its sale, and most providers were slow. The history fell to the fork, where the offer read `reorged` and open, although it was sold on both chains and did not exist at that block.

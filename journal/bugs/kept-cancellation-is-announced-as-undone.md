@@ -1,7 +1,7 @@
 # kept-cancellation-is-announced-as-undone: a fork that keeps a cancellation announces `cancelling`, and then `cancelled` again
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_cancellation_that_an_unread_fork_has_kept_has_no_event`, `crates/wallet/tests/trading/figures.rs::a_rival_that_an_unread_fork_has_kept_causes_no_event`
+- **Test:** `crates/wallet/tests/trading/figures/forks.rs::a_cancellation_that_an_unread_fork_has_kept_has_no_event`, `crates/wallet/tests/trading/figures/forks.rs::a_rival_that_an_unread_fork_has_kept_causes_no_event`
 - **Found by:** a model that tested the wallet's figures
 
 The wallet did not read the fork's blocks, since the node was off or the fork was deep. The fork kept a cancellation and removed another transaction. The cancelled item

@@ -1,7 +1,7 @@
 # kept-deposit-reorged-after-restart: a deposit that both chains hold is announced as `reorged` if the node was off during the fork
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_fork_while_the_node_was_off_has_no_event_for_what_the_new_chain_holds`
+- **Test:** `crates/wallet/tests/trading/figures/forks.rs::a_fork_while_the_node_was_off_has_no_event_for_what_the_new_chain_holds`
 - **Found by:** a model that tested the fixes to payments
 
 The deposit got a `reorged` event, and then `confirmed` or `final`, in 4 of 4 runs.

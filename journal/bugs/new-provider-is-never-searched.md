@@ -1,7 +1,7 @@
 # new-provider-is-never-searched: a provider that joined the roster counted as searched, so what the others had hidden stayed hidden
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid`
 - **Found by:** a model that tested changes of roster
 
 A provider with no cursor was taken to be at the front. After liars were replaced by an honest provider, the wallet confirmed 0 coin for 1.

@@ -1,7 +1,7 @@
 # new-wallet-skips-blocks-of-catch-up: a wallet made before its first sync confirmed 0 coin for good
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures/totals.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once`
 - **Found by:** models that tested the operator's tools and the record of requests
 
 The words were restored on a second node and paid there, before the first node had ever synced. The first node then gave 0 coin at the tip, with no

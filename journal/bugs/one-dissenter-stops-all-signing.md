@@ -1,7 +1,7 @@
 # one-dissenter-stops-all-signing: one provider's dissent from each new block stopped every synced wallet from signing
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back`
 - **Found by:** a model that reviewed the design
 
 A dissent takes the shown block back by one. The wallet's tip never went down, and it signed only when the two were equal, so 24 of 24 orders were

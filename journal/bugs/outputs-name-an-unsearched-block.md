@@ -1,7 +1,7 @@
 # outputs-name-an-unsearched-block: the list of outputs has a coin that the block which it names has spent
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::the_list_of_outputs_names_no_block_that_the_search_has_yet_to_make_whole`
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::the_list_of_outputs_names_no_block_that_the_search_has_yet_to_make_whole`
 - **Found by:** a model that checked the record of a load
 
 A second copy of a wallet listed a coin as spendable, although the first had spent it in the block that the list named. `Wallet::outputs` named the ledger's block, and only the search shows a plain payment of another copy's.

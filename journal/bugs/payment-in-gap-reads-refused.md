@@ -1,7 +1,7 @@
 # payment-in-gap-reads-refused: a payment that was mined in pruned blocks read as refused, and `pending` was wrong
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused`
+- **Test:** `crates/wallet/tests/trading/figures/pruned.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures/pruned.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused`
 - **Found by:** a model that tested the wallet
 
 Only a search placed a plain payment. With its block pruned the wallet sent it again, and took "inputs missing" for a refusal. `pending` counted its input and its mined child's change both.

@@ -1,7 +1,7 @@
 # provider-far-behind-is-not-searched: a provider that is far behind is not searched for blocks that the others have pruned
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have_pruned`, `crates/wallet/tests/trading/figures.rs::a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan`
+- **Test:** `crates/wallet/tests/trading/figures/pruned.rs::a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have_pruned`, `crates/wallet/tests/trading/figures/pruned.rs::a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan`
 - **Found by:** a model that read the wallet's search
 
 The only provider with the old blocks was over 16 blocks behind. The wallet kept its gap, so its base-coin total was unknown and the deposits in those blocks could not be spent. It also began a rescan again and again, and signed nothing during each.

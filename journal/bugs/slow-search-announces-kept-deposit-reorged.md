@@ -1,7 +1,7 @@
 # slow-search-announces-kept-deposit-reorged: with slow providers, a fork that removes one deposit has the others announced as `reorged` too
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept`
+- **Test:** `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept`
 - **Found by:** the model that fixed [deep-fork-announces-kept-deposit-reorged](deep-fork-announces-kept-deposit-reorged.md)
 
 It took a fork whose blocks the wallet did not read, and had three causes in `Wallet::release_history` and `Wallet::hold_history`.

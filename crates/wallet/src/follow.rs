@@ -49,7 +49,7 @@ impl Wallet {
                 relevant.push((tx.txid(), transaction));
             }
         }
-        relevant.extend(self.known_plain_transactions(block, &data));
+        relevant.extend(self.known_plain_transactions(&data));
         let own = |entries: &[_]| self.keys.amounts(entries.iter().chain(&delta.transient));
         let (spent, created) = (own(&delta.spent), own(&delta.created));
         let has_news = !relevant.is_empty();
@@ -100,14 +100,8 @@ impl Wallet {
 
     /// The plain transactions in a block that the wallet has already. A bundle proves every txid of its
     /// block, so these need no search: the wallet's own payments, and what a replaced block held.
-    fn known_plain_transactions(
-        &self,
-        block: BlockId,
-        data: &TokenBlock,
-    ) -> Vec<(Txid, Transaction)> {
-        let is_near = |tip: BlockId| block.height <= tip.height.saturating_add(2 * FINAL_DEPTH);
-        let may_hold_any = !self.graph.open.is_empty() || self.search.tip().is_some_and(is_near);
-        let leaves = data.bundle().filter(|_| may_hold_any).into_iter().flat_map(Bundle::leaves);
+    fn known_plain_transactions(&self, data: &TokenBlock) -> Vec<(Txid, Transaction)> {
+        let leaves = data.bundle().into_iter().flat_map(Bundle::leaves);
         let bare = leaves.filter(|leaf| matches!(leaf, Leaf::Bare(_))).map(|leaf| leaf.txid());
         bare.filter_map(|txid| Some((txid, self.graph.txs.get(&txid)?.tx.clone()))).collect()
     }

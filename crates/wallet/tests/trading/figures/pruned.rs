@@ -1,0 +1,95 @@
+//! Blocks that some or all providers have pruned.
+
+use kestrel_wallet::Archive;
+use kestrel_wallet::api::{State, Units};
+use kestrel_wallet::query::Query;
+
+use super::{SECOND, failing, is_current, missed, pass};
+use crate::providers::{Line, Provider};
+use crate::trader::{market, send};
+
+#[test]
+fn a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay() {
+    let (mut world, mut trader, mut other) = market();
+    let id = trader.place(&mut world, send(&other.wallet.receive(false).coin_address, 5_000)).id;
+    world.mine(40);
+    trader.observe(&world, &world.shown());
+    let mut line = Line::to([Provider::pruned(30)]);
+    pass(&mut line, &world, &mut trader, &[0], 5);
+    let coin = trader.balance(&world).coin;
+    assert_eq!((coin.total, coin.pending, trader.state(id)), (None, Units(0), State::Final));
+}
+
+#[test]
+fn a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused() {
+    let (mut world, mut trader, mut other) = market();
+    let to = other.wallet.receive(false).coin_address;
+    let first = trader.place(&mut world, send(&to, 5_000));
+    world.mine(40);
+    trader.skip(&world);
+    let mut line = Line::to([Provider::pruned(30)]);
+    pass(&mut line, &world, &mut trader, &[0], 5);
+    for is_spent in [false, true] {
+        trader.save();
+        trader.restart(&world);
+        trader.wallet.follow(&world.shown());
+        trader.wallet.submitted(first.txid.unwrap(), Some("bad-txns-inputs-missingorspent"));
+        let item = trader.wallet.activity(first.id).unwrap();
+        assert_eq!((item.state, item.refusal), (State::Pending, None));
+        assert!(item.paused.unwrap().contains("may have been mined"));
+        let pending = if is_spent { 0 } else { -5_000 - first.fee.unwrap().0 };
+        assert_eq!(trader.balance(&world).coin.pending, Units(pending));
+        if !is_spent {
+            trader.wallet.place(&world.shown(), 0, &send(&to, 1_000).into()).unwrap();
+            trader.save();
+            let sent = std::iter::from_fn(|| trader.wallet.poll_send()).last().unwrap();
+            world.send(sent.transactions.last().unwrap().clone()).unwrap();
+            world.mine(1);
+            pass(&mut line, &world, &mut trader, &[0], 5);
+        }
+    }
+}
+
+/// An honest provider whose ledger stands at this height, and whose index therefore does.
+fn frozen(height: u32) -> Provider {
+    let provider = Provider::new(move |world, query| match query.clone() {
+        Query::Lookup(mut lookup) if lookup.first <= height => {
+            lookup.last = lookup.last.min(height);
+            world.answer(&Query::Lookup(lookup))
+        }
+        Query::Proofs { height: its, .. } if its <= height => world.answer(query),
+        _ => None,
+    });
+    Provider { stuck_at: Some(height), ..provider }
+}
+
+#[test]
+fn a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have_pruned() {
+    for at_first in [frozen(50), failing(), Provider::pruned(40)] {
+        let (world, mut trader) = missed(false, 100);
+        let behind = Provider { stuck_at: Some(50), ..at_first };
+        let mut line = Line::to([Provider::pruned(30), Provider::pruned(30), behind]);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 50);
+        line.providers[2] = frozen(50);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 70);
+        assert!(is_current(&world, &mut trader));
+    }
+}
+
+#[test]
+fn a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan() {
+    let (mut world, trader, _) = market();
+    world.mine(100);
+    let mut trader = trader.restored_unsynced(&world, 0);
+    let mut line = Line::to([Provider::pruned(30), Provider::pruned(30), frozen(20)]);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 10);
+    for _ in 0..300 {
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+        line.run((&world, &world.shown()), &mut trader.wallet, SECOND, |wallet| {
+            assert_eq!(wallet.info().rescanning_from, None);
+        });
+    }
+    let unknown = trader.balance(&world).coin.unknown;
+    assert!(unknown.is_some());
+    assert_eq!(trader.wallet.outputs(&world.shown()).unwrap().incomplete, unknown);
+}
