@@ -3,11 +3,9 @@
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
 - After an upgrade from 7457b59 and many forks, a payment on a dead deposit stayed `reorged`, and then `cancelling`, to the end of a load. It held no funds. Other such items ended six or more blocks late.
-- Three loads with an upgrade had `reorged` events for mined items. The older release may have written them.
 - One node of a recorded load died of a SIGHUP. No code of Kestrel sends or handles that signal, so it is a crash like any other. The kernel sends it to an orphaned process group that has a stopped member, and that load paused nodes.
 - With one provider paused and two full nodes at 3 s a call, a start took 17 s. Two balance calls took 3.7 s just after an upgrade, on a loaded machine.
 - In one run of `tests/deep_reorganisation.rs` on a loaded machine, one process had no API for 180 s, so it had ended or never finished starting. Its log was lost. Over 80 more runs, and over 200 restarts of all six processes after the fork, did not repeat it. A failure now prints each log and how each process ended.
-- A provider with an empty disk and a pruned full node said that the full node was unreachable, and took no blocks from the other providers. The manual asks for an unpruned one.
 - Twice on a loaded machine, a script's first node was not synced 60 s after it and its provider had started, and the logs are lost. That did not recur in 2,700 starts, 32 of them with pauses. The script could give two processes one port, about once in 1,600 starts. A provider that takes over 30 s to start would also do it, since the node then dials only every 30 s.
 - An archive can still move onto an undone release after a deep fork.
 - The planted fault `trading-unsaved-quote` was missed in one run on a loaded machine. Its patch may be out of date.

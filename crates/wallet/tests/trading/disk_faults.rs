@@ -278,7 +278,7 @@ fn two_copies_of_a_wallet_that_was_just_restored_share_no_event_number() {
 }
 
 #[test]
-#[expect(clippy::disallowed_methods, reason = "the files are real")]
+#[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "the files are real")]
 fn a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own() {
     let (world, mut maker, _) = market();
     let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 10_000 };
