@@ -35,8 +35,9 @@ impl Annexes {
         Self(vec![None; providers])
     }
 
-    /// Returns whether the annex is taken. Each makes wallets fetch filters, so a provider gets only
-    /// one for a block, and none for a block that is no better than its last.
+    /// Returns whether anything is taken. Each digest makes wallets fetch filters, so a provider gets
+    /// only one for a block, and none for a block that is no better than its last. Its fee rate may
+    /// change at any time.
     pub fn offer(
         &mut self,
         provider: ProviderId,
@@ -45,6 +46,9 @@ impl Annexes {
         target: &Chain,
     ) -> bool {
         let held = &mut self.0[usize::from(provider)];
+        if let Some((_, kept)) = held.as_mut().filter(|(old, _)| old.id() == block.id()) {
+            return std::mem::replace(&mut kept.fee_rate, annex.fee_rate) != annex.fee_rate;
+        }
         let is_better = held.as_ref().is_none_or(|(old, _)| {
             block.work() > old.work() || target.contains(block.id()) && !target.contains(old.id())
         });

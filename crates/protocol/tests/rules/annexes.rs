@@ -44,6 +44,17 @@ fn a_node_takes_one_annex_from_a_provider_for_each_better_block() {
 }
 
 #[test]
+fn a_node_follows_a_fee_rate_that_changes_between_blocks() {
+    let mut bench = Bench::synced(3);
+    for (signed, fee_rate) in [(1, Some(2_000)), (1, Some(20_000)), (2, None)] {
+        let signed = Annex { digest: [signed; 16], fee_rate };
+        bench.change(0..1, |script| (script.tip, script.annex) = ("a2".into(), Some(signed)));
+        let kept = bench.machine.frontier().annexes[0].map(|(_, annex)| annex);
+        assert_eq!(kept, Some(Annex { digest: [1; 16], fee_rate }));
+    }
+}
+
+#[test]
 fn peers_that_have_announced_the_target_are_asked_for_its_filters_first() {
     for provider in 0..3 {
         let mut bench = Bench::synced(3);

@@ -1,0 +1,12 @@
+# earlier-release-key-pays-twice: the words don't know a key that was used before the upgrade
+
+- **State:** no fix possible
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined` shows the check that such an order escapes
+- **Found by:** a model that checked a record of requests
+
+A payment was made with a key under 7457b59, and became final. The wallet was upgraded and then restored from its words, and the same order paid again. The manual promised a refusal, and named no limit.
+
+**The two worlds.** In one, the old release signed the payment for the key `rent-march`. In the other it signed the same payment for `rent-february`. It put [no tag](put-back-folder-forgets-a-key.md) in either, so the words, the chain and every answer are the same.
+An order with `rent-march` must be refused in the first, and paid in the second.
+
+The upgraded folder has the keys, and so does every backup that was made after the order. The manual and the changelog now give the limit, and say to make a backup.
