@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use kestrel_basechain::Order;
 use kestrel_market::api::Book;
-use kestrel_node::{Hooks, Node};
+use kestrel_node::{Clock, Hooks, Node, SystemClock};
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
 use kestrel_store::MemoryDisk;
 use kestrel_traffic::Payment;
@@ -37,15 +38,39 @@ pub struct Trader<'a> {
     pub hearing: Arc<AtomicUsize>,
     /// How many calls it has not heard.
     pub missed: Arc<AtomicUsize>,
+    laptop: Arc<Laptop>,
+}
+
+/// While it sleeps, its node misses the book's news. Each sleep counts as 5 s.
+#[derive(Default)]
+struct Laptop {
+    is_asleep: AtomicBool,
+    sleeps: AtomicU32,
+}
+
+impl Clock for Laptop {
+    fn elapsed(&self) -> Duration {
+        SystemClock.elapsed() + Duration::from_secs(5) * self.sleeps.load(Ordering::SeqCst)
+    }
+
+    fn wall(&self) -> Duration {
+        SystemClock.wall()
+    }
 }
 
 /// A node that is given this `hearing` also hears the calls that it has missed.
 pub const CATCH_UP: usize = usize::MAX / 2;
 
-struct Deaf(Arc<AtomicUsize>, Vec<Input>, Arc<AtomicUsize>);
+struct Deaf(Arc<AtomicUsize>, Vec<Input>, Arc<AtomicUsize>, Arc<Laptop>);
 
 impl Tap for Deaf {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        if let Input::Received { message: Message::Tell { service: Service::Market, .. }, .. } =
+            input
+            && self.3.is_asleep.load(Ordering::SeqCst)
+        {
+            return;
+        }
         let is_call = matches!(
             input,
             Input::Received { message: Message::Ask { service: Service::Market, .. }, .. }
@@ -96,6 +121,7 @@ impl Floor {
             node: None,
             hearing,
             missed: Arc::default(),
+            laptop: Arc::default(),
         };
         trader.start();
         trader
@@ -142,9 +168,15 @@ impl Trader<'_> {
     pub fn start(&mut self) {
         let (disk, tap) = (
             Arc::new(self.disk.clone()),
-            Box::new(Deaf(self.hearing.clone(), Vec::new(), self.missed.clone())),
+            Box::new(Deaf(
+                self.hearing.clone(),
+                Vec::new(),
+                self.missed.clone(),
+                self.laptop.clone(),
+            )),
         );
-        let hooks = Hooks { disk: Some(disk), tap, ..self.bench.hooks() };
+        let hooks =
+            Hooks { disk: Some(disk), tap, clock: self.laptop.clone(), ..self.bench.hooks() };
         self.bench.expect_current(
             self.node.insert(Node::start(self.bench.config(self.name), hooks).unwrap()),
         );
@@ -157,6 +189,14 @@ impl Trader<'_> {
         node.handle().stop();
         node.wait().unwrap();
         self.disk = disk;
+    }
+
+    pub fn sleep_during(&self, events: impl FnOnce()) {
+        self.laptop.is_asleep.store(true, Ordering::SeqCst);
+        events();
+        self.laptop.sleeps.fetch_add(1, Ordering::SeqCst);
+        self.laptop.is_asleep.store(false, Ordering::SeqCst);
+        self.bench.expect_current(self.node.as_ref().unwrap());
     }
 
     pub fn stop(&mut self) {

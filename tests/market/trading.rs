@@ -287,3 +287,25 @@ fn no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers() {
         seller.holdings();
     }
 }
+
+#[test]
+fn after_a_short_sleep_no_book_is_complete_that_lacks_a_newer_bid() {
+    let floor = Floor::new();
+    let [maker, sleeper, witness] = floor.traders(["maker", "sleeper", "witness"]);
+    let complete_book = || {
+        eventually(|| {
+            let book: Book = sleeper.get("/v1/market/book")?;
+            if book.complete { Ok(book) } else { Err("it is not complete".into()) }
+        })
+    };
+    maker.run::<Activity>("buy 400 --for 0.0020 --live --fee-budget 0 --yes");
+    sleeper.expect_book(&[], &[(400, 200_000)]);
+    complete_book();
+    sleeper.sleep_during(|| {
+        maker.run::<Activity>("buy 400 --for 0.0040 --live --fee-budget 0 --yes");
+        witness.expect_book(&[], &[(400, 400_000), (400, 200_000)]);
+        // Every carrier has then announced the bid.
+        std::thread::sleep(Duration::from_secs(3));
+    });
+    assert_eq!(complete_book().bids.len(), 2);
+}

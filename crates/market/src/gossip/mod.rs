@@ -67,6 +67,8 @@ pub struct Gossip {
     patience: Option<Duration>,
     best: Option<best::Best>,
     block: Option<BlockId>,
+    /// How often the node has woken from a sleep.
+    wakes: u64,
     links: BTreeMap<PeerId, Link>,
     fetching: fetch::Fetching,
     news: news::News,
@@ -90,6 +92,7 @@ impl Gossip {
             patience,
             best,
             block,
+            wakes: 0,
             links,
             fetching,
             news,
@@ -202,6 +205,15 @@ impl Gossip {
             } else if is_new_carrier {
                 self.offer_own(peer, Duration::ZERO);
             }
+        }
+    }
+
+    /// Takes the number of the node's wakes. It has missed news in each sleep, even if its connections
+    /// have lasted, and so knows none of the book until it has asked again.
+    pub fn set_wakes(&mut self, wakes: u64) {
+        if std::mem::replace(&mut self.wakes, wakes) != wakes {
+            self.end_round();
+            (self.best, self.patience) = (None, None);
         }
     }
 

@@ -147,6 +147,7 @@ impl Market {
         crate::blocking(move || {
             shared.purse.with_ledger(|ledger| {
                 let now = shared.handle.clock().elapsed();
+                shared.note_wakes(&mut gossip);
                 gossip.follow(ledger, now);
                 work(&mut gossip, ledger, now)
             })
@@ -204,6 +205,7 @@ impl Market {
         let (shared, mut gossip) = (self.0.clone(), self.0.gossip.clone().lock_owned().await);
         let work = self.0.purse.with(move |wallet, ledger| {
             let was_idle = gossip.is_idle();
+            shared.note_wakes(&mut gossip);
             let result = work(wallet, ledger, &mut gossip);
             shared.carry_out(&mut gossip);
             // The work may have given the book something to ask for.
@@ -261,6 +263,11 @@ impl Market {
 }
 
 impl Shared {
+    /// Call it after the ledger is taken. A wake is counted before the node reads as synced again.
+    fn note_wakes(&self, gossip: &mut Gossip) {
+        gossip.set_wakes(self.handle.0.metrics.wakes.get());
+    }
+
     fn carry_out(&self, gossip: &mut Gossip) {
         while let Some(output) = gossip.poll() {
             match output {
