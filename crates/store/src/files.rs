@@ -48,6 +48,11 @@ pub fn snapshot_name(span: &Span) -> String {
     format!("{:08}-{}-{from}{SNAPSHOT_SUFFIX}", span.height(), span.to.id.hash)
 }
 
+/// For a file that is costly to make again, so that a fault must repeat before it counts.
+pub fn map_with_retries(disk: &dyn Disk, name: &str) -> std::io::Result<bytes::Bytes> {
+    (1..OPEN_TRIES).fold(disk.map(name), |bytes, _| bytes.or_else(|_| disk.map(name)))
+}
+
 pub struct Files {
     pub disk: Arc<dyn Disk>,
     pub pin: Option<Pin>,
@@ -61,9 +66,7 @@ impl Files {
     }
 
     pub fn open(&self, name: &str) -> Result<Table> {
-        // Passing over a table costs a replay, so a fault must repeat before it counts.
-        let again = |bytes: std::io::Result<_>, _| bytes.or_else(|_| self.disk.map(name));
-        match (1..OPEN_TRIES).fold(self.disk.map(name), again) {
+        match map_with_retries(&*self.disk, name) {
             Err(error) if is_unreadable(&error) => {
                 Err(Error::damaged(name, "the device can't read all of it"))
             }

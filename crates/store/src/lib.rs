@@ -33,7 +33,7 @@ pub use disk::{
     restart_on_unreadable_page,
 };
 pub use error::{Error, Result};
-pub use files::{RELEASE_PREFIX, is_ledger_file};
+pub use files::{RELEASE_PREFIX, is_ledger_file, map_with_retries};
 pub use journal::Journal;
 pub use limits::{Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;

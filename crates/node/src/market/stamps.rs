@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kestrel_market::limits::KEPT_STAMPS;
 use kestrel_market::message::{decode, encode};
 use kestrel_market::{KeptStamp, Stamps};
-use kestrel_store::{Appender, Disk};
+use kestrel_store::{Appender, Disk, map_with_retries};
 use kestrel_wallet::Stamp;
 
 use crate::limits::STAMP_CALLS;
@@ -29,8 +29,7 @@ pub(super) async fn run(
         let batch: Vec<_> = [first].into_iter().chain(more).collect();
         let (disk, time) = (disk.clone(), handle.unix_time().as_secs());
         file = blocking(move || {
-            let mut file =
-                file.map_or_else(|| StampFile::open(disk), Ok).inspect_err(report).ok()?;
+            let mut file = file.unwrap_or_else(|| StampFile::open(disk));
             let exchange = |(call, stamp): (Call, _)| {
                 Some((file.stamps.exchange(call.origin, stamp, time)?, call))
             };
@@ -60,15 +59,18 @@ struct StampFile {
 }
 
 impl StampFile {
-    fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let bytes = disk.map(FILE).or_else(|error| match error.kind() {
-            io::ErrorKind::NotFound | io::ErrorKind::InvalidData => Ok(Default::default()),
-            _ => Err(error),
-        })?;
+    fn open(disk: Arc<dyn Disk>) -> Self {
+        // The other providers have the same stamps, and the first write replaces a file that is lost.
+        let bytes = map_with_retries(&*disk, FILE).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                report(&error);
+            }
+            Default::default()
+        });
         let records = bytes.chunks_exact(RECORD_BYTES).map(|it| it.split_at(CHECKED_BYTES));
         let saved = records.filter(|(body, sum)| checksum(body) == **sum);
         let stamps = Stamps::new(saved.filter_map(|(body, _)| decode(body)));
-        Ok(Self { disk, stamps, end: None })
+        Self { disk, stamps, end: None }
     }
 
     fn save(&mut self, new: &[KeptStamp]) -> io::Result<()> {
@@ -103,4 +105,23 @@ fn write<'a>(file: &mut dyn Appender, all: impl Iterator<Item = &'a KeptStamp>) 
 
 fn checksum(body: &[u8]) -> [u8; 8] {
     *blake3::hash(body).as_bytes().first_chunk().expect("32 bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_store::{MemoryDisk, replace_file};
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_opened_is_replaced_by_the_first_write() {
+        const EACCES: i32 = 13;
+        let disk = MemoryDisk::new();
+        replace_file(&disk, FILE, b"another user's").unwrap();
+        disk.fail_calls(0..u64::MAX, EACCES);
+        let mut file = StampFile::open(Arc::new(disk.clone()));
+        disk.fail_calls(0..0, EACCES);
+        file.save(&[]).unwrap();
+        assert!(disk.map(FILE).unwrap().is_empty());
+    }
 }

@@ -81,6 +81,7 @@ impl Index {
     }
 
     /// Takes up the saved segments, and removes those that a crash in a merge has left behind.
+    /// It fails only if the folder can't be listed, since wallets wait until the index is loaded.
     pub fn load(&self) -> io::Result<()> {
         let files = self.disk.list()?;
         let spans = files.iter().filter_map(|file| Span::parse(&file.name));
@@ -91,15 +92,18 @@ impl Index {
                     next = span.last.height.saturating_add(1);
                     self.replace(&[], Some(segment));
                 }
-                Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
-                _ => self.disk.remove(&span.file_name())?,
+                // The file may be sound, so it stays until a new one takes its name.
+                Err(error) if error.kind() != io::ErrorKind::InvalidData => {
+                    tracing::warn!(file = span.file_name(), %error, "cannot open a file of the index, so it is made again");
+                }
+                _ => _ = self.disk.remove(&span.file_name()),
             }
         }
         Ok(())
     }
 
     fn map(&self, span: Span) -> io::Result<Segment> {
-        let bytes = self.disk.map(&span.file_name())?;
+        let bytes = kestrel_store::map_with_retries(&*self.disk, &span.file_name())?;
         // The largest segments are never merged, and are too many to stay in memory.
         if span.last.height - span.first >= SEGMENT_BLOCKS[SEGMENT_BLOCKS.len() - 2] {
             kestrel_store::expect_random_reads(&bytes);

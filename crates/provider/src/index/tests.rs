@@ -117,6 +117,27 @@ fn a_power_cut_at_any_write_leaves_an_index_that_is_right_and_can_be_finished() 
 }
 
 #[test]
+fn a_file_that_cannot_be_opened_or_removed_is_made_again() {
+    const EACCES: i32 = 13;
+    for is_damaged in [false, true] {
+        let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 700]));
+        build(&open(&disk), &chain).unwrap();
+        if is_damaged {
+            disk.make_unreadable(&disk.list().unwrap()[0].name).unwrap();
+            disk.fail_after(0);
+        } else {
+            // The first call lists the folder.
+            disk.fail_calls(1..u64::MAX, EACCES);
+        }
+        let index = open(&disk);
+        disk.fail_calls(0..0, EACCES);
+        disk.lose_power(0);
+        build(&index, &chain).unwrap();
+        assert!(is_whole(&index, &chain, GENESIS));
+    }
+}
+
+#[test]
 fn a_damaged_file_gives_no_answer_and_is_made_again() {
     let damages: [fn(&mut Vec<u8>); 3] = [
         |bytes| bytes.iter_mut().step_by(500).for_each(|it| *it ^= 1),
