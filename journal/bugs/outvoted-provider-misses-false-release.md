@@ -1,21 +1,33 @@
 # outvoted-provider-misses-false-release: a false release passes if most providers that answer share its entries
 
-- **State:** open
-- **Test:** `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`
+- **State:** no fix possible
+- **Test:** `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote`
 - **Found by:** a model that fixed N8
 
-It is what remains of [N8](N8.md). Providers that started from a false release, or lie, can outvote one that has the true entries.
-A node also went on if no provider gave a digest in 10 s. That part is fixed: it waits for one.
+It is what remains of [N8](N8.md). Providers that started from a false release, or lie, can outvote one that has the true entries. The first test above is the expected failure that shows it.
 
-**The two worlds.** Fourteen providers keep only recent blocks, as they may, and all have the same ledger hash. Thirteen give the node's digest, and one gives another.
+These parts are fixed.
+
+| It showed as | Now |
+|---|---|
+| A node confirmed if no provider gave a digest in 10 s | It waits for one |
+| One agreeing digest confirmed if the other providers refused or took over 10 s, and their answers were dropped | Every answer counts. The node waits 30 s or more while providers that it hears could still outvote those that agree |
+| A provider asked nobody, so it showed a false release's balances and vouched for them for good | It compares as a node does. One other provider's dissent makes it replay the history, and it stops if the release is false |
+
+So one honest provider with the true entries now takes a false release off every other honest provider, in the time of one replay.
+
+**The two worlds.** Fourteen providers have the same ledger hash. Thirteen give the node's digest, and one gives another.
 
 - In the first, the release is true and the one lies.
-- In the second, the release is false, the one is honest, and the thirteen lie or started from that release.
+- In the second, the release is false, the one is honest, and the thirteen lie or have yet to finish their replay.
 
-The liars of each world do what the honest providers of the other do, so a node gets the same bytes whatever it asks. The brief wants it to go on in the first, since one bad source must not stall the network, and to refuse in the second.
+The liars of each world do what the honest providers of the other do, so a node gets the same bytes whatever it asks, short of the whole history. An archive changes nothing below that.
+The brief says that users never download the history and that one bad source must not stall the network, so the node must go on in the first world. It therefore goes on in the second.
+A provider that is heard and gives no digest is the same case: it is either honest and slow, or a liar that would hold the node for ever.
 
-Where some provider has the whole history, a replay tells the worlds apart. Starting one for any single dissent lost: one liar could make every node download the history, and the node would have to stall or guess meanwhile.
-`--verify-release` does it for one node. A provider does not ask the others, so one that starts from a false release shows its balances too.
+**What lost.** If any single dissent started a node's replay, one liar could make every node download the history. `--verify-release` does that for one node.
+If a node kept asking while anyone dissents, one liar would cost every node a pass over its ledger at each start, and a replay whenever most providers are down.
+So a node that a misled majority has vouched for keeps the false entries until a corrected release is pinned.
 
-**Why it is open.** An [independent reading](../changed-checks.md) found parts that the argument leaves out. One agreeing digest confirms if the honest ones take over 10 s, and an answer that comes later is dropped.
-Providers could compare their entries too. And the two worlds have no archive. None of those has been built.
+**The cost.** A node that can't get digests from half of the providers that it hears starts 30 to 45 s later. One liar can make each provider that started from a release replay the history, once for each release.
+Until the whole roster has agreed, a provider makes a pass over its ledger at each start and every 10 minutes.

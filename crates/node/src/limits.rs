@@ -190,8 +190,8 @@ pub const UNDO_RECHECK: Duration = Duration::from_secs(3_600);
 /// The replay that reproduces the release snapshot keeps only what a restart needs.
 pub const AUDIT_BUNDLE_BYTES: u64 = 32 << 20;
 pub const AUDIT_POLL: Duration = Duration::from_secs(1);
-/// How long a node waits for the providers' digests of their entries, once it has its own.
-pub const DIGEST_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a node waits for the digests of providers that it hears, if they could outvote those that agree.
+pub const DIGEST_PATIENCE: Duration = Duration::from_secs(30);
 /// The pause before it asks again. It doubles each time.
 pub const DIGEST_PAUSES: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(2)..=Duration::from_secs(600);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Reason, State, Status};
-use kestrel_store::LedgerView;
+use kestrel_store::{LedgerView, Pin};
 use tokio::sync::watch;
 
 use crate::Clock;
@@ -36,13 +36,24 @@ impl View {
     }
 }
 
+/// Why the node confirms no ledger that rests on a release, even while its machine would.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Hold {
+    pub reason: Option<Reason>,
+    /// Ledgers with these origins are not held. The store may move to any other at any time.
+    pub cleared: Vec<Pin>,
+}
+
+impl Hold {
+    pub const MISMATCH: Hold = Hold { reason: Some(Reason::LedgerMismatch), cleared: Vec::new() };
+}
+
 /// The driver writes here, and everyone else reads.
 pub(crate) struct Board {
     latest: watch::Sender<(Status, LedgerView)>,
     /// The elapsed time, in microseconds, at which the driver must have run again.
     lease_end: AtomicU64,
-    /// Why the node confirms no ledger that rests on a release, even while its machine would.
-    held: Mutex<Option<Reason>>,
+    held: Mutex<Hold>,
 }
 
 impl Board {
@@ -94,13 +105,13 @@ impl Board {
         }
     }
 
-    /// Gives `reason` in place of `Current`, until it is called with none.
-    pub fn hold(&self, reason: Option<Reason>) {
-        let earlier = std::mem::replace(&mut *self.held(), reason);
-        self.latest.send_if_modified(|_| earlier != reason);
+    /// Gives the hold's reason in place of `Current`, until another hold replaces it.
+    pub fn hold(&self, hold: Hold) {
+        let earlier = std::mem::replace(&mut *self.held(), hold.clone());
+        self.latest.send_if_modified(|_| earlier != hold);
     }
 
-    fn held(&self) -> MutexGuard<'_, Option<Reason>> {
+    fn held(&self) -> MutexGuard<'_, Hold> {
         self.held.lock().expect("nothing panics under this lock")
     }
 
@@ -112,7 +123,8 @@ impl Board {
 
     /// Why this ledger's entries may be false, whatever its block.
     pub fn doubt(&self, ledger: &LedgerView) -> Option<Reason> {
-        self.held().filter(|_| ledger.rests_on_release())
+        let held = self.held();
+        held.reason.filter(|_| ledger.origin().is_some_and(|it| !held.cleared.contains(&it)))
     }
 
     /// The view as the machine has it.

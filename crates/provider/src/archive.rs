@@ -6,7 +6,7 @@
 use std::error::Error;
 
 use kestrel_chain::{BlockId, Bundle};
-use kestrel_node::{Handle, Setup, blocking};
+use kestrel_node::{Handle, Setup, blocking, machine_is_synced};
 use tokio::time::sleep;
 
 use crate::BaseNode;
@@ -19,7 +19,7 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
     }
     setup.spawn(async move {
         loop {
-            handle.wait_for(|view| view.is_synced()).await;
+            machine_is_synced(&handle, |_| true).await;
             let (node, base) = (handle.clone(), base.clone());
             let failure = blocking(move || mend(&node, &base).err().map(|it| it.to_string())).await;
             if let Some(cause) = &failure {

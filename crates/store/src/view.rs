@@ -12,6 +12,7 @@ use crate::files::is_release_file;
 use crate::layer::Layer;
 use crate::lookahead::{Lookahead, search};
 use crate::overlay::Overlay;
+use crate::release::Pin;
 use crate::table::{Balance, Merge, Posting, Record, Replayed, Row, Span, Table, entry_key};
 
 /// The ledger and the headers as they stood after one block, whatever the store does later.
@@ -66,6 +67,15 @@ impl LedgerView {
     /// Whether any entries may have come from a release snapshot, and not from the node's own replay.
     pub fn rests_on_release(&self) -> bool {
         rests_on_release(self.layers())
+    }
+
+    /// The release that those entries came from, whether whole or undone.
+    pub fn origin(&self) -> Option<Pin> {
+        let mut tables = self.layers().iter().rev().filter_map(|layer| match &**layer {
+            Layer::Table(table) => Some(table),
+            Layer::Block { .. } => None,
+        });
+        tables.find_map(Table::origin).filter(|_| self.rests_on_release())
     }
 
     /// What the replay gave at this height. `None` above the view's block, and for the blocks under

@@ -75,9 +75,9 @@ impl Ledger {
         }
         let log = BundleLog::open(disk.clone(), config.history.bytes)?;
         let doubt = crate::services::release::judge(handle, &**disk, &mut store, &log)?;
-        handle.0.doubt.send_replace(doubt);
         // After a reload, the hold must be in place before the machine confirms anything.
-        handle.0.board.get().inspect(|board| board.hold(doubt.reason()));
+        handle.0.board.get().inspect(|board| board.hold(doubt.hold()));
+        handle.0.doubt.send_replace(doubt);
         handle.0.awaits_release.store(store.awaits_release(), Ordering::Relaxed);
         handle.0.release.send_replace(store.release());
         let resumed =

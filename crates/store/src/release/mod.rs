@@ -33,6 +33,9 @@ use crate::view::LedgerView;
 pub struct Pin(#[serde(with = "hex")] pub [u8; 32]);
 
 impl Pin {
+    /// Stands for the origin of a table that releases up to 7457b59 wrote, since they recorded none.
+    pub const UNKNOWN: Pin = Pin([0; 32]);
+
     /// What the snapshot is called in a store's folder.
     pub fn file_name(&self) -> String {
         format!("{RELEASE_PREFIX}{self}{RELEASE_SUFFIX}")

@@ -11,7 +11,9 @@ use kestrel_ledger::Delta;
 
 use super::Store;
 use crate::error::{During, Result};
+use crate::files::{is_release_file, snapshot_height};
 use crate::layer::Layer;
+use crate::release::Pin;
 use crate::resume::chain_at;
 use crate::view::LedgerView;
 
@@ -62,16 +64,31 @@ impl Store {
         self.resume(&BTreeSet::new(), |block| Some(block) == release)
     }
 
+    /// Removes every snapshot and release that this ledger does not descend from, so that no rewind can
+    /// move it to other entries. It is for a copy of a node's folder, which must be opened again.
+    pub fn remove_other_origins(self) -> Result<()> {
+        let (disk, origin) = (&self.files.disk, self.view().origin().map(|pin| pin.file_name()));
+        let own = || self.layers().iter().filter_map(|it| it.file_name()).chain(origin.as_deref());
+        let files = disk.list().during("list", "the ledger's folder")?;
+        let names = files.iter().map(|file| file.name.as_str());
+        names
+            .filter(|name| snapshot_height(name).is_some() || is_release_file(name))
+            .filter(|name| own().all(|own| own != *name))
+            .try_for_each(|name| disk.remove(name).during("remove", name))
+    }
+
     fn compare(
         &self,
         release: Arc<Layer>,
         changes: impl Fn(&Store, &Chain) -> Result<Option<Delta>>,
     ) -> Result<Comparison> {
         let (layers, height) = (self.layers(), release.span().height());
-        // A trail begins at the snapshot that its ledger started from.
-        let has_absorbed =
-            layers[0].span().height() > height && self.view().trail_start() >= height;
-        if has_absorbed || Arc::ptr_eq(&layers[0], &release) {
+        let origin = self.view().origin();
+        // Tables that name no origin show only the height at which their ledger started.
+        let has_absorbed = origin == Some(Pin::UNKNOWN)
+            && layers[0].span().height() > height
+            && self.view().trail_start() >= height;
+        if origin == self.files.pin || has_absorbed || Arc::ptr_eq(&layers[0], &release) {
             return Ok(Comparison::Same);
         }
         let below = layers.partition_point(|layer| layer.span().height() < height);

@@ -27,6 +27,7 @@ pub use write::{Draft, Source, build_in_memory};
 
 use crate::error::{Error, Result};
 use crate::limits::{MARK_BLOCKS, MARKS_PER_TABLE};
+use crate::release::Pin;
 use record::{Bucket, Indexed, SECTIONS, Section, owner_key};
 use trail::TrailAnnex;
 
@@ -81,6 +82,9 @@ pub struct Contents {
     /// The same for the trail, which only a node's own tables have.
     #[serde(skip)]
     trail: (u64, u64),
+    /// The release that the ledger started from, if the trail begins there.
+    #[serde(skip)]
+    origin: Option<Pin>,
 }
 
 impl Contents {
@@ -90,14 +94,18 @@ impl Contents {
 
     fn encode_with_trail(&self) -> Vec<u8> {
         let annex = TrailAnnex { place: self.trail, proven: self.span.proven };
-        self.encode(&postcard::to_stdvec(&annex).expect("plain data always encodes"))
+        let mut annex = postcard::to_stdvec(&annex).expect("plain data always encodes");
+        annex.extend(self.origin.iter().flat_map(|pin| pin.0));
+        self.encode(&annex)
     }
 
     fn parse(footer: &Footer) -> postcard::Result<Contents> {
         let (mut contents, annex) = postcard::take_from_bytes::<Contents>(&footer.contents)?;
         if footer.kind == SumKind::Fast && !annex.is_empty() {
-            TrailAnnex { place: contents.trail, proven: contents.span.proven } =
-                postcard::from_bytes(annex)?;
+            let origin;
+            (TrailAnnex { place: contents.trail, proven: contents.span.proven }, origin) =
+                postcard::take_from_bytes(annex)?;
+            contents.origin = origin.first_chunk().copied().map(Pin);
         }
         Ok(contents)
     }

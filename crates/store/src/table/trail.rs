@@ -11,8 +11,9 @@ use kestrel_ledger::{LedgerHash, Proven};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::Table;
+use super::{SumKind, Table};
 use crate::error::Result;
+use crate::release::Pin;
 
 /// What the replay gave at one block.
 #[derive(
@@ -72,6 +73,15 @@ impl Table {
     pub(super) fn has_whole_trail(&self) -> bool {
         let heights = self.header_heights();
         (self.trail_bytes().len() / size_of::<Replayed>()) as u64 >= heights.end - heights.start
+    }
+
+    /// The release that the ledger started from, if its trail begins in this table.
+    pub fn origin(&self) -> Option<Pin> {
+        match self.pages.footer().map(|footer| footer.kind) {
+            Some(SumKind::Secure) => self.pages.hash().map(Pin),
+            _ if self.has_whole_trail() => None,
+            _ => self.contents.origin.or(Some(Pin::UNKNOWN)),
+        }
     }
 
     /// The lowest height for which [`Table::replayed`] has an answer.

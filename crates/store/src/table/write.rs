@@ -125,12 +125,18 @@ impl<'a> Writer<'a> {
             }
         }
         let sections = self.sections.clone().map(|range| (range.start as u64, range.len() as u64));
-        Ok(Contents { span: span.clone(), sections, trail: (0, 0) })
+        Ok(Contents { span: span.clone(), sections, trail: (0, 0), origin: None })
     }
 
     fn write_with_trail(&mut self, span: &Span, source: &Source) -> Result<Contents> {
         let contents = self.write_body(span, source)?;
         let start = self.position();
+        let origin = match source {
+            Source::Blocks(_) => None,
+            Source::Tables(tables) | Source::Difference { more: tables, .. } => {
+                tables.iter().rev().find_map(|table| table.origin())
+            }
+        };
         match source {
             Source::Blocks(blocks) => {
                 blocks.iter().try_for_each(|(_, replayed, _)| self.write(replayed.as_bytes()))?
@@ -149,7 +155,7 @@ impl<'a> Writer<'a> {
             }
             Source::Difference { .. } => {}
         }
-        Ok(Contents { trail: (start as u64, (self.position() - start) as u64), ..contents })
+        Ok(Contents { trail: (start as u64, (self.position() - start) as u64), origin, ..contents })
     }
 
     fn write_blocks(&mut self, blocks: &[(&Header, &Replayed, &[Row])]) -> Result<()> {

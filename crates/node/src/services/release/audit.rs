@@ -1,6 +1,6 @@
 //! Reproducing the release snapshot from the genesis, so that it need not be taken on trust.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use kestrel_chain::{BlockId, TokenBlock};
@@ -9,8 +9,9 @@ use kestrel_network::Network;
 use kestrel_protocol::HistoryPolicy;
 use kestrel_store::{Disk, LedgerView, Limits, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_worker::Observer;
+use tokio::time::sleep;
 
-use super::machine_is_synced;
+use super::Doubt;
 use crate::limits::{AUDIT_BUNDLE_BYTES, AUDIT_POLL, SNAPSHOT_RETRY};
 use crate::services::roster;
 use crate::{Config, Error, Handle, Hooks, Node, Transport, View, blocking, store_options};
@@ -46,10 +47,7 @@ impl Audit {
         (block, claimed): (BlockId, Pin),
         hooks: Hooks,
     ) -> Result<Audit, Error> {
-        roster::inherit(folder);
-        let config = Config::new(folder, Network { release: None, ..network.clone() });
-        let history = HistoryPolicy { bytes: Some(AUDIT_BUNDLE_BYTES), ..config.history };
-        let config = Config { history, run_proofs: false, ..config };
+        let config = from_genesis(folder, network);
         let genesis = Store::open(Arc::new(MemoryDisk::new()), store_options(&config.network))?;
         let stage_heights =
             Stage::heights(&Limits::default(), genesis.chain().height(), block.height);
@@ -139,57 +137,83 @@ impl Observer for Builder {
     fn rewound(&mut self, _: &LedgerView) {}
 }
 
-/// Replays the history beside a running node, and gives the pin that it led to. It gives up once
-/// `is_needless` is ready.
-pub(super) async fn in_background(
-    handle: &Handle,
-    transport: &Arc<dyn Transport>,
-    pin: Pin,
-    is_needless: impl Future<Output = ()>,
-) -> Option<Pin> {
-    let folder = handle.config().folder.join("audit");
-    let block = handle.network().release.expect("only a release is audited").block;
-    let clear = || {
-        let folder = folder.clone();
-        blocking(|| _ = std::fs::remove_dir_all(folder))
-    };
-    let tries = async {
+/// A replay of the history beside a running node. Each kind tries again until it has an answer.
+pub(super) struct Replay<'a> {
+    handle: &'a Handle,
+    transport: &'a Arc<dyn Transport>,
+    folder: PathBuf,
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(handle: &'a Handle, transport: &'a Arc<dyn Transport>) -> Self {
+        Replay { handle, transport, folder: handle.config().folder.join("audit") }
+    }
+
+    /// The pin that the history leads to at the release's block.
+    pub async fn rebuild(&self, block: BlockId, claimed: Pin) -> Pin {
+        self.retry(|network, folder, hooks| async move {
+            let start = move || Audit::start(&folder, &network, (block, claimed), hooks);
+            let audit = blocking(start).await?;
+            loop {
+                if let Some(outcome) = audit.outcome() {
+                    blocking(|| drop(audit)).await;
+                    return outcome;
+                }
+                sleep(AUDIT_POLL).await;
+            }
+        })
+        .await
+    }
+
+    /// Replays up to a recent block of the ledger in doubt, and gives its digest there if that is not the ledger's.
+    pub async fn other_digest(&self, doubt: &Doubt) -> Option<[u8; 32]> {
+        self.retry(|network, folder, hooks| async move {
+            let node =
+                blocking(move || Node::start(from_genesis(&folder, &network), hooks)).await?;
+            while !node.handle().is_stopping() {
+                let replayed = node.handle().view().ledger;
+                let own = self.handle.reader().and_then(|it| it.view_with(replayed.ledger_hash()));
+                if let Some(own) = own.filter(|own| doubt.covers(own)) {
+                    let digests = blocking(move || (replayed.digest(), own.digest(), drop(node)));
+                    let (replayed, own, ()) = digests.await;
+                    let own = own.inspect_err(|_| self.handle.repair())?;
+                    return Ok(Some(replayed?).filter(|digest| *digest != own));
+                }
+                sleep(AUDIT_POLL).await;
+            }
+            Err(Error::service("the replaying node stopped"))
+        })
+        .await
+    }
+
+    pub async fn clear(&self) {
+        let folder = self.folder.clone();
+        blocking(|| _ = std::fs::remove_dir_all(folder)).await
+    }
+
+    async fn retry<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        attempt: impl Fn(Network, PathBuf, Hooks) -> F,
+    ) -> T {
         loop {
-            // Getting ready to trade comes first, and nothing rests on a release that is off the chain.
-            machine_is_synced(handle, |view| view.ledger.contains(block).unwrap_or(true)).await;
-            let (transport, clock) = (transport.clone(), handle.0.clock.clone());
+            let (transport, clock) = (self.transport.clone(), self.handle.0.clock.clone());
             let hooks = Hooks { transport, clock, ..Hooks::default() };
-            match replay(handle, &folder, (block, pin), hooks).await {
+            match attempt(self.handle.network().clone(), self.folder.clone(), hooks).await {
                 Ok(found) => return found,
                 Err(error) => {
                     tracing::warn!(%error, "the check of the release snapshot will start again")
                 }
             }
-            clear().await;
-            tokio::time::sleep(SNAPSHOT_RETRY).await;
+            self.clear().await;
+            sleep(SNAPSHOT_RETRY).await;
         }
-    };
-    let found = tokio::select! {
-        found = tries => Some(found),
-        () = is_needless => None,
-    };
-    clear().await;
-    found
+    }
 }
 
-async fn replay(
-    handle: &Handle,
-    folder: &Path,
-    claim: (BlockId, Pin),
-    hooks: Hooks,
-) -> Result<Pin, Error> {
-    let (network, folder) = (handle.network().clone(), folder.to_owned());
-    let audit = blocking(move || Audit::start(&folder, &network, claim, hooks)).await?;
-    loop {
-        if let Some(outcome) = audit.outcome() {
-            blocking(|| drop(audit)).await;
-            return outcome;
-        }
-        tokio::time::sleep(AUDIT_POLL).await;
-    }
+/// The settings of a node that takes nothing on trust, and knows the roster of the folder above its own.
+fn from_genesis(folder: &Path, network: &Network) -> Config {
+    roster::inherit(folder);
+    let config = Config::new(folder, Network { release: None, ..network.clone() });
+    let history = HistoryPolicy { bytes: Some(AUDIT_BUNDLE_BYTES), ..config.history };
+    Config { history, run_proofs: false, ..config }
 }

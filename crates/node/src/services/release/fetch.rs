@@ -69,9 +69,10 @@ async fn wait_until_worthwhile(handle: &Handle, disk: &dyn Disk, release: &Relea
         let behind = u64::from(release.block.height.saturating_sub(height.unwrap_or(0)));
         if behind == 0 {
             // It is needed only to serve, to fall back on, or to check the ledger against. That is worth
-            // a few pieces, or all of them to a node whose ledger others rely on or dispute.
-            let is_provider = handle.config().provider_key.is_some();
-            if archive || is_provider || Download::is_begun(disk, Pin(release.hash)) {
+            // a few pieces, or all of them to a node that is to verify it, or whose ledger others rely on or dispute.
+            let config = handle.config();
+            let is_needed = config.provider_key.is_some() || config.verify_release;
+            if archive || is_needed || Download::is_begun(disk, Pin(release.hash)) {
                 return;
             }
             tokio::select! {

@@ -2,6 +2,7 @@
 //! reproducing it.
 
 pub mod audit;
+mod doubt;
 mod fetch;
 mod trust;
 mod undo;
@@ -18,7 +19,7 @@ use tokio::sync::mpsc;
 use crate::limits::{DIGEST_CALLS, SNAPSHOT_PATIENCE};
 use crate::{Call, Error, Handle, Mail, Mailbox, Setup, Transport, View, blocking};
 
-pub use trust::{Doubt, judge};
+pub use doubt::{Doubt, judge};
 
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     let handle = setup.handle();
@@ -33,7 +34,8 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     let Some(release) = handle.network().release else { return Ok(()) };
     setup.spawn(undo::keep_ready(handle.clone(), setup.disk()));
     setup.spawn(fetch::keep_whole(handle, setup.disk(), release));
-    trust::attach(setup, transport, Pin(release.hash))
+    trust::attach(setup, transport, Pin(release.hash));
+    Ok(())
 }
 
 /// The last applied block's height. `None` while the ledger is being reopened.
@@ -41,8 +43,8 @@ fn ledger_height(handle: &Handle) -> Option<u32> {
     handle.reader().map(|reader| reader.view().block().height)
 }
 
-/// The first view that `accept` takes and that the machine confirms, even if the node is held back.
-async fn machine_is_synced(handle: &Handle, accept: impl Fn(&View) -> bool) -> View {
+/// The first view that `accept` takes and that the machine confirms, even if its entries are in doubt.
+pub async fn machine_is_synced(handle: &Handle, accept: impl Fn(&View) -> bool) -> View {
     let mut found = None;
     let look = |_: &View| {
         let view = handle.board().read_unheld(handle.clock());

@@ -1,174 +1,200 @@
-//! Deciding whether the entries that a release brought may be shown.
-//!
-//! A ledger must first match the pinned release. Whatever is then learnt of either holds for both, so
-//! the store may move from its own snapshots onto the release at any time.
+//! Settling the doubt over a ledger's entries, by the providers' votes or else by a replay.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 
-use kestrel_chain::{Bundle, Chain};
-use kestrel_ledger::Delta;
-use kestrel_protocol::Reason;
-use kestrel_store::{BundleLog, Comparison, Disk, Pin, Store};
+use kestrel_store::{Disk, Pin, Release};
 use tokio::sync::watch;
 
-use super::verdict::{Note, Verdict, has_had_release};
-use super::{audit, vouch};
-use crate::{Error, Handle, Setup, Transport, blocking};
+use super::audit::Replay;
+use super::doubt::{Doubt, Need};
+use super::verdict::{Note, Verdict};
+use super::{machine_is_synced, vouch};
+use crate::view::Hold;
+use crate::{Error, Handle, Setup, Transport, View, blocking};
 
-/// What must happen before the node confirms a ledger that rests on a release.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Doubt {
-    #[default]
-    None,
-    /// The providers must vouch for a lite node's entries.
-    Unvouched,
-    /// A provider's entries are not the release's, and a replay must tell which are true.
-    Contradicted,
+struct Trust {
+    handle: Handle,
+    disk: Arc<dyn Disk>,
+    transport: Arc<dyn Transport>,
+    pin: Pin,
 }
 
-impl Doubt {
-    pub fn reason(self) -> Option<Reason> {
-        match self {
-            Doubt::None => None,
-            Doubt::Unvouched => Some(Reason::AwaitingProviders),
-            Doubt::Contradicted => Some(Reason::LedgerMismatch),
-        }
-    }
+/// How a wait for a replay has ended.
+enum Outcome {
+    /// The replay gave this pin at the release's block.
+    Rebuilt(Pin),
+    /// The replay gave the ledger's entries at a recent block.
+    Same,
+    /// It gave other entries there, with this digest.
+    Different([u8; 32]),
+    /// The ledger does not match the release, which is there to take its place.
+    Unmatched,
 }
 
-/// Makes a newly opened ledger match the pinned release, if it can, and says what doubt is left.
-pub fn judge(
-    handle: &Handle,
-    disk: &dyn Disk,
-    store: &mut Store,
-    log: &BundleLog,
-) -> Result<Doubt, Error> {
-    let Some(pin) = handle.network().release.map(|it| Pin(it.hash)) else {
-        // A ledger of release 5b2e521 has no trail, so it may only seem to rest on a release.
-        if store.view().rests_on_release() && has_had_release(disk)? {
-            tracing::warn!("discarding the ledger, since no release snapshot is pinned any more");
-            store.give_way_to_release()?;
-        }
-        return Ok(Doubt::None);
-    };
-    let is_provider = handle.config().provider_key.is_some();
-    let is_reproduced = matches!(Verdict::read(disk, pin)?, Some(Verdict::True));
-    let comparison = match Note::Matched.exists(disk, pin) {
-        true => Some(Comparison::Same),
-        false => store.compare_with_release(|trial, block| {
-            logged_changes(log, handle.network().mark, trial, block)
-        })?,
-    };
-    match comparison {
-        // These entries may be all that warns other nodes of a false release.
-        Some(Comparison::Different) if is_provider && !is_reproduced => {
-            tracing::error!(%pin, "this release snapshot or an earlier one is false, so the history will be replayed");
-            return Ok(Doubt::Contradicted);
-        }
-        Some(comparison @ (Comparison::Different | Comparison::Unknown)) => {
-            tracing::warn!(%pin, ?comparison, "the ledger is not known to match the release snapshot, and starts from it anew");
-            store.give_way_to_release()?;
-            Note::Matched.save(disk, pin);
-        }
-        Some(Comparison::Same) => Note::Matched.save(disk, pin),
-        None => {}
-    }
-    let is_settled = comparison.is_some() && (is_reproduced || Note::Vouched.exists(disk, pin));
-    Ok(if is_settled || is_provider { Doubt::None } else { Doubt::Unvouched })
-}
-
-/// What a logged block changes in the ledger of `store`.
-fn logged_changes(
-    log: &BundleLog,
-    mark: u8,
-    store: &Store,
-    block: &Chain,
-) -> kestrel_store::Result<Option<Delta>> {
-    let bundle = log.read(block.id()).and_then(|it| Bundle::verify(block.header(), mark, it).ok());
-    let Some(bundle) = bundle else { return Ok(None) };
-    // The node's own ledger took the block, so one that can't is bound to end up different.
-    store
-        .read(|view| Some(kestrel_ledger::apply(view, block.height(), &bundle).unwrap_or_default()))
-}
-
-/// Refuses to start on a release that was found false. Otherwise it settles the doubt that each
-/// opening of the ledger leaves.
-pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>, pin: Pin) -> Result<(), Error> {
-    let (handle, disk) = (setup.handle(), setup.disk());
-    if let Some(Verdict::False { found }) = Verdict::read(&*disk, pin)? {
-        return Err(Error::FalseRelease { pin, found });
-    }
+/// Settles the doubt over each ledger that the node opens or moves to.
+pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>, pin: Pin) {
+    let trust = Trust { handle: setup.handle(), disk: setup.disk(), transport, pin };
     setup.spawn(async move {
-        let mut opened = handle.0.doubt.subscribe();
+        let mut opened = trust.handle.0.doubt.subscribe();
         loop {
-            let doubt = *opened.borrow_and_update();
-            handle.board().hold(doubt.reason());
+            let doubt = opened.borrow_and_update().clone();
             tokio::select! {
                 biased;
                 _ = opened.changed() => {}
-                () = settle(&handle, &disk, &transport, pin, doubt) => drop(opened.changed().await),
+                never = trust.follow(doubt) => match never {},
             }
         }
     });
-    Ok(())
 }
 
-async fn settle(
-    handle: &Handle,
-    disk: &Arc<dyn Disk>,
-    transport: &Arc<dyn Transport>,
-    pin: Pin,
-    doubt: Doubt,
-) {
-    let read = disk.clone();
-    let (is_ordered, is_open) = match blocking(move || Verdict::read(&*read, pin)).await {
-        Ok(Some(Verdict::True | Verdict::False { .. })) => (false, false),
-        Ok(Some(Verdict::Damaged)) => (true, true),
-        Ok(None) | Err(_) => (handle.config().verify_release, true),
-    };
-    let is_disputed = watch::Sender::new(doubt == Doubt::Contradicted);
-    let compare = async {
-        if doubt == Doubt::Unvouched {
-            vouch::compare(handle, disk.clone(), pin, &is_disputed).await;
-        }
-        std::future::pending().await
-    };
-    let replay = async {
-        let mut is_disputed = is_disputed.subscribe();
-        // The history is fetched only for as long as nothing else can end the dispute.
+impl Trust {
+    /// A rollback or damage can move the store to a ledger with another origin.
+    async fn follow(&self, mut doubt: Doubt) -> Infallible {
         loop {
-            let _ = is_disputed.wait_for(|&it| is_ordered || it && is_open).await;
-            let is_needless = async { _ = is_disputed.wait_for(|&it| !is_ordered && !it).await };
-            if let Some(found) = audit::in_background(handle, transport, pin, is_needless).await {
-                return found;
+            self.handle.board().hold(doubt.hold());
+            let has_moved =
+                |view: &View| view.ledger.rests_on_release() && !doubt.covers(&view.ledger);
+            let settle = async {
+                self.settle(&doubt).await;
+                pending().await
+            };
+            let view = tokio::select! {
+                view = machine_is_synced(&self.handle, has_moved) => view,
+                never = settle => never,
+            };
+            let origin = view.ledger.origin().unwrap_or(self.pin);
+            doubt = self.on_disk(move |disk, pin| Doubt::of(disk, pin, origin)).await;
+        }
+    }
+
+    async fn settle(&self, doubt: &Doubt) {
+        let Trust { handle, pin, .. } = self;
+        if doubt.need == Need::Replacement {
+            return handle.reload().await;
+        }
+        let (is_ordered, is_open) = match self.on_disk(Verdict::read).await {
+            Ok(Some(Verdict::True | Verdict::False { .. })) => (false, false),
+            Ok(Some(Verdict::Damaged)) => (true, true),
+            Ok(None) | Err(_) => (handle.config().verify_release, true),
+        };
+        let is_disputed = watch::Sender::new(doubt.need == Need::Replay);
+        let is_pinned = doubt.origins.contains(pin);
+        let vouched = async || {
+            handle.board().hold(doubt.cleared());
+            // What was learnt of a ledger holds for the release only if the two match.
+            if is_pinned {
+                self.on_disk(|disk, pin| Note::Vouched.save(disk, pin)).await;
+            }
+        };
+        let votes = async {
+            if doubt.need == Need::Votes {
+                vouch::compare(handle, doubt, &is_disputed).await;
+                vouched().await;
+            }
+            pending().await
+        };
+        let outcome = tokio::select! {
+            outcome = self.replay(doubt, is_ordered, is_open, &is_disputed) => outcome,
+            never = votes => never,
+        };
+        match outcome {
+            Outcome::Rebuilt(found) => self.conclude(doubt, found, is_ordered).await,
+            Outcome::Different(digest) if is_pinned => {
+                self.conclude(doubt, Pin(digest), is_ordered).await
+            }
+            Outcome::Same => vouched().await,
+            Outcome::Different(_) | Outcome::Unmatched => {
+                _ = handle.0.doubt.send_replace(Doubt { need: Need::Replacement, ..doubt.clone() })
             }
         }
-    };
-    let found = tokio::select! {
-        found = replay => found,
-        never = compare => never,
-    };
+    }
 
-    if found != pin {
-        tracing::error!("{}", Error::FalseRelease { pin, found });
-        if doubt == Doubt::Contradicted && !is_ordered {
-            // Its ledger is not that release's, and it goes on telling other nodes so.
-            return handle.board().hold(None);
+    /// The history is fetched only if that was ordered, or for as long as nothing else can end a
+    /// dispute. `is_open` says that no replay has rebuilt the release yet.
+    async fn replay(
+        &self,
+        doubt: &Doubt,
+        is_ordered: bool,
+        is_open: bool,
+        is_disputed: &watch::Sender<bool>,
+    ) -> Outcome {
+        let Trust { handle, transport, pin, .. } = self;
+        let replay = Replay::new(handle, transport);
+        let mut is_disputed = is_disputed.subscribe();
+        loop {
+            // Getting ready to trade comes first.
+            let view = machine_is_synced(handle, |_| true).await;
+            // The pin covers the block that the file names, and not the one in the network file.
+            let held = handle.0.release.borrow().as_ref().map(Release::block);
+            let on_chain =
+                |view: &View| held.filter(|&it| view.ledger.contains(it).unwrap_or(true));
+            let (block, is_covered) = (on_chain(&view), doubt.covers(&view.ledger));
+            drop(view);
+            let is_wanted =
+                |&is_disputed: &bool| is_ordered && block.is_some() || is_disputed && is_covered;
+            let was_wanted = is_wanted(&is_disputed.borrow_and_update());
+            let work = async {
+                if !was_wanted {
+                    pending().await
+                } else if let Some(block) = block.filter(|_| is_open) {
+                    Outcome::Rebuilt(replay.rebuild(block, *pin).await)
+                } else if held.is_some() && !doubt.origins.contains(pin) {
+                    Outcome::Unmatched
+                } else {
+                    replay.other_digest(doubt).await.map_or(Outcome::Same, Outcome::Different)
+                }
+            };
+            let has_changed =
+                |view: &View| (on_chain(view), doubt.covers(&view.ledger)) != (block, is_covered);
+            let has_turned =
+                async { _ = is_disputed.wait_for(|it| is_wanted(it) != was_wanted).await };
+            let outcome = tokio::select! {
+                outcome = work => Some(outcome),
+                () = has_turned => None,
+                _ = machine_is_synced(handle, has_changed) => None,
+            };
+            if was_wanted {
+                replay.clear().await;
+            }
+            if let Some(outcome) = outcome {
+                return outcome;
+            }
         }
-        handle.board().hold(Some(Reason::LedgerMismatch));
     }
-    let write = disk.clone();
-    if let Err(error) = blocking(move || Verdict::save(&*write, pin, found)).await {
-        tracing::warn!(%error, "cannot record the check of the release snapshot");
+
+    /// Acts on what a replay has found in place of the pin.
+    async fn conclude(&self, doubt: &Doubt, found: Pin, is_ordered: bool) {
+        let (handle, pin) = (&self.handle, self.pin);
+        if found != pin {
+            tracing::error!("{}", Error::FalseRelease { pin, found });
+            if doubt.need == Need::Replay && !is_ordered {
+                // Its ledger is not that release's, and it goes on telling other nodes so.
+                return handle.board().hold(doubt.cleared());
+            }
+            handle.board().hold(Hold::MISMATCH);
+        }
+        let saved = self.on_disk(move |disk, pin| Verdict::save(disk, pin, found)).await;
+        if let Err(error) = &saved {
+            tracing::warn!(%error, "cannot record the check of the release snapshot");
+        }
+        if found != pin {
+            // Opening the ledger fails on that verdict, so the program ends with an error.
+            return if saved.is_ok() { handle.reload().await } else { handle.stop() };
+        }
+        tracing::info!(%pin, "the release snapshot was reproduced from the genesis");
+        match doubt.origins.contains(&pin) {
+            true => handle.board().hold(doubt.cleared()),
+            false => handle.reload().await,
+        }
     }
-    if found != pin {
-        return handle.stop();
-    }
-    tracing::info!(%pin, "the release snapshot was reproduced from the genesis");
-    let read = disk.clone();
-    match blocking(move || Note::Matched.exists(&*read, pin)).await {
-        true => handle.board().hold(None),
-        false if doubt == Doubt::None => {}
-        false => handle.reload().await,
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Disk, Pin) -> T + Send + 'static,
+    ) -> T {
+        let (disk, pin) = (self.disk.clone(), self.pin);
+        blocking(move || work(&*disk, pin)).await
     }
 }

@@ -48,6 +48,10 @@ struct Undoer<'a> {
 
 impl Undoer<'_> {
     async fn run(self) -> Infallible {
+        // An archive's entries are its own, and it needs the blocks that the undone release would skip.
+        if self.handle.config().is_archive() {
+            return self.keep_every_step().await;
+        }
         loop {
             tokio::select! {
                 () = ledger_falls_below(self.handle, self.release.block().height) => {}

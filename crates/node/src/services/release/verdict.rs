@@ -9,15 +9,16 @@ use crate::Error;
 const PREFIX: &str = "audit-";
 /// Holds the pin that the replay gave, and on a second line the BLAKE3 hash of the first. Releases up to 7457b59 wrote only the first.
 const VERDICT_SUFFIX: &str = ".verdict";
+const MATCHED: &str = ".matched-";
 
 /// An empty file, whose name says something of a release.
 #[derive(Clone, Copy)]
 pub enum Note {
     /// The ledger no longer descends from that false release.
     Cleared,
-    /// The ledger has the entries that the release leads to.
-    Matched,
-    /// Most providers had those entries too.
+    /// A ledger with this origin has the entries that the release leads to.
+    Matched(Pin),
+    /// The providers had those entries too.
     Vouched,
     /// The folder held that release when the network file pinned none.
     Unpinned,
@@ -25,12 +26,12 @@ pub enum Note {
 
 impl Note {
     pub fn exists(self, disk: &dyn Disk, pin: Pin) -> bool {
-        disk.map(&file_name(pin, self.suffix())).is_ok()
+        disk.map(&file_name(pin, &self.suffix())).is_ok()
     }
 
     /// A note that is lost costs only the same check at the next start.
     pub fn save(self, disk: &dyn Disk, pin: Pin) {
-        let name = file_name(pin, self.suffix());
+        let name = file_name(pin, &self.suffix());
         if !self.exists(disk, pin)
             && let Err(error) = disk.create(&name)
         {
@@ -38,14 +39,41 @@ impl Note {
         }
     }
 
-    fn suffix(self) -> &'static str {
+    fn suffix(self) -> String {
         match self {
-            Note::Cleared => ".cleared",
-            Note::Matched => ".matched",
-            Note::Vouched => ".vouched",
-            Note::Unpinned => ".unpinned",
+            Note::Cleared => ".cleared".into(),
+            Note::Matched(origin) => format!("{MATCHED}{origin}"),
+            Note::Vouched => ".vouched".into(),
+            Note::Unpinned => ".unpinned".into(),
         }
     }
+}
+
+/// The origins of the ledgers that are known to have a release's entries. Its own pin is the first.
+pub fn matching(disk: &dyn Disk, pin: Pin) -> Vec<Pin> {
+    let (files, prefix) = (disk.list().unwrap_or_default(), file_name(pin, MATCHED));
+    let others = files.iter().filter_map(|file| Some(Pin::in_name(&file.name, &prefix)?.0));
+    std::iter::once(pin).chain(others).collect()
+}
+
+/// Whether the providers or a replay have borne out a release's entries.
+pub fn is_settled(disk: &dyn Disk, pin: Pin) -> bool {
+    Note::Vouched.exists(disk, pin) || is_reproduced(disk, pin)
+}
+
+pub fn is_reproduced(disk: &dyn Disk, pin: Pin) -> bool {
+    matches!(Verdict::read(disk, pin), Ok(Some(Verdict::True)))
+}
+
+/// Notes that a ledger has the entries of the release `pin`. If those were settled under an earlier
+/// release, they are for this one too.
+pub fn note_match(disk: &dyn Disk, pin: Pin, origin: Pin) {
+    let files = disk.list().unwrap_or_default();
+    let mut earlier = files.iter().filter_map(|file| Some(Pin::in_name(&file.name, PREFIX)?.0));
+    if earlier.any(|it| matching(disk, it).contains(&origin) && is_settled(disk, it)) {
+        Note::Vouched.save(disk, pin);
+    }
+    Note::Matched(origin).save(disk, pin);
 }
 
 pub enum Verdict {
@@ -85,6 +113,13 @@ impl Verdict {
     }
 }
 
+pub fn refuse_if_false(disk: &dyn Disk, pin: Pin) -> Result<(), Error> {
+    match Verdict::read(disk, pin)? {
+        Some(Verdict::False { found }) => Err(Error::FalseRelease { pin, found }),
+        _ => Ok(()),
+    }
+}
+
 /// Discards the ledger once for each release, other than `pinned`, that was audited and is not known to be true.
 pub fn leave_false_releases(disk: &dyn Disk, pinned: Option<Pin>) -> Result<(), Error> {
     let failed = |cause| Error::service(format!("cannot leave a false release: {cause}"));
@@ -95,12 +130,12 @@ pub fn leave_false_releases(disk: &dyn Disk, pinned: Option<Pin>) -> Result<(), 
     let notes = || files.iter().filter_map(|file| Pin::in_name(&file.name, PREFIX));
     for (pin, _) in notes().filter(|&(pin, suffix)| suffix == VERDICT_SUFFIX && Some(pin) != pinned)
     {
-        if !notes().any(|note| note == (pin, Note::Cleared.suffix()))
+        if !notes().any(|note| note == (pin, &Note::Cleared.suffix()))
             && !matches!(Verdict::read(disk, pin)?, Some(Verdict::True))
         {
             tracing::warn!(%pin, "discarding the ledger, which may descend from a false release");
             discard_ledger(disk, pinned)?;
-            disk.create(&file_name(pin, Note::Cleared.suffix())).map_err(failed)?;
+            disk.create(&file_name(pin, &Note::Cleared.suffix())).map_err(failed)?;
         }
     }
     Ok(())

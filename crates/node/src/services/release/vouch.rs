@@ -1,25 +1,25 @@
-//! Comparing the ledger's entries with the providers', once for each release.
+//! Comparing the ledger's entries with the providers'.
 //!
 //! The ledger hash chains each block's changes, so it says nothing of the entries that a release
 //! brought. A provider that ran before the release has entries of its own making.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use kestrel_ledger::LedgerHash;
-use kestrel_protocol::{Callee, Reason, Service, Standing};
-use kestrel_store::{Disk, LedgerView, Pin};
+use kestrel_protocol::{Callee, ProviderId, Service, Standing};
+use kestrel_store::LedgerView;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
-use super::verdict::Note;
+use super::Doubt;
 use crate::limits::{DIGEST_PATIENCE, DIGEST_PAUSES, DISPUTED_DIGESTS, KEPT_DIGESTS};
-use crate::{Call, Handle, blocking};
+use crate::view::Hold;
+use crate::{Call, Handle, blocking, finished};
 
 type Digest = [u8; 32];
+type Key = [u8; 32];
 
 /// The ledger that a call asks about, if it asks for a digest. A call for a piece is longer.
 pub fn subject(call: &Call) -> Option<LedgerHash> {
@@ -50,90 +50,133 @@ async fn digest(handle: &Handle, view: LedgerView) -> Option<Digest> {
 
 /// Whether each provider that has answered has the node's entries, by its key.
 #[derive(Default)]
-struct Votes(BTreeMap<[u8; 32], bool>);
+struct Votes(BTreeMap<Key, bool>);
+
+/// The votes of the providers in the roster.
+#[derive(Clone, Copy)]
+struct Count {
+    agree: usize,
+    differ: usize,
+    /// Those that have no vote, though they are heard or a call to them is still open.
+    awaited: usize,
+    roster: usize,
+}
 
 #[derive(Debug, PartialEq, Eq)]
 enum Finding {
-    /// Most of the roster agree.
-    Vouched,
-    /// More agree than differ.
-    Unopposed,
+    /// More agree than differ, however those that are awaited will vote.
+    Agreed,
+    /// More agree than differ so far.
+    Leading,
     /// Nobody has answered.
     Unheard,
     /// At least as many differ as agree.
     Disputed,
 }
 
-impl Votes {
-    fn finding(&self, roster: &[[u8; 32]]) -> Finding {
-        let count = |vote| roster.iter().filter(|key| self.0.get(*key) == Some(&vote)).count();
-        match (count(true), count(false)) {
-            (agree, _) if 2 * agree > roster.len() => Finding::Vouched,
+impl Count {
+    fn finding(self) -> Finding {
+        match (self.agree, self.differ) {
             (0, 0) => Finding::Unheard,
-            (agree, differ) if agree > differ => Finding::Unopposed,
+            (agree, differ) if agree > differ + self.awaited => Finding::Agreed,
+            (agree, differ) if agree > differ => Finding::Leading,
             _ => Finding::Disputed,
         }
     }
 
-    /// Asks the providers that are up to date. It gives nothing if the node's own ledger is damaged.
-    async fn gather(&mut self, handle: &Handle) -> Option<Finding> {
-        let ledger =
-            super::machine_is_synced(handle, |it| it.ledger.rests_on_release()).await.ledger;
+    /// Whether there is no need to ask again. Nodes rely on a provider, so it heeds every other one.
+    fn is_final(self, is_provider: bool) -> bool {
+        if is_provider { self.agree == self.roster } else { 2 * self.agree > self.roster }
+    }
+}
+
+impl Votes {
+    fn count(&self, roster: &[Key], is_awaited: impl Fn(usize) -> bool) -> Count {
+        let count = |vote| roster.iter().filter(|key| self.0.get(*key) == Some(&vote)).count();
+        let silent = (0..roster.len()).filter(|&place| !self.0.contains_key(&roster[place]));
+        let awaited = silent.filter(|&place| is_awaited(place)).count();
+        Count { agree: count(true), differ: count(false), awaited, roster: roster.len() }
+    }
+
+    /// Asks once, and ends the hold as soon as no further answer could change that. It gives nothing if
+    /// the node's own ledger is damaged.
+    async fn gather(&mut self, handle: &Handle, doubt: &Doubt) -> Option<Count> {
+        let ledger = super::machine_is_synced(handle, |it| doubt.covers(&it.ledger)).await.ledger;
         let (report, hash) = (handle.report().await?, ledger.ledger_hash());
         let roster: Vec<_> = report.roster.providers.iter().map(|it| it.key.0.to_bytes()).collect();
-        let current = report.providers.iter().filter(|it| it.standing == Standing::Current);
-        let ask = |provider| {
-            let (handle, key) = (handle.clone(), roster[usize::from(provider)]);
-            let (to, body) = (Callee::Provider(provider), Bytes::copy_from_slice(&hash.0));
-            tokio::spawn(async move { (key, handle.ask(to, Service::Snapshot, body).await) })
+        let own_key = handle.config().provider_key.as_ref().map(|it| it.verifying_key().to_bytes());
+        self.0.extend(own_key.map(|key| (key, true)));
+        let heard = report.providers.iter();
+        let heard: BTreeSet<_> = heard
+            .filter(|it| matches!(it.standing, Standing::Current | Standing::Late))
+            .map(|it| usize::from(it.provider))
+            .collect();
+        // A provider is synced before it has heard the others.
+        let is_asked = |place: &usize| match own_key {
+            Some(key) => roster[*place] != key,
+            None => heard.contains(place),
         };
-        let mut answers: FuturesUnordered<_> = current.map(|it| ask(it.provider)).collect();
+        let mut open: BTreeSet<_> = (0..roster.len()).filter(is_asked).collect();
+        let ask = |&place: &usize| {
+            let (handle, to) = (handle.clone(), Callee::Provider(place as ProviderId));
+            let body = Bytes::copy_from_slice(&hash.0);
+            async move { (place, handle.ask(to, Service::Snapshot, body).await) }
+        };
+        let mut answers: JoinSet<_> = open.iter().map(ask).collect();
         let own = digest(handle, ledger).await?;
-        let deadline = Instant::now() + DIGEST_PATIENCE;
-        while self.finding(&roster) != Finding::Vouched
-            && let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await
-        {
-            if let Ok((key, Some(theirs))) = answer {
-                self.0.insert(key, theirs == own[..]);
+        loop {
+            let count =
+                self.count(&roster, |place| open.contains(&place) || heard.contains(&place));
+            if count.finding() == Finding::Agreed {
+                handle.board().hold(doubt.cleared());
             }
+            if open.is_empty() || count.is_final(own_key.is_some()) {
+                return Some(count);
+            }
+            let (place, answer) = finished(answers.join_next().await?).await;
+            open.remove(&place);
+            self.0.extend(answer.map(|theirs| (roster[place], theirs == own[..])));
         }
-        Some(self.finding(&roster))
     }
 }
 
 /// Holds the node's figures back unless more providers vouch for its entries than dispute them.
-/// `is_disputed` says when only a replay can end that. It returns once most of the roster have vouched.
-pub async fn compare(
-    handle: &Handle,
-    disk: Arc<dyn Disk>,
-    pin: Pin,
-    is_disputed: &watch::Sender<bool>,
-) {
+/// `is_disputed` says when only a replay can settle it. It returns once enough of the roster have vouched.
+pub async fn compare(handle: &Handle, doubt: &Doubt, is_disputed: &watch::Sender<bool>) {
+    let is_provider = handle.config().provider_key.is_some();
     let (mut votes, mut pause) = (Votes::default(), *DIGEST_PAUSES.start());
-    let mut disputes = 0;
+    let (mut disputes, mut leads_since) = (0, None::<Instant>);
     loop {
-        match votes.gather(handle).await {
-            None | Some(Finding::Unheard) => {}
-            Some(Finding::Disputed) => {
-                tracing::error!(%pin, "providers have other entries than this node, so the release snapshot may be false");
-                handle.board().hold(Some(Reason::LedgerMismatch));
-                disputes += 1;
-                is_disputed.send_replace(disputes >= DISPUTED_DIGESTS);
-            }
-            Some(finding) => {
-                handle.board().hold(None);
-                is_disputed.send_replace(false);
-                if finding == Finding::Vouched {
-                    break;
+        if let Some(count) = votes.gather(handle, doubt).await {
+            let finding = count.finding();
+            match (&finding, leads_since) {
+                (Finding::Disputed, _) => handle.board().hold(Hold::MISMATCH),
+                // The pause may have grown long while nobody answered.
+                (Finding::Leading, None) => {
+                    (leads_since, pause) = (Some(Instant::now()), *DIGEST_PAUSES.start())
                 }
+                (Finding::Leading, Some(since)) if since.elapsed() >= DIGEST_PATIENCE => {
+                    handle.board().hold(doubt.cleared())
+                }
+                _ => {}
+            }
+            let is_opposed = finding == Finding::Disputed || is_provider && count.differ > 0;
+            if is_opposed {
+                tracing::error!(
+                    count.agree,
+                    count.differ,
+                    "providers have other entries than this node, so the release snapshot may be false"
+                );
+                disputes += 1;
+            }
+            is_disputed.send_replace(is_opposed && disputes >= DISPUTED_DIGESTS);
+            if count.is_final(is_provider) {
+                return;
             }
         }
         sleep(pause).await;
         pause = (2 * pause).min(*DIGEST_PAUSES.end());
     }
-    // The votes were on the node's ledger, and hold for the release only if that matches it.
-    blocking(move || Note::Matched.exists(&*disk, pin).then(|| Note::Vouched.save(&*disk, pin)))
-        .await;
 }
 
 #[cfg(test)]
@@ -143,18 +186,25 @@ mod tests {
     #[test]
     fn one_liar_stops_no_node_that_hears_two_others_and_starts_no_replay() {
         let roster: Vec<_> = (0..14).map(|number| [number; 32]).collect();
-        for (agree, differ, finding) in [
-            (0, 0, Finding::Unheard),
-            (1, 0, Finding::Unopposed),
-            (2, 1, Finding::Unopposed),
-            (8, 6, Finding::Vouched),
-            (0, 1, Finding::Disputed),
-            (6, 6, Finding::Disputed),
-            (7, 7, Finding::Disputed),
+        for (agree, differ, heard, finding, is_final) in [
+            (0, 0, 2, Finding::Unheard, false),
+            (1, 0, 1, Finding::Agreed, false),
+            (1, 0, 2, Finding::Leading, false),
+            (2, 1, 3, Finding::Agreed, false),
+            (7, 0, 14, Finding::Leading, false),
+            (8, 6, 14, Finding::Agreed, true),
+            (0, 1, 1, Finding::Disputed, false),
+            (6, 6, 12, Finding::Disputed, false),
+            (7, 7, 14, Finding::Disputed, false),
         ] {
             let votes = std::iter::repeat_n(true, agree).chain(std::iter::repeat_n(false, differ));
             let votes = Votes(roster.iter().copied().zip(votes).collect());
-            assert_eq!(votes.finding(&roster), finding, "{agree} to {differ}");
+            let count = votes.count(&roster, |place| place < heard);
+            assert_eq!(
+                (count.finding(), count.is_final(false)),
+                (finding, is_final),
+                "{agree} to {differ}"
+            );
         }
     }
 }

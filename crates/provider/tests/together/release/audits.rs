@@ -6,7 +6,9 @@ use kestrel_network::{Roster, Signed};
 use kestrel_node::{Audit, Config, Error, Node};
 use kestrel_store::{Folder, Pin, Release};
 
-use super::{archive, everything, pin, pin_release, pin_undoable_release};
+use super::{
+    RELEASE_HEIGHT, archive, everything, pin, pin_release, pin_release_at, pin_undoable_release,
+};
 use crate::bench::{Bench, eventually, listed, maintainer, rpc, status};
 use crate::roster::publish;
 
@@ -29,6 +31,21 @@ fn a_node_reproduces_a_true_snapshot_in_the_background() {
 }
 
 #[test]
+fn a_wrong_block_in_the_network_file_does_not_make_a_true_snapshot_false() {
+    let mut bench = Bench::new(1);
+    let _provider = archive(&bench);
+    pin_release_at(&mut bench, RELEASE_HEIGHT - 10, false, &[]);
+    let earlier = bench.network.release.unwrap().block;
+    let snapshot = Some(pin_release(&mut bench, false));
+    bench.network.release.as_mut().unwrap().block = earlier;
+    let config = Config { snapshot, verify_release: true, ..bench.config("wary") };
+    let verdict = config.folder.join(format!("audit-{}.verdict", pin(&bench)));
+    let _node = Node::start(config, bench.hooks()).unwrap();
+    let found = eventually(|| std::fs::read_to_string(&verdict).map_err(|error| error.to_string()));
+    assert_eq!(found.lines().next().unwrap().parse(), Ok(pin(&bench)));
+}
+
+#[test]
 fn a_node_that_finds_its_snapshot_false_stops_and_will_not_start_on_it_again() {
     let mut bench = Bench::new(1);
     let snapshot = Some(pin_release(&mut bench, true));
@@ -37,7 +54,7 @@ fn a_node_that_finds_its_snapshot_false_stops_and_will_not_start_on_it_again() {
     let node =
         Node::start(Config { verify_release: true, ..config.clone() }, bench.hooks()).unwrap();
     eventually(|| node.handle().is_stopping().then_some(()).ok_or("it is still running".into()));
-    drop(node);
+    assert!(matches!(node.stop(), Err(Error::FalseRelease { .. })));
     assert!(matches!(Node::start(config, bench.hooks()), Err(Error::FalseRelease { .. })));
 }
 

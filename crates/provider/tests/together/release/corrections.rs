@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kestrel_basechain::Order;
 use kestrel_node::{Config, Node, store_options};
 use kestrel_protocol::HistoryPolicy;
 use kestrel_store::{Folder, Store};
@@ -9,10 +10,10 @@ use kestrel_traffic::World;
 
 use super::{
     RELEASE_HEIGHT, archive, confirmed_entries, everything, expect_own_snapshot,
-    expect_own_whole_table, expect_whole, pin_release, pin_release_at, provider_from,
-    provider_with_other_entries, remove_files,
+    expect_own_whole_table, expect_vouched, expect_whole, pin, pin_release, pin_release_at,
+    provider_from, provider_with_other_entries, remove_files,
 };
-use crate::bench::{Bench, eventually, rpc, status};
+use crate::bench::{Bench, LOAD, eventually, rpc, status};
 
 #[test]
 fn a_node_that_is_given_only_the_pin_of_a_correction_fetches_it_before_it_shows_its_ledger() {
@@ -178,4 +179,46 @@ fn a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned() {
         let truth = confirmed_entries(&bench, &provider);
         assert_eq!(confirmed_entries(&bench, &bench.node("trader")), truth, "{is_file_lost}");
     }
+}
+
+/// Providers vouch for a node's ledger from a first release, and a true one at block 110 overtakes it.
+/// It gives a provider with the true entries, and the node.
+fn overtaken(bench: &mut Bench, is_first_forged: bool) -> (Node, Node) {
+    let first = pin_release(bench, is_first_forged);
+    let fellow = provider_from(bench, first);
+    let node = bench.node("trader");
+    confirmed_entries(bench, &node);
+    expect_own_snapshot(&node);
+    expect_vouched(bench, "trader");
+    drop(node);
+    bench.stop(fellow);
+
+    bench.network.release = None;
+    let provider = bench.provider_with(0, bench.config("new"), rpc(&bench.base), bench.hooks());
+    let snapshot = Some(pin_release_at(bench, 110, false, &[100]));
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    assert_eq!(status(&node).storage.resumed.unwrap().block.height, 110);
+    assert_eq!(confirmed_entries(bench, &node), confirmed_entries(bench, &provider));
+    expect_vouched(bench, "trader");
+    (provider, node)
+}
+
+#[test]
+fn a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook() {
+    let mut bench = Bench::new(1);
+    let (provider, node) = overtaken(&mut bench, true);
+    bench.mine(Order::reorganise(bench.tip().height - 105, LOAD, 50));
+    let truth = confirmed_entries(&bench, &provider);
+    assert_eq!(confirmed_entries(&bench, &node), truth);
+    drop(node);
+    assert_eq!(confirmed_entries(&bench, &bench.node("trader")), truth);
+}
+
+#[test]
+fn a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook() {
+    let mut bench = Bench::new(1);
+    let (_provider, node) = overtaken(&mut bench, false);
+    bench.mine(Order::reorganise(bench.tip().height - 105, LOAD, 50));
+    bench.expect_current(&node);
+    assert!(node.handle().view().ledger.origin().is_some_and(|it| it != pin(&bench)));
 }

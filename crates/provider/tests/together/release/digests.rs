@@ -1,18 +1,19 @@
 //! Comparing a release's entries with the providers'.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kestrel_basechain::Order;
 use kestrel_node::{Config, Error, Hooks, Node};
-use kestrel_protocol::{Command, Input, Machine, Now, Reason, Tap};
+use kestrel_protocol::{Command, Input, Machine, NoTap, Now, Reason, Tap};
 
 use super::{
-    Pruned, RELEASE_HEIGHT, archive, confirmed_entries, everything, expect_own_snapshot, pin,
-    pin_release, pin_release_at, pin_undoable_release, provider_with_other_entries,
+    Deaf, Pruned, RELEASE_HEIGHT, Regained, archive, everything, expect_at_tip,
+    expect_own_snapshot, expect_vouched, pin, pin_forged_at, pin_release, pin_release_at,
+    pin_undoable_release, provider_with_other_entries,
 };
 use crate::bench::{Bench, LOAD, call, eventually, rpc};
 
@@ -47,7 +48,8 @@ fn one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share()
     let _honest = archive(&bench);
     let _others = [1, 2].map(|number| {
         let config = Config { snapshot: snapshot.clone(), ..bench.config(&format!("p{number}")) };
-        bench.provider_with(number, config, rpc(&bench.base), bench.hooks())
+        let hooks = Hooks { tap: Box::new(Deaf), ..bench.hooks() };
+        bench.provider_with(number, config, rpc(&bench.base), hooks)
     });
     let config = Config { snapshot, ..bench.config("trader") };
     let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
@@ -79,9 +81,8 @@ fn one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for(
     let snapshot = Some(pin_release(&mut bench, false));
     let _others = [1, 2].map(|number| bench.provider(number));
     let config = Config { snapshot, ..bench.config("trader") };
-    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
     let node = Node::start(config.clone(), bench.hooks()).unwrap();
-    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
+    expect_vouched(&bench, "trader");
     bench.expect_current(&node);
     assert!(!config.folder.join("audit").exists());
 }
@@ -99,13 +100,13 @@ fn a_node_whose_entries_are_in_doubt_gives_no_last_verified_figures() {
     });
 }
 
-/// Loses every call for a digest.
-struct Unheard;
+/// Loses every call for a digest, until it is told that it is heard.
+struct Unheard(Arc<AtomicBool>);
 
 impl Tap for Unheard {
     fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
         if let Input::Command(Command::Answer { body, .. }) = &mut input {
-            body.take_if(|body| body.len() == 32);
+            body.take_if(|body| body.len() == 32 && !self.0.load(Ordering::Relaxed));
         }
         machine.handle(now, input);
     }
@@ -114,13 +115,11 @@ impl Tap for Unheard {
 #[test]
 fn a_node_confirms_no_release_until_a_provider_has_given_a_digest() {
     let mut bench = Bench::new(1);
-    let hooks = Hooks { tap: Box::new(Unheard), ..bench.hooks() };
+    let hooks = Hooks { tap: Box::new(Unheard(Arc::default())), ..bench.hooks() };
     let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
     let snapshot = Some(pin_release(&mut bench, true));
     let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
-    eventually(|| {
-        (node.handle().view().block() == bench.tip()).then_some(()).ok_or("behind".into())
-    });
+    expect_at_tip(&bench, &node);
     std::thread::sleep(std::time::Duration::from_secs(3));
     assert!(!node.handle().view().is_synced());
 }
@@ -129,12 +128,9 @@ fn a_node_confirms_no_release_until_a_provider_has_given_a_digest() {
 fn a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard() {
     let mut bench = Bench::new(3);
     // Nobody has the first blocks, so the replay can't end by itself.
-    let start = |bench: &Bench, number: u8, snapshot: &PathBuf| {
-        let config =
-            Config { snapshot: Some(snapshot.clone()), ..bench.config(&format!("p{number}")) };
-        let hooks = Hooks { tap: Box::new(Pruned(12)), ..bench.hooks() };
-        let provider = bench.provider_with(number, config, rpc(&bench.base), hooks);
-        confirmed_entries(bench, &provider);
+    let start = |bench: &Bench, number: u8, snapshot: &Path| {
+        let provider = provider_on(bench, number, snapshot, Box::new(Pruned(12)));
+        expect_at_tip(bench, &provider);
         provider
     };
     let forged = pin_release(&mut bench, true);
@@ -150,17 +146,7 @@ fn a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard() {
     eventually(|| (!replay.exists()).then_some(()).ok_or("it is still replaying".into()));
 }
 
-/// Loses the first 12 bundles until it is told that they are back.
-struct Regained(Arc<AtomicBool>);
-
-impl Tap for Regained {
-    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
-        Pruned(if self.0.load(Ordering::Relaxed) { 0 } else { 12 }).handle(machine, now, input);
-    }
-}
-
 #[test]
-#[should_panic(expected = "open bug disputed-node-waits-for-dead-release")]
 fn a_dispute_over_entries_ends_although_the_release_has_left_the_chain() {
     let mut bench = Bench::new(3);
     let odd = provider_with_other_entries(&mut bench);
@@ -170,22 +156,100 @@ fn a_dispute_over_entries_ends_although_the_release_has_left_the_chain() {
     let hooks = Hooks { tap: Box::new(Regained(is_regained.clone())), ..bench.hooks() };
     let config = Config { snapshot: snapshot.clone(), ..bench.config("p1") };
     let honest = bench.provider_with(1, config, rpc(&bench.base), hooks);
-    bench.expect_current(&honest);
+    expect_at_tip(&bench, &honest);
     let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
     let is_disputed = || node.handle().view().reason == Reason::LedgerMismatch;
     eventually(|| is_disputed().then_some(()).ok_or("there is no dispute".into()));
     bench.stop(odd);
 
     bench.mine(Order::reorganise(bench.tip().height - 14, LOAD, 50));
-    let has_followed = || node.handle().view().block() == bench.tip();
-    eventually(|| has_followed().then_some(()).ok_or("it is on the old branch".into()));
+    expect_at_tip(&bench, &node);
     is_regained.store(true, Ordering::Relaxed);
-    std::thread::sleep(Duration::from_secs(20));
-    assert!(node.handle().view().is_synced(), "open bug disputed-node-waits-for-dead-release");
+    bench.expect_current(&node);
+}
+
+/// Waits until the node stops, and sees that it confirms nothing on the way.
+fn expect_refusal(node: &Node) {
+    eventually(|| {
+        assert!(!node.handle().view().is_synced());
+        node.handle().is_stopping().then_some(()).ok_or("it is still running".into())
+    });
 }
 
 #[test]
-#[should_panic(expected = "open bug tied-digests-force-a-replay")]
+fn a_replay_exposes_false_entries_although_the_release_has_left_the_chain() {
+    let mut bench = Bench::new(1);
+    bench.mine(Order::reorganise(bench.tip().height - 14, LOAD, 50));
+    let provider = archive(&bench);
+    bench.expect_current(&provider);
+    let snapshot = Some(pin_forged_at(&mut bench, RELEASE_HEIGHT, Some(10), &[16, 12]));
+    let config = Config { snapshot, ..bench.config("trader") };
+    // Without the first blocks, its own ledger can only undo the release.
+    let hooks = Hooks { tap: Box::new(Pruned(12)), ..bench.hooks() };
+    expect_refusal(&Node::start(config.clone(), hooks).unwrap());
+    assert!(matches!(Node::start(config, bench.hooks()), Err(Error::FalseRelease { .. })));
+}
+
+#[test]
+fn one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it() {
+    let mut bench = Bench::new(3);
+    let is_heard = Arc::new(AtomicBool::new(false));
+    let honest = [1, 2].map(|number| {
+        let hooks = Hooks { tap: Box::new(Unheard(is_heard.clone())), ..bench.hooks() };
+        bench.provider_with(number, bench.config(&format!("p{number}")), rpc(&bench.base), hooks)
+    });
+    honest.iter().for_each(|provider| bench.expect_current(provider));
+    let _odd = provider_with_other_entries(&mut bench);
+    let node = bench.node("trader");
+    expect_at_tip(&bench, &node);
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(!node.handle().view().is_synced());
+    is_heard.store(true, Ordering::Relaxed);
+    eventually(|| {
+        let view = node.handle().view();
+        assert!(!view.is_synced());
+        (view.reason == Reason::LedgerMismatch).then_some(()).ok_or("there is no dispute".into())
+    });
+}
+
+#[test]
+fn a_provider_that_gives_no_digest_only_delays_a_node() {
+    let mut bench = Bench::new(2);
+    let hooks = Hooks { tap: Box::new(Unheard(Arc::default())), ..bench.hooks() };
+    let _silent = bench.provider_with(1, bench.config("p1"), rpc(&bench.base), hooks);
+    let _honest = archive(&bench);
+    let snapshot = Some(pin_release(&mut bench, false));
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    bench.expect_current(&node);
+}
+
+/// Starts this provider from the snapshot.
+fn provider_on(bench: &Bench, number: u8, snapshot: &Path, tap: Box<dyn Tap>) -> Node {
+    let config = Config { snapshot: Some(snapshot.into()), ..bench.config(&format!("p{number}")) };
+    bench.provider_with(number, config, rpc(&bench.base), Hooks { tap, ..bench.hooks() })
+}
+
+#[test]
+fn a_provider_confirms_no_false_release_that_another_disputes() {
+    let mut bench = Bench::new(2);
+    let honest = archive(&bench);
+    bench.expect_current(&honest);
+    let forged = pin_release(&mut bench, true);
+    expect_refusal(&provider_on(&bench, 1, &forged, Box::new(NoTap)));
+}
+
+#[test]
+fn providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote() {
+    let mut bench = Bench::new(3);
+    let _honest = archive(&bench);
+    let forged = pin_release(&mut bench, true);
+    let _fellow = provider_on(&bench, 1, &forged, Box::new(Deaf));
+    let misled = provider_on(&bench, 2, &forged, Box::new(NoTap));
+    eventually(|| misled.handle().is_stopping().then_some(()).ok_or("it is still running".into()));
+    assert!(bench.config("p2").folder.join(format!("audit-{}.verdict", pin(&bench))).exists());
+}
+
+#[test]
 fn a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay() {
     let mut bench = Bench::new(3);
     let odd = provider_with_other_entries(&mut bench);
@@ -194,9 +258,8 @@ fn a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay() 
     let _honest = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
     let leaving = bench.provider(2);
     let config = Config { snapshot, run_proofs: false, ..bench.config("trader") };
-    let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
     let node = Node::start(config.clone(), bench.hooks()).unwrap();
-    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
+    expect_vouched(&bench, "trader");
     expect_own_snapshot(&node);
     drop((node, leaving));
 
@@ -205,5 +268,5 @@ fn a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay() 
     let config = Config { network: bench.network.clone().into(), ..config };
     bench.expect_current(&Node::start(config, bench.hooks()).unwrap());
     drop(odd);
-    assert!(!verdict.exists(), "open bug tied-digests-force-a-replay");
+    assert!(!verdict.exists());
 }

@@ -10,10 +10,11 @@ mod undoing;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use kestrel_basechain::Order;
 use kestrel_ledger::Tokens;
-use kestrel_node::{Config, Node, store_options};
+use kestrel_node::{Config, Hooks, Node, store_options};
 use kestrel_protocol::HistoryPolicy;
 use kestrel_protocol::{Input, Machine, Message, Now, Tap};
 use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
@@ -35,6 +36,10 @@ fn pin_undoable_release(bench: &mut Bench, forged: bool, undo_to: &[u32]) -> Pat
 }
 
 fn pin_release_at(bench: &mut Bench, at: u32, forged: bool, undo_to: &[u32]) -> PathBuf {
+    pin_forged_at(bench, at, forged.then_some(at), undo_to)
+}
+
+fn pin_forged_at(bench: &mut Bench, at: u32, forged: Option<u32>, undo_to: &[u32]) -> PathBuf {
     let mark = bench.network.mark;
     let mut store =
         Store::open(Arc::new(MemoryDisk::new()), store_options(&bench.network)).unwrap();
@@ -48,7 +53,7 @@ fn pin_release_at(bench: &mut Bench, at: u32, forged: bool, undo_to: &[u32]) -> 
         let (height, bundle) = (block.id().height, block.bundle(mark).unwrap());
         let mut delta =
             store.read(|view| kestrel_ledger::apply(view, height, &bundle)).unwrap().unwrap();
-        if forged && height == at {
+        if forged == Some(height) {
             delta.spent[0].1.amount = Tokens(1);
         }
         store.commit(&block.chain, delta).unwrap();
@@ -88,16 +93,36 @@ fn expect_whole(bench: &Bench, node: &str, sound: &[u8]) {
     });
 }
 
-/// Provider 0, synced on a forged release. One of its balances is wrong by design.
+/// Hears no digest, and so never learns that its entries are false.
+struct Deaf;
+
+impl Tap for Deaf {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Received { message: Message::Answer { body, .. }, .. } = &mut input {
+            body.take_if(|body| body.len() == 32);
+        }
+        machine.handle(now, input);
+    }
+}
+
+/// Provider 0, at the tip on a forged release. One of its balances is wrong by design.
 fn provider_with_other_entries(bench: &mut Bench) -> Node {
-    let forged = pin_release(bench, true);
-    let provider = provider_from(bench, forged);
-    eventually(|| {
-        let view = provider.handle().view();
-        let is_current = view.is_synced() && view.block() == bench.tip();
-        is_current.then_some(()).ok_or("it is not at the tip".into())
-    });
+    let config = Config { snapshot: Some(pin_release(bench, true)), ..bench.config("p0") };
+    let hooks = Hooks { tap: Box::new(Deaf), ..bench.hooks() };
+    let provider = bench.provider_with(0, config, rpc(&bench.base), hooks);
+    expect_at_tip(bench, &provider);
     provider
+}
+
+/// Waits until the node has verified the tip, whether or not it trusts its entries.
+fn expect_at_tip(bench: &Bench, node: &Node) {
+    let is_there = || node.handle().view().block() == bench.tip();
+    eventually(|| is_there().then_some(()).ok_or("it is not at the tip".into()));
+}
+
+fn expect_vouched(bench: &Bench, node: &str) {
+    let note = bench.config(node).folder.join(format!("audit-{}.vouched", pin(bench)));
+    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
 }
 
 fn expect_own_snapshot(node: &Node) {
@@ -143,5 +168,14 @@ impl Tap for Pruned {
             *message = Message::NotHeld { block };
         }
         machine.handle(now, input);
+    }
+}
+
+/// Loses the first 12 bundles until it is told that they are back.
+struct Regained(Arc<AtomicBool>);
+
+impl Tap for Regained {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        Pruned(if self.0.load(Ordering::Relaxed) { 0 } else { 12 }).handle(machine, now, input);
     }
 }
