@@ -8,14 +8,18 @@ use std::sync::Arc;
 
 use kestrel_network::{Network, Provider, Roster, SigningKey};
 use kestrel_protocol::{Job, PeerId};
-use kestrel_store::{BundleLog, Folder, Limits, Options, Store};
+use kestrel_store::{BundleLog, Folder, Limits, MemoryDisk, Options, Release, Store};
 use kestrel_traffic::{History, Load, World};
 use kestrel_worker::Worker;
 use serde_json::Value;
 
+fn history() -> History {
+    History::new(1, 500, 1_800_000_000).then(700, Load::new(5, 5))
+}
+
 /// Leaves the files of a node that has applied `blocks` blocks, and returns its network.
 fn node(folder: &Path, blocks: usize, limits: Limits, log_bytes: Option<u64>) -> Network {
-    let history = History::new(1, 500, 1_800_000_000).then(700, Load::new(5, 5));
+    let history = history();
     let mut world = World::new(&history);
     let address: std::net::SocketAddr = ([127, 0, 0, 1], 1).into();
     let key = (&SigningKey::from_bytes(&[1; 32])).into();
@@ -67,6 +71,12 @@ fn two_unlike_nodes_build_the_same_bytes_and_verify_accepts_only_those() {
         built
     );
 
+    let mut slipped = Network::read(&root.path().join("network.toml")).unwrap();
+    slipped.release.as_mut().unwrap().block.height -= 100;
+    slipped.write(&root.path().join("slipped.toml")).unwrap();
+    let said = run("verify release.snapshot --network slipped.toml --data-dir none").unwrap_err();
+    assert!(said.contains("misstates the snapshot"), "{said}");
+
     let mut undo = std::fs::read(root.path().join("release.snapshot.undo")).unwrap();
     assert_eq!(std::fs::read(root.path().join("other/b.undo")).unwrap(), undo);
     assert_eq!(built["undo_blocks"], 299);
@@ -115,6 +125,38 @@ fn an_archive_builds_the_same_bytes_above_and_below_the_release_that_it_holds() 
     let pin: kestrel_store::Pin = pin.as_str().unwrap().parse().unwrap();
     pin.install(&path("release.snapshot"), &Folder::open(path("a")).unwrap()).unwrap();
     assert_eq!([250, 500].map(build), before);
+}
+
+#[test]
+fn a_node_builds_on_no_release_that_it_only_holds() {
+    let root = tempfile::tempdir().unwrap();
+    let (run, path) = (|args: &str| snapshot(root.path(), args), |name| root.path().join(name));
+    // Its log no longer reaches the genesis, so the release would be its oldest start.
+    let mut network = node(&path("a"), 650, Limits::default(), None);
+    let oldest = std::fs::read_dir(path("a")).unwrap().map(|file| file.unwrap().path());
+    std::fs::remove_file(oldest.filter(|it| it.extension() == Some("log".as_ref())).min().unwrap())
+        .unwrap();
+    let build = || run("build --data-dir a --height 530").unwrap();
+    let truth = build();
+
+    let options = kestrel_node::store_options(&network);
+    let mut store = Store::open(Arc::new(MemoryDisk::new()), options).unwrap();
+    for block in World::new(&history()).blocks().skip(2).take_while(|it| it.id().height <= 320) {
+        let (height, bundle) = (block.id().height, block.bundle(network.mark).unwrap());
+        let delta = store.read(|view| kestrel_ledger::apply(view, height, &bundle));
+        let mut delta = delta.unwrap().unwrap();
+        if height == 320 {
+            delta.spent[0].1.amount.0 += 1;
+        }
+        store.commit(&block.chain, delta).unwrap();
+    }
+    let forged =
+        Release::build(store.view(), &Folder::open(root.path()).unwrap(), "forged").unwrap();
+    forged.pin().install(&path("forged"), &Folder::open(path("a")).unwrap()).unwrap();
+    let (hash, bytes, block) = (forged.pin().0, forged.bytes(), forged.block());
+    network.release = Some(kestrel_network::Release { hash, bytes, block });
+    network.write(&path("a/network.toml")).unwrap();
+    assert_eq!(build(), truth);
 }
 
 #[test]

@@ -54,12 +54,18 @@ pub fn build(
 
     let workshop = Workshop::open(&source.join(WORKSHOP))?;
     let disk = Arc::new(clone_ledger(&Folder::open(source)?, &workshop.files)?);
-    let open = |options| {
+    // A release that the node holds only to serve or to compare with may be false.
+    let options = kestrel_node::store_options(&network);
+    let store = Store::open(disk.clone(), options.clone())?;
+    let pin = options.pin.filter(|pin| store.view().origin() == Some(*pin));
+    store.remove_other_origins()?;
+    let open = |pin| {
+        let options = Options { pin, ..options.clone() };
         let (store, log) =
             (Store::open(disk.clone(), options)?, BundleLog::open(disk.clone(), None)?);
         Worker::open(store, log, network.mark, &mut ())
     };
-    let (mut worker, resume) = open(kestrel_node::store_options(&network))?;
+    let (mut worker, resume) = open(pin)?;
 
     let tip = worker.store().chain().height();
     let (genesis, every) = (network.genesis.block.height, Limits::default().snapshot_blocks);
@@ -83,7 +89,7 @@ pub fn build(
     if heights.last().copied() < worker.store().release().map(|release| release.block().height) {
         // With no pin the node's release is a snapshot like any other, and the ledger can go below it.
         drop(worker);
-        worker = open(Options { pin: None, ..kestrel_node::store_options(&network) })?.0;
+        worker = open(None)?.0;
     }
     let tip = worker.store().view().clone();
     let views = heights.iter().rev().map(|&height| move_to(&mut worker, &tip, &network, height));

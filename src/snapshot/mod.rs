@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::cli::{Context, Settings};
 use build::build;
-use verify::{reproduce_from_genesis, verify, verify_undo};
+use verify::{reproduce_from_genesis, verify, verify_pinned, verify_undo};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -70,10 +70,12 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let pinned = || {
                 network()?
                     .release
-                    .map(|release| Pin(release.hash))
                     .context("the network file pins no snapshot; give a pin with --pin")
             };
-            let release = verify(&file, pin.map_or_else(pinned, Ok)?)?;
+            let release = match pin {
+                Some(pin) => verify(&file, pin)?,
+                None => verify_pinned(&file, &pinned()?)?,
+            };
             let undo = if verify_undo(&file, &release)? { ", as does its undo data" } else { "" };
             if reproduce {
                 reproduce_from_genesis(&release, &network()?, context)?;

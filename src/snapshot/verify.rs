@@ -22,6 +22,17 @@ pub fn verify(file: &Path, pin: Pin) -> anyhow::Result<Release> {
     Ok(result.map(|()| release)?)
 }
 
+/// The same, and it checks what else the network file says of the snapshot.
+pub fn verify_pinned(file: &Path, pinned: &kestrel_network::Release) -> anyhow::Result<Release> {
+    let release = verify(file, Pin(pinned.hash))?;
+    let (block, bytes) = (release.block(), release.bytes());
+    ensure!(
+        (pinned.block, pinned.bytes) == (block, bytes),
+        "the network file misstates the snapshot, which is of block {block} and has {bytes} bytes"
+    );
+    Ok(release)
+}
+
 /// Checks the undo data beside the snapshot. Returns false if it is not there, as for most traders.
 pub fn verify_undo(file: &Path, release: &Release) -> anyhow::Result<bool> {
     let name = Release::undo_file_name(&file.display().to_string());
