@@ -10,6 +10,6 @@ Then it lost its tables, fell back on the release, and confirmed 999 KST for 777
 **Cause.** The note `audit-PIN.vouched` is named after the release, though only the node's own entries were compared. By the code, damage while the node runs, dropped run proofs and a deep reorganisation can move it onto the release in the same way.
 
 **Fix.** The note is now written only for a ledger that [matches the release](later-release-leaves-providers-false.md), so it holds for both.
-A ledger from the genesis earns no note and needs none. The node's hold applies to each view that rests on a release, so it takes effect at the moment of any move onto one.
+A ledger from the genesis earns no note and needs none. The node's hold applies to each view whose origin has not been checked, so it takes effect at the moment of any move onto one.
 
 **The cost.** A lite node whose true ledger descends from an earlier release gives it up for a false one, and then confirms nothing until that is corrected.
