@@ -15,7 +15,7 @@ wallet can't know which provider that is. It used to go by [most of those that a
 | **Every provider that the node hears, with 45 s for one that has gone** | Chosen |
 
 Failing to answer is no way out of that set, or an honest provider's bad moment would be the liars' chance. A provider leaves it by being blamed, by 45 s of silence, or by signing
-for 45 s more, once it is late or behind, that it lacks the blocks. One that returns takes the figures back to its own place. One that has only just gone holds them where they are, so a
+for 45 s more, once it is late or behind, that it lacks the blocks or has yet to replay them. One that returns takes the figures back to its own place. One that has only just gone holds them where they are, so a
 provider that has been dead for a month does not cost each start a month-old total.
 
 ## What it costs

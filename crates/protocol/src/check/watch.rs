@@ -43,6 +43,8 @@ pub(crate) struct Watch {
     pub news_at: Duration,
     /// When a statement of its last came without a ledger hash.
     pub replaying_at: Option<Duration>,
+    /// Since when all of its statements have come without one.
+    replaying_since: Option<Duration>,
     far_since: Option<Duration>,
     /// Since when it has lacked the block at this height, which another provider signed.
     lacking: Option<(Duration, u32)>,
@@ -69,6 +71,7 @@ impl Watch {
             failed_to_prove: false,
             news_at: Duration::ZERO,
             replaying_at: None,
+            replaying_since: None,
             far_since: None,
             lacking: None,
             pace: Standing::Current,
@@ -86,6 +89,7 @@ impl Watch {
         (self.anchor, self.heard, self.far_since, self.lacking) = (None, None, None, None);
         (self.unresolved_since, self.failed_to_prove) = (None, false);
         (self.absent_since, self.inquiry) = (None, Inquiry::default());
+        self.replaying_since = None;
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {
@@ -104,11 +108,13 @@ impl Watch {
     /// Whether it has been heard, and has since fallen silent or failed to keep up. Unlike its standing,
     /// this gives a provider that was far behind no new grace when the target changes branch.
     /// A dissenter keeps its standing, but is stuck as soon as the node shows a block that it refuses.
+    /// So is one whose ledger has long trailed its full node, since its index goes by the ledger.
     pub fn is_stuck(&self, now: Duration, shown: &Chain) -> bool {
         let is_overruled = self.dissents().any(|block| shown.contains(block));
         let unplaced_since = self.unresolved_since.filter(|_| self.tip.is_none());
-        let is_far =
-            self.far_since.or(unplaced_since).is_some_and(|since| now >= since + FAR_GRACE);
+        let mut behind_since =
+            self.far_since.or(unplaced_since).into_iter().chain(self.replaying_since);
+        let is_far = behind_since.any(|since| now >= since + FAR_GRACE);
         self.heard.is_some()
             && (is_far
                 || is_overruled
@@ -188,6 +194,9 @@ impl Watch {
         self.news_at = now;
         if statement.claim.ledger.is_none() {
             self.replaying_at = Some(now);
+            self.replaying_since.get_or_insert(now);
+        } else {
+            self.replaying_since = None;
         }
         if self.tip.as_ref().is_none_or(|tip| tip.id() != statement.claim.block) {
             self.unresolved_since.get_or_insert(now);

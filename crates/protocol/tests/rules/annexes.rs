@@ -91,6 +91,22 @@ fn a_provider_that_is_too_far_behind_to_be_placed_is_stuck() {
 }
 
 #[test]
+fn a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash() {
+    let mut bench = Bench::synced(3);
+    for _ in 0..2 {
+        bench.change(0..1, |script| script.replaying = true);
+        bench.reach(0..3, "a2");
+        bench.wait(1);
+        assert_eq!(bench.machine.frontier().stuck_at, [None; 3]);
+        bench.wait(60);
+        assert_eq!(bench.machine.frontier().stuck_at, [Some(2), None, None]);
+        bench.change(0..1, |script| script.replaying = false);
+        bench.wait(15);
+        assert_eq!(bench.machine.frontier().stuck_at, [None; 3]);
+    }
+}
+
+#[test]
 fn a_frozen_provider_whose_dissent_is_overruled_is_stuck() {
     let mut bench = Bench::synced(3);
     bench.change(0..1, |script| script.dissent = Some("a2".into()));
