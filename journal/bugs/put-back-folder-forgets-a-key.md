@@ -22,4 +22,4 @@ A copy that finds a key's tag in a transaction which it did not sign refuses the
 | Give the item, as a repeat usually does | A chance match would then report an order that was never placed. The lock time could hold more bits, but an offer's signature fixes it |
 | Hide the tag in a signature | Wallets get transactions without their witnesses, which no txid covers |
 
-[put-back-folder-forgets-an-unmined-order](put-back-folder-forgets-an-unmined-order.md) has what no block shows.
+[put-back-folder-forgets-an-unmined-order](put-back-folder-forgets-an-unmined-order.md) has the orders that are not yet mined.

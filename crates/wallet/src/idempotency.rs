@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Psbt, Sequence, TxIn};
+use bitcoin::{OutPoint, Psbt, Sequence};
 use kestrel_ledger::{Payload, find_nonce};
 use serde::Serialize;
 
@@ -37,20 +37,25 @@ impl Tagger {
     }
 }
 
-pub(crate) fn is_tagged(input: &TxIn) -> bool {
-    input.sequence.0 >> TAG_BITS == TAG_PREFIX
+pub(crate) fn is_tag(sequence: Sequence) -> bool {
+    sequence.0 >> TAG_BITS == TAG_PREFIX
 }
 
 #[derive(Default)]
 pub(crate) struct Requests {
     /// Each idempotency key's request, and the item that it made.
     done: BTreeMap<String, (Fingerprint, u64)>,
+    /// The key whose tag a quote's fills get.
+    of_quotes: BTreeMap<u64, String>,
     /// Those of the orders that are at work, and may yet make an item. They are not saved.
     reserved: BTreeMap<String, Fingerprint>,
 }
 
 impl Requests {
-    pub fn insert(&mut self, key: String, request: Fingerprint, id: u64) {
+    pub fn insert(&mut self, key: String, request: Fingerprint, id: u64, is_quote: bool) {
+        if is_quote {
+            self.of_quotes.entry(id).or_insert_with(|| key.clone());
+        }
         self.done.insert(key, (request, id));
     }
 
@@ -116,7 +121,7 @@ impl Wallet {
     }
 
     /// Begins the check of a key, and gives the height for [`Wallet::check_key`]. None if the key needs
-    /// no check. `action` is None for a market order. Replays show token transactions, but only the
+    /// no check. `action` is None for a market order or a quote. Replays show token transactions, but only the
     /// search shows plain ones.
     pub fn height_to_check_key(
         &mut self,
@@ -167,10 +172,28 @@ impl Wallet {
         Ok(())
     }
 
+    /// The tag for a swap in which a quote spends these outputs. A quote has no transaction of its own.
+    pub(crate) fn tag_of_quote(
+        &self,
+        quote: u64,
+        spent: impl Iterator<Item = OutPoint>,
+    ) -> Option<Sequence> {
+        Some(self.tagger(self.requests.of_quotes.get(&quote)?).tag(self.first_without_lock(spent)?))
+    }
+
+    pub(crate) fn first_without_lock(
+        &self,
+        mut spent: impl Iterator<Item = OutPoint>,
+    ) -> Option<OutPoint> {
+        spent.find(|&from| self.input(from) == input(from))
+    }
+
     /// Gives a new version of an item the tag of the earlier ones, whose inputs it spends.
     pub(crate) fn keep_tag(&self, draft: &mut Draft, id: u64) -> Result<(), Error> {
         let versions = self.versions(self.activities.get(id)?, Role::Deal);
-        for old in versions.flat_map(|(_, known)| &known.tx.input).filter(|it| is_tagged(it)) {
+        let tagged =
+            versions.flat_map(|(_, known)| &known.tx.input).filter(|it| is_tag(it.sequence));
+        for old in tagged.filter(|it| self.own_key(&it.previous_output).is_some()) {
             let new =
                 draft.inputs.iter_mut().find(|it| it.0.previous_output == old.previous_output);
             new.into_iter().for_each(|(new, _)| new.sequence = old.sequence);

@@ -126,6 +126,7 @@ impl Wallet {
             outputs: outputs.into(),
             least_fee_rate: 0,
             parents,
+            tag: None,
             quota,
         }
     }

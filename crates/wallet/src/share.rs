@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, OutPoint, TxOut};
+use bitcoin::{Amount, OutPoint, Sequence, TxIn, TxOut};
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ pub struct Share {
     pub least_fee_rate: u64,
     /// The inputs' unconfirmed ancestors, parents first, in the base chain's encoding.
     pub parents: Vec<Vec<u8>>,
+    /// If the quote has an idempotency key, its tag for the first of the inputs that has no time lock.
+    pub tag: Option<Sequence>,
     /// The quota that the share was given under. The maker keeps it to itself.
     #[serde(skip)]
     pub quota: Quota,
@@ -59,6 +61,16 @@ pub struct Reserved {
 }
 
 impl Wallet {
+    /// A share's inputs as the swap must have them.
+    pub(crate) fn inputs_in(&self, share: &Share) -> Vec<(TxIn, TxOut)> {
+        let free = self.first_without_lock(share.outpoints());
+        let input = |from: OutPoint| match share.tag.filter(|_| Some(from) == free) {
+            Some(sequence) => TxIn { sequence, ..self.input(from) },
+            None => self.input(from),
+        };
+        share.inputs.iter().map(|(from, prevout)| (input(*from), prevout.clone())).collect()
+    }
+
     /// As the maker: its part in a swap for `tokens` of an open quote. It records nothing.
     pub fn share(
         &mut self,
@@ -113,6 +125,7 @@ impl Wallet {
             outputs: draft.payments().collect(),
             least_fee_rate,
             parents: Lineage::of(&self.graph, draft.spends(), &[]).to_show()?,
+            tag: self.tag_of_quote(quote, draft.spends()),
             quota: posted.settings.quota,
         })
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coverage::Gap;
 use crate::filter::{fingerprint, script_item};
-use crate::idempotency::is_tagged;
+use crate::idempotency::is_tag;
 use crate::limits::{MAX_LISTED_TAGS, MAX_PREFIXES, SEARCH_GRACE, UNHEARD_AFTER};
 use crate::lookup::{Fingerprint, Prefixes};
 use crate::query::Query;
@@ -35,7 +35,7 @@ impl Tagged {
     pub fn inputs(txid: Txid, tx: &Transaction) -> impl Iterator<Item = Self> {
         let tagged =
             move |it: &TxIn| Self { txid, from: it.previous_output, sequence: it.sequence };
-        tx.input.iter().filter(|it| is_tagged(it)).map(tagged)
+        tx.input.iter().filter(|it| is_tag(it.sequence)).map(tagged)
     }
 
     /// What a wallet asks for to get the inputs that spend an output with this script.

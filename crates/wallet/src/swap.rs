@@ -27,6 +27,7 @@ use crate::check::{Checked, is_signed, require};
 use crate::coins::{Coins, Funds, Spendable};
 use crate::draft::{Draft, Fee, choose_tokens, output, value_of};
 use crate::graph::spends;
+use crate::idempotency::is_tag;
 use crate::keys::Branch;
 use crate::limits::{
     MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_RELAYED_FEE_KVB, MAX_SHARE_INPUTS,
@@ -181,6 +182,7 @@ impl Wallet {
                 && (1..=3).contains(&theirs.outputs.len()),
             "the other side brings too few or too many inputs or outputs",
         )?;
+        require(theirs.tag.is_none_or(is_tag), "the other side's tag is malformed")?;
         let spent = theirs.inputs.iter().map(|(_, prevout)| prevout);
         let mut all = spent.chain(theirs.outputs.iter().map(|(output, _)| output));
         require(
@@ -265,8 +267,7 @@ impl Wallet {
         }
         let [seller, buyer] = &legs;
         let mut draft = Draft::default();
-        let inputs = theirs.inputs.iter().map(|(from, it)| (self.input(*from), it.clone()));
-        draft.inputs = inputs.chain(ours.inputs).collect();
+        draft.inputs = [self.inputs_in(theirs), ours.inputs].concat();
         for (output, tokens) in [&seller[..1], &buyer[..1], &seller[1..], &buyer[1..]].concat() {
             match tokens {
                 Tokens(0) => draft.outputs.push(output),
@@ -343,6 +344,13 @@ impl Wallet {
     fn check_shape(&self, share: &Share, checked: &Checked) -> Result<(), Error> {
         let tx = &checked.psbt().unsigned_tx;
         let spent = tx.input.iter().filter(|input| share.spends(&input.previous_output));
+        let has_tag = |tag| {
+            spent.clone().any(|it| {
+                it.sequence == tag
+                    && Some(it.previous_output) == self.first_without_lock(share.outpoints())
+            })
+        };
+        require(share.tag.is_none_or(has_tag), "it lacks the tag that this wallet asked for")?;
         let tokens_on = |vout| checked.moved.created.iter().find(|(at, _)| *at == vout);
         let own =
             (0..).zip(&tx.output).filter(|(_, to)| self.keys.owner(&to.script_pubkey).is_some());

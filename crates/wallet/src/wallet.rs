@@ -273,7 +273,9 @@ impl Wallet {
             }
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
-            Record::Keyed { key, request, id } => self.requests.insert(key, request, id),
+            Record::Keyed { key, request, id } => {
+                self.requests.insert(key, request, id, self.postings.get(id).is_some())
+            }
             Record::Copied(is_copy) => self.survey.is_copy = is_copy,
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.set_state(state);

@@ -32,6 +32,7 @@ async fn quote(
 ) -> Reply<Outcome> {
     let (key, posting, purse) = (idempotency_key(&headers)?, quote.posting()?, &market.0.purse);
     purse.let_search_catch_up().await;
+    purse.let_search_check_key(key.clone().filter(|_| !quote.dry_run), None).await?;
     let time = purse.time();
     let post = purse.reply_to_order(key.clone(), move |wallet, ledger| match quote.dry_run {
         true => wallet.preview_quote(ledger, time, &posting).map(Outcome::Preview),

@@ -52,6 +52,7 @@ fn share_on(parents: &[Transaction]) -> Share {
         outputs: vec![(payout, Tokens(0))],
         least_fee_rate: 0,
         parents: parents.iter().map(serialize).collect(),
+        tag: None,
         quota: Default::default(),
     }
 }

@@ -48,6 +48,7 @@ impl Table {
             outputs,
             least_fee_rate: 0,
             parents: Vec::new(),
+            tag: None,
             quota: Default::default(),
         }
     }

@@ -100,6 +100,7 @@ fn a_buyer_counts_no_tokens_from_a_parent_that_the_genesis_block_could_hold() {
         outputs: vec![(output(ASK.price, &pocket), Tokens(0)), (carrier, Tokens(500))],
         least_fee_rate: 0,
         parents: vec![bitcoin::consensus::serialize(&parent)],
+        tag: None,
         quota: Default::default(),
     };
     let refusal = buyer.wallet.propose(&world.shown(), 0, ASK.mirrored(), &phantom, None);

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use bitcoin::Sequence;
+use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Action, Archive, Error, FeeLimit, Ledger, Order, Tagged};
+use kestrel_wallet::{Action, Archive, Error, FeeLimit, Ledger, Order, Share, Tagged};
 
 use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::steps::{quoted, stranger, wait};
@@ -287,22 +288,42 @@ fn a_copy_takes_no_new_key_until_some_provider_shows_its_mempool() {
 }
 
 #[test]
-#[should_panic(expected = "open bug put-back-folder-forgets-a-quotes-key")]
 fn a_key_holds_once_its_quote_has_a_fill() {
-    let (mut world, mut maker, mut taker) = market();
-    let older = (maker.copied(&world), maker.backed_up(&world));
+    for tokens in [100, 300] {
+        let (mut world, mut maker, mut taker) = market();
+        let (older, mut early) =
+            ((maker.copied(&world), maker.backed_up(&world)), maker.backed_up(&world));
+        let (quote, shown) = (quoted(&world, &mut maker).0, world.shown());
+        maker.wallet.remember(Some("k"), &(), quote);
+        maker.save();
+        maker.restart(&world);
+        maker.sync(&mut world);
+        let share =
+            maker.wallet.share(&shown, 0, (quote, Tokens(tokens)), &Default::default()).unwrap();
+        let terms = share.terms.mirrored();
+        let (_, psbt) = taker.wallet.propose(&shown, 0, terms, &share, None).unwrap();
+        maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
+        maker.flush(&mut world);
+        assert_used(check(&world, &mut outnumbered(2), &mut early, &keyed("k", sell(5, 900))));
+        for copy in older_copies(&mut world, older) {
+            assert_eq!(copy.wallet.recall(Some("k"), &()), Err(used_for_newest(&copy)));
+        }
+    }
+}
+
+#[test]
+fn a_maker_signs_only_with_its_tag_and_a_taker_signs_no_time_lock_in_its_place() {
+    let (world, mut maker, mut taker) = market();
     let ((quote, ask), shown) = (quoted(&world, &mut maker), world.shown());
     maker.wallet.remember(Some("k"), &(), quote);
     let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
-    let (_, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
-    maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
-    maker.flush(&mut world);
-    for copy in older_copies(&mut world, older) {
-        let recalled = copy.wallet.recall(Some("k"), &());
-        assert_eq!(
-            recalled,
-            Err(used_for_newest(&copy)),
-            "open bug put-back-folder-forgets-a-quotes-key"
-        );
+    let with = |tag: u32| Share { tag: Some(Sequence(tag)), ..share.clone() };
+    let mut propose = |share| taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None);
+    for sequence in [0, 1_000, u32::MAX] {
+        assert!(matches!(propose(with(sequence)), Err(Error::Unsafe(_))));
     }
+    let (id, psbt) = propose(with(1 << 31)).unwrap();
+    assert!(matches!(maker.wallet.accept(&shown, 0, &share, psbt), Err(Error::Unsafe(_))));
+    let again = taker.wallet.propose_again(&shown, id, ask.mirrored(), &share, None.into());
+    maker.wallet.accept(&shown, 0, &share, again.unwrap().1).unwrap();
 }

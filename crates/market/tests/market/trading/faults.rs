@@ -65,6 +65,7 @@ impl Floor {
             inputs: vec![(stake, held.clone())],
             least_fee_rate: 0,
             parents: Vec::new(),
+            tag: None,
             quota: Default::default(),
         };
         lie(&mut share);
