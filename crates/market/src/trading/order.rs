@@ -115,8 +115,9 @@ impl Ticket {
     fn recall(&self, wallet: &Wallet) -> Result<Vec<api::Fill>, Error> {
         let identity = self.identity();
         let recall = |fill| wallet.recall(self.key_of(fill).as_deref(), &identity).transpose();
+        // An older copy of the wallet sees only the fills that went through, which may not be the first.
         (0..MAX_FILLS)
-            .map_while(recall)
+            .filter_map(recall)
             .map(|id| Ok(api::Fill::made(wallet.activity(id?)?, None)))
             .collect()
     }

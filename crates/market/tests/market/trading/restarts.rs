@@ -394,6 +394,22 @@ fn a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order() {
 }
 
 #[test]
+fn an_older_folder_does_not_repeat_an_order_of_which_only_the_second_swap_went_through() {
+    let mut floor = Floor::new();
+    let (_, offer) = floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
+    floor.mine();
+    let (taker, shown) = (&mut floor.nodes[TAKER].trader, floor.world.shown());
+    let (folder, second) = (taker.folder(), format!("1\n{}", blake3::hash(b"key")));
+    let take = kestrel_wallet::Action::Take(offer).into();
+    taker.wallet.place_tagged(&shown, 0, &take, Some(&second)).unwrap();
+    taker.flush(&mut floor.world);
+    taker.put_back(&floor.world, &folder);
+    floor.mine();
+    let refusal = floor.buy(seconds(5.0)).unwrap().unwrap_err();
+    assert!(matches!(refusal, OrderError::Wallet(Error::KeyUsedElsewhere(_))), "{refusal}");
+}
+
+#[test]
 fn a_liar_that_has_kept_old_stamps_ends_no_quote_of_a_restored_wallet() {
     let mut floor = Floor::new();
     floor.run(seconds(10.0));
