@@ -132,6 +132,7 @@ fn describe(preview: &Preview) -> String {
         ("coin", Some(text::change(Some(preview.coin), Asset::COIN))),
         ("price", unit_price(&preview.advice)),
         ("fee", Some(fee)),
+        ("fees in all", preview.total_fee.map(|it| it.named(Asset::COIN))),
         ("to", preview.to.clone()),
     ]);
     let warnings = warnings(&preview.advice);

@@ -439,6 +439,9 @@ pub struct Agreed {
     pub coin: Option<Units>,
     /// The most to pay in fees.
     pub fee: Option<Units>,
+    /// The most that the item of a replacement may have cost in all. It rules out a child, whose fee comes on top.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub total_fee: Option<Units>,
     /// The later items that a cancellation may stop too, because they spend its item's change.
     #[serde(default)]
     pub stops: Vec<u64>,
@@ -502,7 +505,7 @@ pub struct Preview {
 impl Preview {
     pub(crate) fn new(block: BlockId, tokens: Units, coin: Units, fee: Units) -> Self {
         let agreed =
-            Agreed { tokens: Some(tokens), coin: Some(coin), fee: Some(fee), stops: Vec::new() };
+            Agreed { tokens: Some(tokens), coin: Some(coin), fee: Some(fee), ..Agreed::default() };
         let (to, advice, psbt, fee_budget, fills, total_fee) = Default::default();
         Self {
             block,

@@ -203,6 +203,7 @@ impl Wallet {
             let kept = kept.map(|known| self.fee(known)).sum::<Option<i128>>();
             preview.total_fee = kept.map(|kept| Units(kept + i128::from(fee)));
         }
+        preview.agreed.total_fee = preview.total_fee;
         preview.agreed.stops.clone_from(&plan.stops);
         preview
     }
@@ -362,6 +363,16 @@ impl Agreed {
         };
         if let Some(fee) = self.fee.filter(|&fee| now.fee > fee) {
             return changed("the fee", now.fee, fee, Asset::COIN);
+        }
+        match (now.total_fee, self.total_fee) {
+            (Some(is), Some(was)) if is > was => {
+                return changed("the item's fees", is, was, Asset::COIN);
+            }
+            (None, Some(_)) => {
+                let why = "the fee would now come on top of the item's, and not in its place";
+                return Err(Error::Changed(why.into()));
+            }
+            _ => {}
         }
         for (is, was, asset) in
             [(now.tokens, self.tokens, Asset::TOKEN), (now.coin, self.coin, Asset::COIN)]

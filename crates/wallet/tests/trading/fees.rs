@@ -88,6 +88,19 @@ fn a_preview_tells_what_an_item_will_have_cost_in_all() {
     }
 }
 
+#[test]
+fn a_bump_that_was_previewed_as_a_replacement_adds_no_child() {
+    let (mut world, mut payer, _) = market();
+    deposits(&mut world, &mut payer, 11, COIN);
+    let id = payer.place(&mut world, at(30.0, send(&stranger(1).0, 23 * COIN / 2))).id;
+    let shown = preview(&mut payer, &world, Action::Bump(id)).unwrap();
+    payer.place(&mut world, at(30.0, send(&stranger(2).0, 9_000)));
+    let bump = at(shown.fee_rate, Action::Bump(id));
+    assert!(preview(&mut payer, &world, bump.clone()).unwrap().fee < shown.fee);
+    let refusal = payer.order(&mut world, Order { agreed: shown.agreed, ..bump });
+    assert!(matches!(refusal, Err(Error::Changed(_))), "{refusal:?}");
+}
+
 /// Has other software spend two token outputs as plain coin, the larger in a transaction of 100 KB.
 fn with_a_huge_detachment() -> (World, Trader) {
     let (mut world, mut owner, _) = market();
