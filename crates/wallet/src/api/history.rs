@@ -1,0 +1,191 @@
+//! The history: its items and its events.
+
+use bitcoin::{OutPoint, Txid};
+use kestrel_chain::BlockId;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Block, Units};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Receive,
+    Send,
+    Buy,
+    Sell,
+    Reattach,
+    /// Other software spent a token output as plain coin.
+    Detach,
+    /// It was not signed here, and which of its inputs are the wallet's can't be told yet.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = SwapState)]
+pub enum State {
+    /// A live quote, open to takers. Nothing is signed.
+    Negotiating,
+    /// This wallet's signature is out, and the other side can complete the swap at any time.
+    Signed,
+    /// Complete, and sent to the providers.
+    Pending,
+    /// In a block, with fewer than 6 on top.
+    Confirmed,
+    /// In a block, with 6 or more on top.
+    Final,
+    /// A reorganisation has removed its block, or the block that had ended it. It may confirm.
+    Reorged,
+    /// Another transaction has spent one of its inputs.
+    Conflicted,
+    /// A cancellation is on its way, and may still lose the race.
+    Cancelling,
+    Cancelled,
+}
+
+/// One item of the history. Its legs have moved only if it is `confirmed` or `final`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Activity {
+    pub id: u64,
+    pub kind: Kind,
+    pub state: State,
+    /// When it was ordered or, if it came from elsewhere, mined. Unix seconds.
+    pub time: u64,
+    /// When an offer's sale was mined, or a quote's last fill was signed. Their `time` is the listing's.
+    #[serde(default)]
+    pub traded_at: Option<u64>,
+    /// The block that confirmed or cancelled it.
+    #[schema(value_type = Option<Block>)]
+    pub block: Option<BlockId>,
+    /// Blocks on top of `block`.
+    pub depth: Option<u32>,
+    /// The transaction that completes or cancels it. An offer has none until then.
+    #[schema(value_type = Option<String>)]
+    pub txid: Option<Txid>,
+    /// The token leg. Null if a restore could not find it out.
+    pub tokens: Option<Units>,
+    /// The base-coin leg, without the fee.
+    pub coin: Option<Units>,
+    /// What this wallet has paid, or is about to pay, in fees. Null if it is part of `coin`, or if that is null.
+    pub fee: Option<Units>,
+    pub to: Option<String>,
+    pub offer: Option<Listed>,
+    /// When a live quote ends, in Unix seconds.
+    pub expires: Option<u64>,
+    /// Why most providers that have answered refuse the transaction in `txid`, in the words of one.
+    pub rejected: Option<String>,
+    /// What they refuse, which may be only an attempt to speed the item up or to stop it.
+    pub refusal: Option<Refused>,
+    /// Why an open quote can't be taken just now or a lost cancellation is not yet made again, or
+    /// what a reorganisation has done to an item that is not mined.
+    pub paused: Option<String>,
+    /// The first item of the wallet's live quote that this one fills, splits the stock of, or carries on.
+    pub quote: Option<u64>,
+    /// Set while the item is an open quote.
+    pub live: Option<LiveQuote>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LiveQuote {
+    /// The smallest part that it trades.
+    pub least: Units,
+    /// The least that a taker must pay, in base units for a virtual byte.
+    pub least_fee_rate: f64,
+    /// What the node may still spend on splitting the stock and cancelling refused swaps.
+    pub fee_budget: Units,
+}
+
+/// An item's amounts as they are when an event is sent, which may be after further changes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Summary {
+    pub kind: Kind,
+    pub tokens: Option<Units>,
+    pub coin: Option<Units>,
+    pub fee: Option<Units>,
+    pub quote: Option<u64>,
+}
+
+impl From<Activity> for Summary {
+    fn from(Activity { kind, tokens, coin, fee, quote, .. }: Activity) -> Self {
+        Self { kind, tokens, coin, fee, quote }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Refused {
+    pub of: RefusedPart,
+    /// In the words of one provider.
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusedPart {
+    /// Every version of the payment, swap or offer.
+    Order,
+    /// The version with a higher fee. The one before it is still on its way.
+    Bump,
+    /// The cancellation, so the item may well complete.
+    Cancellation,
+}
+
+/// One of the wallet's standing offers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Listed {
+    /// Null after a restore from words, which finds the tokens but not the signed price.
+    pub text: Option<String>,
+    /// Whether buyers can take it now.
+    pub open: bool,
+    #[schema(value_type = String)]
+    pub outpoint: OutPoint,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    /// The block from which depths are counted.
+    #[schema(value_type = Option<Block>)]
+    pub block: Option<BlockId>,
+    /// Set unless the wallet has seen everything up to `block`. What was mined from this height on
+    /// may be absent, or listed as not yet mined.
+    pub incomplete_from: Option<u32>,
+    /// Why `incomplete_from` is set.
+    pub incomplete: Option<String>,
+    /// Why some of these items have no token amount, if any has none.
+    pub unknown: Option<String>,
+    /// The number of the last event that this reply reflects.
+    pub event: u64,
+    /// Newest first.
+    pub items: Vec<Activity>,
+    /// Pass this as `before` for the next page.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// Rises by one, also across restarts.
+    pub number: u64,
+    #[serde(flatten)]
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Change {
+    /// An item of the history is new, has a new state, or is a quote that has changed.
+    Activity {
+        id: u64,
+        state: State,
+        #[schema(value_type = Option<Block>)]
+        block: Option<BlockId>,
+        #[serde(flatten)]
+        item: Option<Summary>,
+    },
+    /// The chain no longer holds `from`. Events for the items that this touches follow.
+    Reorganisation {
+        #[schema(value_type = Block)]
+        from: BlockId,
+        #[schema(value_type = Block)]
+        to: BlockId,
+    },
+}

@@ -1,0 +1,124 @@
+//! What the wallet holds: balances and outputs.
+
+use bitcoin::OutPoint;
+use kestrel_chain::BlockId;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Block, Units};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Balance {
+    /// The block at which `tokens.total` holds.
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    pub tokens: TokenBalance,
+    pub coin: CoinBalance,
+    /// Outputs that release 5b2e521 left on keys outside the wallet's rings. `migrate` moves them in.
+    #[serde(default)]
+    pub outside_ring: u32,
+    /// The token's first block. Base coin that the wallet's keys got before it is not counted.
+    #[serde(default)]
+    pub counted_from: u32,
+    /// What the totals may leave out, since a restore from words can't find it.
+    #[serde(default)]
+    pub not_counted: Option<String>,
+}
+
+/// `total` + `pending` = `spendable` + `waiting` + `offered` + `detached` + `maturing`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TokenBalance {
+    /// What the ledger holds for the wallet's addresses.
+    pub total: Units,
+    /// What a payment can use now, the unconfirmed change of payments included.
+    pub spendable: Units,
+    /// What a live swap or a new offer can use now. That includes what unconfirmed swaps leave the wallet.
+    #[serde(default)]
+    pub swappable: Units,
+    /// Held up until an unconfirmed swap, cancellation or replacement is mined.
+    #[serde(default)]
+    pub waiting: Units,
+    /// What the wallet's unconfirmed transactions would add or take away.
+    pub pending: Units,
+    /// In standing offers.
+    pub offered: Units,
+    /// On outputs that were spent as plain coin. `reattach` recovers them.
+    pub detached: Units,
+    /// Recovered less than 100 blocks ago.
+    pub maturing: Units,
+}
+
+/// `total` + `pending` = `spendable` + `waiting` + `with_tokens` + `maturing`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CoinBalance {
+    /// The block at which `total` holds. Filters are searched in the background, so it may lag.
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    /// All confirmed base coin, with the little that carries tokens. Null if it is unknown.
+    pub total: Option<Units>,
+    /// Why `total` is null.
+    pub unknown: Option<String>,
+    /// What a payment can use now.
+    pub spendable: Units,
+    /// What a swap can use now: `spendable`, and the change of unconfirmed swaps.
+    #[serde(default)]
+    pub swappable: Units,
+    /// Held up until an unconfirmed swap, cancellation or replacement is mined, or received after `block`.
+    #[serde(default)]
+    pub waiting: Units,
+    /// In the outputs that carry tokens, and on token addresses.
+    #[serde(default)]
+    pub with_tokens: Units,
+    /// Newly mined, or newly out of Litecoin's MWEB extension.
+    #[serde(default)]
+    pub maturing: Units,
+    /// What the wallet's unconfirmed transactions, and those found after `block`, add or take away.
+    pub pending: Units,
+    /// Providers not yet searched up to `block`. `total` is exact if one of the others is honest.
+    pub unheard_providers: u32,
+}
+
+/// One of the two things that a wallet holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Holding {
+    #[default]
+    Tokens,
+    Coin,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Outputs {
+    /// The block of the balance's base coin. Later transactions count as unconfirmed.
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    /// Those with tokens first, and the largest first. Detached tokens ride on no output.
+    pub outputs: Vec<Output>,
+    /// Why the list may lack outputs, or have some that are spent, even at `block`.
+    #[serde(default)]
+    pub incomplete: Option<String>,
+}
+
+/// An output that the wallet holds, or will once its unconfirmed transactions are mined.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Output {
+    #[schema(value_type = String)]
+    pub outpoint: OutPoint,
+    pub tokens: Units,
+    pub coin: Units,
+    pub confirmed: bool,
+    pub state: OutputState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OutputState {
+    Spendable,
+    /// It comes from an unconfirmed swap or cancellation, so only a trade can use it yet.
+    Swappable,
+    Waiting,
+    Offered,
+    Maturing,
+    /// Base coin that was sent to a token address.
+    Stranded,
+}

@@ -1,0 +1,154 @@
+//! The wallet as a whole: its keys, its lock, its backup and its addresses.
+
+use bitcoin::ScriptBuf;
+use kestrel_chain::BlockId;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zeroize::Zeroizing;
+
+use super::Block;
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Create {
+    /// Encrypts the seed. The empty string leaves it unencrypted.
+    #[schema(value_type = String)]
+    pub passphrase: Zeroizing<String>,
+    /// Memory for Argon2id, from 8 to 1,024. The default is 64.
+    pub kdf_memory_mib: Option<u32>,
+    /// How long a wallet with a passphrase stays unlocked. The default is 900, and 0 locks it at once.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unlock_seconds: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Created {
+    /// The BIP39 seed.
+    #[schema(value_type = String)]
+    pub words: Zeroizing<String>,
+    /// The words alone give another wallet: a restore also needs the BIP39 extension. Say so
+    /// wherever the words are shown.
+    #[serde(default)]
+    pub has_extension: bool,
+    /// For a new wallet, a block from before its first use. A restore does not need it.
+    pub from_height: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Reveal {
+    #[schema(value_type = String)]
+    pub passphrase: Zeroizing<String>,
+}
+
+/// Give `words` or `backup`.
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    #[schema(value_type = Option<String>)]
+    pub words: Option<Zeroizing<String>>,
+    /// The BIP39 passphrase, for words that were made with one.
+    #[schema(value_type = Option<String>)]
+    pub extension: Option<Zeroizing<String>>,
+    /// It has no effect: a restore searches every block since the token's genesis.
+    pub from_height: Option<u32>,
+    /// The text of a backup file.
+    pub backup: Option<String>,
+    /// With words, a new passphrase; with a backup, the one that it was made under.
+    #[schema(value_type = String)]
+    pub passphrase: Zeroizing<String>,
+    pub kdf_memory_mib: Option<u32>,
+    /// How long a wallet with a passphrase stays unlocked. The default is 900, and 0 locks it at once.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unlock_seconds: Option<u32>,
+    /// Take the place of a wallet whose restore from words found nothing. That one is kept as a
+    /// backup file in the data folder.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replace: bool,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Backup {
+    /// Save this as a text file. The seed in it is encrypted as in the wallet; the history is not.
+    pub backup: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Unlock {
+    #[schema(value_type = String)]
+    pub passphrase: Zeroizing<String>,
+    /// Lock again after this long. Without it, the wallet stays unlocked until the node stops.
+    pub seconds: Option<u32>,
+    /// A random number, by which a program unlocks the wallet for itself and disturbs no other.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub holder: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Lock {
+    /// End only this holder's unlocking. The wallet locks if there is no other.
+    pub holder: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rescan {
+    /// The first block to search. The default is the token's genesis.
+    pub from_height: Option<u32>,
+    /// How many more keys to try on each chain, for words that release 5b2e521 used. At most 50,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub more_keys: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Info {
+    pub encrypted: bool,
+    pub locked: bool,
+    /// When the wallet locks itself, in Unix seconds. Null if it is locked, or has no such timer.
+    pub locks_at: Option<u64>,
+    /// It is unlocked only for holders, such as a command at work, or for swaps under way, and so may lock at any moment.
+    #[serde(default)]
+    pub held: bool,
+    /// False until the owner is known to have the seed's words. Remind them until then.
+    #[serde(default)]
+    pub words_backed_up: bool,
+    /// Its words have a BIP39 extension. A wallet that an older release wrote says so once it has been unlocked.
+    #[serde(default)]
+    pub has_extension: bool,
+    /// Whether it came from words, and was not made new.
+    #[serde(default)]
+    pub restored: bool,
+    /// The newest block that the wallet has followed.
+    #[schema(value_type = Option<Block>)]
+    pub block: Option<BlockId>,
+    /// The height up to which filters have been searched.
+    pub scanned: u32,
+    /// Where a restore or rescan began, while it is under way.
+    pub rescanning_from: Option<u32>,
+    /// What a restore could not find out.
+    pub gaps: Vec<String>,
+    /// The rate that orders pay unless they name one, in base units for a virtual byte.
+    pub fee_rate: f64,
+    /// Watch-only descriptors: coin, coin change, tokens, token change and offers.
+    pub descriptors: Vec<String>,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Receive {
+    /// Give new addresses even if the last ones are still unpaid.
+    #[serde(default)]
+    pub fresh: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Addresses {
+    pub token_address: String,
+    pub coin_address: String,
+    #[schema(value_type = String)]
+    pub token_script: ScriptBuf,
+    #[schema(value_type = String)]
+    pub coin_script: ScriptBuf,
+}
