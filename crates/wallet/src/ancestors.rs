@@ -9,16 +9,17 @@ use std::collections::BTreeSet;
 use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
 
-use crate::Wallet;
 use crate::filter::Indexed;
 use crate::graph::{Known, Parent};
 use crate::limits::{
-    FINAL_DEPTH, MAX_PARENT_BYTES, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN, MAX_TRACED_BYTES,
-    MAX_WANTED_ANCESTORS,
+    FINAL_DEPTH, MAX_KEPT_ANCESTOR_BYTES, MAX_PARENT_BYTES, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN,
+    MAX_RELAYED_VBYTES, MAX_WANTED_ANCESTORS,
 };
 use crate::lineage::Lineage;
 use crate::query::{Answer, Query};
 use crate::record::Record;
+use crate::search::shared_height;
+use crate::{Ledger, Wallet};
 
 /// A provider's walk down an abandoned branch.
 pub struct Ancestors {
@@ -39,17 +40,19 @@ impl Ancestors {
         Some(self.next).filter(|&block| self.blocks_left > 0 && !is_on_chain(block))
     }
 
+    /// A full answer ends the walk before this block, so that the next one begins with it.
     pub fn read(&mut self, block: &Indexed) {
         for tx in Vec::from_iter(block.transactions()).into_iter().rev() {
-            if !self.wanted.remove(&tx.txid()) {
+            if !self.wanted.remove(&tx.txid()) || !fit_one_answer(&[tx.bytes().to_vec()]) {
                 continue;
             }
             self.found.push(tx.bytes().to_vec());
-            if fit_one_answer(&self.found) {
-                self.wanted.extend(tx.inputs().map(|input| input.outpoint.txid));
-            } else {
+            if !fit_one_answer(&self.found) {
                 self.found.pop();
+                self.blocks_left = 0;
+                return;
             }
+            self.wanted.extend(tx.inputs().map(|input| input.outpoint.txid));
         }
         self.next = BlockId { height: self.next.height.saturating_sub(1), hash: block.parent() };
         self.blocks_left = self.blocks_left.saturating_sub(1);
@@ -60,9 +63,11 @@ impl Ancestors {
     }
 }
 
+/// Any transaction that full nodes relay fits by itself.
 fn fit_one_answer(transactions: &[Vec<u8>]) -> bool {
+    let most = if transactions.len() == 1 { MAX_RELAYED_VBYTES as usize } else { MAX_PARENT_BYTES };
     transactions.len() < MAX_RELAYED_CHAIN
-        && transactions.iter().map(Vec::len).sum::<usize>() <= MAX_PARENT_BYTES
+        && transactions.iter().map(Vec::len).sum::<usize>() <= most
 }
 
 /// An open transaction whose ancestors a fork may have replaced.
@@ -76,11 +81,10 @@ impl Wallet {
     pub(crate) fn orphans(&self) -> impl Iterator<Item = Orphan> {
         self.graph.open.iter().filter_map(|&txid| {
             let known = &self.graph.txs[&txid];
-            let fork = self.graph.forks_since(known).first();
-            (known.was_mined || fork.is_some()).then_some(())?;
+            let fork = self.graph.fork_after(known)?;
             self.unknown_parents(txid).next()?;
             let is_refused = self.is_refused(known) || self.is_missing(txid);
-            let due = fork.map_or(0, |fork| fork.old_tip.height.saturating_add(FINAL_DEPTH));
+            let due = fork.old_tip.height.saturating_add(FINAL_DEPTH);
             let is_late = known.was_mined && self.search.tip()?.height >= due;
             (is_refused || is_late).then_some(Orphan { txid, is_refused })
         })
@@ -98,11 +102,7 @@ impl Wallet {
     /// A block of the branch on which an orphan had its ancestors. They are in it, or below.
     pub(crate) fn old_block_of(&self, txid: Txid) -> Option<BlockId> {
         let known = &self.graph.txs[&txid];
-        if !known.was_mined {
-            return self.graph.forks_since(known).first().map(|fork| fork.old_tip);
-        }
-        let mut blocks = self.graph.blocks.iter().rev();
-        blocks.find(|(_, contents)| contents.txids.contains(&txid)).map(|(block, _)| *block)
+        known.left.or(self.graph.fork_after(known).map(|fork| fork.old_tip))
     }
 
     pub(crate) fn ask_for_ancestors(&self, txid: Txid, block: BlockId) -> Query {
@@ -110,41 +110,52 @@ impl Wallet {
         Query::Ancestors { wanted: wanted.into_iter().take(MAX_WANTED_ANCESTORS).collect(), block }
     }
 
-    /// A height up to which the chain agrees with an orphan's old branch. Releases up to 7457b59 did
-    /// not save it.
-    fn fork_below(&self, known: &Known) -> Option<u32> {
-        self.graph.forks_since(known).iter().map(|fork| fork.height).min()
+    /// A height up to which the chain agrees with an orphan's old branch.
+    fn fork_below(&self, ledger: &dyn Ledger, known: &Known) -> u32 {
+        shared_height(self.graph.fork_after(known).map_or(&[], |fork| &fork.trail), ledger)
     }
 
-    /// Whether a walk from `block` that has stopped before `next` has abandoned blocks left.
-    pub(crate) fn is_cut_short(&self, txid: Txid, block: BlockId, next: BlockId) -> bool {
-        let fork = self.fork_below(&self.graph.txs[&txid]);
-        block.height.checked_sub(next.height) == Some(MAX_QUERY_BLOCKS as u32)
-            && fork.is_some_and(|fork| next.height > fork)
+    /// Whether a walk from `block` that has stopped before `next` has abandoned blocks left. It may
+    /// also have stopped because its answer was full, if the wallet `has_learnt` of more ancestors.
+    pub(crate) fn is_cut_short(
+        &self,
+        ledger: &dyn Ledger,
+        txid: Txid,
+        (block, next): (BlockId, BlockId),
+        has_learnt: bool,
+    ) -> bool {
+        let read = block.height.checked_sub(next.height);
+        read.is_some_and(|read| has_learnt || read == MAX_QUERY_BLOCKS as u32)
+            && ledger.contains(next) != Some(true)
+            && next.height > self.fork_below(ledger, &self.graph.txs[&txid])
     }
 
-    /// Keeps those of `shown` that are an orphan's ancestors, from a walk that began at `block`. If
-    /// any is new, the blocks that may hold its rival are searched again.
-    pub(crate) fn trace(&mut self, txid: Txid, block: BlockId, shown: &[Vec<u8>]) {
+    /// Keeps those of `shown` that are an orphan's ancestors, and gives the bytes of the new ones. If
+    /// there are any, the blocks that may hold their rivals are searched again.
+    pub(crate) fn trace(&mut self, ledger: &dyn Ledger, txid: Txid, shown: &[Vec<u8>]) -> usize {
         if !self.graph.open.contains(&txid) || !fit_one_answer(shown) {
-            return;
+            return 0;
         }
         let shown = shown.iter().filter_map(|bytes| Tx::parse(bytes));
         // A copy that the other side of a swap gave has its signatures, and these have none.
         let shown = shown.filter(|tx| !tx.is_coinbase() && self.graph.foreign(tx.txid()).is_none());
         let shown: Vec<Parent> = shown.map(|tx| tx.to_transaction().into()).collect();
         let orphan = &self.graph.txs[&txid];
+        let kept = BTreeSet::from_iter(orphan.foreign.iter().map(|it| it.txid));
         let lineage = Lineage::of(&self.graph, orphan.spends(), &shown);
-        let foreign = lineage.transactions().filter(|(txid, _)| !self.graph.txs.contains_key(txid));
-        let parents: Vec<_> = foreign.map(|(_, tx)| tx.clone()).collect();
+        let is_new = |txid: &Txid| !self.graph.txs.contains_key(txid) && !kept.contains(txid);
+        let new = lineage.transactions().filter(|(txid, _)| is_new(txid));
+        let parents: Vec<_> = new.map(|(_, tx)| tx.clone()).collect();
         let bytes: usize = parents.iter().map(|tx| tx.total_size()).sum();
-        if parents.len() > orphan.foreign.len() && bytes <= MAX_TRACED_BYTES {
-            let guess = block.height.saturating_sub(MAX_QUERY_BLOCKS as u32);
-            let oldest = self.fork_below(orphan).map_or(guess, |fork| fork + 1);
-            let first = self.search.first().unwrap_or(self.network.genesis_height);
-            self.record(Record::Descended { txid, parents });
-            self.search.repeat_from(oldest.max(first));
-            self.restate_unsettled();
+        let held: usize = orphan.foreign.iter().map(|it| it.tx.total_size()).sum();
+        if parents.is_empty() || held + bytes > MAX_KEPT_ANCESTOR_BYTES {
+            return 0;
         }
+        let oldest = self.fork_below(ledger, orphan) + 1;
+        let first = self.search.first().unwrap_or(self.network.genesis_height);
+        self.record(Record::Descended { txid, parents });
+        self.search.repeat_from(oldest.max(first));
+        self.restate_unsettled();
+        bytes
     }
 }

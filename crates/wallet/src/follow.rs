@@ -211,7 +211,6 @@ impl Wallet {
         let (fork, mut replaced) = (fork.or(self.search.step_back(shown)), Vec::new());
         if let Some((fork, from)) = fork.zip(tip) {
             self.record(Record::Reorganised { from, to: shown });
-            self.record(Record::Forked { old_tip: from, height: fork });
             replaced = self.unplace(ledger, fork);
         }
         if fork.is_some() || tip.is_none_or(|tip| tip.height < shown.height) {

@@ -110,10 +110,12 @@ pub(crate) struct Known {
     pub moved_with: Extent,
     pub block: Option<BlockId>,
     pub was_mined: bool,
+    /// The last block in which it has left the chain.
+    pub left: Option<BlockId>,
     /// A mined transaction conflicts with it, or with an ancestor.
     pub dead: bool,
     pub activity: Option<u64>,
-    /// Its ancestors that the other side showed as unconfirmed, parents first. The wallet does not
+    /// Its ancestors that the other side showed as unconfirmed, or that a fork has removed. The wallet does not
     /// follow them, and takes them for unconfirmed for as long as this one is.
     pub foreign: Vec<Parent>,
 }
@@ -167,8 +169,8 @@ pub(crate) struct Coin {
 /// The wallet left a branch.
 pub(crate) struct Fork {
     pub old_tip: BlockId,
-    /// The two branches agree at least up to here.
-    pub height: u32,
+    /// Some blocks of that branch, highest first.
+    pub trail: Vec<BlockId>,
     /// The last [stamp](Known::stamp) before it.
     after: u64,
 }
@@ -230,6 +232,7 @@ impl Graph {
             moved_with,
             block,
             was_mined: false,
+            left: None,
             dead: false,
             activity,
             foreign: Vec::new(),
@@ -241,11 +244,13 @@ impl Graph {
     /// None if `txid` is not known.
     pub fn add_foreign(&mut self, txid: Txid, parents: Vec<Transaction>) -> Option<()> {
         let known = self.txs.get_mut(&txid)?;
-        known.foreign = parents.into_iter().map(Parent::from).collect();
-        known.foreign.iter().for_each(|it| self.heirs.entry(it.txid).or_default().push(txid));
-        for (from, by) in known.needs(txid).filter(|(_, by)| *by != txid) {
-            self.dependants.entry(from).or_default().push((txid, by));
+        let mut parents = Vec::from_iter(parents.into_iter().map(Parent::from));
+        parents.retain(|new| known.foreign.iter().all(|old| old.txid != new.txid));
+        for Parent { txid: by, tx } in &parents {
+            self.heirs.entry(*by).or_default().push(txid);
+            spends(tx).for_each(|from| self.dependants.entry(from).or_default().push((txid, *by)));
         }
+        known.foreign.extend(parents);
         Some(())
     }
 
@@ -313,13 +318,13 @@ impl Graph {
         self.unplaced.iter().copied()
     }
 
-    pub fn note_fork(&mut self, old_tip: BlockId, height: u32) {
-        self.forks.push(Fork { old_tip, height, after: self.last_stamp });
+    pub fn note_fork(&mut self, old_tip: BlockId, trail: Vec<BlockId>) {
+        self.forks.push(Fork { old_tip, trail, after: self.last_stamp });
     }
 
-    /// The forks since a transaction was learnt or last joined the chain.
-    pub fn forks_since(&self, known: &Known) -> &[Fork] {
-        &self.forks[self.forks.partition_point(|fork| fork.after < known.stamp)..]
+    /// The first fork since a transaction was learnt or last joined the chain.
+    pub fn fork_after(&self, known: &Known) -> Option<&Fork> {
+        self.forks.get(self.forks.partition_point(|fork| fork.after < known.stamp))
     }
 
     /// Has the blocks above a fork looked for on the chain again.
@@ -369,7 +374,7 @@ impl Graph {
 
     fn disconnect(&mut self, txid: Txid) {
         let Some(known) = self.txs.get_mut(&txid) else { return };
-        known.block = None;
+        known.left = known.block.take().or(known.left);
         self.open.insert(txid);
         self.revision += 1;
     }

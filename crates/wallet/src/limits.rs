@@ -49,8 +49,12 @@ pub const MAX_SHARE_INPUTS: usize = 12;
 pub(crate) const MAX_PARENT_BYTES: usize = 32_000;
 /// The parents that one query for ancestors names.
 pub(crate) const MAX_WANTED_ANCESTORS: usize = 1_000;
-/// What a wallet keeps of one transaction's abandoned ancestors, from all providers together.
+/// A wallet takes no more of one transaction's abandoned ancestors from a provider that has added
+/// this many bytes, or has added to them this often. Each time makes it search again.
 pub(crate) const MAX_TRACED_BYTES: usize = 4 * MAX_PARENT_BYTES;
+pub(crate) const MAX_TRACINGS: usize = 8;
+/// What it keeps of them from all providers and starts together.
+pub(crate) const MAX_KEPT_ANCESTOR_BYTES: usize = 32 * MAX_TRACED_BYTES;
 /// The largest proof of base coin that a wallet keeps to list its quotes against.
 pub(crate) const MAX_STAKE_PROOF_BYTES: usize = 6_000;
 /// Outputs into which a maker splits its stock. One swap can still take all of them.

@@ -134,7 +134,7 @@ pub(crate) enum Record {
     Withdrawn {
         quote: u64,
     },
-    /// The other side's unconfirmed transactions that a swap rests on.
+    /// More of the other parties' unconfirmed transactions that this one rests on.
     Descended {
         txid: Txid,
         parents: Vec<Transaction>,
@@ -184,11 +184,6 @@ pub(crate) enum Record {
     },
     /// The serial of the newest listing of the wallet's quotes.
     Serial(u64),
-    /// The wallet has left the branch of `old_tip`, somewhere above `height`.
-    Forked {
-        old_tip: BlockId,
-        height: u32,
-    },
     /// The providers that have not answered since a start with running quotes, and the revision then.
     Unheard(BTreeMap<ProviderKey, u64>),
     /// Whether the file is known to be a copy that may lack another's orders.

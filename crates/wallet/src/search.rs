@@ -80,6 +80,12 @@ impl Witnesses {
     }
 }
 
+/// The highest height at which the ledger's chain is known to agree with a trail.
+pub(crate) fn shared_height(trail: &[BlockId], ledger: &dyn Ledger) -> u32 {
+    let shared = trail.iter().find(|&&it| ledger.contains(it) == Some(true));
+    shared.map_or(ledger.genesis_height(), |block| block.height)
+}
+
 #[derive(Default)]
 pub(crate) struct Search {
     position: Position,
@@ -199,6 +205,10 @@ impl Search {
         self.position.trail.first().copied()
     }
 
+    pub fn trail(&self) -> &[BlockId] {
+        &self.position.trail
+    }
+
     pub fn horizon(&self) -> Option<BlockId> {
         self.completeness.horizon
     }
@@ -298,9 +308,7 @@ impl Search {
 
     /// The highest block up to `height` that both the trail and the ledger's chain are known to hold.
     pub fn shared_block(&self, ledger: &dyn Ledger, height: u32) -> Option<BlockId> {
-        let shared = self.position.trail.iter().find(|&&it| ledger.contains(it) == Some(true));
-        let genesis = ledger.genesis_height();
-        let height = shared.map_or(genesis, |block| block.height).min(height).max(genesis);
+        let height = shared_height(self.trail(), ledger).min(height).max(ledger.genesis_height());
         Some(BlockId { height, hash: ledger.hash_at(height)? })
     }
 

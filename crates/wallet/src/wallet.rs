@@ -281,8 +281,8 @@ impl Wallet {
                 self.activities.edit(id)?.set_state(state);
                 self.activities.announce(Change::Activity { id, state, block, item: None });
             }
-            Record::Forked { old_tip, height } => self.graph.note_fork(old_tip, height),
             Record::Reorganised { from, to } => {
+                self.graph.note_fork(from, self.search.trail().to_vec());
                 self.activities.announce(Change::Reorganisation { from, to });
             }
         }

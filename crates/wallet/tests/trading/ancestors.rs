@@ -6,10 +6,10 @@ use bitcoin::OutPoint;
 use kestrel_chain::Tx;
 use kestrel_wallet::api::{RefusedPart, State, Units};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Action, Ledger};
+use kestrel_wallet::{Action, Archive, Ledger, backup};
 
 use crate::cheat::{Cheat, build, output, prevout};
-use crate::providers::{Line, Provider};
+use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::replacing::at;
 use crate::steps::{
     assert_all_free, attempt, deposit, fork, shaky_deposit, signed, stranger, swap, wait,
@@ -163,6 +163,125 @@ fn a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_dep
         }
         trace(&mut world, &mut shop);
         assert_eq!(shop.state(bill), State::Conflicted);
+    }
+}
+
+/// A payment from a deposit whose parent, 31 blocks below it, a fork has just replaced.
+fn after_a_deep_loss() -> (World, Trader) {
+    let (mut world, mut shop, other) = market();
+    let script = shop.wallet.receive(true).coin_script;
+    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+    world.mine_only(vec![world.sent[world.sent.len() - 2].clone()]);
+    (0..30).for_each(|_| world.mine_only(Vec::new()));
+    world.mine(1);
+    shop.sync(&mut world);
+    shop.place(&mut world, send(&stranger(1).0, 100_000));
+    world.reorganise(32, vec![rival]);
+    shop.sync(&mut world);
+    (world, shop)
+}
+
+/// Release 7457b59 wrote the file, at the end of [`after_a_deep_loss`].
+#[test]
+fn a_payment_ends_whose_deposit_a_fork_has_replaced_before_an_upgrade() {
+    for is_forked_again in [false, true] {
+        let (mut world, mut shop) = after_a_deep_loss();
+        shop.writes = backup::decode(include_str!("../fixtures/7457b59/forked.backup")).unwrap();
+        shop.restart(&world);
+        assert_eq!(shop.wallet.info().block, Some(world.shown().block()), "the chain has changed");
+        assert_eq!([0, 1].map(|at| shop.items()[at].state), [State::Pending, State::Reorged]);
+        world.reorganise(is_forked_again.into(), Vec::new());
+        trace(&mut world, &mut shop);
+        assert_eq!([0, 1].map(|at| shop.items()[at].state), [State::Conflicted; 2]);
+    }
+}
+
+/// Sends a line of transactions from `from`, each with this many further outputs, and gives its end.
+fn send_line(world: &mut World, payer: &Cheat, mut from: OutPoint, widths: &[usize]) -> OutPoint {
+    for &width in widths {
+        let held = prevout(world, from);
+        let mut outputs = vec![output(330, &stranger(3).1); width + 1];
+        outputs[0] = output(held.value.to_sat() - 400 * width as u64 - 1_000, &held.script_pubkey);
+        let tx = payer.sign(world, build(&[from], outputs));
+        from = OutPoint::new(tx.compute_txid(), 0);
+        world.sent.push(tx);
+    }
+    from
+}
+
+/// Mines a line of these widths and a deposit from it and from `also`, and then replaces the line.
+fn lose_deposit(
+    world: &mut World,
+    shop: &mut Trader,
+    payer: &Cheat,
+    widths: &[usize],
+    also: &[OutPoint],
+) {
+    let coin = payer.coin(world);
+    let first = world.sent.len();
+    let end = send_line(world, payer, coin, widths);
+    let paid = output(15_000, &shop.wallet.receive(true).coin_script);
+    world.sent.push(payer.sign(world, build(&[&[end], also].concat(), vec![paid])));
+    world.mine_only(world.sent[first..].to_vec());
+    shop.sync(world);
+    let rival = payer.sign(world, build(&[coin], vec![output(9_000, &stranger(4).1)]));
+    world.reorganise(1, vec![rival]);
+    world.base.forget_pending();
+    world.mine(6);
+    shop.observe(world, &world.shown());
+}
+
+#[test]
+fn a_deposit_ends_though_its_lost_ancestors_fill_more_than_one_answer() {
+    for widths in [&[1_100][..], &[0; 60], &[0, 1_100, 0]] {
+        let (mut world, mut shop, other) = market();
+        lose_deposit(&mut world, &mut shop, &Cheat::new(&other), widths, &[]);
+        shop.sync(&mut world);
+        assert_eq!(shop.items()[0].state, State::Conflicted, "{widths:?}");
+        shop.restart(&world);
+        assert_eq!(shop.items()[0].state, State::Conflicted, "{widths:?}");
+    }
+}
+
+#[test]
+fn liars_that_answer_first_with_confirmed_ancestors_do_not_keep_a_deposit_open() {
+    let (mut world, mut shop, mut other) = market();
+    let payer = Cheat::new(&other);
+    let root = world.pay(&other.wallet.receive(true).coin_script, 2 * COIN, 0);
+    world.mine(1);
+    let first = world.sent.len();
+    let end = send_line(&mut world, &payer, root, &[1_025; 4]);
+    let confirmed = world.sent[first..].to_vec();
+    world.mine_only(confirmed.clone());
+    lose_deposit(&mut world, &mut shop, &payer, &[30], &[end]);
+    let liars = (1..).zip(confirmed.iter().rev().map(Tx::strip)).map(|(turn, tx)| {
+        let liar = Provider::altering(move |answer| {
+            if let Answer::Ancestors { shown, .. } = answer {
+                *shown = vec![tx.clone()];
+            }
+        });
+        Provider { delay: turn * ROUND_TRIP, ..liar }
+    });
+    let honest = Provider { delay: 20 * ROUND_TRIP, ..Provider::honest() };
+    let mut line = Line::to(liars.chain([honest]));
+    line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+    assert_eq!(shop.items()[0].state, State::Conflicted);
+}
+
+#[test]
+fn a_provider_whose_call_for_ancestors_has_failed_is_asked_again_at_the_next_block() {
+    let (mut world, mut shop, other) = market();
+    lose_deposit(&mut world, &mut shop, &Cheat::new(&other), &[0], &[]);
+    let mute = |world: &World, it: &Query| {
+        world.answer(it).filter(|_| !matches!(it, Query::Ancestors { .. }))
+    };
+    let mut line = Line::to([Provider::new(mute)]);
+    for state in [State::Reorged, State::Conflicted] {
+        line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+        assert_eq!(shop.items()[0].state, state);
+        line.providers[0] = Provider::honest();
+        world.mine(1);
+        shop.observe(&world, &world.shown());
     }
 }
 
