@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 315 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 16 open, 14 no fix possible, 12 not a bug, 320 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -20,7 +20,6 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 315 fix
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
-| put-back-folder-forgets-a-quotes-key | open | [put-back-folder-forgets-a-quotes-key.md](bugs/put-back-folder-forgets-a-quotes-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_once_its_quote_has_a_fill` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | K14 | no fix possible | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended` |
@@ -114,6 +113,7 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 315 fix
 | block-hides-best-quote | fixed | [block-hides-best-quote.md](bugs/block-hides-best-quote.md) | `crates/market/tests/market/trading/faults.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent` |
 | book-calls-own-offer-foreign | fixed | [book-calls-own-offer-foreign.md](bugs/book-calls-own-offer-foreign.md) | `tests/market/trading.rs::no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers` |
 | book-cursor-misleads | fixed | [book-cursor-misleads.md](bugs/book-cursor-misleads.md) | `crates/market/tests/market/trading/faults.rs::the_books_cursor_changes_exactly_when_the_rows_do`, `tests/market/guards.rs::a_long_poll_of_the_book_ends_only_with_a_new_cursor` |
+| bump-costs-more-than-its-preview | fixed | [bump-costs-more-than-its-preview.md](bugs/bump-costs-more-than-its-preview.md) | `crates/wallet/tests/trading/fees.rs::a_bump_that_was_previewed_as_a_replacement_adds_no_child` |
 | burst-of-orders-hides-maker | fixed | [burst-of-orders-hides-maker.md](bugs/burst-of-orders-hides-maker.md) | `crates/market/tests/market/trading/faults.rs::orders_that_fail_together_hide_a_maker_no_longer_than_one_does`, `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
 | busy-makers-swaps-cancelled-after-reorg | fixed | [busy-makers-swaps-cancelled-after-reorg.md](bugs/busy-makers-swaps-cancelled-after-reorg.md) | `crates/market/tests/market/trading/faults.rs::a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled` |
 | buy-costs-more-than-its-preview | fixed | [buy-costs-more-than-its-preview.md](bugs/buy-costs-more-than-its-preview.md) | `crates/market/tests/market/trading/faults.rs::an_order_that_is_held_to_its_preview_never_does_worse`, `crates/market/tests/market/trading/faults.rs::an_order_trades_no_more_than_its_preview_showed` |
@@ -201,6 +201,7 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 315 fix
 | keyed-cancel-always-refused | fixed | [keyed-cancel-always-refused.md](bugs/keyed-cancel-always-refused.md) | `tests/market/seeds.rs::a_cancellation_with_a_key_stops_later_items_as_one_without_does` |
 | killed-build-spoils-last-release | fixed | [killed-build-spoils-last-release.md](bugs/killed-build-spoils-last-release.md) | `crates/store/tests/store/release.rs::a_build_that_dies_while_it_writes_leaves_the_last_release_whole` |
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
+| large-parent-leaves-deposit-open | fixed | [large-parent-leaves-deposit-open.md](bugs/large-parent-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_deposit_ends_though_its_lost_ancestors_fill_more_than_one_answer`, `crates/wallet/tests/trading/ancestors.rs::liars_that_answer_first_with_confirmed_ancestors_do_not_keep_a_deposit_open`, `crates/wallet/tests/trading/ancestors.rs::a_provider_whose_call_for_ancestors_has_failed_is_asked_again_at_the_next_block` |
 | late-remined-payment-announced-reorged | fixed | [late-remined-payment-announced-reorged.md](bugs/late-remined-payment-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_far_above_the_old_tip_is_not_announced_as_removed` |
 | late-restore-gives-a-sale-no-tokens | fixed | [late-restore-gives-a-sale-no-tokens.md](bugs/late-restore-gives-a-sale-no-tokens.md) | `crates/wallet/tests/trading/random.rs::a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens` |
 | later-release-leaves-providers-false | fixed | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release/corrections.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`, `crates/provider/tests/together/release/corrections.rs::a_true_release_corrects_a_node_before_its_providers`, `crates/provider/tests/together/release/corrections.rs::a_provider_keeps_its_true_entries_beside_a_false_release`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release` |
@@ -268,6 +269,8 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 315 fix
 | pruned-full-node-is-called-unreachable | fixed | [pruned-full-node-is-called-unreachable.md](bugs/pruned-full-node-is-called-unreachable.md) | `crates/provider/tests/together/following.rs::a_new_provider_beside_a_pruned_full_node_names_pruning` |
 | put-back-folder-fills-quote-again | fixed | [put-back-folder-fills-quote-again.md](bugs/put-back-folder-fills-quote-again.md) | `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign`, `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purchase` |
 | put-back-folder-forgets-a-key | fixed | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_whichever_version_of_its_live_swap_is_mined`, `crates/market/tests/market/trading/restarts.rs::a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_search` |
+| put-back-folder-forgets-a-later-fill | fixed | [put-back-folder-forgets-a-later-fill.md](bugs/put-back-folder-forgets-a-later-fill.md) | `crates/market/tests/market/trading/restarts.rs::an_older_folder_does_not_repeat_an_order_of_which_only_the_second_swap_went_through` |
+| put-back-folder-forgets-a-quotes-key | fixed | [put-back-folder-forgets-a-quotes-key.md](bugs/put-back-folder-forgets-a-quotes-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_once_its_quote_has_a_fill`, `crates/wallet/tests/trading/repeats.rs::a_maker_signs_only_with_its_tag_and_a_taker_signs_no_time_lock_in_its_place` |
 | put-back-folder-forgets-a-withdrawal | fixed | [put-back-folder-forgets-a-withdrawal.md](bugs/put-back-folder-forgets-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since` |
 | put-back-folder-forgets-an-unmined-order | fixed | [put-back-folder-forgets-an-unmined-order.md](bugs/put-back-folder-forgets-an-unmined-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_spends_the_change_of_other_unmined_ones`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool` |
 | put-back-folder-opens-other-wallet | fixed | [put-back-folder-opens-other-wallet.md](bugs/put-back-folder-opens-other-wallet.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_that_is_put_back_over_a_replaced_wallet_opens_unless_it_is_the_replaced_one`, `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_over_a_replaced_journal_is_noticed` |
@@ -348,6 +351,7 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 315 fix
 | unsent-rival-hides-a-refused-payment | fixed | [unsent-rival-hides-a-refused-payment.md](bugs/unsent-rival-hides-a-refused-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up` |
 | unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | upgrade-calls-unopened-offer-open | fixed | [upgrade-calls-unopened-offer-open.md](bugs/upgrade-calls-unopened-offer-open.md) | `crates/wallet/src/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again` |
+| upgrade-leaves-dead-deposit-reorged | fixed | [upgrade-leaves-dead-deposit-reorged.md](bugs/upgrade-leaves-dead-deposit-reorged.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_whose_deposit_a_fork_has_replaced_before_an_upgrade` |
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
 | verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release/audits.rs::a_damaged_verdict_is_reached_anew` |
 | verify-release-ignores-newer-roster | fixed | [verify-release-ignores-newer-roster.md](bugs/verify-release-ignores-newer-roster.md) | `crates/provider/tests/together/release/audits.rs::an_audit_goes_to_the_providers_of_the_newest_roster` |

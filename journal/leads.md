@@ -2,7 +2,6 @@
 
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
-- After an upgrade from 7457b59 and many forks, a payment on a dead deposit stayed `reorged`, and then `cancelling`, to the end of a load. It held no funds. Other such items ended six or more blocks late.
 - One node of a recorded load died of a SIGHUP. No code of Kestrel sends or handles that signal, so it is a crash like any other. The kernel sends it to an orphaned process group that has a stopped member, and that load paused nodes.
 - With one provider paused and two full nodes at 3 s a call, a start took 17 s. Two balance calls took 3.7 s just after an upgrade, on a loaded machine.
 - In one run of `tests/deep_reorganisation.rs` on a loaded machine, one process had no API for 180 s, so it had ended or never finished starting. Its log was lost. Over 80 more runs, and over 200 restarts of all six processes after the fork, did not repeat it. A failure now prints each log and how each process ended.

@@ -266,8 +266,8 @@ impl Wallet {
             legs.reverse();
         }
         let [seller, buyer] = &legs;
-        let mut draft = Draft::default();
-        draft.inputs = [self.inputs_in(theirs), ours.inputs].concat();
+        let inputs = [self.inputs_in(theirs), ours.inputs].concat();
+        let mut draft = Draft { inputs, ..Draft::default() };
         for (output, tokens) in [&seller[..1], &buyer[..1], &seller[1..], &buyer[1..]].concat() {
             match tokens {
                 Tokens(0) => draft.outputs.push(output),
