@@ -8,3 +8,4 @@ A provider with an empty disk needed blocks that its full node had pruned. Its s
 
 A provider drops the link to a full node that refuses a block, and so has the code `no_full_node`. That code's sentence now names pruning too, and points to the log, which has the full node's own words.
 The provider still takes no such block from the others, since it signs only what its own full node has checked.
+It tries again about once a second, reads `catching_up` during each try, and logs each change of state.
