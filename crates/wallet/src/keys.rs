@@ -110,6 +110,13 @@ struct Keys {
     top: u32,
 }
 
+/// The public keys that one copy of a wallet has derived, so that the next copy need not.
+#[derive(Clone)]
+pub struct DerivedKeys {
+    public: [Xpub; 5],
+    branches: [Arc<Vec<OutputKey>>; 5],
+}
+
 /// How many keys each branch had at some moment.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Extent([u32; 5]);
@@ -278,6 +285,18 @@ impl Keychain {
             |index| self.internal(KeyId { branch, index }).tap_tweak(&SECP, None).0.serialize();
         let first = self.branches[branch as usize].derived.len() as u32;
         (first..first + count).map(derive).collect()
+    }
+
+    pub fn derived(&self) -> DerivedKeys {
+        let branches = self.branches.each_ref().map(|keys| keys.derived.clone());
+        DerivedKeys { public: self.public, branches }
+    }
+
+    /// Those of `earlier` that follow the keys of `branch`. There are none if they are another seed's.
+    pub fn lacking(&self, branch: Branch, earlier: &DerivedKeys) -> Vec<OutputKey> {
+        let own = self.branches[branch as usize].derived.len();
+        let more = earlier.branches[branch as usize].get(own..);
+        more.filter(|_| earlier.public == self.public).unwrap_or_default().to_vec()
     }
 
     /// A key before its taproot tweak.

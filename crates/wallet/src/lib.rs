@@ -81,7 +81,7 @@ pub use error::Error;
 pub use export::utc;
 pub use follow::Ledger;
 pub use issue::Issuer;
-pub use keys::Signer;
+pub use keys::{DerivedKeys, Signer};
 pub use network::{Destination, Network};
 pub use offer::Offer;
 pub use order::{Action, Order};

@@ -9,7 +9,7 @@ use crate::custody::Custody;
 use crate::entries::Entries;
 use crate::graph::Graph;
 use crate::idempotency::Requests;
-use crate::keys::{Branch, KeyId, Keychain, owner};
+use crate::keys::{Branch, DerivedKeys, KeyId, Keychain, owner};
 use crate::outbox::Outbox;
 use crate::postings::Postings;
 use crate::record::{self, Birth, Record};
@@ -74,6 +74,16 @@ impl Wallet {
 
     /// Rebuilds a wallet from all that [`Wallet::save`] has written. It is locked, if it can be.
     pub fn open(network: Network, writes: &[Vec<u8>]) -> Result<Self, Error> {
+        Self::reopen(network, writes, None)
+    }
+
+    /// The same, with the keys of an `earlier` copy that could not be saved. An upgrade from release
+    /// 5b2e521 takes seconds to derive them.
+    pub fn reopen(
+        network: Network,
+        writes: &[Vec<u8>],
+        earlier: Option<&DerivedKeys>,
+    ) -> Result<Self, Error> {
         let (first, rest) = writes.split_first().ok_or(Error::NoWallet)?;
         let mut records = record::decode(first)?.into_iter();
         let Some(Record::Born(birth)) = records.next() else {
@@ -95,7 +105,7 @@ impl Wallet {
         }
         wallet.recount_all();
         if !wallet.is_ringed {
-            wallet.upgrade();
+            wallet.upgrade(earlier);
         }
         wallet.search_skipped_blocks();
         wallet.derive();
@@ -111,15 +121,22 @@ impl Wallet {
         Ok(wallet)
     }
 
+    pub fn derived_keys(&self) -> DerivedKeys {
+        self.keys.derived()
+    }
+
     /// Saves memory in a program that holds many copies of one wallet, as a simulation does.
     pub fn share_keys_with(&mut self, copy: &Self) {
         self.keys.share_with(&copy.keys);
     }
 
     /// Takes over a wallet of release 5b2e521. It may be an old copy of one that went past the ring.
-    fn upgrade(&mut self) {
+    fn upgrade(&mut self, earlier: Option<&DerivedKeys>) {
         self.record(Record::Ringed);
         self.record(Record::ReachedFar);
+        if let Some(earlier) = earlier {
+            self.add_keys(|keys, branch| keys.lacking(branch, earlier));
+        }
         self.derive();
         if self.search.first() > Some(self.network.genesis_height) {
             // That release believed the height of a restore.

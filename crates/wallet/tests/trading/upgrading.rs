@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bitcoin::consensus::encode::deserialize_hex;
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{Balance, Kind, Outcome, Units};
-use kestrel_wallet::{Action, Error, Ledger, Network, Order, Origin, backup};
+use kestrel_wallet::{Action, Error, Ledger, Network, Order, Origin, Wallet, backup};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -63,6 +63,23 @@ fn assert_shows(trader: &mut Trader, world: &World, old: &Shown) {
         let item = serde_json::to_value(item).unwrap();
         old.iter().for_each(|(field, value)| assert_eq!(&item[field], value, "{field} of {item}"));
     }
+}
+
+#[test]
+fn an_upgrade_that_was_not_saved_hands_its_keys_to_the_next_try() {
+    let (world, _) = replay("veteran");
+    let writes = |name| backup::decode(&read(&format!("{name}.backup"))).unwrap();
+    let open = |name, keys| Wallet::reopen(world.network, &writes(name), keys).unwrap();
+    let saved_bytes = |mut wallet: Wallet| wallet.save(|write| Err(write.to_vec())).unwrap_err();
+    let mut first = open("veteran", None);
+    let keys = first.derived_keys();
+    // These show that the keys are taken over, since no upgrade would derive them.
+    first.look_further(1_000).unwrap();
+    let more_keys = first.derived_keys();
+
+    let plain = saved_bytes(open("veteran", None));
+    assert!(saved_bytes(open("veteran", Some(&keys))) == plain);
+    assert!(saved_bytes(open("veteran", Some(&more_keys))).len() >= plain.len() + 5 * 1_000 * 32);
 }
 
 #[test]

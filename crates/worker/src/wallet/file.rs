@@ -7,7 +7,7 @@ use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
-use kestrel_wallet::{Error, Network, Parcel, Signer, Vault, Wallet, backup};
+use kestrel_wallet::{DerivedKeys, Error, Network, Parcel, Signer, Vault, Wallet, backup};
 
 use super::Shown;
 use crate::Observer;
@@ -25,6 +25,8 @@ pub struct WalletFile {
     wallet: Option<Wallet>,
     /// The keys of a discarded wallet, so that a fault does not also lock it.
     signer: Option<Signer>,
+    /// The public keys that the file last opened with, until a save succeeds.
+    derived: Option<DerivedKeys>,
     /// The blocks with news since the last save. The ledger will not apply them again, so the
     /// wallet that replaces a discarded one reads them from here.
     unsaved: Vec<(BlockId, TokenBlock, Delta)>,
@@ -32,7 +34,15 @@ pub struct WalletFile {
 
 impl WalletFile {
     pub fn new(disk: Arc<dyn Disk>, network: Network) -> Self {
-        Self { disk, network, journal: None, wallet: None, signer: None, unsaved: Vec::new() }
+        Self {
+            disk,
+            network,
+            journal: None,
+            wallet: None,
+            signer: None,
+            derived: None,
+            unsaved: Vec::new(),
+        }
     }
 
     /// False only if there is no wallet. It reads no file.
@@ -61,8 +71,11 @@ impl WalletFile {
         let writes = self.read()?;
         let was_put_back = self.journal.as_ref().is_some_and(Journal::was_put_back);
         let copied_at = self.journal.as_ref().and_then(Journal::copied_at);
-        let open = if was_put_back { Wallet::restore } else { Wallet::open };
-        let mut wallet = open(self.network, &writes)?;
+        let mut wallet = match was_put_back {
+            true => Wallet::restore(self.network, &writes)?,
+            false => Wallet::reopen(self.network, &writes, self.derived.as_ref())?,
+        };
+        self.derived = Some(wallet.derived_keys());
         if was_put_back || copied_at.is_some() {
             wallet.renumber_events(copied_at.unwrap_or(0));
         }
@@ -152,6 +165,7 @@ impl WalletFile {
             return Err(self.refusal(error));
         }
         self.unsaved.clear();
+        self.derived = None;
         self.wallet()
     }
 
