@@ -15,4 +15,4 @@ The same mistake let a ledger pass for a corrected release at its own first bloc
 
 **What failed.** Keeping a spare only if it rests on no release cured it, and was undone, since a release on a dead branch then cost a sound node its ledger.
 
-**The cost.** A table in which a ledger begins has 32 more bytes, which older releases ignore. A node that runs on its spare asks the providers at each start, until it matches a release.
+**The cost.** A table in which a ledger begins has 32 more bytes, which older releases ignore.

@@ -29,7 +29,7 @@ pub enum Comparison {
 
 impl Store {
     /// For a store that has just been opened. It gives `None` if the release is missing or on
-    /// another branch, or if the ledger rests on no release at all.
+    /// another branch, if the ledger rests on no release at all, or if it may have absorbed this one unrecorded.
     ///
     /// `changes` runs the token rules for the next block of a store, if that block is at hand.
     pub fn compare_with_release(
@@ -39,6 +39,14 @@ impl Store {
         loop {
             let Some(release) = self.release.clone() else { return Ok(None) };
             if !self.on_release || !self.view().rests_on_release() {
+                return Ok(None);
+            }
+            // Tables that name no origin show only the height at which their ledger started.
+            let height = release.span().height();
+            if self.view().origin() == Some(Pin::UNKNOWN)
+                && self.layers()[0].span().height() > height
+                && self.view().trail_start() >= height
+            {
                 return Ok(None);
             }
             match self.compare(release, &changes) {
@@ -83,12 +91,7 @@ impl Store {
         changes: impl Fn(&Store, &Chain) -> Result<Option<Delta>>,
     ) -> Result<Comparison> {
         let (layers, height) = (self.layers(), release.span().height());
-        let origin = self.view().origin();
-        // Tables that name no origin show only the height at which their ledger started.
-        let has_absorbed = origin == Some(Pin::UNKNOWN)
-            && layers[0].span().height() > height
-            && self.view().trail_start() >= height;
-        if origin == self.files.pin || has_absorbed || Arc::ptr_eq(&layers[0], &release) {
+        if self.view().origin() == self.files.pin || Arc::ptr_eq(&layers[0], &release) {
             return Ok(Comparison::Same);
         }
         let below = layers.partition_point(|layer| layer.span().height() < height);

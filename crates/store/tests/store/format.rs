@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use kestrel_chain::{Header, OutPoint, Txid};
+use kestrel_chain::{Chain, Header, OutPoint, Txid};
 use kestrel_ledger::{Delta, Entry, Owner, Tokens};
-use kestrel_store::{Disk, Limits, MemoryDisk, Release, Store, replace_file};
+use kestrel_store::{Disk, Limits, MemoryDisk, Pin, Release, Store, replace_file};
 
 use crate::world::{SMALL, World, names, release_of};
 
@@ -63,8 +63,7 @@ fn a_release_is_refused_with_any_version_but_1() {
 }
 
 /// Release 5b2e521 wrote the tables in `released/`, for the first ten blocks of this world. They have no trail.
-#[test]
-fn the_tables_of_the_last_release_open_and_merge_with_new_ones() {
+fn released() -> (World, MemoryDisk, Chain) {
     let (mut world, disk) = (World::new(1, SMALL), MemoryDisk::new());
     let branch = world.grow(&world.genesis(), 100);
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/released");
@@ -72,6 +71,22 @@ fn the_tables_of_the_last_release_open_and_merge_with_new_ones() {
         let bytes = std::fs::read(file.path()).unwrap();
         replace_file(&disk, file.file_name().to_str().unwrap(), &bytes).unwrap();
     }
+    (world, disk, branch)
+}
+
+#[test]
+fn a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables() {
+    let (mut world, disk, branch) = released();
+    drop(world.synced(&disk, &branch));
+    world.ship(branch.ancestor(5).unwrap(), &disk);
+    let mut store = world.open(&disk);
+    assert_eq!((store.chain(), store.view().origin()), (&branch, Some(Pin::UNKNOWN)));
+    assert_eq!(store.compare_with_release(|_, _| Ok(None)).unwrap(), None);
+}
+
+#[test]
+fn the_tables_of_the_last_release_open_and_merge_with_new_ones() {
+    let (world, disk, branch) = released();
     for height in [10, 100] {
         let mut store = world.open(&disk);
         assert_eq!(store.chain().height(), 10);

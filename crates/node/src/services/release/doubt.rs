@@ -37,11 +37,9 @@ pub(super) enum Need {
 impl Doubt {
     /// What the folder's notes say of a ledger with this origin.
     pub(super) fn of(disk: &dyn Disk, pin: Pin, origin: Pin) -> Doubt {
-        let origins = matching(disk, pin);
-        if !origins.contains(&origin) {
-            return Doubt { origins: vec![origin], need: Need::Votes };
-        }
-        Doubt { origins, need: if is_settled(disk, pin) { Need::Nothing } else { Need::Votes } }
+        let origins = Some(matching(disk, pin)).filter(|it| it.contains(&origin));
+        let need = if is_settled(disk, pin, origin) { Need::Nothing } else { Need::Votes };
+        Doubt { origins: origins.unwrap_or(vec![origin]), need }
     }
 
     pub(super) fn covers(&self, ledger: &LedgerView) -> bool {

@@ -29,7 +29,7 @@ enum Outcome {
     Same,
     /// It gave other entries there, with this digest.
     Different([u8; 32]),
-    /// The ledger does not match the release, which is there to take its place.
+    /// The ledger does not match the release, which is off the chain and can be undone in its place.
     Unmatched,
 }
 
@@ -84,8 +84,10 @@ impl Trust {
         let vouched = async || {
             handle.board().hold(doubt.cleared());
             // What was learnt of a ledger holds for the release only if the two match.
-            if is_pinned {
-                self.on_disk(|disk, pin| Note::Vouched.save(disk, pin)).await;
+            let note = if is_pinned { Note::Vouched } else { Note::VouchedApart(doubt.origins[0]) };
+            // A missing release may yet correct the ledger, and the providers with it.
+            if is_pinned || handle.0.release.borrow().is_some() {
+                self.on_disk(move |disk, pin| note.save(disk, pin)).await;
             }
         };
         let votes = async {
@@ -121,6 +123,9 @@ impl Trust {
         is_disputed: &watch::Sender<bool>,
     ) -> Outcome {
         let Trust { handle, transport, pin, .. } = self;
+        let is_pinned = doubt.origins.contains(pin);
+        // Rebuilding the release says nothing of a ledger that can't be compared with it.
+        let is_of_release = is_pinned || is_ordered || doubt.need == Need::Replay;
         let replay = Replay::new(handle, transport);
         let mut is_disputed = is_disputed.subscribe();
         loop {
@@ -138,9 +143,9 @@ impl Trust {
             let work = async {
                 if !was_wanted {
                     pending().await
-                } else if let Some(block) = block.filter(|_| is_open) {
+                } else if let Some(block) = block.filter(|_| is_open && is_of_release) {
                     Outcome::Rebuilt(replay.rebuild(block, *pin).await)
-                } else if held.is_some() && !doubt.origins.contains(pin) {
+                } else if held.is_some() && block.is_none() && !is_pinned {
                     Outcome::Unmatched
                 } else {
                     replay.other_digest(doubt).await.map_or(Outcome::Same, Outcome::Different)

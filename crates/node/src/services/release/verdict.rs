@@ -20,6 +20,8 @@ pub enum Note {
     Matched(Pin),
     /// The providers had those entries too.
     Vouched,
+    /// The providers had the entries of a ledger with this origin, which is not known to match the release.
+    VouchedApart(Pin),
     /// The folder held that release when the network file pinned none.
     Unpinned,
 }
@@ -44,6 +46,7 @@ impl Note {
             Note::Cleared => ".cleared".into(),
             Note::Matched(origin) => format!("{MATCHED}{origin}"),
             Note::Vouched => ".vouched".into(),
+            Note::VouchedApart(origin) => format!(".vouched-{origin}"),
             Note::Unpinned => ".unpinned".into(),
         }
     }
@@ -56,9 +59,12 @@ pub fn matching(disk: &dyn Disk, pin: Pin) -> Vec<Pin> {
     std::iter::once(pin).chain(others).collect()
 }
 
-/// Whether the providers or a replay have borne out a release's entries.
-pub fn is_settled(disk: &dyn Disk, pin: Pin) -> bool {
-    Note::Vouched.exists(disk, pin) || is_reproduced(disk, pin)
+/// Whether the providers or a replay have borne out the entries of `origin`, under the release `pin`.
+pub fn is_settled(disk: &dyn Disk, pin: Pin, origin: Pin) -> bool {
+    match matching(disk, pin).contains(&origin) {
+        true => Note::Vouched.exists(disk, pin) || is_reproduced(disk, pin),
+        false => Note::VouchedApart(origin).exists(disk, pin),
+    }
 }
 
 pub fn is_reproduced(disk: &dyn Disk, pin: Pin) -> bool {
@@ -70,7 +76,7 @@ pub fn is_reproduced(disk: &dyn Disk, pin: Pin) -> bool {
 pub fn note_match(disk: &dyn Disk, pin: Pin, origin: Pin) {
     let files = disk.list().unwrap_or_default();
     let mut earlier = files.iter().filter_map(|file| Some(Pin::in_name(&file.name, PREFIX)?.0));
-    if earlier.any(|it| matching(disk, it).contains(&origin) && is_settled(disk, it)) {
+    if earlier.any(|it| is_settled(disk, it, origin)) {
         Note::Vouched.save(disk, pin);
     }
     Note::Matched(origin).save(disk, pin);

@@ -220,5 +220,8 @@ fn a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook(
     let (_provider, node) = overtaken(&mut bench, false);
     bench.mine(Order::reorganise(bench.tip().height - 105, LOAD, 50));
     bench.expect_current(&node);
-    assert!(node.handle().view().ledger.origin().is_some_and(|it| it != pin(&bench)));
+    let origin = node.handle().view().ledger.origin().unwrap();
+    assert_ne!(origin, pin(&bench));
+    let note = format!("trader/audit-{}.vouched-{origin}", pin(&bench));
+    eventually(|| std::fs::read(bench.folder.path().join(&note)).map_err(|it| it.to_string()));
 }
