@@ -1,6 +1,6 @@
 // The one way to a signature: a preview, the trader's consent, and a call that is safe to repeat.
 
-import { post, Refusal } from "./api.js";
+import { get, post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
 import { duration } from "./format.js";
@@ -22,6 +22,7 @@ const UNCERTAIN = ["unreachable", "failed", "stopping", "in_progress", "outcome_
 
 const IN_DOUBT =
   "This order may or may not be placed. Confirming again here is safe: it is placed only once. If you close this, look at the history before ordering again.";
+const RESUMES = "Unlocking also resumes all of your paused quotes, at their present prices.";
 const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.";
 
 /**
@@ -68,12 +69,16 @@ export function reviewFromButton(order) {
  * @param {Plan} [outdated] The preview that this one replaces.
  */
 export async function review(order, onPlaced, outdated) {
-  const plan = await order(outdated !== undefined);
+  const [plan, hasQuotes] = await Promise.all([order(outdated !== undefined), mayHaveQuotes()]);
   const { title, path, body, terms, warnings, subject, unsigned } = plan;
   // Amending or withdrawing can't trade twice, and must never have to wait.
   if (underWay.size > 0 && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
   const [key, task] = [crypto.randomUUID(), new Task()];
-  const unlockS = Math.max(UNLOCK_S, (plan.unlockS ?? 0) + UNLOCK_MARGIN_S);
+  // The owner's unlocking would list paused quotes again, at prices that may be stale. A holder's does not.
+  const isBrief = hasQuotes && plan.unlockS === undefined;
+  const holder = isBrief ? crypto.getRandomValues(new Uint32Array(1))[0] : undefined;
+  const unlockS = Math.max(isBrief ? 0 : UNLOCK_S, (plan.unlockS ?? 0) + UNLOCK_MARGIN_S);
+  const label = `Passphrase (unlocks for ${isBrief ? "this order" : duration(unlockS)})`;
   const show = () => openDialog(title, content, subject && [subject]);
   // These tell the trader what became of the order, so they stay until it is confirmed again.
   let [refusal, isInDoubt] = ["", false];
@@ -81,13 +86,17 @@ export async function review(order, onPlaced, outdated) {
   /** @param {string | undefined} passphrase */
   const submit = async (passphrase) => {
     if (passphrase !== undefined) {
-      feeds.wallet.set(await post("/v1/wallet/unlock", { passphrase, seconds: unlockS }));
+      feeds.wallet.set(await post("/v1/wallet/unlock", { passphrase, seconds: unlockS, holder }));
     }
     try {
       return await post(path, body, key);
     } catch (cause) {
       isInDoubt ||= !(cause instanceof Refusal) || UNCERTAIN.includes(cause.code);
       throw cause;
+    } finally {
+      // If this fails, the timer locks the wallet.
+      if (isBrief && passphrase !== undefined)
+        await post("/v1/wallet/lock", { holder }).catch(() => {});
     }
   };
 
@@ -124,13 +133,24 @@ export async function review(order, onPlaced, outdated) {
       subject && progress(subject),
       facts(redrawn(terms)),
       warnings.map((warning) => warning && note(warning)),
+      hasQuotes &&
+        !isBrief &&
+        (feeds.wallet.value?.locked || feeds.wallet.value?.held) &&
+        note(RESUMES),
       refusal && problem(refusal, "refusal"),
       isInDoubt && problem(IN_DOUBT, "doubt"),
       unsigned
         ? [task.problem(), submitButton(unsigned, task)]
-        : consent(task, unlockS, plan.unlockS),
+        : consent(task, label, plan.unlockS),
     );
   show();
+}
+
+/** Whether the wallet has a live quote. It is true too if the node's first page leaves that open. */
+async function mayHaveQuotes() {
+  /** @type {{ items: Activity[], next: number | null } | undefined} */
+  const open = await get("/v1/wallet/history?open=true&limit=200").catch(() => {});
+  return !open || open.next !== null || open.items.some(({ live }) => live);
 }
 
 /** Closing its dialog does not stop an order, so every view names those that are under way. */
@@ -152,13 +172,12 @@ export function ordersUnderWay() {
 
 /**
  * @param {Task} task
- * @param {number} unlockS
+ * @param {string} label Of the passphrase's field.
  * @param {number} neededS How long the wallet must stay unlocked. A quote is paused once it locks.
  */
-function consent(task, unlockS, neededS = 0) {
+function consent(task, label, neededS = 0) {
   const { locked, held, locks_at: locksAt } = feeds.wallet.value ?? {};
   const locksTooSoon = held || Boolean(locksAt && locksAt < Date.now() / 1000 + neededS);
-  const label = `Passphrase (unlocks for ${duration(unlockS)})`;
   return [
     (locked || locksTooSoon) && field(label, "passphrase", { autofocus: true, type: "password" }),
     task.problem(),
