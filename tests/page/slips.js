@@ -181,23 +181,6 @@ export function slips(world, browser) {
     await node.call(`/v1/market/quotes/${id}/withdraw`, {});
   });
 
-  it("leaves a paused quote paused after a payment, and warns if a new quote resumes it", async () => {
-    const { id } = await bid(node, "90000");
-    await node.call("/v1/wallet/lock", {});
-    await fillPayment({ Amount: "3" });
-    await tab.press("Preview");
-    await tab.dialog.getByLabel(/^Passphrase/).fill(PASSPHRASE);
-    await tab.confirm("Payment sent");
-    assert.match((await node.call(`/v1/wallet/history/${id}`)).paused ?? "", /wallet is locked/);
-
-    await tab.order("Buy");
-    await tab.page.getByLabel("How").selectOption("quote");
-    await tab.fill({ Amount: "5", Price: "0.00001" });
-    await tab.press("Preview");
-    await tab.sees("also resumes all of your paused quotes", tab.dialog);
-    await node.call(`/v1/market/quotes/${id}/withdraw`, {});
-  });
-
   it("cancels the trader's own rows from the book, and says what each is", async () => {
     const offer = await eventually(() =>
       node.call("/v1/wallet/sell", { tokens: "7", price: "700000" }),
@@ -268,6 +251,23 @@ export function slips(world, browser) {
     await tab.dialog.waitFor();
     await tab.page.goBack();
     await tab.dialog.waitFor({ state: "hidden" });
+  });
+
+  it("leaves a paused quote paused after a payment, and warns if a new quote resumes it", async () => {
+    const { id } = await bid(node, "90000");
+    await node.call("/v1/wallet/lock", {});
+    await fillPayment({ Amount: "3" });
+    await tab.press("Preview");
+    await tab.dialog.getByLabel(/^Passphrase/).fill(PASSPHRASE);
+    await tab.confirm("Payment sent");
+    assert.match((await node.call(`/v1/wallet/history/${id}`)).paused ?? "", /wallet is locked/);
+
+    await tab.order("Buy");
+    await tab.page.getByLabel("How").selectOption("quote");
+    await tab.fill({ Amount: "5", Price: "0.00001" });
+    await tab.press("Preview");
+    await tab.sees("also resumes all of your paused quotes", tab.dialog);
+    await node.call(`/v1/market/quotes/${id}/withdraw`, {});
   });
 
   it("searches again from a typed height", async () => {

@@ -725,3 +725,16 @@ fn an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent(
         assert_eq!(floor.results.pop().unwrap().unwrap().price, Units(price));
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug first-order-after-block-misses-quote")]
+fn a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent() {
+    let mut floor = Floor::new();
+    floor.order(purchase(100, 10_000)).unwrap();
+    floor.nodes[MAKER].delay = seconds(0.3);
+    floor.mine();
+    floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), true);
+    give(&mut floor.nodes[TAKER].gossip, Vec::new(), &floor.world.shown(), floor.now);
+    let missed = matches!(floor.order(purchase(100, 10_000)), Err(OrderError::NoMatch(None)));
+    assert!(!missed, "open bug first-order-after-block-misses-quote");
+}
