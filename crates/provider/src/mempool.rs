@@ -21,7 +21,7 @@ pub struct Mempool(Arc<Mutex<Contents>>);
 
 #[derive(Default)]
 struct Contents {
-    /// Each transaction's tagged inputs, with their owners. Most have none.
+    /// Each transaction's inputs, with their owners. Most have no tag, and so list none.
     tags: BTreeMap<Txid, Vec<(Fingerprint, Tagged)>>,
     last: Option<Reading>,
 }

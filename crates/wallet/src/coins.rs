@@ -24,7 +24,8 @@ pub(crate) struct Spendable {
     pub confirmed: bool,
     /// How many unconfirmed transactions are joined to its own by spending.
     pub chain: usize,
-    /// It is in a share that a taker may still sign or, for a payment, in a refused swap.
+    /// It is in a share that a taker may still sign or, for a payment, in a refused swap or in
+    /// what some provider lists as another copy's order.
     pub is_promised: bool,
 }
 
@@ -118,8 +119,9 @@ impl Coins {
         let inputs = |wanted: fn(&Unmined<'_>) -> bool| -> BTreeSet<_> {
             unmined.iter().filter(|tx| wanted(tx)).flat_map(|tx| tx.known.spends()).collect()
         };
-        let (spent, held) =
+        let (spent, mut held) =
             (inputs(|tx| tx.footing > Footing::Losing), inputs(|tx| tx.holds_inputs));
+        held.extend(wallet.spent_by_refused_keys());
         let is_searching = coverage.is_far_behind();
         let or_claimed = |outpoint: &OutPoint, key: Option<KeyId>, line| match key {
             Some(KeyId { branch: Branch::Offer, .. }) | None if wallet.is_offered(outpoint) => {
@@ -251,7 +253,9 @@ impl Wallet {
     /// What a payment may spend.
     pub(crate) fn funds(&self) -> Funds {
         let mut funds = Coins::of(self).for_payment();
+        let listed = BTreeSet::from_iter(self.listed_inputs().map(|it| it.from));
         for output in funds.coin.iter_mut().chain(&mut funds.tokens) {
+            output.is_promised |= listed.contains(&output.outpoint);
             // Providers may have lied about refusing a swap, and its other side can then take this.
             output.is_promised |= self.graph.spenders(&output.outpoint).any(|(_, it)| !it.dead);
         }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Psbt, Sequence};
+use bitcoin::{OutPoint, Psbt, Sequence, Txid};
 use kestrel_ledger::{Payload, find_nonce};
 use serde::Serialize;
 
@@ -96,28 +96,31 @@ impl Wallet {
     ) -> Result<Option<u64>, Error> {
         let Some(key) = key else { return Ok(None) };
         let found = self.requests.find(key, fingerprint(request))?;
-        match found.is_none().then(|| self.signed_elsewhere(key)).flatten() {
-            Some(what) => Err(Error::KeyUsedElsewhere(what)),
-            None => Ok(found),
+        if found.is_none() {
+            self.require_none(&self.signed_elsewhere(key))?;
         }
+        Ok(found)
     }
 
-    /// Names what another copy of the wallet has signed with this key. The search may have yet to
-    /// show that its inputs are the wallet's.
-    fn signed_elsewhere(&self, key: &str) -> Option<String> {
+    /// The transactions that another copy of the wallet has signed with this key. The search may have
+    /// yet to show that their inputs are the wallet's.
+    fn signed_elsewhere(&self, key: &str) -> Vec<Txid> {
         let tagger = self.tagger(key);
         let foreign = self.graph.txs.iter().filter(|(_, known)| known.made.is_none());
         let all = foreign.flat_map(|(&txid, known)| Tagged::inputs(txid, &known.tx));
-        let has_tag = |it: &Tagged| it.sequence == tagger.tag(it.from);
-        let tagged = Vec::from_iter(all.chain(self.listed_tags()).filter(has_tag));
-        let txid = tagged.first()?.txid;
-        let item = |it: &Tagged| self.graph.txs.get(&it.txid)?.activity;
-        let ids = BTreeSet::from_iter(tagged.iter().filter_map(item));
-        Some(if ids.is_empty() {
-            format!("transaction {txid}")
-        } else {
-            items(&Vec::from_iter(ids))
-        })
+        let has_tag = |it: &Tagged| is_tag(it.sequence) && it.sequence == tagger.tag(it.from);
+        all.chain(self.listed_inputs()).filter(has_tag).map(|it| it.txid).collect()
+    }
+
+    /// Refuses a key for which those are any, and names them.
+    fn require_none(&self, signed: &[Txid]) -> Result<(), Error> {
+        let Some(txid) = signed.first() else { return Ok(()) };
+        let ids =
+            BTreeSet::from_iter(signed.iter().filter_map(|it| self.graph.txs.get(it)?.activity));
+        Err(Error::KeyUsedElsewhere(match ids.is_empty() {
+            true => format!("transaction {txid}"),
+            false => items(&Vec::from_iter(ids)),
+        }))
     }
 
     /// Begins the check of a key, and gives the height for [`Wallet::check_key`]. None if the key needs
@@ -144,9 +147,9 @@ impl Wallet {
 
     /// Succeeds once a new key counts as unused. It gives `Rescanning` while the search has yet to tell.
     pub fn check_key(&mut self, key: &str, height: u32) -> Result<(), Error> {
-        if let Some(what) = self.signed_elsewhere(key) {
-            return Err(Error::KeyUsedElsewhere(what));
-        }
+        let signed = self.signed_elsewhere(key);
+        self.survey.proven.extend(&signed);
+        self.require_none(&signed)?;
         self.check_surveyed()?;
         (self.scanned() >= height).then_some(()).ok_or(Error::Rescanning(self.scanned()))
     }

@@ -41,7 +41,7 @@ pub enum Query {
         wanted: Vec<Txid>,
         block: BlockId,
     },
-    /// The tagged inputs in the mempool whose [owners](Tagged::owner) begin so.
+    /// The inputs of the mempool's tagged transactions whose [owners](Tagged::owner) begin so.
     Tags(Prefixes),
 }
 

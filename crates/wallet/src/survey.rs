@@ -6,7 +6,7 @@
 //! in the blocks up to that tip, which the search then covers. One honest provider is enough. A liar
 //! can't guess a key's tag, and can only make the first key wait.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Script, Sequence, Transaction, TxIn, Txid};
@@ -16,14 +16,16 @@ use serde::{Deserialize, Serialize};
 use crate::coverage::Gap;
 use crate::filter::{fingerprint, script_item};
 use crate::idempotency::is_tag;
-use crate::limits::{MAX_LISTED_TAGS, MAX_PREFIXES, SEARCH_GRACE, UNHEARD_AFTER};
+use crate::limits::{
+    MAX_LISTED_TAGS, MAX_PREFIXES, MAX_RELAYED_CHAIN, SEARCH_GRACE, UNHEARD_AFTER,
+};
 use crate::lookup::{Fingerprint, Prefixes};
 use crate::query::Query;
 use crate::record::Record;
 use crate::search::Witnesses;
 use crate::{Error, Ledger, ProviderKey, Wallet};
 
-/// An input whose sequence number has the form of a tag.
+/// An input of a transaction in which some sequence number has the form of a tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tagged {
     pub txid: Txid,
@@ -35,7 +37,8 @@ impl Tagged {
     pub fn inputs(txid: Txid, tx: &Transaction) -> impl Iterator<Item = Self> {
         let tagged =
             move |it: &TxIn| Self { txid, from: it.previous_output, sequence: it.sequence };
-        tx.input.iter().filter(|it| is_tag(it.sequence)).map(tagged)
+        let has_tag = tx.input.iter().any(|it| is_tag(it.sequence));
+        tx.input.iter().filter(move |_| has_tag).map(tagged)
     }
 
     /// What a wallet asks for to get the inputs that spend an output with this script.
@@ -54,7 +57,11 @@ impl Tagged {
             let place = ranges.partition_point(|range| range.end() < owner);
             ranges.get(place).is_some_and(|range| range.contains(owner))
         };
-        Some(all.filter(|it| is_asked(&it.0)).map(|it| it.1).take(MAX_LISTED_TAGS).collect())
+        let mut asked = Vec::from_iter(all.filter(|it| is_asked(&it.0)).map(|it| it.1));
+        // The tags themselves matter most.
+        asked.sort_by_key(|it| !is_tag(it.sequence));
+        asked.truncate(MAX_LISTED_TAGS);
+        Some(asked)
     }
 }
 
@@ -75,6 +82,8 @@ pub(crate) struct Survey {
     stage: Stage,
     /// Each provider's tip, and what its mempool held just before.
     reports: BTreeMap<ProviderKey, (BlockId, Vec<Tagged>)>,
+    /// The transactions whose tags have matched a key, which no liar can bring about.
+    pub proven: BTreeSet<Txid>,
 }
 
 impl Survey {
@@ -116,10 +125,37 @@ impl Wallet {
         Query::Tags(Prefixes::new(&owners, 1))
     }
 
-    /// What providers have listed, apart from the transactions that this file has signed.
-    pub(crate) fn listed_tags(&self) -> impl Iterator<Item = Tagged> {
-        let all = self.survey.reports.values().flat_map(|(_, tags)| tags).copied();
-        all.filter(|tag| self.graph.txs.get(&tag.txid).is_none_or(|known| known.made.is_none()))
+    /// What providers have listed of other copies' transactions that can still be mined. Each list is
+    /// judged alone, so that no liar can add a spent input to an honest provider's.
+    pub(crate) fn listed_inputs(&self) -> impl Iterator<Item = Tagged> {
+        self.survey.reports.values().flat_map(move |(_, inputs)| {
+            let mut ended = BTreeSet::new();
+            for _ in 0..MAX_RELAYED_CHAIN {
+                let is_lost = |it: &&Tagged| match self.graph.mined_spender(&it.from) {
+                    Some((spender, _)) => spender != it.txid,
+                    None => ended.contains(&it.from.txid),
+                };
+                let lost = BTreeSet::from_iter(inputs.iter().filter(is_lost).map(|it| it.txid));
+                if lost == ended {
+                    break;
+                }
+                ended = lost;
+            }
+            let is_news = move |it: &Tagged| {
+                let known = self.graph.txs.get(&it.txid);
+                !ended.contains(&it.txid)
+                    && known.is_none_or(|it| it.made.is_none() && it.block.is_none())
+            };
+            inputs.iter().copied().filter(is_news)
+        })
+    }
+
+    /// What the unmined orders spend whose keys the wallet has refused. Their owner counts them as
+    /// placed, so nothing may replace them.
+    pub(crate) fn spent_by_refused_keys(&self) -> impl Iterator<Item = OutPoint> {
+        let proven = &self.survey.proven;
+        let listed = (!proven.is_empty()).then(|| self.listed_inputs()).into_iter().flatten();
+        listed.filter(|it| proven.contains(&it.txid)).map(|it| it.from)
     }
 
     /// Refuses until the survey is over.
@@ -145,7 +181,8 @@ impl Wallet {
         witnesses: &Witnesses,
         now: Duration,
     ) -> Option<Duration> {
-        let Survey { is_copy, stage: Stage::Wanted(deadline), ref reports } = self.survey else {
+        let Survey { is_copy, stage: Stage::Wanted(deadline), ref reports, .. } = self.survey
+        else {
             return None;
         };
         let has_shown = |provider: &ProviderKey| {
@@ -164,7 +201,7 @@ impl Wallet {
             return Some(deadline);
         }
         self.survey.stage = Stage::Done;
-        if is_copy && self.listed_tags().next().is_none() {
+        if is_copy && self.listed_inputs().next().is_none() {
             self.record(Record::Copied(false));
         }
         None

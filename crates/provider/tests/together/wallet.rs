@@ -226,6 +226,10 @@ fn an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool() {
         assert_eq!((status, &reply["code"]), (409, &json!("key_used_elsewhere")), "{reply}");
         assert!(reply["message"].as_str().unwrap().contains(txid.as_str().unwrap()), "{reply}");
     }
+    // They hold the wallet's only coin until they are mined.
+    assert_eq!(copy.post("/send", Some("may"), rent.clone()).1["code"], "insufficient_coin");
+    bench.mine(Order::extend(1, LOAD));
+    copy.balance();
     assert_eq!(copy.post("/send", Some("may"), rent).0, 200);
 }
 

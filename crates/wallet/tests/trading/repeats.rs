@@ -8,9 +8,11 @@ use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Archive, Error, FeeLimit, Ledger, Order, Share, Tagged};
 
+use crate::cheat::{Cheat, build, output};
 use crate::providers::{Line, Provider, ROUND_TRIP};
-use crate::steps::{quoted, stranger, wait};
-use crate::trader::{COIN, Trader, market, sell, send};
+use crate::replacing::at;
+use crate::steps::{assert_all_free, deposit, quoted, stranger, wait};
+use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
 fn keyed(key: &str, action: Action) -> Order {
@@ -326,4 +328,46 @@ fn a_maker_signs_only_with_its_tag_and_a_taker_signs_no_time_lock_in_its_place()
     assert!(matches!(maker.wallet.accept(&shown, 0, &share, psbt), Err(Error::Unsafe(_))));
     let again = taker.wallet.propose_again(&shown, id, ask.mirrored(), &share, None.into());
     maker.wallet.accept(&shown, 0, &share, again.unwrap().1).unwrap();
+}
+
+#[test]
+fn a_copy_does_not_replace_the_unmined_order_of_a_later_one() {
+    for is_repeated_first in [false, true] {
+        let (mut world, mut payer, mut payee) = market();
+        deposit(&mut world, &mut payer, 2 * COIN);
+        let mut copy = payer.backed_up(&world);
+        // Its tag is on the tokens, and its fee is from the smaller coin.
+        let rent = keyed("rent", send(&payee.wallet.receive(false).token_address, 5));
+        payer.place(&mut world, rent.clone());
+        let (mut line, bill) = (outnumbered(2), |amount| at(50.0, send(&stranger(1).0, amount)));
+        if is_repeated_first {
+            assert_used(check(&world, &mut line, &mut copy, &rent));
+            let refusal = copy.order(&mut world, bill(5 * COIN / 2));
+            assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
+        }
+        assert_eq!(
+            check(&world, &mut line, &mut copy, &keyed("bill", bill(9_000).action)).0,
+            Ok(())
+        );
+        copy.place(&mut world, bill(9_000));
+        world.mine(1);
+        assert_eq!(payee.audit(&mut world).0, i128::from(TOKENS + 5));
+        assert_all_free(&mut world, &mut copy);
+    }
+}
+
+#[test]
+fn a_key_is_free_again_once_a_block_has_shut_its_listed_order_out() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+    let orders = ["march", "april"].map(|key| keyed(key, send(&stranger(1).0, 9_000)));
+    let (cheat, back) = (Cheat::new(&payer), payer.wallet.receive(true).coin_script);
+    let rival = cheat.sign(&world, build(&[cheat.coin(&world)], vec![output(COIN / 2, &back)]));
+    orders.iter().for_each(|order| _ = payer.place(&mut world, order.clone()));
+    orders.iter().for_each(|order| assert_used(check(&world, &mut line, &mut copy, order)));
+    world.mine_only(vec![rival]);
+    copy.sync(&mut world);
+    orders
+        .iter()
+        .for_each(|order| assert_eq!(check(&world, &mut line, &mut copy, order).0, Ok(())));
 }
