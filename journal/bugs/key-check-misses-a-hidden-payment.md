@@ -7,6 +7,6 @@
 A new key counted as unused once most of the providers that answer had been searched. Two quick liars that hid a payment of base coin thus outran the honest provider.
 The search also passes blocks that no provider has, and the check took those for searched.
 
-The [survey](put-back-folder-forgets-an-unmined-order.md) now waits for each provider's blocks as well as its mempool. A wallet that knows itself to be a copy does not end it while the search has a gap.
+The [survey](put-back-folder-forgets-an-unmined-order.md) now waits for each provider's blocks as well as its mempool. A wallet that knows itself to be a copy does not end it while the search lacks pruned blocks.
 
 **The cost.** While no provider has some of the blocks that such a copy needs, it refuses new keys with `wrong_state`. Orders without a key still work, but the page gives every order one.

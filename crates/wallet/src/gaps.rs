@@ -5,6 +5,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
 
 use crate::Wallet;
+use crate::amounts::Amounts;
 use crate::coverage::{Coverage, Gap};
 use crate::graph::Known;
 
@@ -92,14 +93,20 @@ impl Wallet {
             return false;
         }
         let txid = known.tx.compute_txid();
-        let legs = self.legs(txid, |_| true);
-        if self.own_key(&OutPoint::new(txid, 0)).is_some() {
-            let sold = amounts.iter().find(|(vout, _)| *vout == 1);
-            return sold.is_some_and(|(_, sold)| legs.tokens == Some(-i128::from(sold.0)));
+        let is_own = |vout| self.own_key(&OutPoint::new(txid, vout)).is_some();
+        if is_own(0) {
+            // The remainder is left out, since it is unknown until most providers have been searched.
+            let mut known_amounts = Amounts::of(self);
+            let inputs = known.spends().filter(|from| self.own_key(from).is_some());
+            let brought = inputs.map(|from| Some(u128::from(known_amounts.spent(txid, &from)?.0)));
+            let given = amounts.iter().filter(|(vout, _)| *vout == 1 || is_own(*vout));
+            return amounts.iter().any(|(vout, _)| *vout == 1)
+                && brought.sum::<Option<u128>>()
+                    >= Some(given.map(|(_, it)| u128::from(it.0)).sum());
         }
         // A seller with no token change gets the coin that carried its tokens back with the price.
         let most_returned = if amounts.len() > 1 { 0 } else { 2 * self.network.dust - 1 };
         let least_price = known.tx.output[0].value.to_sat().saturating_sub(most_returned);
-        legs.coin.is_some_and(|coin| -coin >= least_price.into())
+        self.legs(txid, |_| true).coin.is_some_and(|coin| -coin >= least_price.into())
     }
 }

@@ -13,7 +13,7 @@ use bitcoin::{OutPoint, Script, Sequence, Transaction, TxIn, Txid};
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
-use crate::coverage::Gap;
+use crate::coverage::{Coverage, Gap};
 use crate::filter::{fingerprint, script_item};
 use crate::idempotency::is_tag;
 use crate::limits::{
@@ -166,7 +166,7 @@ impl Wallet {
         match coverage.why_no_total() {
             _ if self.survey.is_done() => Ok(()),
             Some(why) if self.survey.is_copy && is_pruned => Err(Error::WrongState(format!(
-                "this copy of the wallet can't tell whether that idempotency key has been used, so it takes only orders without one. {why}"
+                "this copy of the wallet can't tell whether that idempotency key has been used, so it takes only orders without one, such as a command without --key. {why}"
             ))),
             _ => Err(Error::Rescanning(self.scanned())),
         }
@@ -192,7 +192,9 @@ impl Wallet {
         };
         let expected = witnesses.expected.iter().filter(|_| is_copy);
         let shown = Vec::from_iter(witnesses.present.iter().chain(expected).map(has_shown));
-        if is_copy && (!shown.contains(&true) || self.coverage().why_no_total().is_some()) {
+        let Coverage { gap, is_rescanning, .. } = self.coverage();
+        let lacks_blocks = is_rescanning || matches!(gap, Some(Gap::Pruned { .. }));
+        if is_copy && (!shown.contains(&true) || lacks_blocks) {
             return None;
         }
         let deadline = deadline.unwrap_or(now + if is_copy { UNHEARD_AFTER } else { SEARCH_GRACE });

@@ -6,7 +6,9 @@ use bitcoin::Sequence;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Action, Archive, Error, FeeLimit, Ledger, Order, Share, Tagged};
+use kestrel_wallet::{
+    Action, Archive, Error, FeeLimit, Ledger, Order, Posting, Share, Side, Tagged, Terms,
+};
 
 use crate::cheat::{Cheat, build, output};
 use crate::providers::{Line, Provider, ROUND_TRIP};
@@ -370,4 +372,36 @@ fn a_key_is_free_again_once_a_block_has_shut_its_listed_order_out() {
     orders
         .iter()
         .for_each(|order| assert_eq!(check(&world, &mut line, &mut copy, order).0, Ok(())));
+}
+
+/// Restores from the words while one of two providers is dead, and checks a new key.
+fn restore_with_half(world: &World, lost: &Trader, provider: Provider) -> Trader {
+    let mut copy = lost.restored_unsynced(world, 0);
+    let mut line = Line::to([provider, Provider::new(|_, _| None)]);
+    let order = keyed("new", send(&stranger(1).0, 9_000));
+    let (checked, waited) = check(world, &mut line, &mut copy, &order);
+    assert!(checked.is_ok() && waited <= 50, "{checked:?} after {waited} s");
+    copy
+}
+
+#[test]
+fn a_copy_whose_only_provider_hides_something_takes_a_new_key_in_the_end() {
+    let (world, payer, _) = market();
+    let copy = restore_with_half(&world, &payer, Provider::hiding());
+    assert!(copy.wallet.info().gaps.iter().any(|it| it.contains("hiding")));
+}
+
+#[test]
+fn a_sale_to_a_quote_is_no_sign_of_a_gap() {
+    let (mut world, mut maker, mut taker) = market();
+    let (bid, shown) =
+        (Terms { side: Side::Buy, tokens: Tokens(300), price: 90_000 }, world.shown());
+    let quote = maker.wallet.quote(&shown, 0, &Posting::new(bid, Tokens(1), 60)).unwrap();
+    let share = maker.wallet.share(&shown, 0, (quote, bid.tokens), &Default::default()).unwrap();
+    let (_, psbt) = taker.wallet.propose(&shown, 0, bid.mirrored(), &share, None).unwrap();
+    maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
+    maker.flush(&mut world);
+    world.mine(1);
+    let gaps = restore_with_half(&world, &taker, Provider::honest()).wallet.info().gaps;
+    assert!(gaps.iter().all(|it| !it.contains("hiding")), "{gaps:?}");
 }
