@@ -98,13 +98,21 @@ impl Survey {
         }
     }
 
-    /// A provider that is late is still asked after the end. Until then, so is one whose tip is not on
-    /// the chain, since that block may hold an order.
+    /// A provider that is late is still asked after the end. Until then, so is one whose answer may
+    /// have left an order out.
     pub fn lacks(&self, provider: &ProviderKey, ledger: &dyn Ledger) -> bool {
-        match self.reports.get(provider) {
-            Some((tip, _)) => !self.is_done() && ledger.contains(*tip) != Some(true),
-            None => matches!(self.stage, Stage::Wanted(_) | Stage::Done),
+        match self.stage {
+            Stage::Needless | Stage::Unwanted => false,
+            Stage::Wanted(_) => self.whole_at(provider, ledger).is_none(),
+            Stage::Done => !self.reports.contains_key(provider),
         }
+    }
+
+    /// The height of a provider's tip, if that is on the chain and its list had room for every tag.
+    fn whole_at(&self, provider: &ProviderKey, ledger: &dyn Ledger) -> Option<u32> {
+        let (tip, inputs) = self.reports.get(provider)?;
+        let has_room = inputs.iter().filter(|it| is_tag(it.sequence)).count() < MAX_LISTED_TAGS;
+        (has_room && ledger.contains(*tip)?).then_some(tip.height)
     }
 
     pub fn is_done(&self) -> bool {
@@ -181,14 +189,12 @@ impl Wallet {
         witnesses: &Witnesses,
         now: Duration,
     ) -> Option<Duration> {
-        let Survey { is_copy, stage: Stage::Wanted(deadline), ref reports, .. } = self.survey
-        else {
+        let Survey { is_copy, stage: Stage::Wanted(deadline), .. } = self.survey else {
             return None;
         };
         let has_shown = |provider: &ProviderKey| {
-            reports.get(provider).is_some_and(|&(tip, _)| {
-                ledger.contains(tip) == Some(true) && self.search.cursor(provider) >= tip.height
-            })
+            let height = self.survey.whole_at(provider, ledger);
+            height.is_some_and(|height| self.search.cursor(provider) >= height)
         };
         let expected = witnesses.expected.iter().filter(|_| is_copy);
         let shown = Vec::from_iter(witnesses.present.iter().chain(expected).map(has_shown));

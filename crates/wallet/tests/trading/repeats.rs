@@ -405,3 +405,20 @@ fn a_sale_to_a_quote_is_no_sign_of_a_gap() {
     let gaps = restore_with_half(&world, &taker, Provider::honest()).wallet.info().gaps;
     assert!(gaps.iter().all(|it| !it.contains("hiding")), "{gaps:?}");
 }
+
+#[test]
+fn a_copy_takes_no_new_key_while_its_unmined_orders_are_more_than_a_list_holds() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, rent) = (payer.backed_up(&world), keyed("rent", send(&stranger(1).0, 9_000)));
+    payer.place(&mut world, rent.clone());
+    let crowded = Provider::altering(|answer| {
+        if let Answer::Tags { tags, .. } = answer {
+            let other = Tagged { sequence: Sequence(1 << 31), ..tags[0] };
+            tags.splice(..0, vec![other; 1_100]);
+        }
+    });
+    let mut line = Line::to([crowded]);
+    assert!(matches!(check(&world, &mut line, &mut copy, &rent).0, Err(Error::Rescanning(_))));
+    line.providers[0] = Provider::honest();
+    assert_used(check(&world, &mut line, &mut copy, &rent));
+}
