@@ -30,4 +30,4 @@ If a node kept asking while anyone dissents, one liar would cost every node a pa
 So a node that a misled majority has vouched for keeps the false entries until a corrected release is pinned.
 
 **The cost.** A node that can't get digests from half of the providers that it hears starts 30 to 45 s later. One liar can make each provider that started from a release replay the history, once for each release.
-Until the whole roster has agreed, a provider makes a pass over its ledger at each start and every 10 minutes.
+Until it has replayed the history, a provider makes a pass over its ledger at each start and every 10 minutes.

@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use kestrel_store::{Disk, Pin, Release};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use super::audit::Replay;
 use super::doubt::{Doubt, Need};
 use super::verdict::{Note, Verdict};
 use super::{machine_is_synced, vouch};
+use crate::limits::DIGEST_PAUSES;
 use crate::view::Hold;
 use crate::{Error, Handle, Setup, Transport, View, blocking};
 
@@ -90,10 +92,16 @@ impl Trust {
                 self.on_disk(move |disk, pin| note.save(disk, pin)).await;
             }
         };
+        // Providers that all agree may all have started from a false release, so they keep asking.
+        let keeps_asking =
+            handle.config().provider_key.is_some() && is_open && doubt.need != Need::Replay;
         let votes = async {
-            if doubt.need == Need::Votes {
+            let mut asks = keeps_asking || doubt.need == Need::Votes;
+            while asks {
                 vouch::compare(handle, doubt, &is_disputed).await;
                 vouched().await;
+                asks = keeps_asking;
+                sleep(*DIGEST_PAUSES.end()).await;
             }
             pending().await
         };

@@ -239,6 +239,23 @@ fn a_provider_confirms_no_false_release_that_another_disputes() {
 }
 
 #[test]
+fn a_provider_that_all_have_vouched_for_still_heeds_a_later_archive() {
+    let mut bench = Bench::new(2);
+    let forged = pin_release(&mut bench, true);
+    let [first, second] = [0, 1].map(|it| provider_on(&bench, it, &forged, Box::new(NoTap)));
+    expect_vouched(&bench, "p1");
+    bench.stop(second);
+    bench.stop(first);
+
+    let config = Config { history: everything(), ..bench.config("archive") };
+    let honest = bench.provider_with(0, config, rpc(&bench.base), bench.hooks());
+    bench.expect_current(&honest);
+    let misled = provider_on(&bench, 1, &forged, Box::new(NoTap));
+    eventually(|| misled.handle().is_stopping().then_some(()).ok_or("it is still running".into()));
+    assert!(matches!(misled.stop(), Err(Error::FalseRelease { .. })));
+}
+
+#[test]
 fn providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote() {
     let mut bench = Bench::new(3);
     let _honest = archive(&bench);
