@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 327 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 328 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -167,6 +167,7 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 327 fix
 | extension-replaces-wallet-in-use | fixed | [extension-replaces-wallet-in-use.md](bugs/extension-replaces-wallet-in-use.md) | `crates/provider/tests/together/keys.rs::a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty` |
 | false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
 | far-behind-provider-freezes-totals | fixed | [far-behind-provider-freezes-totals.md](bugs/far-behind-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
+| fast-clock-ignores-returning-providers | fixed | [fast-clock-ignores-returning-providers.md](bugs/fast-clock-ignores-returning-providers.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_once_most_providers_return_after_its_restart` |
 | fast-clock-invalid-block | fixed | [fast-clock-invalid-block.md](bugs/fast-clock-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_provider_dissents_when_it_is_asked_about_a_block_that_its_tip_lacks` |
 | fast-clock-waits-for-a-block | fixed | [fast-clock-waits-for-a-block.md](bugs/fast-clock-waits-for-a-block.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_stays_synced_across_a_restart`, `crates/provider/tests/together/following.rs::a_node_whose_clock_is_fast_needs_no_new_block_after_a_restart` |
 | faulty-provider-freezes-totals | fixed | [faulty-provider-freezes-totals.md](bugs/faulty-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |

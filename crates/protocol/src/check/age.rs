@@ -29,7 +29,7 @@ pub(super) struct TipAge {
     newest: Option<Chain>,
     shown_at: Duration,
     /// Until when the providers' clocks make that block recent.
-    vouched_until: Duration,
+    vouched_until: Option<Duration>,
     /// The last block that came as the node followed, and until when their clocks made it recent.
     followed: Option<(BlockId, Duration)>,
     unsaved: Option<RecentBlock>,
@@ -39,6 +39,14 @@ pub(super) struct TipAge {
 fn mined_at(block: &Chain) -> Duration {
     let times = block.iter().take(3).map(|block| block.header().time);
     Duration::from_secs(times.max().unwrap_or_default().into())
+}
+
+/// The time that most of the roster's clocks have not passed. None unless most are credible.
+fn providers_clock(now: Duration, roster: &Roster) -> Option<Duration> {
+    let credible = roster.iter().filter(|(_, watch)| watch.is_credible(now));
+    let mut clocks: Vec<_> = credible.filter_map(|(_, watch)| watch.clock(now)).collect();
+    clocks.sort_unstable();
+    clocks.get(roster.ids().len() / 2).copied()
 }
 
 impl TipAge {
@@ -67,22 +75,25 @@ impl TipAge {
             return;
         }
         let now = time.elapsed;
-        (self.newest, self.shown_at, self.vouched_until) = (Some(block.clone()), now, now);
-        let credible = roster.iter().filter(|(_, watch)| watch.is_credible(now));
-        let mut clocks: Vec<_> = credible.filter_map(|(_, watch)| watch.clock(now)).collect();
-        clocks.sort_unstable();
-        // Most of the roster have a clock that reads this or earlier.
-        let Some(&clock) = clocks.get(roster.ids().len() / 2) else { return };
-        let left = self.time_left(block, clock).min(self.quiet);
-        if is_next {
-            self.followed = Some((block.id(), now + left));
+        (self.newest, self.shown_at, self.vouched_until) = (Some(block.clone()), now, None);
+        if let Some(clock) = providers_clock(now, roster).filter(|_| is_next) {
+            let left = self.time_left(block, clock).min(self.quiet);
+            (self.followed, self.vouched_until) =
+                (Some((block.id(), now + left)), Some(now + left));
             let recent =
                 RecentBlock { block: block.id(), until_unix: (time.unix + left).as_secs() };
             self.unsaved = (time.unix > clock + MINER_CLOCK_SLACK).then_some(recent);
         }
-        // A start or a wake never moves the deadline, and the providers must still agree with it.
-        if let Some((_, until)) = self.followed.filter(|(followed, _)| block.contains(*followed)) {
-            self.vouched_until = until.min(now + left);
+    }
+
+    /// Has the providers' clocks speak for the shown block, as soon as most of them are heard.
+    /// A start or a wake never moves the deadline, and those clocks must still agree with it.
+    pub fn consult(&mut self, now: Duration, block: &Chain, roster: &Roster) {
+        if self.vouched_until.is_none()
+            && let Some((_, until)) = self.followed.filter(|(it, _)| block.contains(*it))
+            && let Some(clock) = providers_clock(now, roster)
+        {
+            self.vouched_until = Some(until.min(now + self.time_left(block, clock)));
         }
     }
 
@@ -95,7 +106,7 @@ impl TipAge {
             let earliest = roster.current().filter_map(|watch| watch.clock(now.elapsed)).min();
             clock = clock.max(earliest.unwrap_or_default());
         }
-        let by_header = (now.elapsed + self.time_left(block, clock)).max(self.vouched_until);
-        by_header.min(self.shown_at + self.quiet)
+        let by_header = now.elapsed + self.time_left(block, clock);
+        by_header.max(self.vouched_until.unwrap_or_default()).min(self.shown_at + self.quiet)
     }
 }

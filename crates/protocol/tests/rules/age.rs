@@ -158,6 +158,21 @@ fn a_node_whose_clock_is_fast_stays_synced_across_a_restart() {
 }
 
 #[test]
+fn a_node_whose_clock_is_fast_is_synced_once_most_providers_return_after_its_restart() {
+    for (away_s, shown) in [(60, Ok("a2")), (QUIET_S, Err(Reason::ChainQuiet))] {
+        let mut bench = fast_node();
+        bench.change(1..3, |script| script.mute = true);
+        bench.restart();
+        bench.wait(away_s);
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+        bench
+            .change(1..3, |script| (script.mute, script.clock_error_s) = (false, -(away_s as i64)));
+        bench.wait(120);
+        assert_eq!(bench.shows(), shown);
+    }
+}
+
+#[test]
 fn a_node_whose_clock_is_fast_is_synced_after_a_short_sleep_in_which_a_block_came() {
     let mut bench = fast_node();
     bench.providers.iter_mut().for_each(|script| script.tip = "a3".into());
