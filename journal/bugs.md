@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 328 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 329 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -240,6 +240,7 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 328 fix
 | old-false-ledger-survives-upgrade | fixed | [old-false-ledger-survives-upgrade.md](bugs/old-false-ledger-survives-upgrade.md) | `crates/store/tests/store/false_release.rs::a_ledger_with_no_trail_that_stood_on_another_release_gives_way_to_the_pinned_one` |
 | old-folder-counts-past-a-withdrawal | fixed | [old-folder-counts-past-a-withdrawal.md](bugs/old-folder-counts-past-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::an_old_folder_is_noticed_though_it_changes_and_restarts_before_the_provider_answers` |
 | old-opening-outlives-cancellation | fixed | [old-opening-outlives-cancellation.md](bugs/old-opening-outlives-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined` |
+| old-quote-refuses-a-second-withdrawal | fixed | [old-quote-refuses-a-second-withdrawal.md](bugs/old-quote-refuses-a-second-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended` |
 | old-refusal-hides-pending-payment | fixed | [old-refusal-hides-pending-payment.md](bugs/old-refusal-hides-pending-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_payment_that_the_mempool_holds_is_pending_though_its_parent_was_once_refused` |
 | old-stamps-end-restored-quotes | fixed | [old-stamps-end-restored-quotes.md](bugs/old-stamps-end-restored-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_liar_that_has_kept_old_stamps_ends_no_quote_of_a_restored_wallet` |
 | old-verdict-blocks-upgraded-node | fixed | [old-verdict-blocks-upgraded-node.md](bugs/old-verdict-blocks-upgraded-node.md) | `crates/provider/tests/together/release/audits.rs::the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node` |

@@ -410,7 +410,14 @@ impl Wallet {
     /// Ends the quote of item `id`. Unlike a cancellation, it leaves
     /// alone a swap that has just filled the rest of it.
     pub fn withdraw(&mut self, id: u64) -> Result<(), Error> {
-        self.end_quote(self.quote_of(id)?);
+        let item = self.activities.get(id)?;
+        let is_quote = item.negotiation.as_ref().is_some_and(|it| it.quoted.is_some());
+        match self.quote_of(id) {
+            Ok(quote) => self.end_quote(quote),
+            // It had ended under release 5b2e521, so the upgrade did not take it over.
+            Err(_) if is_quote && item.quote.is_none() => {}
+            Err(error) => return Err(error),
+        }
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::consensus::encode::deserialize_hex;
 use kestrel_chain::BlockId;
-use kestrel_wallet::api::{Balance, Kind, Outcome, Units};
+use kestrel_wallet::api::{Balance, Kind, Outcome, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Network, Order, Origin, Wallet, backup};
 use serde::Deserialize;
 use serde_json::Value;
@@ -101,6 +101,19 @@ fn journals_and_backups_open_whole_and_go_on_trading() {
         trader.sync(&mut world);
         assert_eq!(trader.balance(&world).tokens.total.0, old.tokens.0 - 3);
     }
+}
+
+#[test]
+fn an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended() {
+    let (world, _) = replay("veteran");
+    let writes = backup::decode(&read("quoted.backup")).unwrap();
+    let mut wallet = Wallet::reopen(world.network, &writes, None).unwrap();
+    for (id, state) in [(3, State::Cancelled), (4, State::Negotiating)] {
+        assert_eq!(wallet.activity(id).unwrap().state, state);
+        assert_eq!(wallet.withdraw(id), Ok(()));
+        assert_eq!(wallet.activity(id).unwrap().state, State::Cancelled);
+    }
+    assert!(matches!(wallet.withdraw(1), Err(Error::WrongState(_))));
 }
 
 #[test]
