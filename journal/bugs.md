@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 329 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 330 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -369,6 +369,7 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 329 fix
 | vouched-node-falls-back-on-false-release | fixed | [vouched-node-falls-back-on-false-release.md](bugs/vouched-node-falls-back-on-false-release.md) | `crates/provider/tests/together/release/corrections.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on` |
 | vouched-providers-ignore-a-later-archive | fixed | [vouched-providers-ignore-a-later-archive.md](bugs/vouched-providers-ignore-a-later-archive.md) | `crates/provider/tests/together/release/digests.rs::a_provider_that_all_have_vouched_for_still_heeds_a_later_archive` |
 | waiting-lock-cuts-command-short | fixed | [waiting-lock-cuts-command-short.md](bugs/waiting-lock-cuts-command-short.md) | `tests/market/trading.rs::a_wallet_that_is_locked_during_a_swap_first_completes_it`, `tests/market/trading.rs::a_short_unlocking_cuts_no_swap_short`, `tests/market/seeds.rs::a_command_does_not_lean_on_an_unlocking_that_is_about_to_end` |
+| whole-table-tests-fail-under-load | fixed | [whole-table-tests-fail-under-load.md](bugs/whole-table-tests-fail-under-load.md) | `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`, `crates/provider/tests/together/release/corrections.rs::a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned` |
 | withdrawing-by-a-fill-does-nothing | fixed | [withdrawing-by-a-fill-does-nothing.md](bugs/withdrawing-by-a-fill-does-nothing.md) | `crates/wallet/tests/trading/changes.rs::withdrawing_by_the_id_of_a_partial_fill_is_refused_and_names_the_quote` |
 | woken-copy-repeats-keyed-purchase | fixed | [woken-copy-repeats-keyed-purchase.md](bugs/woken-copy-repeats-keyed-purchase.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_before_the_search_has_found_the_coin_that_paid_for_its_purchase` |
 | woken-node-calls-old-book-complete | fixed | [woken-node-calls-old-book-complete.md](bugs/woken-node-calls-old-book-complete.md) | `tests/market/trading.rs::after_a_short_sleep_no_book_is_complete_that_lacks_a_newer_bid` |

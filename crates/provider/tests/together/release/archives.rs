@@ -59,7 +59,7 @@ fn an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that() {
     let mut bench = Bench::new(1);
     let shipped = pin_release(&mut bench, false);
     let provider = provider_from(&bench, shipped);
-    expect_own_whole_table(&bench, "p0");
+    expect_own_whole_table(&bench, &provider);
     bench.stop(provider);
 
     let archive = archive(&bench);

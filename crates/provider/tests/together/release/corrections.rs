@@ -170,7 +170,7 @@ fn a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned() {
         let odd = provider_with_other_entries(&mut bench);
         let node = bench.node("trader");
         confirmed_entries(&bench, &node);
-        expect_own_whole_table(&bench, "trader");
+        expect_own_whole_table(&bench, &node);
         drop((node, odd));
         remove_files(&bench, "trader", |name| is_file_lost && name.starts_with("release-"));
 

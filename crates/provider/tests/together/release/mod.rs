@@ -145,15 +145,17 @@ fn remove_files(bench: &Bench, node: &str, is_lost: impl Fn(&str) -> bool) {
 }
 
 /// Mines until the node has merged the release into a table of its own.
-fn expect_own_whole_table(bench: &Bench, node: &str) {
-    eventually(|| {
-        let mut files = std::fs::read_dir(bench.config(node).folder).unwrap().map(Result::unwrap);
-        if files.any(|file| file.file_name().to_string_lossy().ends_with("-whole.table")) {
-            return Ok(());
-        }
-        bench.mine(Order::extend(10, LOAD));
-        Err("it has no whole table".into())
-    });
+fn expect_own_whole_table(bench: &Bench, node: &Node) {
+    let has_one = || {
+        let mut files = std::fs::read_dir(&node.handle().config().folder).unwrap();
+        files.any(|file| file.unwrap().file_name().to_string_lossy().ends_with("-whole.table"))
+    };
+    // A miner that never rests keeps the simulated full node from answering its provider.
+    while !has_one() && bench.tip().height < 1_000 {
+        bench.mine(Order::extend(50, LOAD));
+        bench.expect_current(node);
+    }
+    eventually(|| has_one().then_some(()).ok_or("it has no whole table".into()));
 }
 
 /// Loses the bundles up to this height, as if every full node were pruned.
