@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 330 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 331 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -234,6 +234,7 @@ The index of every known bug: 17 open, 14 no fix possible, 12 not a bug, 330 fix
 | next-release-damages-running-node | fixed | [next-release-damages-running-node.md](bugs/next-release-damages-running-node.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
 | ninth-quote-reads-open-unlisted | fixed | [ninth-quote-reads-open-unlisted.md](bugs/ninth-quote-reads-open-unlisted.md) | `crates/wallet/tests/trading/changes.rs::a_ninth_quote_reads_paused` |
 | no-backup-from-a-failing-disk | fixed | [no-backup-from-a-failing-disk.md](bugs/no-backup-from-a-failing-disk.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
+| no-fallback-on-unexpected-change | fixed | [no-fallback-on-unexpected-change.md](bugs/no-fallback-on-unexpected-change.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_the_change_of_a_refused_transaction_that_it_has_bumped` |
 | node-deletes-users-release-files | fixed | [node-deletes-users-release-files.md](bugs/node-deletes-users-release-files.md) | `crates/store/tests/store/false_release.rs::a_start_removes_no_file_that_the_node_did_not_name` |
 | odd-digest-stops-new-node | fixed | [odd-digest-stops-new-node.md](bugs/odd-digest-stops-new-node.md) | `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
 | offer-is-not-listed-if-seller-leaves | fixed | [offer-is-not-listed-if-seller-leaves.md](bugs/offer-is-not-listed-if-seller-leaves.md) | `crates/market/tests/market/trading/faults.rs::providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled` |

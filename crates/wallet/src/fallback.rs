@@ -39,8 +39,12 @@ impl Wallet {
             let mut coins: Vec<_> =
                 own.iter().flat_map(|it| self.coins_without(*it, lot)).collect();
             if own.is_empty() && self.is_called_off(offer) {
-                // No coin could pay for a cancellation yet, but one that is waiting may later.
+                // No coin could pay for a cancellation yet, but one that is waiting may later. So may
+                // the change of any unmined transaction, however unlikely that is to be mined.
                 coins = self.free_coins(|_| true);
+                for (txid, known) in self.graph.pending() {
+                    coins.extend(self.largest_coins(known.outpoints(txid)));
+                }
             }
             wanted.extend(coins.into_iter().map(|coin| vec![lot, coin]));
         }

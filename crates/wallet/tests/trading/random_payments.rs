@@ -361,6 +361,14 @@ fn pending_fits_the_items_if_a_payment_of_a_removed_deposit_cannot_be_cancelled(
     pay(&[paid, [(Replacement, 1), (Reorganise, 1), (Cancel, 14)]].concat(), true);
 }
 
+#[test]
+fn a_locked_wallet_ends_an_offer_with_the_change_of_a_refused_transaction_that_it_has_bumped() {
+    use Move::*;
+    let listed = [(Sell, 22), (Pay, 7), (Pay, 1), (Sell, 84), (Cancel, 200), (MineAny, 1)];
+    let cancelled = [(Cancel, 133), (Pay, 1), (MineAny, 1), (Cancel, 119), (FeeFloor, 46)];
+    pay(&[&listed[..], &cancelled, &[(MineAny, 110), (Bump, 44)]].concat(), false);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
