@@ -2,10 +2,19 @@
 
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
-- One node of a recorded load died of a SIGHUP. No code of Kestrel sends or handles that signal, so it is a crash like any other. The kernel sends it to an orphaned process group that has a stopped member, and that load paused nodes.
+- Quotes ended unasked in three recorded loads. In one of them other copies of the wallet were trading, which ends quotes by design. The other two were not traced.
+- In recorded loads, some dead deposits read `reorged` for 18 to 22 blocks before they read `conflicted`.
+- If a synced node hears no current provider for 30 s, a keyed repeat of `sell` or `take` is only tried, and could get a refusal in place of its item. A node that hears none was always unsynced first.
+- A restored wallet takes no new key while every provider has pruned blocks that it needs, or forbids `getrawmempool`. The page always sends a key, so it can't order then. The commands can.
+- A provider shows its full node only 6 blocks of a heavier branch. One whose full node has no peers therefore dissents from a deeper valid fork.
+- A killed `wallet backup` or `token issue` leaves a private `.tmp` file with the backup or the words beside its target.
+- A lite node that is given `--archive` after its tables have absorbed a release does not get the older blocks.
+- A provider's `--max-peers` does not count the places of the other providers.
+- For about 6 ms after a start, a preview used the fallback fee rate. A slow line may widen that.
+- In `conflict` the page can withdraw all quotes, but not a single one.
 - With one provider paused and two full nodes at 3 s a call, a start took 17 s. Two balance calls took 3.7 s just after an upgrade, on a loaded machine.
 - In one run of `tests/deep_reorganisation.rs` on a loaded machine, one process had no API for 180 s, so it had ended or never finished starting. Its log was lost. Over 80 more runs, and over 200 restarts of all six processes after the fork, did not repeat it. A failure now prints each log and how each process ended.
 - Twice on a loaded machine, a script's first node was not synced 60 s after it and its provider had started, and the logs are lost. That did not recur in 2,700 starts, 32 of them with pauses. The script could give two processes one port, about once in 1,600 starts. A provider that takes over 30 s to start would also do it, since the node then dials only every 30 s.
 - If a node's snapshot at a new release's block rests on run proofs, the release takes its place and the node's later tables are laid on it. Those would carry over the spend of a false entry from an earlier release.
 
-Not tried: false proofs on real nodes, a full node that is really pruned, lies in a provider's answer on ancestors, and disk faults on a provider's stamps.
+Not tried: false proofs on real nodes, since the unchanged verifier accepts none; a very large mempool; and a laptop that really sleeps.

@@ -8,4 +8,5 @@ A payment of 2,700 with a fee of 600 spent all of a deposit of 3,300 that a fork
 
 The wallet was right. The mempool held the deposit and the payment, and the two cancel out. The test's sum counted that item's fee, but neither its amount nor the deposit, because it passed over every item that is `cancelling`.
 
-The sum now counts such a payment if the mempool holds it and has refused its cancellation. It must still match to the unit.
+The sum now counts such a payment if providers have taken it and have refused its cancellation. It must still match to the unit.
+A first version also wanted the mempool to hold the payment. That failed on a fresh seed in which the mempool forgot it afterwards, which the wallet can't know until the next block.

@@ -359,6 +359,8 @@ fn pending_fits_the_items_if_a_payment_of_a_removed_deposit_cannot_be_cancelled(
     use Move::*;
     let paid = [(Deposit, 1), (PayNearlyAll, 1), (Bump, 28)];
     pay(&[paid, [(Replacement, 1), (Reorganise, 1), (Cancel, 14)]].concat(), true);
+    let forgotten = [(Reorganise, 109), (Replacement, 1), (Cancel, 70), (ForgetMempool, 1)];
+    pay(&[&paid[..], &forgotten].concat(), true);
 }
 
 #[test]

@@ -474,13 +474,11 @@ impl Trader {
 
 /// The unmined items that count in `pending`: payments, swaps, and the deposits that those rest on.
 fn expected<'a>(world: &World, items: &'a [Activity]) -> Vec<&'a Activity> {
-    // A payment goes on if the mempool holds it and has refused its cancellation.
+    // A payment goes on if providers have taken it and have refused its cancellation.
     let is_uncancelled = |item: &Activity| {
-        let pending = item.txid.and_then(|txid| world.base.pending(&txid));
         item.state == State::Cancelling
             && item.refusal.as_ref().is_some_and(|it| it.of == RefusedPart::Cancellation)
             && item.rejected.is_none()
-            && pending.is_some()
     };
     let is_open = |item: &&Activity| {
         let is_open = matches!(item.state, State::Signed | State::Pending | State::Reorged);
