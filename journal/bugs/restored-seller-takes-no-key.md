@@ -11,4 +11,4 @@ A trader who had sold to a quote restored the words while one of two providers w
 | The [survey](put-back-folder-forgets-an-unmined-order.md) did not end while the wallet suspected providers of hiding something | Only pruned blocks hold it. Hiding has the same 45 s as ever |
 | The sale raised that suspicion. Its remainder is unknown until most providers have been searched, so its tokens did not add up | The check adds up only the inputs and the amounts that are spelt out |
 
-The issuer's wallet has also shown that suspicion with most providers down, and so no base-coin total. The cause of that was not traced.
+The issuer's wallet showed that suspicion for [another cause](restored-issuer-suspects-a-gap.md).

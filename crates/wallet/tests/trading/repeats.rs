@@ -422,3 +422,21 @@ fn a_copy_takes_no_new_key_while_its_unmined_orders_are_more_than_a_list_holds()
     line.providers[0] = Provider::honest();
     assert_used(check(&world, &mut line, &mut copy, &rent));
 }
+
+#[test]
+fn only_the_genesis_may_lack_the_parents_of_its_change() {
+    let (mut world, mut issuer, mut other) = market();
+    let paid = issuer.place(&mut world, send(&other.wallet.receive(false).coin_address, 1_000));
+    world.mine(1);
+    let change = world.transaction(paid.txid.unwrap()).unwrap().output.last().unwrap().clone();
+    // Like a genesis, it pays a change key from coin that no search finds.
+    let funder = Cheat::new(&other);
+    let genesis = build(&[funder.coin(&world)], vec![output(900_000, &change.script_pubkey)]);
+    world.send(funder.sign(&world, genesis.clone())).unwrap();
+    world.mine(1);
+    for is_genesis in [false, true] {
+        world.network.genesis_txid = is_genesis.then(|| genesis.compute_txid());
+        let gaps = restore_with_half(&world, &issuer, Provider::honest()).wallet.info().gaps;
+        assert_eq!(gaps.iter().all(|it| !it.contains("hiding")), is_genesis, "{gaps:?}");
+    }
+}
