@@ -11,7 +11,5 @@ A restore has no replay of the past, so it believed a payload's amount if any kn
 
 The amount was also believed if other software had put the output into a transfer. It is now zero if that transfer was replayed. Otherwise it is unknown if the transfer's own sums belie it.
 
-**What is left** needs other software that signs token transfers with the wallet's keys, and spends a void output in one that has a stranger's input too, or whose sums don't belie the false amount.
-A random load of such transfers still shows wrong amounts in restored histories, and one that spends no void output shows none.
-In one world the stranger's own inputs held those tokens, and in the other they did not. The wallet's transactions and entries are the same in both, and only a replay from before them differs.
+A transfer whose sums do not belie it is [still believed](void-output-passed-on-reads-as-receipt.md).
 Coin that a void transfer has paid to a token address still needs other software to spend it.

@@ -151,6 +151,27 @@ fn a_void_output_that_other_software_put_into_a_transfer_is_not_restored_as_a_re
 }
 
 #[test]
+#[should_panic(expected = "open bug void-output-passed-on-reads-as-receipt")]
+fn a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens() {
+    let (mut world, mut trader, mut other) = market();
+    let (own, stranger) = (Cheat::new(&trader), Cheat::new(&other));
+    let (to, payee) = (trader.wallet.receive(false), other.wallet.receive(false));
+    let void = pay_with(&mut world, &stranger, &to.token_script, payload(&[(0, 500_000)], 1));
+    let outputs = vec![
+        output(546, &payee.token_script),
+        output(50_000, &to.coin_script),
+        payload(&[(0, 500_000)], 1),
+    ];
+    world.send(own.sign(&world, build(&[void], outputs))).unwrap();
+    world.mine(1);
+    let tokens = restored_item(&mut world, &trader, void.txid).tokens;
+    assert!(
+        matches!(tokens, None | Some(Units(0))),
+        "open bug void-output-passed-on-reads-as-receipt: {tokens:?}"
+    );
+}
+
+#[test]
 fn tokens_are_not_called_a_receipt_before_the_search_has_shown_who_paid() {
     let (mut world, mut trader, other) = market();
     let (own, seller) = (Cheat::new(&trader), Cheat::new(&other));
