@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 18 open, 14 no fix possible, 12 not a bug, 332 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 22 open, 10 no fix possible, 12 not a bug, 332 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -10,6 +10,7 @@ The index of every known bug: 18 open, 14 no fix possible, 12 not a bug, 332 fix
 | K11 | open | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
 | K12 | open | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
 | K13 | open | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
+| K14 | open | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended` |
 | K15 | open | [K15.md](bugs/K15.md) | `crates/wallet/tests/trading/claims.rs::a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
@@ -18,24 +19,23 @@ The index of every known bug: 18 open, 14 no fix possible, 12 not a bug, 332 fix
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited` |
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
+| earlier-release-key-pays-twice | open | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_know_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
 | first-order-after-block-misses-quote | open | [first-order-after-block-misses-quote.md](bugs/first-order-after-block-misses-quote.md) | `crates/market/tests/market/trading/faults.rs::a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
+| outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote` |
+| tied-digests-force-a-replay | open | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_makes_no_node_replay_the_history`, `crates/provider/tests/together/release/digests.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`, `crates/provider/tests/together/release/digests.rs::a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay` |
 | void-output-passed-on-reads-as-receipt | open | [void-output-passed-on-reads-as-receipt.md](bugs/void-output-passed-on-reads-as-receipt.md) | `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
-| K14 | no fix possible | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended` |
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger` |
 | N24 | no fix possible | [N24.md](bugs/N24.md) | `crates/market/tests/market/shortlists.rs::a_lying_majority_steers_no_purchase_to_a_worse_row` |
 | N25 | no fix possible | [N25.md](bugs/N25.md) | `crates/market/tests/market/trading/faults.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider` |
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cost_a_block_each_and_a_rollback_for_each_start_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
-| earlier-release-key-pays-twice | no fix possible | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined` shows the check that such an order escapes |
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
-| outvoted-provider-misses-false-release | no fix possible | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote` |
 | put-back-folder-forgets-a-silent-withdrawal | no fix possible | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back` |
 | stray-branch-holds-node | no fix possible | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
-| tied-digests-force-a-replay | no fix possible | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/digests.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`, `crates/provider/tests/together/release/digests.rs::a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay` |
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
 | audit-misses-restart-in-place | not a bug | [audit-misses-restart-in-place.md](bugs/audit-misses-restart-in-place.md) | `audit/tests/test_rules.py::test_a_repeated_take_and_a_restart_in_place_break_nothing` |
 | audit-takes-repeat-for-new-swap | not a bug | [audit-takes-repeat-for-new-swap.md](bugs/audit-takes-repeat-for-new-swap.md) | `audit/tests/test_rules.py::test_a_repeated_take_and_a_restart_in_place_break_nothing` |

@@ -5,7 +5,7 @@ They built and ran nothing, so the fixes that they propose are untried. Renaming
 
 ## Wrongly loosened
 
-Each that they named has been restored.
+Each that they named has been restored. A [later reading](#from-5f1db60-to-17646abb) names one that has not.
 
 ## Looser, as the cost of an ordered fix
 
@@ -166,3 +166,37 @@ These hold.
 
 Another model read these. [The test of a taker's crash](bugs/crashed-takers-test-fails-by-chance.md) and [two planted faults](bugs/planted-faults-go-stale.md) were rightly changed, though that test no longer meets a crash between signing and sending by chance.
 The argument on [a fast clock](bugs/fast-clock-waits-for-a-block.md) holds only for a first start, so that bug is open.
+
+## From 5f1db60 to 17646abb
+
+Another model that wrote none of these changes read them in the same way, in one pass. It built and ran nothing, so its findings come from reading and its fixes are untried. No scenario, seed or audit rule changed.
+
+| Check | Verdict |
+|---|---|
+| The planted fault `trading-unsaved-quote` names the modelled family, where it named a real run | Wrongly loosened, though mildly. The patch was rightly mended, but the real run then missed it and was dropped. No planted fault now shows that a real run catches a lost quote. One that kills makers just after they quote is still to be added |
+| `expect_own_whole_table` waits for the node every 50 blocks | As strict, since it is a set-up and the assertions stay. But it also checked the balances of a node on a forged release, and such a check has failed by chance before. It now waits only for the tip. Why the provider fell silent is still inferred |
+| `a_pause_of_the_takers_node_…` waits 2.5 s for 1.5 s; `nobody_signs_for_coins_…` silences the providers after the share | Looser, as the cost of the maker's question before a share. The assertions are the same, and K14's test has a maker whose providers are silent from the start |
+| The odd provider is deaf to digests; it and the tied honest providers are awaited at the tip, and not until synced | Looser, as the cost of providers comparing entries. The node is checked as before, and new tests have providers that hear |
+| The store's test of an overtaken ledger wants the spare kept with its origin, where it wanted the genesis | Looser, as the cost of keeping a sound spare. A new test checks a node's balances after a fork. For a lost release file it checks only the origin |
+| `expected` counts a payment whose cancellation was refused | As strict. The sum is still exact, and the old case stays. It takes the wallet's word for the refusal |
+| The copy from before the upgrade uses real files | As strict. It requires `events_expired`, and that the original keeps its numbers. It no longer covers a disk with no file times |
+| The market's floor gives a turn to nodes that await the book; `lose_power` stops at once; the lock during a swap; the tables in `vouch.rs` and `lookup.rs` | As strict. Each old case is kept |
+| The dispute over a dead release waits for right balances, where it slept 20 s | Stricter on the answer. Its deadline is now the bench's usual one |
+| The expected failures of the fast clock, the unmined key, K14's silent providers, the late restore and the vouched ledger are plain tests | As strict or stricter |
+| A false snapshot must end the node with its error; a hiding provider also hides tags; two more forbidden calls must be named; the rules' bench restarts with its clock's error | Stricter |
+| The tests that left `release.rs` and `figures.rs` | All are kept, and differ only as above |
+
+These arguments leave a part that could be fixed, so their bugs are open.
+
+| Argument | What it misses | A fix |
+|---|---|---|
+| [An outvoted provider](bugs/outvoted-provider-misses-false-release.md), [tied digests](bugs/tied-digests-force-a-replay.md) | The worlds differ short of the whole history. Every provider signs the same ledger hash, which commits to each created entry and each spent output, so a liar can't copy an honest archive's evidence | Halve the digests down to one entry. The side that has it shows the changes of the block that made it, and the other side those of a block that spent it, each with the chain of hashes. That chain needs a small link for each block, so the hash's format must change, which is a cost |
+| The same two | The tests' forged release has true rows and one false balance. The release itself then tells the worlds apart | Recompute balances and postings from the rows when a release is installed, and let the tests forge a row |
+| [K14](bugs/K14.md) | It holds for a slow taker and for lost providers. A maker that crashes and is back within 10 s can ask about the taker's coins, and refuses only because it kept its shares in memory. Shutting out more than three shares is a price, and not impossible | Save each share, or let the taker return it sealed. Measure a higher bound |
+| [A key from before the upgrade](bugs/earlier-release-key-pays-twice.md) | It holds for a wallet that the new release never opened. The reported one was upgraded first, and then knew the key. | Let the upgraded wallet publish tags of its old keys, on the chain or with providers, at a cost in fees or storage |
+
+This holds.
+
+| Argument | Note |
+|---|---|
+| [A refused cancellation](bugs/refused-cancellation-unbalances-pending.md) | The deposit and the payment cancel out. The test's sum counted the fee without the amounts |

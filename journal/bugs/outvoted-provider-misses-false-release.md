@@ -1,6 +1,6 @@
 # outvoted-provider-misses-false-release: a false release passes if most providers that answer share its entries
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote`
 - **Found by:** a model that fixed N8
 
@@ -31,3 +31,8 @@ So a node that a misled majority has vouched for keeps the false entries until a
 
 **The cost.** A node that can't get digests from half of the providers that it hears starts 30 to 45 s later. One liar can make each provider that started from a release replay the history, once for each release.
 Until it has replayed the history, a provider makes a pass over its ledger at each start and every 10 minutes.
+
+**Why it is open.** An [independent reading](../changed-checks.md) found two ways to tell the worlds apart without the whole history. Neither has been built.
+
+- A release whose rows are true and whose balances are false contradicts itself. A node could work out the balances and postings from the rows when it installs one.
+- For a false row, the two sides could halve their digests down to one entry, and an archive could prove that against the ledger hash that all sign. Today's hash takes each block's changes whole, so a short proof needs a new format for it.

@@ -8,4 +8,4 @@ Both failed in their set-up with "it has no whole table". That step mined 10 blo
 
 **Cause.** The miner did not wait for the node. With no pause at all, a node on a quiet machine had no such table after 1,000 blocks, and had one once the mining stopped. That the miner kept the simulated full node from answering is inferred from this and from the logs.
 
-**Fix.** The step now waits for the node after every 50 blocks, and checks its balances there. The table comes by block 322. The tests' own assertions are unchanged.
+**Fix.** The step now waits for the node after every 50 blocks. The table comes by block 322. The tests' own assertions are unchanged.

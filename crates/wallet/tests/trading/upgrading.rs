@@ -11,7 +11,8 @@ use kestrel_wallet::{Action, Error, Ledger, Network, Order, Origin, Wallet, back
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::trader::{Trader, send};
+use crate::steps::stranger;
+use crate::trader::{Trader, market, send};
 use crate::world::{MARK, World};
 
 #[derive(Deserialize)]
@@ -114,6 +115,23 @@ fn an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended() {
         assert_eq!(wallet.activity(id).unwrap().state, State::Cancelled);
     }
     assert!(matches!(wallet.withdraw(1), Err(Error::WrongState(_))));
+}
+
+#[test]
+#[should_panic(expected = "open bug earlier-release-key-pays-twice")]
+fn the_words_know_a_key_that_an_upgraded_wallet_had_from_an_earlier_release() {
+    let ((mut world, mut payer, _), (to, _)) = (market(), stranger(1));
+    // The releases saved the key, and put no tag in the transaction.
+    let id = payer.place(&mut world, send(&to, 9_000)).id;
+    payer.wallet.remember(Some("rent"), &(send(&to, 9_000), None::<f64>), id);
+    payer.save();
+    payer.restart(&world);
+    world.mine(7);
+    payer.sync(&mut world);
+    let rent = Order { key: Some("rent".into()), ..send(&to, 9_000).into() };
+    assert_eq!(payer.order(&mut world, rent.clone()).unwrap().id, id);
+    let repeat = payer.restored(&mut world, 0).order(&mut world, rent);
+    assert!(repeat.is_err(), "open bug earlier-release-key-pays-twice");
 }
 
 #[test]

@@ -59,8 +59,8 @@ fn one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share()
     assert!(!note.exists(), "open bug outvoted-provider-misses-false-release");
 }
 
-#[test]
-fn one_provider_with_other_entries_stops_no_node_that_hears_only_one_more() {
+/// Waits until a new node beside an archive and an odd provider is current, and says whether it has replayed.
+fn replays_in_a_tie() -> bool {
     let mut bench = Bench::new(3);
     let _odd = provider_with_other_entries(&mut bench);
     let snapshot = Some(pin_release(&mut bench, false));
@@ -71,7 +71,18 @@ fn one_provider_with_other_entries_stops_no_node_that_hears_only_one_more() {
     let verdict = config.folder.join(format!("audit-{}.verdict", pin(&bench)));
     let node = Node::start(config, bench.hooks()).unwrap();
     bench.expect_current(&node);
-    assert!(verdict.exists(), "a replay has settled it");
+    verdict.exists()
+}
+
+#[test]
+fn one_provider_with_other_entries_stops_no_node_that_hears_only_one_more() {
+    assert!(replays_in_a_tie(), "a replay has settled it");
+}
+
+#[test]
+#[should_panic(expected = "open bug tied-digests-force-a-replay")]
+fn one_provider_with_other_entries_makes_no_node_replay_the_history() {
+    assert!(!replays_in_a_tie(), "open bug tied-digests-force-a-replay");
 }
 
 #[test]

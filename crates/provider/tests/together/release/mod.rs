@@ -153,7 +153,7 @@ fn expect_own_whole_table(bench: &Bench, node: &Node) {
     // A miner that never rests keeps the simulated full node from answering its provider.
     while !has_one() && bench.tip().height < 1_000 {
         bench.mine(Order::extend(50, LOAD));
-        bench.expect_current(node);
+        expect_at_tip(bench, node);
     }
     eventually(|| has_one().then_some(()).ok_or("it has no whole table".into()));
 }
