@@ -440,3 +440,34 @@ fn only_the_genesis_may_lack_the_parents_of_its_change() {
         assert_eq!(gaps.iter().all(|it| !it.contains("hiding")), is_genesis, "{gaps:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug copy-replaces-parent-of-placed-order")]
+fn a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused() {
+    let ((mut world, mut payer, _), (to, landlord)) = (market(), stranger(1));
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+    let rent = keyed("rent", send(&to, 9_000));
+    payer.place(&mut world, send(&stranger(2).0, 9_000));
+    payer.place(&mut world, rent.clone());
+    assert_used(check(&world, &mut line, &mut copy, &rent));
+    // A refusal would be right too.
+    let _ = copy.order(&mut world, at(50.0, send(&stranger(3).0, 9_000)));
+    world.mine(1);
+    assert_eq!(world.payments_to(&landlord), 1, "open bug copy-replaces-parent-of-placed-order");
+}
+
+#[test]
+#[should_panic(expected = "open bug copy-waits-for-evicted-order")]
+fn a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+    let rent = keyed("rent", send(&stranger(1).0, 9_000));
+    payer.place(&mut world, rent.clone());
+    assert_used(check(&world, &mut line, &mut copy, &rent));
+    world.base.forget_pending();
+    world.mine(10);
+    copy.sync(&mut world);
+    let bill = keyed("bill", send(&stranger(2).0, 9_000));
+    assert_eq!(check(&world, &mut line, &mut copy, &bill).0, Ok(()));
+    assert!(copy.order(&mut world, bill).is_ok(), "open bug copy-waits-for-evicted-order");
+}
