@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 332 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 24 open, 10 no fix possible, 13 not a bug, 332 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -39,6 +39,7 @@ The index of every known bug: 24 open, 10 no fix possible, 12 not a bug, 332 fix
 | put-back-folder-forgets-a-silent-withdrawal | no fix possible | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back` |
 | stray-branch-holds-node | no fix possible | [stray-branch-holds-node.md](bugs/stray-branch-holds-node.md) | `crates/protocol/tests/rules/dissent.rs::a_strangers_branch_that_every_provider_lacks_holds_a_node_only_while_it_leads_by_three` |
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
+| audit-leaves-dissenters-on-a-dead-fork | not a bug | [audit-leaves-dissenters-on-a-dead-fork.md](bugs/audit-leaves-dissenters-on-a-dead-fork.md) | the audit's act `dissenters_side_is_dead` |
 | audit-misses-restart-in-place | not a bug | [audit-misses-restart-in-place.md](bugs/audit-misses-restart-in-place.md) | `audit/tests/test_rules.py::test_a_repeated_take_and_a_restart_in_place_break_nothing` |
 | audit-takes-repeat-for-new-swap | not a bug | [audit-takes-repeat-for-new-swap.md](bugs/audit-takes-repeat-for-new-swap.md) | `audit/tests/test_rules.py::test_a_repeated_take_and_a_restart_in_place_break_nothing` |
 | evicted-payment-reads-pending | not a bug | [evicted-payment-reads-pending.md](bugs/evicted-payment-reads-pending.md) | none |

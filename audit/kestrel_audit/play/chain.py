@@ -68,7 +68,11 @@ class FullNode:
 
     async def copy_blocks(self, other: "FullNode") -> None:
         """Takes the other's present chain, and none of its later blocks."""
-        first, last = await self.call("getblockcount"), await other.call("getblockcount")
+        last = await other.call("getblockcount")
+        first = min(last, await self.call("getblockcount"))
+        # A reorganisation may have replaced the blocks that both began with.
+        while await self.call("getblockhash", first) != await other.call("getblockhash", first):
+            first -= 1
         for height in range(first + 1, last + 1):
             name = await other.call("getblockhash", height)
             await self.call("submitblock", await other.call("getblock", name, 0))

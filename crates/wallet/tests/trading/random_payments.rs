@@ -361,6 +361,8 @@ fn pending_fits_the_items_if_a_payment_of_a_removed_deposit_cannot_be_cancelled(
     pay(&[paid, [(Replacement, 1), (Reorganise, 1), (Cancel, 14)]].concat(), true);
     let forgotten = [(Reorganise, 109), (Replacement, 1), (Cancel, 70), (ForgetMempool, 1)];
     pay(&[&paid[..], &forgotten].concat(), true);
+    let removed = [(Deposit, 1), (PayNearlyAll, 1), (Mine, 1), (FeeFloor, 47), (Reorganise, 115)];
+    pay(&[&removed[..], &[(Bump, 126), (Cancel, 14), (ForgetMempool, 1)]].concat(), true);
 }
 
 #[test]
