@@ -200,3 +200,12 @@ This holds.
 | Argument | Note |
 |---|---|
 | [A refused cancellation](bugs/refused-cancellation-unbalances-pending.md) | The deposit and the payment cancel out. The test's sum counted the fee without the amounts |
+
+## After 17646abb
+
+One more model read two changes, and ran nothing.
+
+| Check | Verdict |
+|---|---|
+| The audit's `copy_blocks` begins at the common ancestor | As strict, since [the act was wrong](bugs/audit-leaves-dissenters-on-a-dead-fork.md). The act no longer meets a side with old work that is overruled at the second count, which should have a test of its own |
+| `expected` passes over a cancelling payment that is paused | As strict. It has since come to pass over one that lists no fee, as it did at 5f1db60, and nobody has read that |

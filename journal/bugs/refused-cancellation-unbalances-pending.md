@@ -10,4 +10,4 @@ The wallet was right. The mempool held the deposit and the payment, and the two 
 
 The sum now counts such a payment if providers have taken it and have refused its cancellation. It must still match to the unit.
 A first version also wanted the mempool to hold the payment. That failed on a fresh seed in which the mempool forgot it afterwards, which the wallet can't know until the next block.
-A second also counted a payment that says it is stuck. The wallet rightly expects no such payment, and the sum passes over it as it always did.
+A second also counted a payment that says it is stuck, or that lists no fee because its parent is lost. The wallet rightly expects no such payment, and the sum passes over it as it always did.

@@ -159,7 +159,9 @@ export function slips(world, browser) {
     const before = await newestItem();
     await tab.press("Preview");
     await tab.press("Confirm and sign");
-    await tab.sees(/a fee of 0.00000001 coin.*nothing was signed.*new preview/, tab.dialog);
+    await tab
+      .sees(/a fee of 0.00000001 coin.*nothing was signed.*new preview/, tab.dialog)
+      .catch(async () => assert.fail(await tab.dialog.innerText()));
     assert.equal(await newestItem(), before);
     await tab.confirm("Payment sent");
   });

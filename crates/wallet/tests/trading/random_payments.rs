@@ -363,6 +363,10 @@ fn pending_fits_the_items_if_a_payment_of_a_removed_deposit_cannot_be_cancelled(
     pay(&[&paid[..], &forgotten].concat(), true);
     let removed = [(Deposit, 1), (PayNearlyAll, 1), (Mine, 1), (FeeFloor, 47), (Reorganise, 115)];
     pay(&[&removed[..], &[(Bump, 126), (Cancel, 14), (ForgetMempool, 1)]].concat(), true);
+    let paid = [(Pay, 1), (Bump, 14), (Mine, 1), (Sell, 1), (Pay, 84), (Reorganise, 62)];
+    pay(&[&paid[..], &[(Reorganise, 28), (Cancel, 188)]].concat(), true);
+    let paid = [(Sell, 1), (Cancel, 1), (Mine, 1), (Pay, 1), (Reorganise, 8), (FeeFloor, 1)];
+    pay(&[&paid[..], &[(ForgetMempool, 1), (Cancel, 14)]].concat(), true);
 }
 
 #[test]

@@ -474,12 +474,13 @@ impl Trader {
 
 /// The unmined items that count in `pending`: payments, swaps, and the deposits that those rest on.
 fn expected<'a>(world: &World, items: &'a [Activity]) -> Vec<&'a Activity> {
-    // A payment goes on if providers have taken it and have refused its cancellation, unless it is stuck.
+    // A payment goes on if providers have taken it and have refused its cancellation. It then lists its fee.
     let is_uncancelled = |item: &Activity| {
         item.state == State::Cancelling
             && item.refusal.as_ref().is_some_and(|it| it.of == RefusedPart::Cancellation)
             && item.rejected.is_none()
             && item.paused.is_none()
+            && item.fee > Some(Units(0))
     };
     let is_open = |item: &&Activity| {
         let is_open = matches!(item.state, State::Signed | State::Pending | State::Reorged);
