@@ -15,12 +15,30 @@ mod system {
 /// Neither `rustix` nor `nix` wraps `mallopt`, `malloc_trim` or `sched_setattr`, so these are called directly.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod system {
+    use std::sync::Mutex;
+    use std::time::Instant;
+
     /// Up to this much, a node keeps its free pages: the next block would fault them in again while a trader waits.
     const UNTRIMMED_BYTES: usize = 10 << 20;
     /// More than any buffer for a block takes.
     const MAPPED_BYTES: i32 = 4 << 20;
     const KEPT_BYTES: i32 = 16 << 20;
     const TURN_NS: u64 = 300_000;
+    /// After a trim, the process goes without one for this many times as long.
+    const PAUSE_PER_TRIM: u32 = 100;
+
+    /// A trim holds up every thread that allocates, so all nodes of a process share one ration.
+    struct Ration(Mutex<Option<Instant>>);
+
+    impl Ration {
+        fn spend(&self, work: impl FnOnce()) {
+            let (Ok(mut next), began) = (self.0.try_lock(), Instant::now()) else { return };
+            if next.is_none_or(|next| next <= began) {
+                work();
+                *next = Some(Instant::now() + began.elapsed() * PAUSE_PER_TRIM);
+            }
+        }
+    }
 
     /// Only the main arena can be trimmed in full, so all threads of the process share it from here on.
     ///
@@ -40,10 +58,11 @@ mod system {
     /// Returns free pages to the system, if the process holds more than `UNTRIMMED_BYTES`. They cost a fault
     /// each when next used, so call it between bursts.
     pub fn trim() {
+        static RATION: Ration = Ration(Mutex::new(None));
         if private_bytes().is_none_or(|bytes| bytes > UNTRIMMED_BYTES) {
             // SAFETY: the call takes no pointers, touches only free chunks, and locks each arena while it does.
             #[expect(unsafe_code)]
-            let _ = unsafe { libc::malloc_trim(0) };
+            RATION.spend(|| _ = unsafe { libc::malloc_trim(0) });
         }
     }
 
@@ -82,6 +101,21 @@ mod system {
     #[cfg(test)]
     mod tests {
         use super::*;
+
+        #[test]
+        fn no_trim_begins_during_another_or_soon_after_a_slow_one() {
+            let (ration, mut trims) = (Ration(Mutex::new(None)), 0);
+            ration.spend(|| {
+                trims += 1;
+                ration.spend(|| trims += 1);
+                std::thread::sleep(std::time::Duration::from_secs(1));
+            });
+            ration.spend(|| trims += 1);
+            assert_eq!(trims, 1);
+            *ration.0.lock().unwrap() = Some(Instant::now());
+            ration.spend(|| trims += 1);
+            assert_eq!(trims, 2);
+        }
 
         #[test]
         fn touched_pages_count_as_private() {
