@@ -160,7 +160,10 @@ export function journey(world, browser) {
     await tab.page.route("**/v1/wallet/send", (route) => route.fetch().then(() => route.abort()), {
       times: 1,
     });
+    const sent = tab.page.waitForRequest("**/v1/wallet/send");
     await tab.press("Confirm and sign");
+    const { run } = await node.call("/v1/session");
+    assert.match((await sent).headers()["idempotency-key"], new RegExp(`^${run} .`));
     await tab.sees("may or may not be placed");
     await tab.confirm("Payment sent");
     assert.equal((await history()).filter(({ kind }) => kind === "send").length, 1);

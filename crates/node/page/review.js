@@ -1,6 +1,6 @@
 // The one way to a signature: a preview, the trader's consent, and a call that is safe to repeat.
 
-import { get, post, Refusal } from "./api.js";
+import { get, newKey, post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
 import { duration } from "./format.js";
@@ -73,7 +73,7 @@ export async function review(order, onPlaced, outdated) {
   const { title, path, body, terms, warnings, subject, unsigned } = plan;
   // Amending or withdrawing can't trade twice, and must never have to wait.
   if (underWay.size > 0 && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
-  const [key, task] = [crypto.randomUUID(), new Task()];
+  const [key, task] = [newKey(), new Task()];
   // The owner's unlocking would list paused quotes again, at prices that may be stale. A holder's does not.
   const isBrief = hasQuotes && plan.unlockS === undefined;
   const holder = isBrief ? crypto.getRandomValues(new Uint32Array(1))[0] : undefined;

@@ -31,6 +31,8 @@ pub struct Handle(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub config: Config,
     pub clock: Arc<dyn Clock>,
+    /// Random, and new at each start.
+    pub run: String,
     /// Set once the ledger is open, which is after the services attach and before they run.
     pub board: OnceLock<Board>,
     pub reader: ArcSwapOption<Reader>,
@@ -91,12 +93,14 @@ pub struct Report {
 
 impl Handle {
     pub(crate) fn new(config: Config, clock: Arc<dyn Clock>) -> (Self, mpsc::Receiver<Request>) {
+        let run = crate::platform::random::<16>().expect("the system gives random bytes");
         let (requests, inbox) = mpsc::channel(COMMAND_QUEUE);
         let shared = Shared {
             roster: watch::Sender::new(Arc::new(config.network.roster.clone())),
             machines_roster: watch::Sender::new(Arc::new(config.network.roster.clone())),
             config,
             clock,
+            run: hex::encode(run),
             board: OnceLock::new(),
             reader: ArcSwapOption::empty(),
             peers: watch::Sender::default(),

@@ -49,7 +49,7 @@ pub(crate) fn router(
     token: &str,
     address: Option<SocketAddr>,
 ) -> Router {
-    let tokens = Arc::new(Tokens::new(token, address));
+    let tokens = Arc::new(Tokens::new(token, handle.0.run.clone(), address));
     let guarded = |routes: Routes| {
         routes
             .route_layer(middleware::from_fn(guard::no_query))

@@ -30,10 +30,8 @@ pub(super) struct Tokens {
 }
 
 impl Tokens {
-    pub fn new(lasting: &str, address: Option<SocketAddr>) -> Self {
-        let run = crate::platform::random::<16>().expect("the system gave random bytes at start");
-        let (run, address) =
-            (hex::encode(run), address.map_or(String::new(), |address| address.to_string()));
+    pub fn new(lasting: &str, run: String, address: Option<SocketAddr>) -> Self {
+        let address = address.map_or(String::new(), |address| address.to_string());
         let mut engine = HmacEngine::<sha256::Hash>::new(lasting.as_bytes());
         engine.input(format!("{run} {address}").as_bytes());
         let derived = hex::encode(Hmac::from_engine(engine).to_byte_array());

@@ -169,12 +169,13 @@ impl Purse {
         key: Option<String>,
         action: Option<Action>,
     ) -> Result<(), ApiError> {
-        let Some(key) = key else { return Ok(()) };
-        match self.check_key(key, action).await {
-            // The order meets a fault of the disk too, and tells a repeat from a new one.
-            Err(error) if !error.is_storage() => Err(self.refusal(error)),
-            _ => Ok(()),
-        }
+        // A key that names this run is younger than every other copy's orders.
+        let Some(key) = key.filter(|it| !it.starts_with(&self.0.handle.0.run)) else {
+            return Ok(());
+        };
+        let Err(fault) = self.check_key(key.clone(), action).await else { return Ok(()) };
+        // A key that the saved wallet has served needs no check.
+        self.repeat(Some(key), fault, |_, _| Ok(())).await.map_err(|error| self.refusal(error))
     }
 
     async fn check_key(&self, key: String, action: Option<Action>) -> Result<(), Error> {

@@ -5,10 +5,11 @@ use kestrel_node::Hooks;
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
 use kestrel_store::MemoryDisk;
 use kestrel_traffic::Payment;
-use serde_json::json;
+use kestrel_wallet::query::{self, Query};
+use serde_json::{Value, json};
 
-use crate::bench::{Bench, LOAD, eventually, rpc};
-use crate::trader::Trader;
+use crate::bench::{Bench, LOAD, eventually, get, rpc};
+use crate::trader::{COIN, Trader};
 
 const WORDS: &str = "legal winner thank year wave sausage worth useful legal winner thank yellow";
 
@@ -42,16 +43,17 @@ fn nothing_is_signed_once_an_unlocking_has_run_out_although_no_timer_has_fired()
     );
 }
 
-/// A provider that keeps nodes synced, and never answers their wallets.
-struct Deaf;
+/// A provider that keeps nodes synced, and never answers these queries of their wallets.
+struct Deaf(fn(Query) -> bool);
 
 impl Tap for Deaf {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
-        let is_wallets = matches!(
-            input,
-            Input::Received { message: Message::Ask { service: Service::Wallet, .. }, .. }
+        let is_ignored = matches!(
+            &input,
+            Input::Received { message: Message::Ask { service: Service::Wallet, body, .. }, .. }
+                if query::decode(body).is_none_or(self.0)
         );
-        if !is_wallets {
+        if !is_ignored {
             machine.handle(now, input);
         }
     }
@@ -60,12 +62,34 @@ impl Tap for Deaf {
 #[test]
 fn a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty() {
     let bench = Bench::new(1);
-    let hooks = Hooks { tap: Box::new(Deaf), ..bench.hooks() };
+    let hooks = Hooks { tap: Box::new(Deaf(|_| true)), ..bench.hooks() };
     let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
     let trader = Trader::start(&bench, "trader", &MemoryDisk::new());
     trader.ok("/restore", json!({ "words": WORDS, "passphrase": "" }));
     let refusal = trader.refusal("/extension", json!({ "passphrase": "", "extension": "x" }));
     assert_eq!(refusal, "503 rescanning");
+}
+
+#[test]
+fn a_copy_that_is_shown_no_mempool_takes_only_the_keys_of_its_own_run() {
+    let bench = Bench::new(1);
+    let deaf = Deaf(|query| matches!(query, Query::Tags(_)));
+    let hooks = Hooks { tap: Box::new(deaf), ..bench.hooks() };
+    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let first = Trader::funded(&bench, "first", &MemoryDisk::new(), "");
+    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
+    copy.ok("/restore", json!({ "backup": first.get("/backup")["backup"], "passphrase": "" }));
+    copy.expect(|balance| balance.coin.spendable == COIN.into());
+
+    let pay_with_run_of = |trader: &Trader| {
+        let session: Value = get(&trader.node, "/v1/session");
+        let key = format!("{} rent", session["run"].as_str().unwrap());
+        copy.post("/send", Some(&key), json!({ "to": bench.owners[0].to_string(), "amount": "1" }))
+    };
+    assert_eq!(pay_with_run_of(&first).1["code"], "rescanning");
+    let (status, placed) = pay_with_run_of(&copy);
+    assert_eq!(status, 200, "{placed}");
+    assert_eq!(pay_with_run_of(&copy).1["id"], placed["id"]);
 }
 
 #[test]
@@ -125,6 +149,33 @@ fn a_repeated_order_gets_its_item_on_a_full_disk() {
     let (status, again) = trader.post("/send", Some("rent"), payment.clone());
     assert_eq!((status, &again["id"]), (200, &first["id"]), "{again}");
     assert_eq!(trader.post("/send", Some("tax"), payment).1["code"], "storage");
+}
+
+#[test]
+fn a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers() {
+    const ENOSPC: i32 = 28;
+    let (bench, disk) = (Bench::new(1), MemoryDisk::new());
+    let _provider = bench.provider(0);
+    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
+    let backup = payer.get("/backup")["backup"].take();
+    let rent = json!({ "to": payer.addresses().coin_address, "amount": "9000" });
+    let txid = payer.post("/send", Some("rent"), rent.clone()).1["txid"].take();
+    eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
+    drop(payer);
+
+    let copy = Trader::start(&bench, "copy", &disk);
+    copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
+    copy.expect(|balance| balance.coin.spendable == COIN.into());
+    for failures in 1..24 {
+        disk.fail_calls(0..failures, ENOSPC);
+        // A write that fails makes the node read the wallet anew.
+        copy.post("/receive", None, json!({ "fresh": true }));
+        let reply = eventually(|| match copy.post("/send", Some("rent"), rent.clone()) {
+            (500.., reply) => Err(reply.to_string()),
+            (_, reply) => Ok(reply),
+        });
+        assert_eq!(reply["code"], "key_used_elsewhere", "after {failures} failures: {reply}");
+    }
 }
 
 #[test]
