@@ -12,5 +12,4 @@ It costs one rename for each write, and a copy of a running node's folder may re
 
 A copy that replaces the whole folder is [noticed too](put-back-folder-skips-events.md), since its files are younger than the marker's name says.
 
-No fix can cover a disk that goes back as a whole. In one world the node stops after write 5. In the other it makes write 6, and the disk returns to an image from before that.
-Both give the next start the same files, and an order that was saved and not yet sent is known nowhere else. Mined orders come back by the search.
+A disk that goes back as a whole [can't be noticed](disk-image-forgets-unsent-orders.md).

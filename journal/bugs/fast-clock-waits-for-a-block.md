@@ -12,4 +12,4 @@ and most providers lie about theirs, which is [N6](N6.md).
 
 **The cost.** Such a node writes one small file for each block.
 
-**What has no fix** is a first start, or one after the deadline, which still waits for the next block. In one world the clock is wrong and the chain has paused. In the other the clock is right, and every provider has been frozen for a year and lies about the time.
+A first start, or one after the deadline, [still waits](fast-clock-waits-at-a-first-start.md).

@@ -27,8 +27,7 @@ A key whose tag turns up in either is refused with `key_used_elsewhere`. One hon
 | Make the repeat spend every coin that a provider calls spent | It would replace other orders of the lost file |
 | Ask for every new key | Each order would wait for the slowest provider |
 
-**What it can't see** is an order that no provider shows in that time. It may have reached only a miner, a liar or a slower provider, have left their mempools, or be a live swap that its maker has yet to sign.
-In one world the lost file signed such an order, and in the other the order never reached the node. The folder, the chain and every answer are the same, and the repeat must be refused in the first and paid in the second.
+It [can't see](unshown-order-is-repeated.md) an order that no provider shows in that time.
 The same holds for what has no tag: all that release 7457b59 signed, and an order whose inputs all need a time lock, as when the issuer spends only outputs of the genesis transaction.
 
 A copy that is already past its survey does not see what a second running copy signs later, until that is mined. The manual says to trade from one at a time.
