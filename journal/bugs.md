@@ -10,7 +10,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | K11 | open | [K11.md](bugs/K11.md) | `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown` |
 | K12 | open | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
 | K13 | open | [K13.md](bugs/K13.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown` |
-| K14 | open | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended` |
+| K14 | open | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults/races.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended` |
 | K15 | open | [K15.md](bugs/K15.md) | `crates/wallet/tests/trading/claims.rs::a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
@@ -18,11 +18,11 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | N18 | open | [N18.md](bugs/N18.md) | `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited` |
-| N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker` |
+| N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | copy-replaces-parent-of-placed-order | open | [copy-replaces-parent-of-placed-order.md](bugs/copy-replaces-parent-of-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused` |
 | copy-waits-for-evicted-order | open | [copy-waits-for-evicted-order.md](bugs/copy-waits-for-evicted-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused` |
 | earlier-release-key-pays-twice | open | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_know_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
-| first-order-after-block-misses-quote | open | [first-order-after-block-misses-quote.md](bugs/first-order-after-block-misses-quote.md) | `crates/market/tests/market/trading/faults.rs::a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent` |
+| first-order-after-block-misses-quote | open | [first-order-after-block-misses-quote.md](bugs/first-order-after-block-misses-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
 | outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote` |
@@ -32,7 +32,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger` |
 | N24 | no fix possible | [N24.md](bugs/N24.md) | `crates/market/tests/market/shortlists.rs::a_lying_majority_steers_no_purchase_to_a_worse_row` |
-| N25 | no fix possible | [N25.md](bugs/N25.md) | `crates/market/tests/market/trading/faults.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider` |
+| N25 | no fix possible | [N25.md](bugs/N25.md) | `crates/market/tests/market/trading/faults/liars.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults/liars.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider` |
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cost_a_block_each_and_a_rollback_for_each_start_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
 | disk-image-forgets-unsent-orders | no fix possible | [disk-image-forgets-unsent-orders.md](bugs/disk-image-forgets-unsent-orders.md) | None, since the two worlds give the node the same bytes |
@@ -54,7 +54,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | throttled-udp-delays-sync | not a bug | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | none |
 | unbudgeted-fill-stays-open | not a bug | [unbudgeted-fill-stays-open.md](bugs/unbudgeted-fill-stays-open.md) | `crates/wallet/tests/trading/random_market.rs::an_owner_can_end_a_fill_that_the_fee_budget_cannot` |
 | unpublished-roster-stops-nodes | not a bug | [unpublished-roster-stops-nodes.md](bugs/unpublished-roster-stops-nodes.md) | None. Both cases were repeated with real processes, and the node stayed `unsynced` |
-| G1 | fixed | [G1.md](bugs/G1.md) | `crates/market/tests/market/trading/faults.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
+| G1 | fixed | [G1.md](bugs/G1.md) | `crates/market/tests/market/trading/faults/silence.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | G2 | fixed | [G2.md](bugs/G2.md) | `tests/page/consent.js`, "names an order whose dialog was closed, and takes no other until it has ended", `tests/market/limits.rs::a_preview_warns_of_an_order_that_is_under_way` |
 | G3 | fixed | [G3.md](bugs/G3.md) | `crates/wallet/tests/trading/changes.rs::a_new_amount_is_refused_if_the_quote_has_traded_since_its_preview` |
 | G4 | fixed | [G4.md](bugs/G4.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
@@ -62,7 +62,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | G6 | fixed | [G6.md](bugs/G6.md) | `tests/page/consent.js`, "gives all that a cancelled offer costs, and says if a buyer was first", `tests/page/odd-replies.js`, "shows the item and its old fee beside a new one, and what it costs in all" |
 | G7 | fixed | [G7.md](bugs/G7.md) | `crates/wallet/tests/trading/guesses.rs::a_sale_has_the_time_of_the_sale_and_not_that_of_its_offer_or_quote` |
 | G8 | fixed | [G8.md](bugs/G8.md) | `tests/page/consent.js`, "unlocks for as long as a quote lasts when that is changed" |
-| G9 | fixed | [G9.md](bugs/G9.md) | `crates/market/tests/market/trading/faults.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed` |
+| G9 | fixed | [G9.md](bugs/G9.md) | `crates/market/tests/market/trading/faults/silence.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed` |
 | G10 | fixed | [G10.md](bugs/G10.md) | `tests/page/consent.js`, "does not carry a row's fee rate over to the next row" |
 | G11 | fixed | [G11.md](bugs/G11.md) | `tests/page/consent.js`, "says what a payment to oneself is", `tests/page/making.js`, "lists, splits and merges outputs" |
 | G12 | fixed | [G12.md](bugs/G12.md) | `tests/page/consent.js`, "keeps what became of an order in sight until it is confirmed again", and "previews a quote's least part and fee rate, and says that it has ended" |
@@ -106,7 +106,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | N22 | fixed | [N22.md](bugs/N22.md) | `crates/node/src/net/quic/tests.rs::one_address_that_is_shed_keeps_only_itself_off_quic` |
 | N23 | fixed | [N23.md](bugs/N23.md) | `crates/protocol/src/net/directory/listings.rs::a_network_group_is_drawn_no_more_often_for_having_many_addresses` |
 | N28 | fixed | [N28.md](bugs/N28.md) | `crates/node/src/net/mapping/router.rs::no_port_is_taken_that_would_outlive_a_crash_for_good` |
-| N31 | fixed | [N31.md](bugs/N31.md) | `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes` |
+| N31 | fixed | [N31.md](bugs/N31.md) | `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults/hosts.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes` |
 | N33 | fixed | [N33.md](bugs/N33.md) | `crates/wallet/tests/trading/claims.rs::no_reorganisation_however_deep_overfills_a_quote`, `crates/wallet/tests/trading/making.rs::a_quote_sells_out_although_the_output_of_its_failed_fill_is_gone` |
 | N34 | fixed | [N34.md](bugs/N34.md) | `crates/wallet/tests/trading/disk_faults.rs::the_seed_a_backup_and_the_history_need_no_write` |
 | absorbed-release-is-vouched-unseen | fixed | [absorbed-release-is-vouched-unseen.md](bugs/absorbed-release-is-vouched-unseen.md) | `crates/store/tests/store/format.rs::a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook` |
@@ -119,13 +119,13 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | barred-majority-stays-barred | fixed | [barred-majority-stays-barred.md](bugs/barred-majority-stays-barred.md) | `crates/protocol/tests/rules/votes.rs::a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up` |
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
 | big-coinbase-stops-search | fixed | [big-coinbase-stops-search.md](bugs/big-coinbase-stops-search.md) | `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookups` |
-| block-hides-best-quote | fixed | [block-hides-best-quote.md](bugs/block-hides-best-quote.md) | `crates/market/tests/market/trading/faults.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent` |
+| block-hides-best-quote | fixed | [block-hides-best-quote.md](bugs/block-hides-best-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent` |
 | book-calls-own-offer-foreign | fixed | [book-calls-own-offer-foreign.md](bugs/book-calls-own-offer-foreign.md) | `tests/market/trading.rs::no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers` |
-| book-cursor-misleads | fixed | [book-cursor-misleads.md](bugs/book-cursor-misleads.md) | `crates/market/tests/market/trading/faults.rs::the_books_cursor_changes_exactly_when_the_rows_do`, `tests/market/guards.rs::a_long_poll_of_the_book_ends_only_with_a_new_cursor` |
+| book-cursor-misleads | fixed | [book-cursor-misleads.md](bugs/book-cursor-misleads.md) | `crates/market/tests/market/trading/faults/listings.rs::the_books_cursor_changes_exactly_when_the_rows_do`, `tests/market/guards.rs::a_long_poll_of_the_book_ends_only_with_a_new_cursor` |
 | bump-costs-more-than-its-preview | fixed | [bump-costs-more-than-its-preview.md](bugs/bump-costs-more-than-its-preview.md) | `crates/wallet/tests/trading/fees.rs::a_bump_that_was_previewed_as_a_replacement_adds_no_child` |
-| burst-of-orders-hides-maker | fixed | [burst-of-orders-hides-maker.md](bugs/burst-of-orders-hides-maker.md) | `crates/market/tests/market/trading/faults.rs::orders_that_fail_together_hide_a_maker_no_longer_than_one_does`, `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
-| busy-makers-swaps-cancelled-after-reorg | fixed | [busy-makers-swaps-cancelled-after-reorg.md](bugs/busy-makers-swaps-cancelled-after-reorg.md) | `crates/market/tests/market/trading/faults.rs::a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled` |
-| buy-costs-more-than-its-preview | fixed | [buy-costs-more-than-its-preview.md](bugs/buy-costs-more-than-its-preview.md) | `crates/market/tests/market/trading/faults.rs::an_order_that_is_held_to_its_preview_never_does_worse`, `crates/market/tests/market/trading/faults.rs::an_order_trades_no_more_than_its_preview_showed` |
+| burst-of-orders-hides-maker | fixed | [burst-of-orders-hides-maker.md](bugs/burst-of-orders-hides-maker.md) | `crates/market/tests/market/trading/faults/silence.rs::orders_that_fail_together_hide_a_maker_no_longer_than_one_does`, `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
+| busy-makers-swaps-cancelled-after-reorg | fixed | [busy-makers-swaps-cancelled-after-reorg.md](bugs/busy-makers-swaps-cancelled-after-reorg.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled` |
+| buy-costs-more-than-its-preview | fixed | [buy-costs-more-than-its-preview.md](bugs/buy-costs-more-than-its-preview.md) | `crates/market/tests/market/trading/faults/orders.rs::an_order_that_is_held_to_its_preview_never_does_worse`, `crates/market/tests/market/trading/faults/orders.rs::an_order_trades_no_more_than_its_preview_showed` |
 | call-limit-refuses-settle | fixed | [call-limit-refuses-settle.md](bugs/call-limit-refuses-settle.md) | `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
 | callers-use-up-open-files | fixed | [callers-use-up-open-files.md](bugs/callers-use-up-open-files.md) | `tests/operator/open_files.rs::callers_leave_a_provider_the_files_that_it_needs` |
 | cancel-ends-reopened-quote | fixed | [cancel-ends-reopened-quote.md](bugs/cancel-ends-reopened-quote.md) | `crates/wallet/tests/trading/cancelling.rs::cancelling_a_fill_leaves_alone_a_quote_that_has_been_opened_again` |
@@ -158,7 +158,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | dead-deposit-leaves-offer-uncancellable | fixed | [dead-deposit-leaves-offer-uncancellable.md](bugs/dead-deposit-leaves-offer-uncancellable.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost` |
 | dead-opening-leaves-purchase-open | fixed | [dead-opening-leaves-purchase-open.md](bugs/dead-opening-leaves-purchase-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer`, `crates/wallet/tests/trading/ancestors.rs::a_live_swap_ends_once_a_fork_has_replaced_the_parent_of_its_makers_tokens` |
 | deep-fork-announces-kept-deposit-reorged | fixed | [deep-fork-announces-kept-deposit-reorged.md](bugs/deep-fork-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
-| demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
+| demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults/orders.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
 | disk-fills-during-index-build | fixed | [disk-fills-during-index-build.md](bugs/disk-fills-during-index-build.md) | `crates/provider/src/index/tests.rs::a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned` |
 | disputed-node-waits-for-dead-release | fixed | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release/digests.rs::a_dispute_over_entries_ends_although_the_release_has_left_the_chain`, `crates/provider/tests/together/release/digests.rs::a_replay_exposes_false_entries_although_the_release_has_left_the_chain` |
 | doubted-ledger-gives-last-verified | fixed | [doubted-ledger-gives-last-verified.md](bugs/doubted-ledger-gives-last-verified.md) | `crates/provider/tests/together/release/digests.rs::a_node_whose_entries_are_in_doubt_gives_no_last_verified_figures` |
@@ -186,7 +186,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | free-offers-void-shortlists | fixed | [free-offers-void-shortlists.md](bugs/free-offers-void-shortlists.md) | `crates/market/tests/market/best.rs::offers_that_no_order_could_take_do_not_crowd_out_the_best_rows` |
 | fresh-address-repeats | fixed | [fresh-address-repeats.md](bugs/fresh-address-repeats.md) | `crates/wallet/tests/trading/outputs.rs::each_fresh_address_is_new_and_is_found_by_a_restore` |
 | frozen-provider-holds-totals-six-blocks | fixed | [frozen-provider-holds-totals-six-blocks.md](bugs/frozen-provider-holds-totals-six-blocks.md) | `crates/protocol/tests/rules/annexes.rs::a_frozen_provider_whose_dissent_is_overruled_is_stuck` |
-| full-book-quote-reads-open | fixed | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults.rs::an_offer_that_the_book_has_no_room_for_reads_paused` |
+| full-book-quote-reads-open | fixed | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults/listings.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::an_offer_that_the_book_has_no_room_for_reads_paused` |
 | full-disk-journal-eats-freed-room | fixed | [full-disk-journal-eats-freed-room.md](bugs/full-disk-journal-eats-freed-room.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
 | full-disk-skips-key-check | fixed | [full-disk-skips-key-check.md](bugs/full-disk-skips-key-check.md) | `crates/provider/tests/together/keys.rs::a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers` |
 | full-disk-upgrade-spins | fixed | [full-disk-upgrade-spins.md](bugs/full-disk-upgrade-spins.md) | `crates/wallet/tests/trading/upgrading.rs::an_upgrade_that_was_not_saved_hands_its_keys_to_the_next_try` |
@@ -210,7 +210,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | kept-deposit-is-announced-reorged | fixed | [kept-deposit-is-announced-reorged.md](bugs/kept-deposit-is-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_plain_payment_that_the_new_chain_also_holds_has_no_event` |
 | kept-deposit-reorged-after-restart | fixed | [kept-deposit-reorged-after-restart.md](bugs/kept-deposit-reorged-after-restart.md) | `crates/wallet/tests/trading/figures/forks.rs::a_fork_while_the_node_was_off_has_no_event_for_what_the_new_chain_holds` |
 | key-check-misses-a-hidden-payment | fixed | [key-check-misses-a-hidden-payment.md](bugs/key-check-misses-a-hidden-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_most_providers_hide_its_mined_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_takes_no_new_key_while_no_provider_has_some_of_its_blocks` |
-| key-shared-with-market-order | fixed | [key-shared-with-market-order.md](bugs/key-shared-with-market-order.md) | `crates/market/tests/market/trading/faults.rs::no_other_order_can_take_the_key_of_one_that_is_at_work` |
+| key-shared-with-market-order | fixed | [key-shared-with-market-order.md](bugs/key-shared-with-market-order.md) | `crates/market/tests/market/trading/faults/orders.rs::no_other_order_can_take_the_key_of_one_that_is_at_work` |
 | keyed-cancel-always-refused | fixed | [keyed-cancel-always-refused.md](bugs/keyed-cancel-always-refused.md) | `tests/market/seeds.rs::a_cancellation_with_a_key_stops_later_items_as_one_without_does` |
 | killed-build-spoils-last-release | fixed | [killed-build-spoils-last-release.md](bugs/killed-build-spoils-last-release.md) | `crates/store/tests/store/release.rs::a_build_that_dies_while_it_writes_leaves_the_last_release_whole` |
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
@@ -225,17 +225,17 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | lost-cancellation-kills-later-payment | fixed | [lost-cancellation-kills-later-payment.md](bugs/lost-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork` |
-| lost-cancellation-waits-after-a-search | fixed | [lost-cancellation-waits-after-a-search.md](bugs/lost-cancellation-waits-after-a-search.md) | `crates/market/tests/market/trading/faults.rs::a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends` |
-| low-fee-order-refused | fixed | [low-fee-order-refused.md](bugs/low-fee-order-refused.md) | `crates/market/tests/market/trading/faults.rs::a_low_fee_rate_passes_over_only_the_makers_that_want_more` |
+| lost-cancellation-waits-after-a-search | fixed | [lost-cancellation-waits-after-a-search.md](bugs/lost-cancellation-waits-after-a-search.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends` |
+| low-fee-order-refused | fixed | [low-fee-order-refused.md](bugs/low-fee-order-refused.md) | `crates/market/tests/market/trading/faults/orders.rs::a_low_fee_rate_passes_over_only_the_makers_that_want_more` |
 | lower-price-ends-remainder | fixed | [lower-price-ends-remainder.md](bugs/lower-price-ends-remainder.md) | `crates/wallet/tests/trading/changes.rs::a_price_at_which_the_rest_could_not_be_paid_for_is_refused` |
-| lying-maker-blocks-every-order | fixed | [lying-maker-blocks-every-order.md](bugs/lying-maker-blocks-every-order.md) | `crates/market/tests/market/trading/faults.rs::whatever_error_a_maker_causes_its_row_is_passed_over_and_hidden` |
-| made-up-coin-passes-unspent-check | fixed | [made-up-coin-passes-unspent-check.md](bugs/made-up-coin-passes-unspent-check.md) | `crates/market/tests/market/trading/faults.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
+| lying-maker-blocks-every-order | fixed | [lying-maker-blocks-every-order.md](bugs/lying-maker-blocks-every-order.md) | `crates/market/tests/market/trading/faults/liars.rs::whatever_error_a_maker_causes_its_row_is_passed_over_and_hidden` |
+| made-up-coin-passes-unspent-check | fixed | [made-up-coin-passes-unspent-check.md](bugs/made-up-coin-passes-unspent-check.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
 | maker-behind-calls-swap-unsound | fixed | [maker-behind-calls-swap-unsound.md](bugs/maker-behind-calls-swap-unsound.md) | `crates/wallet/tests/trading/claims.rs::a_maker_that_lacks_the_block_with_the_takers_tokens_waits_for_it` |
-| maker-invents-coin | fixed | [maker-invents-coin.md](bugs/maker-invents-coin.md) | `crates/market/tests/market/trading/faults.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
+| maker-invents-coin | fixed | [maker-invents-coin.md](bugs/maker-invents-coin.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
 | many-unmined-keys-pay-twice | fixed | [many-unmined-keys-pay-twice.md](bugs/many-unmined-keys-pay-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_takes_no_new_key_while_its_unmined_orders_are_more_than_a_list_holds` |
 | max-peers-exceeded | fixed | [max-peers-exceeded.md](bugs/max-peers-exceeded.md) | `crates/protocol/src/net/admission.rs::a_relay_keeps_to_the_cap_that_its_operator_has_set` |
 | missed-rival-leaves-deposit-open | fixed | [missed-rival-leaves-deposit-open.md](bugs/missed-rival-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit`, `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit` |
-| mixed-rosters-hide-maker | fixed | [mixed-rosters-hide-maker.md](bugs/mixed-rosters-hide-maker.md) | `crates/market/tests/market/trading/faults.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider` |
+| mixed-rosters-hide-maker | fixed | [mixed-rosters-hide-maker.md](bugs/mixed-rosters-hide-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider` |
 | new-provider-is-never-searched | fixed | [new-provider-is-never-searched.md](bugs/new-provider-is-never-searched.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid` |
 | new-provider-spins-on-proven-run | fixed | [new-provider-spins-on-proven-run.md](bugs/new-provider-spins-on-proven-run.md) | `crates/provider/tests/together/runs.rs::a_provider_that_is_not_in_the_roster_catches_up_past_a_proven_run` |
 | new-wallet-skips-blocks-of-catch-up | fixed | [new-wallet-skips-blocks-of-catch-up.md](bugs/new-wallet-skips-blocks-of-catch-up.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures/totals.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once` |
@@ -245,7 +245,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | no-fallback-on-unexpected-change | fixed | [no-fallback-on-unexpected-change.md](bugs/no-fallback-on-unexpected-change.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_the_change_of_a_refused_transaction_that_it_has_bumped` |
 | node-deletes-users-release-files | fixed | [node-deletes-users-release-files.md](bugs/node-deletes-users-release-files.md) | `crates/store/tests/store/false_release.rs::a_start_removes_no_file_that_the_node_did_not_name` |
 | odd-digest-stops-new-node | fixed | [odd-digest-stops-new-node.md](bugs/odd-digest-stops-new-node.md) | `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more` |
-| offer-is-not-listed-if-seller-leaves | fixed | [offer-is-not-listed-if-seller-leaves.md](bugs/offer-is-not-listed-if-seller-leaves.md) | `crates/market/tests/market/trading/faults.rs::providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled` |
+| offer-is-not-listed-if-seller-leaves | fixed | [offer-is-not-listed-if-seller-leaves.md](bugs/offer-is-not-listed-if-seller-leaves.md) | `crates/market/tests/market/trading/faults/listings.rs::providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled` |
 | old-false-ledger-survives-upgrade | fixed | [old-false-ledger-survives-upgrade.md](bugs/old-false-ledger-survives-upgrade.md) | `crates/store/tests/store/false_release.rs::a_ledger_with_no_trail_that_stood_on_another_release_gives_way_to_the_pinned_one` |
 | old-folder-counts-past-a-withdrawal | fixed | [old-folder-counts-past-a-withdrawal.md](bugs/old-folder-counts-past-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::an_old_folder_is_noticed_though_it_changes_and_restarts_before_the_provider_answers` |
 | old-opening-outlives-cancellation | fixed | [old-opening-outlives-cancellation.md](bugs/old-opening-outlives-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined` |
@@ -266,7 +266,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | outputs-name-an-unsearched-block | fixed | [outputs-name-an-unsearched-block.md](bugs/outputs-name-an-unsearched-block.md) | `crates/wallet/tests/trading/figures/totals.rs::the_list_of_outputs_names_no_block_that_the_search_has_yet_to_make_whole` |
 | overruled-majority | fixed | [overruled-majority.md](bugs/overruled-majority.md) | `crates/protocol/tests/rules/votes.rs::providers_that_were_overruled_one_by_one_still_hold_back_a_lead_of_one` |
 | own-cancellation-freezes-refused-swap | fixed | [own-cancellation-freezes-refused-swap.md](bugs/own-cancellation-freezes-refused-swap.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_holds_nothing_back_though_its_cancellation_is_refused_too` |
-| own-fee-error-hides-book | fixed | [own-fee-error-hides-book.md](bugs/own-fee-error-hides-book.md) | `crates/market/tests/market/trading/faults.rs::a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller` |
+| own-fee-error-hides-book | fixed | [own-fee-error-hides-book.md](bugs/own-fee-error-hides-book.md) | `crates/market/tests/market/trading/faults/orders.rs::a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller` |
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/provider/tests/together/keys.rs::a_copy_that_is_shown_no_mempool_takes_only_the_keys_of_its_own_run`, and the payment in `tests/page/journey.js` |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
@@ -296,7 +296,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | quic-answers-too-much | fixed | [quic-answers-too-much.md](bugs/quic-answers-too-much.md) | `lab/fuzz/src/quic.rs::one_byte_more_does_not_buy_an_unproven_caller_a_whole_datagram` |
 | quote-key-not-refused | fixed | [quote-key-not-refused.md](bugs/quote-key-not-refused.md) | `tests/market/guards.rs::a_key_serves_only_the_quote_that_it_was_first_used_for` |
 | quote-reads-open-while-unsynced | fixed | [quote-reads-open-while-unsynced.md](bugs/quote-reads-open-while-unsynced.md) | `crates/wallet/tests/trading/changes.rs::a_quote_reads_paused_while_the_node_is_not_synced` |
-| quote-stays-unlisted-after-an-absence | fixed | [quote-stays-unlisted-after-an-absence.md](bugs/quote-stays-unlisted-after-an-absence.md) | `crates/market/tests/market/trading/faults.rs::a_quote_is_listed_once_the_search_has_caught_up_after_an_absence` |
+| quote-stays-unlisted-after-an-absence | fixed | [quote-stays-unlisted-after-an-absence.md](bugs/quote-stays-unlisted-after-an-absence.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_listed_once_the_search_has_caught_up_after_an_absence` |
 | reconnecting-liar-completes-book | fixed | [reconnecting-liar-completes-book.md](bugs/reconnecting-liar-completes-book.md) | `crates/market/tests/market/best.rs::a_liar_that_connects_again_and_again_counts_once` |
 | refused-cancellation-hides-deposit | fixed | [refused-cancellation-hides-deposit.md](bugs/refused-cancellation-hides-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_stays_pending_while_a_mempool_that_holds_it_refuses_its_cancellation`, `crates/wallet/tests/trading/ancestors.rs::a_deposit_is_missing_once_the_mempool_that_refused_a_cancellation_has_dropped_it`, `crates/node/src/wallet/submit.rs::neither_the_first_nor_the_last_provider_chooses_the_reason` |
 | refused-last-fill-keeps-quote-away | fixed | [refused-last-fill-keeps-quote-away.md](bugs/refused-last-fill-keeps-quote-away.md) | `crates/wallet/tests/trading/making.rs::a_quote_comes_back_when_a_fill_fails_and_no_fork_can_overfill_it` |
@@ -310,11 +310,11 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | repeat-on-full-disk-says-never-sent | fixed | [repeat-on-full-disk-says-never-sent.md](bugs/repeat-on-full-disk-says-never-sent.md) | `crates/provider/tests/together/keys.rs::a_repeated_order_gets_its_item_on_a_full_disk` |
 | replaying-provider-freezes-totals | fixed | [replaying-provider-freezes-totals.md](bugs/replaying-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
-| restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |
+| restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults/listings.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |
 | restore-reads-remainder-as-zero | fixed | [restore-reads-remainder-as-zero.md](bugs/restore-reads-remainder-as-zero.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_remainder_on_a_change_key_is_not_restored_as_zero` |
 | restored-bumped-merge-reads-conflicted | fixed | [restored-bumped-merge-reads-conflicted.md](bugs/restored-bumped-merge-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_merge_or_a_cancellation_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
 | restored-bumped-payment-reads-conflicted | fixed | [restored-bumped-payment-reads-conflicted.md](bugs/restored-bumped-payment-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::an_order_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
-| restored-copy-misses-own-rows | fixed | [restored-copy-misses-own-rows.md](bugs/restored-copy-misses-own-rows.md) | `crates/market/tests/market/trading/faults.rs::a_restored_wallet_knows_its_bid_on_any_of_its_coins` |
+| restored-copy-misses-own-rows | fixed | [restored-copy-misses-own-rows.md](bugs/restored-copy-misses-own-rows.md) | `crates/market/tests/market/trading/faults/listings.rs::a_restored_wallet_knows_its_bid_on_any_of_its_coins` |
 | restored-issuer-suspects-a-gap | fixed | [restored-issuer-suspects-a-gap.md](bugs/restored-issuer-suspects-a-gap.md) | `crates/wallet/tests/trading/repeats.rs::only_the_genesis_may_lack_the_parents_of_its_change` |
 | restored-offer-stays-cancelling | fixed | [restored-offer-stays-cancelling.md](bugs/restored-offer-stays-cancelling.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_restored_wallet_makes_again_the_cancellation_that_a_fork_has_dropped` |
 | restored-reattach-reads-as-offer | fixed | [restored-reattach-reads-as-offer.md](bugs/restored-reattach-reads-as-offer.md) | `crates/wallet/tests/trading/guesses.rs::a_reattached_lot_is_not_restored_as_an_open_offer` |
@@ -334,7 +334,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | second-restore-ends-makers-quote | fixed | [second-restore-ends-makers-quote.md](bugs/second-restore-ends-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_second_restore_in_one_run_leaves_the_makers_quote_alone` |
 | sheets-lose-a-withdrawal | fixed | [sheets-lose-a-withdrawal.md](bugs/sheets-lose-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_wallets_withdrawal_outlasts_a_folder_that_is_put_back`, `crates/market/tests/market/trading/restarts.rs::a_slow_providers_answer_still_ends_the_quotes_of_an_old_folder`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_the_output_that_its_quote_was_listed_on`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_a_new_quote_from_a_still_older_folder`, `crates/market/tests/market/trading/restarts.rs::an_old_folders_quotes_end_even_if_the_first_save_of_that_fails`, `tests/market/providers.rs::a_provider_that_has_restarted_still_knows_of_a_withdrawal` |
 | shorter-heavier-deep-fork | fixed | [shorter-heavier-deep-fork.md](bugs/shorter-heavier-deep-fork.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
-| sleeping-makers-fail-purchase | fixed | [sleeping-makers-fail-purchase.md](bugs/sleeping-makers-fail-purchase.md) | `crates/market/tests/market/trading/faults.rs::an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left` |
+| sleeping-makers-fail-purchase | fixed | [sleeping-makers-fail-purchase.md](bugs/sleeping-makers-fail-purchase.md) | `crates/market/tests/market/trading/faults/silence.rs::an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left` |
 | slow-full-node-stalls-provider | fixed | [slow-full-node-stalls-provider.md](bugs/slow-full-node-stalls-provider.md) | `crates/protocol/tests/rules/signing.rs::a_provider_waits_for_its_full_nodes_headers_longer_than_for_a_strangers` |
 | slow-full-node-unsyncs-nodes | fixed | [slow-full-node-unsyncs-nodes.md](bugs/slow-full-node-unsyncs-nodes.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced`, `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
 | slow-search-announces-kept-deposit-reorged | fixed | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept` |
@@ -350,7 +350,7 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | stranded-coin-cannot-be-spent | fixed | [stranded-coin-cannot-be-spent.md](bugs/stranded-coin-cannot-be-spent.md) | `crates/wallet/tests/trading/outputs.rs::base_coin_that_was_sent_to_a_token_key_is_freed_by_a_merge` |
 | strangers-make-backup-impossible | fixed | [strangers-make-backup-impossible.md](bugs/strangers-make-backup-impossible.md) | `tests/market/limits.rs::a_restore_takes_the_backup_of_a_swollen_wallet`, `src/trade/secret.rs::a_backup_of_any_size_is_read` |
 | swap-with-removed-version-is-never-sent | fixed | [swap-with-removed-version-is-never-sent.md](bugs/swap-with-removed-version-is-never-sent.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_ends_although_a_fork_has_removed_its_unsigned_version` |
-| taker-behind-calls-swap-void | fixed | [taker-behind-calls-swap-void.md](bugs/taker-behind-calls-swap-void.md) | `crates/market/tests/market/trading/faults.rs::a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it` |
+| taker-behind-calls-swap-void | fixed | [taker-behind-calls-swap-void.md](bugs/taker-behind-calls-swap-void.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it` |
 | taker-crashes-maker | fixed | [taker-crashes-maker.md](bugs/taker-crashes-maker.md) | `crates/wallet/tests/trading/claims.rs::a_maker_refuses_a_coin_whose_claimed_value_no_full_node_would_take` |
 | taker-sets-makers-cancellation-fee | fixed | [taker-sets-makers-cancellation-fee.md](bugs/taker-sets-makers-cancellation-fee.md) | `crates/wallet/tests/trading/claims.rs::a_maker_cancels_unasked_only_at_its_own_rate_and_out_of_its_fee_budget` |
 | taker-signs-on-a-parent-that-providers-lack | fixed | [taker-signs-on-a-parent-that-providers-lack.md](bugs/taker-signs-on-a-parent-that-providers-lack.md) | `crates/market/tests/market/trading.rs::a_taker_signs_no_swap_whose_own_parent_providers_lack` |

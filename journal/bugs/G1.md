@@ -1,7 +1,7 @@
 # G1: a swap that could still confirm was reported as "No swap went through"
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back`
+- **Test:** `crates/market/tests/market/trading/faults/silence.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back`
 - **Found by:** a model that tested the page
 
 An order's totals left out a fill that was `signed` or `cancelling`, although the maker may have sent that swap. The API said 0 tokens, the command

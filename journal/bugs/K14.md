@@ -1,7 +1,7 @@
 # K14: a taker can pay for a cancellation although its maker is at work
 
 - **State:** open
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended`
+- **Test:** `crates/market/tests/market/trading/faults/races.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended`
 - **Found by:** a model that read the project's journal and docs
 
 Six cases are fixed:

@@ -1,7 +1,7 @@
 # N25: one lying provider defeats the check of the other side's coins
 
 - **State:** no fix possible
-- **Test:** `crates/market/tests/market/trading/faults.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider`
+- **Test:** `crates/market/tests/market/trading/faults/liars.rs::one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist`, `crates/market/tests/market/trading/faults/liars.rs::a_maker_with_real_coins_costs_a_taker_as_much_as_one_with_a_lying_provider`
 - **Found by:** a model that read the project's journal and docs
 
 A lite node can't verify that a coin is unspent. One honest yes among thirteen false denials is the same bytes as one false yes among thirteen honest

@@ -1,7 +1,7 @@
 # N31: a maker whose only peers are behind routers can't be reached
 
 - **State:** fixed
-- **Test:** `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes`
+- **Test:** `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults/hosts.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes`
 - **Found by:** a model that read the project's journal and docs
 
 A maker lodges only with dialable relays and providers that it is a member of. A node with enough punched relays gave its dialable ones back, and did not count as

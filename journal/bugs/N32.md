@@ -1,7 +1,7 @@
 # N32: a maker with one output turns away some of a crowd of slow takers
 
 - **State:** open
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_maker_with_one_output_serves_every_slow_taker`
+- **Test:** `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker`
 - **Found by:** a model that read the project's journal and docs
 
 Each swap from one output spends the change of the last, whose txid is not known until that taker has built it. So takers are served in turn, and one

@@ -1,7 +1,7 @@
 # block-hides-best-quote: an order just after a block misses the best live quote
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent`
+- **Test:** `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent`
 - **Found by:** a model that tested the market
 
 A bot ordered at each block. In 9 of 20 orders it paid a dearer maker 50% more, and with no second maker it got `no_match`. The cheap quote was open all along.

@@ -1,7 +1,7 @@
 # busy-makers-swaps-cancelled-after-reorg: after a fork, wallets cancelled a busy maker's swaps that only waited their turn
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled`
+- **Test:** `crates/market/tests/market/trading/faults/blocks.rs::a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled`
 - **Found by:** a model that tested the market
 
 A fork of 6 blocks put back a chain of 126 swaps, of which full nodes take 25 in a block. The rest read refused for over 2 blocks and were cancelled,

@@ -1,7 +1,7 @@
 # buy-costs-more-than-its-preview: a purchase paid nine times what its preview showed
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::an_order_that_is_held_to_its_preview_never_does_worse`, `crates/market/tests/market/trading/faults.rs::an_order_trades_no_more_than_its_preview_showed`
+- **Test:** `crates/market/tests/market/trading/faults/orders.rs::an_order_that_is_held_to_its_preview_never_does_worse`, `crates/market/tests/market/trading/faults/orders.rs::an_order_trades_no_more_than_its_preview_showed`
 - **Found by:** a model that tested the wallet
 
 The order was held only to a limit, which must allow the preview's worst swap and so allowed that rate for the whole amount.

@@ -1,7 +1,7 @@
 # demo-sale-finds-no-bid: a sale in the demo now and then finds no bid to take
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview`
+- **Test:** `crates/market/tests/market/trading/faults/orders.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview`
 - **Found by:** a model that fixed the page
 
 7 of 192 sales got `no_match` at a new preview, and nothing was signed. With four sellers that preview, pause and order, 6 of 122 did, each straight after

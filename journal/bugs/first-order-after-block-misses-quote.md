@@ -1,7 +1,7 @@
 # first-order-after-block-misses-quote: a node that was not following the book misses a quote just after a block
 
 - **State:** open
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent`
+- **Test:** `crates/market/tests/market/trading/faults/blocks.rs::a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent`
 - **Found by:** a model that tested the fix of [block-hides-best-quote](block-hides-best-quote.md)
 
 A taker that had just started ordered as soon as it showed the block with the cheap maker's last swap. In 8 of 24 orders it paid a dearer maker 50% more, within its limit and with no warning. After a pause of 2 s it never did.

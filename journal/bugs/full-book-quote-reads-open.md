@@ -1,7 +1,7 @@
 # full-book-quote-reads-open: a listing that a full book has no room for reads open
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults.rs::an_offer_that_the_book_has_no_room_for_reads_paused`
+- **Test:** `crates/market/tests/market/trading/faults/listings.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::an_offer_that_the_book_has_no_room_for_reads_paused`
 - **Found by:** a model that tested the market
 
 Nothing told the wallet that its listing had been turned away. A node that carries the book sees that for itself, but a leaf holds only its own listings.

@@ -1,7 +1,7 @@
 # lying-maker-blocks-every-order: a maker with one token made every market purchase fail
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::whatever_error_a_maker_causes_its_row_is_passed_over_and_hidden`
+- **Test:** `crates/market/tests/market/trading/faults/liars.rs::whatever_error_a_maker_causes_its_row_is_passed_over_and_hidden`
 - **Found by:** a model that reviewed the design
 
 All errors but three were taken for the wallet's own, and ended the order without hiding the row. A share at price 0 caused a fourth.

@@ -1,7 +1,7 @@
 # made-up-coin-passes-unspent-check: no answer from the providers counted as "unspent"
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::nobody_signs_for_coins_that_no_provider_vouches_for`
+- **Test:** `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for`
 - **Found by:** a model that reviewed the design
 
 A full node fails `gettxout` for an index of 2^31 or more, so honest providers gave no answer, and the check took no denial for a yes.

@@ -1,7 +1,7 @@
 # mixed-rosters-hide-maker: a taker with another roster called the wrong provider for a maker
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider`
+- **Test:** `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider`
 - **Found by:** a model that tested the market
 
 A sheet named a provider that passes calls on to its maker by that provider's place in the roster. While nodes had different rosters, a taker called another

@@ -1,7 +1,7 @@
 # offer-is-not-listed-if-seller-leaves: an offer was never listed if its seller left before the next block
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled`
+- **Test:** `crates/market/tests/market/trading/faults/listings.rs::providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled`
 - **Found by:** a model that tested the wallet
 
 The book takes only listings that stand on a ledger entry, so only the seller could list the offer, and only after the block.

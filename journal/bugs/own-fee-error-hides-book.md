@@ -1,7 +1,7 @@
 # own-fee-error-hides-book: a buyer's own fee error was blamed on every seller
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller`
+- **Test:** `crates/market/tests/market/trading/faults/orders.rs::a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller`
 - **Found by:** a model that tested the market
 
 A buyer with a large, cheap, unconfirmed parent named a high fee rate. The preview passed, and the order failed with `no_match`, since full nodes don't relay

@@ -1,7 +1,7 @@
 # sleeping-makers-fail-purchase: an order that ran out of time says that nothing in the book can be traded
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left`
+- **Test:** `crates/market/tests/market/trading/faults/silence.rs::an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left`
 - **Found by:** a model that tested the market
 
 The four best asks were live quotes whose makers had just gone to sleep. Each cost the order 6 s, and after 15 s it ended with `no_match`, although a standing offer was within its limit.

@@ -1,7 +1,7 @@
 # taker-behind-calls-swap-void: a taker that was a block behind refused an honest swap
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/faults.rs::a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it`
+- **Test:** `crates/market/tests/market/trading/faults/blocks.rs::a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it`
 - **Found by:** a model that tested the market
 
 An honest swap was refused with "it would move no tokens", and its maker was hidden for two blocks. The maker's tokens had been mined in a block that the

@@ -1,0 +1,100 @@
+//! Trading while blocks come and go.
+
+use kestrel_market::limits::REFILL_BLOCKS;
+use kestrel_wallet::Ledger;
+
+use super::*;
+
+#[test]
+fn a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled() {
+    let mut floor = Floor::new();
+    floor.order(purchase(100, 10_000)).unwrap();
+    floor.mine();
+    floor.world.reorganise(1, Vec::new());
+    let mut waited = 0;
+    while floor.nodes[TAKER].trader.items()[0].state != State::Cancelling {
+        assert!(waited <= REFILL_BLOCKS + STALLED_BLOCKS);
+        let taker = &mut floor.nodes[TAKER];
+        taker.trader.sync(&mut floor.world);
+        let swap = taker.trader.items()[0].txid.unwrap();
+        taker.trader.wallet.submitted(swap, Some("too-long-mempool-chain"));
+        floor.turn(TAKER);
+        floor.run(STALLED_TIME);
+        floor.world.mine_only(Vec::new());
+        waited += 1;
+    }
+    assert!(waited > REFILL_BLOCKS, "it was cancelled after {waited} blocks");
+}
+
+#[test]
+fn a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it() {
+    let mut floor = Floor::new();
+    floor.nodes[TAKER].stays_at = Some(floor.world.shown().block().height);
+    let pocket = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
+    floor.world.pay(&pocket, 546, 500);
+    floor.world.mine(1);
+    floor.nodes[MAKER].trader.sync(&mut floor.world);
+    floor.is_gossiping = false;
+    assert_eq!(floor.buy(seconds(1.0)), None);
+    floor.nodes[TAKER].stays_at = None;
+    floor.nodes[TAKER].trader.sync(&mut floor.world);
+    floor.turn(TAKER);
+    floor.run(seconds(1.0));
+    assert_eq!(state_of(&floor.results.pop().unwrap().unwrap()), State::Pending);
+}
+
+#[test]
+fn a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends() {
+    let mut floor = Floor::new();
+    let (world, seller) = (&mut floor.world, &mut floor.nodes[TAKER].trader);
+    let (id, offer) = seller.list(world, 100, 9_000);
+    seller.place(world, kestrel_wallet::Action::Cancel(id));
+    world.mine(1);
+    *seller = seller.restored(world, 0);
+    world.reorganise(1, Vec::new());
+    world.base.forget_pending();
+    seller.sync(world);
+    seller.wallet.rescan(0);
+    floor.turn(TAKER);
+    for is_searched in [false, true] {
+        floor.run(seconds(2.0));
+        assert_eq!(floor.world.base.utxo(&offer.outpoint, true).is_none(), is_searched);
+        floor.nodes[TAKER].trader.sync(&mut floor.world);
+    }
+}
+
+#[test]
+fn an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent() {
+    // The last maker has gone, and is waited for only just after the block.
+    for (delay, pause, wait, price) in
+        [(0.3, 0.0, 2.5, 10_000), (60.0, 0.0, 3.0, 11_000), (60.0, 3.0, 0.0, 11_000)]
+    {
+        let mut floor = Floor::with(
+            2,
+            Posting { fee_budget: Some(Units(0)), ..Posting::new(ASK, Tokens(10), 600) },
+        );
+        floor.nodes[TAKER + 1].trader.list(&mut floor.world, 100, 11_000);
+        floor.mine();
+        floor.order(purchase(100, 10_000)).unwrap();
+        floor.nodes[MAKER].delay = seconds(delay);
+        floor.mine();
+        floor.run(seconds(pause));
+        assert_eq!(floor.asks(), 1);
+        floor.nodes[TAKER].trading.order(Side::Buy, purchase(100, 11_000), None);
+        floor.run(seconds(wait));
+        assert_eq!(floor.results.pop().unwrap().unwrap().price, Units(price));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug first-order-after-block-misses-quote")]
+fn a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent() {
+    let mut floor = Floor::new();
+    floor.order(purchase(100, 10_000)).unwrap();
+    floor.nodes[MAKER].delay = seconds(0.3);
+    floor.mine();
+    floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), true);
+    give(&mut floor.nodes[TAKER].gossip, Vec::new(), &floor.world.shown(), floor.now);
+    let missed = matches!(floor.order(purchase(100, 10_000)), Err(OrderError::NoMatch(None)));
+    assert!(!missed, "open bug first-order-after-block-misses-quote");
+}

@@ -1,0 +1,170 @@
+//! What the book lists, and what a maker is told if its listing is left out.
+
+use bitcoin::consensus::serialize;
+use kestrel_market::{Sheet, Stall};
+use kestrel_wallet::Ledger;
+
+use super::*;
+use crate::swarm::Swarm;
+use crate::trader::{offer_of, sell};
+
+#[test]
+fn the_books_cursor_changes_exactly_when_the_rows_do() {
+    let mut floor = Floor::new();
+    let cursor = |floor: &Floor, after| {
+        let (gossip, now) = (&floor.nodes[TAKER].gossip, floor.now + seconds(after));
+        kestrel_market::api::Book::read(gossip, &floor.world.shown(), 0..50, now).cursor
+    };
+    let first = cursor(&floor, 0.0);
+    assert_eq!(cursor(&floor, 599.0), first);
+    assert_ne!(cursor(&floor, 600.0), first);
+    floor.reprice(101);
+    floor.run(Duration::ZERO);
+    assert_ne!(cursor(&floor, 0.0), first);
+}
+
+#[test]
+fn providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled() {
+    for is_cancelled in [false, true] {
+        let mut floor = Floor::new();
+        let sent = floor.world.sent.len();
+        let item = floor.nodes[MAKER].trader.place(&mut floor.world, sell(100, 9_000));
+        floor.turn(MAKER);
+        // The offer gets there before its opening does.
+        floor.run(seconds(0.1));
+        let opening = floor.world.sent[sent].clone();
+        floor.provider.note_accepted(&serialize(&opening));
+        floor.run(seconds(1.0));
+        if is_cancelled {
+            let cancellation =
+                floor.nodes[MAKER].trader.copied(&floor.world).cancellation(&floor.world, item.id);
+            floor.provider.note_accepted(&serialize(&cancellation));
+        }
+        floor.provider.advance(&floor.world.shown(), floor.now);
+        assert_eq!(floor.provider.book().listings(), 0);
+        floor.world.mine(1);
+        floor.provider.advance(&floor.world.shown(), floor.now);
+        assert_eq!(floor.provider.book().listings(), usize::from(!is_cancelled));
+    }
+}
+
+#[test]
+fn a_quote_is_listed_once_the_search_has_caught_up_after_an_absence() {
+    let mut floor = Floor::new();
+    floor.world.mine(200);
+    floor.nodes[TAKER].trader.sync(&mut floor.world);
+    floor.turn(TAKER);
+    floor.nodes[MAKER].trader.observe(&floor.world, &floor.world.shown());
+    floor.nodes[MAKER].trader.wallet.follow(&floor.world.shown());
+    floor.turn(MAKER);
+    floor.run(seconds(5.0));
+    assert_eq!(floor.asks(), 0);
+    floor.nodes[MAKER].trader.sync(&mut floor.world);
+    floor.run(seconds(2.0));
+    assert_eq!(floor.asks(), 1);
+}
+
+#[test]
+fn a_quote_that_the_book_has_no_room_for_reads_paused() {
+    let mut floor = Floor::new();
+    let paused = |floor: &Floor| floor.nodes[MAKER].trader.items()[0].paused.clone();
+    assert_eq!(paused(&floor), None);
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), true);
+    floor.turn(MAKER);
+    assert!(paused(&floor).unwrap().contains("the book is full"));
+}
+
+#[test]
+fn an_offer_that_the_book_has_no_room_for_reads_paused() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), true);
+    floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
+    floor.mine();
+    let offer = floor.nodes[MAKER].trader.items().remove(0);
+    assert!(offer.paused.unwrap().contains("the book is full"));
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), true);
+    floor.mine();
+    assert_eq!(floor.nodes[MAKER].trader.items()[0].paused, None);
+}
+
+#[test]
+fn a_listing_that_only_others_books_have_no_room_for_reads_paused() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), false);
+    floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
+    floor.mine();
+    floor.reprice(101);
+    floor.run(Duration::ZERO);
+    // One carrier of three is a liar's word.
+    for (full, is_paused) in [(1, false), (2, true), (0, false)] {
+        let mut swarm = Swarm::new(3, 1, 0);
+        for (index, node) in swarm.nodes[..3].iter_mut().enumerate() {
+            let slots = if index < full { 0 } else { 100 };
+            node.gossip = Gossip::new(Book::new(floor.world.network, slots), true);
+        }
+        std::mem::swap(&mut swarm.nodes[3].gossip, &mut floor.nodes[MAKER].gossip);
+        (0..3).for_each(|carrier| swarm.connect(3, carrier));
+        swarm.run(&floor.world.shown(), 1.0);
+        std::mem::swap(&mut swarm.nodes[3].gossip, &mut floor.nodes[MAKER].gossip);
+        floor.turn(MAKER);
+        let items =
+            floor.nodes[MAKER].trader.items().into_iter().filter(|it| it.kind == Kind::Sell);
+        let paused = items.map(|it| it.paused.is_some_and(|why| why.contains("book is full")));
+        assert_eq!(Vec::from_iter(paused), [is_paused; 2]);
+    }
+}
+
+#[test]
+fn after_a_restart_a_maker_replaces_or_empties_its_old_listing() {
+    for withdraws in [false, true] {
+        let mut floor = Floor::new();
+        let pocket = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
+        floor.world.pay(&pocket, 546, 5_000);
+        floor.mine();
+        let maker = &mut floor.nodes[MAKER];
+        maker.trader.restart(&floor.world);
+        maker.trader.sync(&mut floor.world);
+        withdraws.then(|| maker.trader.wallet.withdraw_all());
+        (maker.trading, maker.gossip) =
+            (Trading::new([99; 32]), Gossip::new(Book::new(floor.world.network, 100), true));
+        floor.now += seconds(1.0);
+        floor.turn(MAKER);
+        floor.run(seconds(1.0));
+        assert_eq!(floor.asks(), usize::from(!withdraws));
+    }
+}
+
+#[test]
+fn providers_list_no_offer_whose_opening_was_replaced_even_if_that_is_mined_after_all() {
+    let mut floor = Floor::new();
+    let item = floor.nodes[MAKER].trader.place(&mut floor.world, sell(100, 9_000));
+    let opening = floor.world.sent.last().unwrap().clone();
+    floor.provider.note_accepted(&serialize(&opening));
+    assert!(floor.provider.expect(offer_of(&item), &floor.world.shown(), floor.now));
+    floor.nodes[MAKER].trader.place(&mut floor.world, Action::Bump(item.id));
+    floor.provider.note_accepted(&serialize(floor.world.sent.last().unwrap()));
+    floor.world.mine_only(vec![opening]);
+    floor.provider.advance(&floor.world.shown(), floor.now);
+    assert_eq!(floor.provider.book().listings(), 0);
+}
+
+#[test]
+fn a_restored_wallet_knows_its_bid_on_any_of_its_coins() {
+    let mut floor = Floor::new();
+    let world = &mut floor.world;
+    let mut bidder = Trader::new(world, 7);
+    world.pay(&bidder.wallet.receive(false).coin_script, 1_000_000, 0);
+    world.mine(1);
+    bidder.sync(world);
+    let bid = Posting::new(Terms { side: Side::Buy, ..ASK }, Tokens(100), 600);
+    bidder.wallet.quote(&world.shown(), 0, &bid).unwrap();
+    let stall = Stall { quotes: bidder.wallet.open_quotes(0), ..Stall::default() };
+    let (stake, shown) = (bidder.wallet.stake(None).unwrap(), world.shown());
+    let sheet = Sheet::sign(&bidder.wallet, stake, stall, shown.block().height, 1).unwrap();
+    let gossip = &mut floor.nodes[TAKER].gossip;
+    give(gossip, vec![Listing::Sheet(sheet.into())], &shown, floor.now);
+    let mut copy = bidder.restored_unsynced(world, 0);
+    kestrel_market::find_own(&mut copy.wallet, &shown, gossip.book_mut());
+    let own = |side| Vec::from_iter(gossip.book().rows(side, floor.now).iter().map(|it| it.is_own));
+    assert_eq!((own(Side::Buy), own(Side::Sell)), (vec![true], vec![false]));
+}
