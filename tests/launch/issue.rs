@@ -67,6 +67,16 @@ fn a_token_launches_on_the_simulated_chain() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn an_issue_that_is_killed_while_it_saves_the_words_leaves_no_file() {
+    let (base, folder) = (Base::simulated(), tempfile::tempdir().unwrap());
+    let line = format!("token issue --chain simulated --supply 1000 {}", base.login());
+    let issue = crate::programs::command(folder.path(), &line);
+    let left = crate::programs::left_by_a_kill(&issue, &folder.path().join("launch"));
+    assert!(left.is_empty(), "{left:?}");
+}
+
+#[test]
 fn other_chains_are_refused_by_name() {
     let folder = tempfile::tempdir().unwrap();
     let (real, simulated) = (Base::litecoind(), Base::simulated());

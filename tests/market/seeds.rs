@@ -40,6 +40,18 @@ fn the_owner_is_reminded_of_the_words_until_they_have_been_handed_over() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_killed_backup_leaves_no_file() {
+    let floor = Floor::new();
+    let trader = floor.newcomer("trader");
+    trader.run::<Created>("wallet create --no-passphrase");
+    let folder = trader.folder().join("backups");
+    std::fs::create_dir(&folder).unwrap();
+    let left = programs::left_by_a_kill(&trader.command("wallet backup backups/file"), &folder);
+    assert!(left.is_empty(), "{left:?}");
+}
+
+#[test]
 fn an_unlocked_wallet_says_until_when() {
     let floor = Floor::new();
     let trader = floor.newcomer("trader");

@@ -121,6 +121,20 @@ pub fn command(folder: &Path, line: &str) -> Command {
     command
 }
 
+/// Runs `command` until it writes to a file, at which the system kills it. Gives the files that it
+/// has left in `folder`.
+#[cfg(target_os = "linux")]
+pub fn left_by_a_kill(command: &Command, folder: &Path) -> Vec<OsString> {
+    let mut limited = Command::new("sh");
+    let script = r#"ulimit -c 0 && ulimit -f 0 && exec env --default-signal=XFSZ "$@""#;
+    limited.args(["-c", script, "sh"]);
+    limited.arg(command.get_program()).args(command.get_args());
+    let output = forget_settings(&mut limited).current_dir(command.get_current_dir().unwrap());
+    let output = output.output().unwrap();
+    assert_eq!(output.status.code(), None, "{output:?}");
+    std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name()).collect()
+}
+
 /// What a command printed, or all that it said if it failed.
 pub fn text(Output { status, stdout, stderr }: Output) -> Result<String, String> {
     let text = |bytes| String::from_utf8(bytes).unwrap();

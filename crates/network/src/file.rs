@@ -94,30 +94,24 @@ fn located(error: &toml::de::Error, text: &str, path: &Path, kind: &'static str)
 
 /// Writes a file that only its owner can read. Its name appears once all its bytes are on disk.
 pub fn write_private(path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
-    write_through(&tempfile::Builder::new(), path, text, replace)
+    write_through(0o600, path, text, replace)
 }
 
 /// The same for a file that anyone may read.
 pub fn write_public(path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
-    let draft = &mut tempfile::Builder::new();
-    #[cfg(unix)]
-    draft.permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644));
-    write_through(draft, path, text, replace)
+    write_through(0o644, path, text, replace)
 }
 
-fn write_through(
-    draft: &tempfile::Builder,
-    path: &Path,
-    text: &str,
-    replace: bool,
-) -> Result<(), FileError> {
+fn write_through(mode: u32, path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
     let folder =
         path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let fill = |mut draft: &File| draft.write_all(text.as_bytes()).and_then(|()| draft.sync_all());
     let write = || {
-        let mut draft = draft.tempfile_in(folder)?;
-        draft.write_all(text.as_bytes())?;
-        draft.as_file().sync_all()?;
-        if replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;
+        if replace || !create_from_unnamed_draft(mode, folder, path, fill)? {
+            let draft = named_draft(mode, folder)?;
+            fill(draft.as_file())?;
+            if replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;
+        }
         // Windows can't open a folder, and needs no such step.
         if cfg!(unix) { File::open(folder)?.sync_all() } else { Ok(()) }
     };
@@ -125,4 +119,47 @@ fn write_through(
         io::ErrorKind::AlreadyExists => FileError::Exists { path: path.to_owned() },
         _ => FileError::Write { path: path.to_owned(), cause },
     })
+}
+
+/// A draft with no name ends with its process, so a kill leaves no second copy of a secret. False if
+/// the file system has no such drafts, or can't give one a name.
+#[cfg(target_os = "linux")]
+fn create_from_unnamed_draft(
+    mode: u32,
+    folder: &Path,
+    path: &Path,
+    fill: impl Fn(&File) -> io::Result<()>,
+) -> io::Result<bool> {
+    use rustix::fs::{AtFlags, CWD, OFlags, linkat, open};
+    use std::os::fd::AsRawFd;
+
+    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+    let Ok(draft) = open(folder, flags, mode.into()).map(File::from) else { return Ok(false) };
+    fill(&draft)?;
+    let source = format!("/proc/self/fd/{}", draft.as_raw_fd());
+    match linkat(CWD, source, CWD, path, AtFlags::SYMLINK_FOLLOW) {
+        // The count of its links is a part of the file, which a sync of the folder need not cover.
+        Ok(()) => draft.sync_all().map(|()| true),
+        Err(error @ rustix::io::Errno::EXIST) => Err(error.into()),
+        Err(_) => Ok(false),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn create_from_unnamed_draft(
+    _: u32,
+    _: &Path,
+    _: &Path,
+    _: impl Fn(&File) -> io::Result<()>,
+) -> io::Result<bool> {
+    Ok(false)
+}
+
+/// A kill leaves this behind, so its name is one that a listing of the folder shows.
+#[cfg_attr(not(unix), expect(unused_variables, reason = "only Unix has modes"))]
+fn named_draft(mode: u32, folder: &Path) -> io::Result<tempfile::NamedTempFile> {
+    let draft = &mut tempfile::Builder::new();
+    #[cfg(unix)]
+    draft.permissions(std::os::unix::fs::PermissionsExt::from_mode(mode));
+    draft.prefix("kestrel-draft-").tempfile_in(folder)
 }
