@@ -46,7 +46,9 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | audit-misses-restart-in-place | not a bug | [audit-misses-restart-in-place.md](bugs/audit-misses-restart-in-place.md) | `audit/tests/test_rules.py::test_a_repeated_take_and_a_restart_in_place_break_nothing` |
 | audit-takes-repeat-for-new-swap | not a bug | [audit-takes-repeat-for-new-swap.md](bugs/audit-takes-repeat-for-new-swap.md) | `audit/tests/test_rules.py::test_a_repeated_take_and_a_restart_in_place_break_nothing` |
 | evicted-payment-reads-pending | not a bug | [evicted-payment-reads-pending.md](bugs/evicted-payment-reads-pending.md) | none |
+| late-archive-lacks-older-blocks | not a bug | [late-archive-lacks-older-blocks.md](bugs/late-archive-lacks-older-blocks.md) | none |
 | left-fork-snapshots | not a bug | [left-fork-snapshots.md](bugs/left-fork-snapshots.md) | `lab/scenario/tests/checker/promises.rs::a_snapshot_on_the_winning_fork_shows_that_a_node_has_left_the_other` |
+| max-peers-omits-providers | not a bug | [max-peers-omits-providers.md](bugs/max-peers-omits-providers.md) | none |
 | quote-reads-cancelled-after-fork | not a bug | [quote-reads-cancelled-after-fork.md](bugs/quote-reads-cancelled-after-fork.md) | `crates/wallet/tests/trading/quotes.rs::a_fork_ends_no_quote_unless_it_brings_back_a_fill_that_uses_up_the_rest` |
 | refused-cancellation-unbalances-pending | not a bug | [refused-cancellation-unbalances-pending.md](bugs/refused-cancellation-unbalances-pending.md) | `crates/wallet/tests/trading/random_payments.rs::pending_fits_the_items_if_a_payment_of_a_removed_deposit_cannot_be_cancelled` |
 | refused-genesis-keeps-its-deposit | not a bug | [refused-genesis-keeps-its-deposit.md](bugs/refused-genesis-keeps-its-deposit.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |

@@ -6,8 +6,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - In recorded loads, some dead deposits read `reorged` for 18 to 22 blocks before they read `conflicted`.
 - If a synced node hears no current provider for 30 s, a keyed repeat of `sell` or `take` is only tried, and could get a refusal in place of its item. A node that hears none was always unsynced first.
 - A provider shows its full node only 6 blocks of a heavier branch. One whose full node has no peers therefore dissents from a deeper valid fork.
-- A lite node that is given `--archive` after its tables have absorbed a release does not get the older blocks.
-- A provider's `--max-peers` does not count the places of the other providers.
 - For about 6 ms after a start, a preview used the fallback fee rate. A slow line may widen that.
 - In `conflict` the page can withdraw all quotes, but not a single one.
 - The page's test "holds an order to the fee of its preview" failed in one of four full runs, on a loaded machine. The new preview never came, and what the dialog said instead is lost. A new block may have made the node refuse the order. A failure now prints the dialog.

@@ -74,13 +74,13 @@ settings! {
         /// Cap on upload, in Mbit/s [default: what the node measures; 95 for a provider]
         #[arg(long, env = "KESTREL_UPLOAD_MBIT", value_name = "N")]
         upload_mbit: f64,
-        /// Cap on admitted inbound peers [default: what the upload cap can feed; 16 for a provider]
+        /// Cap on admitted inbound peers, other than providers [default: what the upload cap can feed; 16 for a provider]
         #[arg(long, env = "KESTREL_MAX_PEERS", value_name = "N")]
         max_peers: usize,
         /// Disk space for recent blocks, in MB [default: 2000; 10000 for a provider]
         #[arg(long, env = "KESTREL_HISTORY_MB", value_name = "N")]
         history_mb: u64,
-        /// Keep every block from the genesis on, and serve it
+        /// Keep every block from the genesis on, and serve it. A lite node needs this from its first start
         #[arg(long, env = "KESTREL_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
         archive: bool,
