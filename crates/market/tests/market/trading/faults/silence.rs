@@ -77,6 +77,15 @@ fn an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left() {
 }
 
 #[test]
+#[should_panic(expected = "open bug sleeping-makers-use-up-first-order")]
+fn a_first_order_gets_past_three_sleeping_makers() {
+    let outcome = Floor::with_sleepers(&[10_500]).order(purchase(100, 11_000));
+    let has_given_up = matches!(outcome, Err(OrderError::GaveUp(_)));
+    assert!(!has_given_up, "open bug sleeping-makers-use-up-first-order");
+    assert_eq!(outcome.unwrap().price, Units(10_500));
+}
+
+#[test]
 fn an_order_that_gives_up_after_a_fill_says_that_it_left_rows_untried() {
     let mut floor = Floor::with_sleepers(&[5_000, 10_500]);
     let traded = floor.order(purchase(200, 22_000)).unwrap();
