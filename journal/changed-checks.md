@@ -173,7 +173,7 @@ Another model that wrote none of these changes read them in the same way, in one
 
 | Check | Verdict |
 |---|---|
-| The planted fault `trading-unsaved-quote` names the modelled family, where it named a real run | Wrongly loosened, though mildly. The patch was rightly mended, but the real run then missed it and was dropped. No planted fault now shows that a real run catches a lost quote. One that kills makers just after they quote is still to be added |
+| The planted fault `trading-unsaved-quote` names the modelled family, where it named a real run | Wrongly loosened, though mildly. The patch was rightly mended, but the real run then missed it and was dropped. It has since been mended: the patch also names `quote-crashes`, a real run that kills makers just after they quote. That caught it with each of three seeds |
 | `expect_own_whole_table` waits for the node every 50 blocks | As strict, since it is a set-up and the assertions stay. But it also checked the balances of a node on a forged release, and such a check has failed by chance before. It now waits only for the tip. Why the provider fell silent is still inferred |
 | `a_pause_of_the_takers_node_…` waits 2.5 s for 1.5 s; `nobody_signs_for_coins_…` silences the providers after the share | Looser, as the cost of the maker's question before a share. The assertions are the same, and K14's test has a maker whose providers are silent from the start |
 | The odd provider is deaf to digests; it and the tied honest providers are awaited at the tip, and not until synced | Looser, as the cost of providers comparing entries. The node is checked as before, and new tests have providers that hear |
