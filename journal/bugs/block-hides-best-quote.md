@@ -11,6 +11,6 @@ A sheet stands on one ledger entry, its stake. A block that mines a swap from th
 The book now notes when a sheet's stake left the ledger. For 3 s after that, an order waits if one of that sheet's quotes would be its choice. A sheet with the same maker's key ends the wait.
 The case that first showed it now misses in 0 of 20 orders.
 
-The cost is a wait of up to 3 s after a block if that maker has gone. The book's own rows still lack the quote for that moment. So does [an order on a node that first fetches the book just then](first-order-after-block-misses-quote.md).
+The cost is a wait of up to 3 s after a block if that maker has gone. The book's own rows still lack the quote for that moment. An order on a node that first fetches the book just then had [a fix of its own](first-order-after-block-misses-quote.md).
 
 Keeping the old sheet in the book was not tried, since its maker can't withdraw a sheet whose stake is spent.

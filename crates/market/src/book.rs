@@ -53,6 +53,30 @@ struct Misses {
 }
 
 impl Held {
+    /// A listing that has no place in the book yet.
+    pub fn new(listing: Listing, id: Id, received: Duration) -> Self {
+        Self {
+            listing,
+            amended: None,
+            id,
+            stake: 0,
+            slots: 0,
+            is_own: false,
+            signer: None,
+            dormant_since: None,
+            received,
+            announced: None,
+            failures: 0,
+            shunned_until: 0,
+            misses: Misses::default(),
+        }
+    }
+
+    /// Until when a dormant sheet's maker is expected to list on another stake, unless that has passed.
+    fn restaked_by(&self, now: Duration) -> Option<Duration> {
+        Some(self.dormant_since?.1 + RESTAKE_TIME).filter(|until| now < *until)
+    }
+
     /// What a sheet's maker offers, as far as this node knows.
     pub fn stall(&self) -> Option<&Stall> {
         let Listing::Sheet(sheet) = &self.listing else { return None };
@@ -75,8 +99,9 @@ pub struct Book {
     held: BTreeMap<OutPoint, Box<Held>>,
     /// The listings that are not dormant.
     live: BTreeMap<Id, OutPoint>,
+    dormant_sheets: BTreeMap<Id, OutPoint>,
     by_stake: BTreeSet<(u64, OutPoint)>,
-    /// The rates of the listings that are not dormant.
+    /// The rates of the listings in those two maps.
     by_rate: BTreeSet<(Rate, OutPoint)>,
     /// A provider has seen an offer taken, which it leaves out until this height.
     taken_until: u32,
@@ -87,11 +112,12 @@ pub struct Book {
 
 impl Book {
     pub fn new(network: Network, slots: usize) -> Self {
-        let (held, live, by_stake, by_rate, taken_until) = Default::default();
+        let (held, live, dormant_sheets, by_stake, by_rate, taken_until) = Default::default();
         Self {
             network,
             held,
             live,
+            dormant_sheets,
             by_stake,
             by_rate,
             taken_until,
@@ -155,29 +181,38 @@ impl Book {
         self.all().filter(|held| held.shunned_until <= self.height)
     }
 
-    /// The same for one side, with the best rate first. A sheet comes once for each of its rates.
-    pub(crate) fn by_rate(&self, side: Side) -> impl Iterator<Item = (Terms, &Held)> {
+    /// The listings of one side to give to peers, with the best rate first. A sheet comes once for each
+    /// of its rates, and also for a moment after it has lost its stake.
+    pub(crate) fn by_rate(
+        &self,
+        side: Side,
+        now: Duration,
+    ) -> impl Iterator<Item = (Terms, &Held)> {
         let price = if side == Side::Sell { 0 } else { u64::MAX };
         let first = (Rate(Terms { side, tokens: Tokens(1), price }), OutPoint::null());
         let rates = self.by_rate.range(first..).take_while(move |(rate, _)| rate.0.side == side);
         let held = rates.map(|(rate, outpoint)| (rate.0, self.held[outpoint].as_ref()));
-        held.filter(|(_, held)| held.shunned_until <= self.height)
+        held.filter(|(_, held)| held.shunned_until <= self.height).filter(move |(_, held)| {
+            held.dormant_since.is_none() || held.restaked_by(now).is_some()
+        })
     }
 
-    /// The sheets whose stakes have just left the ledger and whose makers have yet to list on another,
-    /// each with the time until which that is expected.
-    pub(crate) fn restaking(&self, now: Duration) -> Vec<(&Held, Duration)> {
-        let key = |held: &Held| held.stall().map(|stall| stall.key);
-        let sheets =
-            self.held.values().filter(|it| key(it).is_some() && it.shunned_until <= self.height);
-        let dormant =
-            sheets.filter_map(|held| Some((held.as_ref(), held.dormant_since?.1 + RESTAKE_TIME)));
-        let mut recent: Vec<_> = dormant.filter(|(_, until)| now < *until).collect();
-        if !recent.is_empty() {
-            let listed: BTreeSet<_> = self.all().map(key).collect();
-            recent.retain(|(held, _)| !listed.contains(&key(held)));
-        }
-        recent
+    /// The listing on an entry, even if it is dormant.
+    pub(crate) fn kept_at(&self, outpoint: &OutPoint) -> Option<&Listing> {
+        self.held.get(outpoint).map(|held| &held.listing)
+    }
+
+    /// A listing that this node may have named to a peer.
+    pub(crate) fn named(&self, id: &Id) -> Option<&Listing> {
+        self.kept_at(self.live.get(id).or_else(|| self.dormant_sheets.get(id))?)
+    }
+
+    /// The sheets whose stakes have just left the ledger, each with the time by which its maker
+    /// should have listed on another.
+    pub(crate) fn unstaked(&self, now: Duration) -> impl Iterator<Item = (&Held, Duration)> {
+        let sheets = self.dormant_sheets.values().map(|outpoint| self.held[outpoint].as_ref());
+        let shown = sheets.filter(|held| held.shunned_until <= self.height);
+        shown.filter_map(move |held| Some((held, held.restaked_by(now)?)))
     }
 
     /// Takes a listing if it is good, outranks its entry's present one, and has the stake for a
@@ -214,18 +249,14 @@ impl Book {
         let is_forgiven = matches!(listing, Listing::Sheet(_)) && failures <= FORGIVEN_FAILURES;
         self.insert(Box::new(Held {
             signer: matches!(listing, Listing::Sheet(_)).then(|| entry.owner.into()),
-            listing,
-            amended: None,
-            id,
             stake,
             slots: slots as u8,
             is_own: is_own || old.is_some_and(|old| old.is_own),
-            dormant_since: None,
-            received: now,
             announced,
             failures,
             misses,
             shunned_until: if is_forgiven { 0 } else { shunned_until },
+            ..Held::new(listing, id, now)
         }));
         Ok(true)
     }
@@ -247,8 +278,12 @@ impl Book {
 
     fn insert(&mut self, held: Box<Held>) {
         let outpoint = held.listing.outpoint();
-        if held.dormant_since.is_none() {
-            self.live.insert(held.id, outpoint);
+        let ids = match held.dormant_since {
+            None => Some(&mut self.live),
+            Some(_) => held.stall().map(|_| &mut self.dormant_sheets),
+        };
+        if let Some(ids) = ids {
+            ids.insert(held.id, outpoint);
             self.by_rate.extend(held.listing.rates().into_iter().map(|rate| (rate, outpoint)));
         }
         self.by_stake.insert((held.stake, outpoint));
@@ -260,6 +295,7 @@ impl Book {
     fn remove(&mut self, outpoint: &OutPoint) -> Option<Box<Held>> {
         let held = self.held.remove(outpoint)?;
         self.live.remove(&held.id);
+        self.dormant_sheets.remove(&held.id);
         held.listing
             .rates()
             .into_iter()

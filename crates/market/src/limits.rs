@@ -32,6 +32,8 @@ pub(crate) const SLACK_BLOCKS: u32 = 6;
 pub(crate) const DORMANT_BLOCKS: u32 = 12;
 /// How long orders wait for the new sheet of a maker whose stake a block has just spent.
 pub(crate) const RESTAKE_TIME: Duration = ms(3_000);
+/// The most such sheets that a node keeps on its peers' word alone.
+pub(crate) const UNSTAKED_SHEETS: usize = 1_024;
 /// How long a listing that could not be traded with is left out. Each further failure doubles it.
 pub(crate) const SHUN_BLOCKS: u32 = 2;
 /// Failures are forgotten this long after that.

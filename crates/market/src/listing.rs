@@ -99,6 +99,12 @@ impl Stall {
             && self.quotes.iter().zip(&later.quotes).all(is_like)
     }
 
+    pub(crate) fn is_sound(&self) -> bool {
+        self.routes.len() <= MAX_ROUTES
+            && self.quotes.len() <= MAX_QUOTES
+            && self.quotes.iter().all(Quote::is_sound)
+    }
+
     pub fn quote(&self, id: u64) -> Option<&Quote> {
         self.quotes.iter().find(|quote| quote.id == id)
     }
@@ -120,10 +126,7 @@ impl Sheet {
 
     fn is_sound(&self, entry: &Entry, network: &Network) -> bool {
         let Self { stall, until, serial, voucher } = self;
-        stall.routes.len() <= MAX_ROUTES
-            && stall.quotes.len() <= MAX_QUOTES
-            && stall.quotes.iter().all(Quote::is_sound)
-            && voucher.is_by(&entry.owner, network, &encode(&(stall, until, serial)))
+        stall.is_sound() && voucher.is_by(&entry.owner, network, &encode(&(stall, until, serial)))
     }
 }
 

@@ -117,7 +117,7 @@ impl Book {
         now: Duration,
     ) -> (BTreeSet<OutPoint>, Option<Terms>) {
         let (mut best, mut bytes) = (BTreeSet::new(), 0);
-        for (rate, held) in self.by_rate(side) {
+        for (rate, held) in self.by_rate(side, now) {
             // No order takes an offer at price 0, and no node accepts that rate as a cut.
             let is_open = |row: Row<'_>| row.rate == rate && rate.price > 0 && row.least <= tokens;
             let outpoint = held.listing.outpoint();
@@ -133,7 +133,7 @@ impl Book {
     }
 
     pub(crate) fn copies(&self, entries: BTreeSet<OutPoint>) -> Vec<Listing> {
-        entries.iter().filter_map(|outpoint| self.at(outpoint)).cloned().collect()
+        entries.iter().filter_map(|outpoint| self.kept_at(outpoint)).cloned().collect()
     }
 
     /// The same, with the best rate for a taker first.

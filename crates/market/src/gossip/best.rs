@@ -117,7 +117,7 @@ impl Gossip {
     ) -> bool {
         listings.into_iter().all(|listing| {
             let outpoint = listing.outpoint();
-            let verdict = self.book.admit(listing, false, ledger, now);
+            let verdict = self.admit_from_peer(listing, ledger, now);
             if verdict == Ok(true) && self.carries {
                 self.add_news(outpoint);
             }

@@ -120,6 +120,7 @@ impl Gossip {
             link.comparison.begin(false);
         }
         let (height, more) = (self.height(), ids.len() == HAVE_IDS);
+        self.name_unstaked(peer, now);
         self.tell(peer, Note::Differences { height, ids, more, is_sure });
     }
 
@@ -185,5 +186,6 @@ impl Gossip {
             (*open, *sure_answers) = (None, 0);
         }
         self.round.drained.clear();
+        self.unstaked = None;
     }
 }

@@ -165,7 +165,7 @@ impl Gossip {
         let mut admitted = Vec::new();
         for listing in listings.into_iter().take(WANT_IDS) {
             let (id, outpoint) = (listing.id(), listing.outpoint());
-            match asked.remove(&id).then(|| self.book.admit(listing, false, ledger, now)) {
+            match asked.remove(&id).then(|| self.admit_from_peer(listing, ledger, now)) {
                 Some(Ok(true)) => admitted.push(outpoint),
                 Some(Err(Flaw::Forged)) => {
                     self.outputs.push_back(Output::Expel(peer));
@@ -177,7 +177,7 @@ impl Gossip {
                 _ => {}
             }
         }
-        supply.was_useful |= !admitted.is_empty();
+        self.links.entry(peer).and_modify(|link| link.supply.was_useful |= !admitted.is_empty());
         if self.carries {
             admitted.into_iter().for_each(|outpoint| self.add_news(outpoint));
         }
@@ -189,7 +189,7 @@ impl Gossip {
     pub(super) fn on_want(&mut self, peer: PeerId, ids: &[Id], now: Duration) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let (mut listings, mut bytes) = (Vec::new(), 0);
-        for listing in ids.iter().take(WANT_IDS).filter_map(|id| self.book.get(id)) {
+        for listing in ids.iter().take(WANT_IDS).filter_map(|id| self.book.named(id)) {
             let size = listing.measure().1;
             let cost = size.div_ceil(SLOT_BYTES) as u32;
             if bytes > FULL_NOTE_BYTES

@@ -11,6 +11,7 @@ mod best;
 mod compare;
 mod fetch;
 mod news;
+mod restake;
 mod room;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -72,6 +73,7 @@ pub struct Gossip {
     links: BTreeMap<PeerId, Link>,
     fetching: fetch::Fetching,
     news: news::News,
+    unstaked: Option<restake::Unstaked>,
     /// Whether it has a listing that no carrier has been asked about.
     asks_for_room: bool,
     round: compare::Round,
@@ -96,6 +98,7 @@ impl Gossip {
             links,
             fetching,
             news,
+            unstaked: None,
             asks_for_room: false,
             round,
             outputs,
@@ -379,6 +382,7 @@ impl Gossip {
             }
             self.book.follow(ledger, now);
             self.fetching.refused.clear();
+            self.unstaked.take_if(|it| it.until <= now);
         }
     }
 

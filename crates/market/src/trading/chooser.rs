@@ -57,7 +57,7 @@ impl Chooser {
     /// block has taken one out. That happens whenever a swap has spent its sheet's stake.
     fn restaked_by(&self, turn: &Turn, wish: &Wish, fill: Option<&Fill>) -> Option<Duration> {
         let (book, now) = (turn.gossip.book(), turn.now());
-        let restaking = book.restaking(now);
+        let restaking = turn.gossip.restaking(now);
         let chosen = fill.and_then(|fill| book.standing(&fill.row.outpoint));
         let listings = chosen.into_iter().chain(restaking.iter().map(|(held, _)| *held));
         let rows = listings.flat_map(|held| held.rows(self.side, now)).collect();

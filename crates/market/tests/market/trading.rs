@@ -70,6 +70,8 @@ struct Floor {
     /// The provider's book, and the makers' sheets that it has heard of.
     provider: Gossip,
     sheets: Gossip,
+    /// Whether providers answer a buyer with a shortlist of those sheets.
+    gives_shortlists: bool,
     /// What each provider keeps, by its key.
     stamps: BTreeMap<u8, Stamps>,
     /// A further maker, behind a host of its own, and its reply to everything.
@@ -130,6 +132,7 @@ impl Floor {
         let mut floor = Self {
             provider: Gossip::new(Book::new(world.network, 100), true),
             sheets: Gossip::new(Book::new(world.network, 100), true),
+            gives_shortlists: false,
             stamps: BTreeMap::new(),
             world,
             nodes,
@@ -239,6 +242,13 @@ impl Floor {
             {
                 let is_held = self.provider.expect(offer, &self.world.shown(), self.now);
                 self.nodes[index].trading.answered(call, is_held.then(Vec::new));
+            }
+            Effect::Ask { call, service: Service::Market, body, .. }
+                if self.gives_shortlists
+                    && let Some(Call::Shortlist(tokens)) = decode(&body) =>
+            {
+                let shortlist = self.sheets.shortlist(tokens, &self.world.shown(), self.now);
+                self.nodes[index].trading.answered(call, shortlist.map(|it| encode(&it)));
             }
             Effect::Ask {
                 call,

@@ -1,7 +1,8 @@
 //! Trading while blocks come and go.
 
 use kestrel_market::limits::REFILL_BLOCKS;
-use kestrel_wallet::Ledger;
+use kestrel_market::{Output, Sheet, Stall};
+use kestrel_wallet::{Ledger, Quote};
 
 use super::*;
 
@@ -86,15 +87,102 @@ fn an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent(
     }
 }
 
+/// The ways in which a node that was not following the book hears of it.
+#[derive(Clone, Copy, Debug)]
+enum FirstLook {
+    BestRows,
+    Shortlist,
+    Comparison,
+}
+
+impl Floor {
+    /// Mines a swap from the maker's stake, and gives the taker an empty book. The maker's next sheet
+    /// comes after `delay`.
+    fn with_spent_stake(delay: f64) -> Self {
+        let mut floor = Floor::new();
+        floor.order(purchase(100, 10_000)).unwrap();
+        floor.nodes[MAKER].delay = seconds(delay);
+        floor.mine();
+        floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), true);
+        floor.nodes[TAKER].gossip.set_peers(&[(PeerId(1), true)].into());
+        floor
+    }
+
+    /// Passes the notes of one way between the taker and the carrier of the makers' sheets.
+    fn fetch_book(&mut self, way: FirstLook) {
+        let (shown, now) = (self.world.shown(), self.now);
+        let (taker, carrier) = (&mut self.nodes[TAKER].gossip, &mut self.sheets);
+        carrier.set_peers(&[(PeerId(2), false)].into());
+        carrier.advance(&shown, now);
+        taker.look(&shown, now);
+        for _ in 0..3 {
+            taker.advance(&shown, now);
+            while let Some(Output::Tell(_, note)) = taker.poll() {
+                match (way, &note) {
+                    (FirstLook::BestRows, Note::GetBest)
+                    | (FirstLook::Comparison, Note::Compare { .. } | Note::Want(_)) => {
+                        carrier.receive(PeerId(2), note, &shown, now)
+                    }
+                    _ => {}
+                }
+            }
+            while let Some(Output::Tell(_, note)) = carrier.poll() {
+                taker.receive(PeerId(1), note, &shown, now);
+            }
+        }
+        self.gives_shortlists = matches!(way, FirstLook::Shortlist);
+    }
+}
+
 #[test]
-#[should_panic(expected = "open bug first-order-after-block-misses-quote")]
 fn a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent() {
-    let mut floor = Floor::new();
-    floor.order(purchase(100, 10_000)).unwrap();
-    floor.nodes[MAKER].delay = seconds(0.3);
-    floor.mine();
-    floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), true);
-    give(&mut floor.nodes[TAKER].gossip, Vec::new(), &floor.world.shown(), floor.now);
-    let missed = matches!(floor.order(purchase(100, 10_000)), Err(OrderError::NoMatch(None)));
-    assert!(!missed, "open bug first-order-after-block-misses-quote");
+    for way in [FirstLook::BestRows, FirstLook::Shortlist, FirstLook::Comparison] {
+        let mut floor = Floor::with_spent_stake(0.3);
+        floor.fetch_book(way);
+        assert_eq!(floor.asks(), 0);
+        let price = floor.order(purchase(100, 10_000)).map(|traded| traded.price);
+        assert_eq!(price, Ok(Units(10_000)), "{way:?}");
+    }
+}
+
+#[test]
+fn a_first_order_waits_only_a_moment_and_only_for_a_sheet_that_it_could_use() {
+    for (pause, limit, wait) in [(0.0, 10_000, 3.0), (3.0, 10_000, 0.0), (0.0, 9_999, 0.0)] {
+        let mut floor = Floor::with_spent_stake(60.0);
+        floor.sheets.follow(&floor.world.shown(), floor.now);
+        floor.run(seconds(pause));
+        floor.fetch_book(FirstLook::BestRows);
+        floor.nodes[TAKER].trading.order(Side::Buy, purchase(100, limit), None);
+        floor.run(seconds(wait));
+        assert_eq!(floor.results.pop(), Some(Err(OrderError::NoMatch(None))), "{pause} {limit}");
+    }
+}
+
+#[test]
+fn made_up_sheets_hold_an_order_once_and_never_enter_the_book() {
+    let mut floor = Floor::with_spent_stake(60.0);
+    let ask = Quote {
+        id: 1,
+        rate: ASK,
+        least: Tokens(1),
+        most: ASK.tokens,
+        seconds: 600,
+        least_fee_rate: None,
+    };
+    let stall = Stall { quotes: vec![ask], ..Stall::default() };
+    let (wallet, height) = (&floor.nodes[MAKER].trader.wallet, floor.world.shown().block().height);
+    let mut sheet = Sheet::sign(wallet, wallet.stake(None).unwrap(), stall, height, 1).unwrap();
+    floor.nodes[TAKER].gossip.look(&floor.world.shown(), floor.now);
+    floor.nodes[TAKER].trading.order(Side::Buy, purchase(100, 10_000), None);
+    for second in 0..3 {
+        let mut listings = Vec::new();
+        for rate in [ASK, Terms { tokens: Tokens(0), ..ASK }] {
+            (sheet.voucher.outpoint.vout, sheet.stall.quotes[0].rate) = (1_000 + second, rate);
+            listings.push(Listing::Sheet(sheet.clone().into()));
+        }
+        give(&mut floor.nodes[TAKER].gossip, listings, &floor.world.shown(), floor.now);
+        assert_eq!((floor.asks(), floor.results.len()), (0, 0));
+        floor.run(seconds(1.0));
+    }
+    assert_eq!(floor.results.pop(), Some(Err(OrderError::NoMatch(None))));
 }
