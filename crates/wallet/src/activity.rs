@@ -42,6 +42,8 @@ pub(crate) struct Activity {
     /// One for each version of the split. A restore from words finds the outpoint alone.
     pub offers: Vec<(OutPoint, Option<Offer>)>,
     pub negotiation: Option<Box<Negotiation>>,
+    /// It has stood for a quote, which `negotiation` no longer shows once the last fill is signed.
+    pub was_quoted: bool,
     /// The trader has ended it with no transaction of its own: a quote, or a payment whose
     /// ancestor was cancelled.
     pub abandoned: bool,

@@ -411,11 +411,10 @@ impl Wallet {
     /// alone a swap that has just filled the rest of it.
     pub fn withdraw(&mut self, id: u64) -> Result<(), Error> {
         let item = self.activities.get(id)?;
-        let is_quote = item.negotiation.as_ref().is_some_and(|it| it.quoted.is_some());
         match self.quote_of(id) {
             Ok(quote) => self.end_quote(quote),
             // It had ended under release 5b2e521, so the upgrade did not take it over.
-            Err(_) if is_quote && item.quote.is_none() => {}
+            Err(_) if item.was_quoted && item.quote.is_none() => {}
             Err(error) => return Err(error),
         }
         Ok(())

@@ -263,7 +263,9 @@ impl Wallet {
                 }
             }
             Record::Agreed { id, negotiation } => {
-                self.activities.edit(id)?.negotiation = Some(negotiation.into());
+                let item = self.activities.edit(id)?;
+                item.was_quoted |= negotiation.quoted.is_some();
+                item.negotiation = Some(negotiation.into());
             }
             Record::Abandoned { id } => self.activities.edit(id)?.abandoned = true,
             Record::Fingerprint(master) => self.keys.fingerprint = Some(master),

@@ -135,6 +135,17 @@ fn the_words_know_a_key_that_an_upgraded_wallet_had_from_an_earlier_release() {
 }
 
 #[test]
+fn withdrawing_an_old_quote_that_was_filled_leaves_its_swap_alone() {
+    let (world, _) = replay("veteran");
+    let writes = backup::decode(&read("filled.backup")).unwrap();
+    let mut wallet = Wallet::reopen(world.network, &writes, None).unwrap();
+    let (last_fill, partial_fill) = (wallet.activity(3).unwrap(), 4);
+    assert_eq!(wallet.withdraw(last_fill.id), Ok(()));
+    assert_eq!(wallet.activity(last_fill.id), Ok(last_fill));
+    assert!(matches!(wallet.withdraw(partial_fill), Err(Error::WrongState(_))));
+}
+
+#[test]
 fn the_copy_that_showed_no_tokens_is_mended_by_the_upgrade_alone() {
     let (mut world, fixture) = replay("misled");
     assert_eq!(fixture.wallets["misled"].tokens, Units(0));
