@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 22 open, 13 no fix possible, 15 not a bug, 341 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -19,8 +19,6 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited` |
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
-| copy-replaces-parent-of-placed-order | open | [copy-replaces-parent-of-placed-order.md](bugs/copy-replaces-parent-of-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused` |
-| copy-waits-for-evicted-order | open | [copy-waits-for-evicted-order.md](bugs/copy-waits-for-evicted-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused` |
 | earlier-release-key-pays-twice | open | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_know_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
@@ -148,8 +146,11 @@ The index of every known bug: 24 open, 13 no fix possible, 13 not a bug, 335 fix
 | command-revives-paused-quote | fixed | [command-revives-paused-quote.md](bugs/command-revives-paused-quote.md) | `tests/market/trading.rs::a_commands_unlocking_revives_no_quote` |
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
+| copy-bump-evicts-placed-order | fixed | [copy-bump-evicts-placed-order.md](bugs/copy-bump-evicts-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_bump_its_own_parent_of_an_order_whose_key_it_has_refused` |
 | copy-from-before-upgrade-skips-events | fixed | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | copy-replaces-order-it-calls-placed | fixed | [copy-replaces-order-it-calls-placed.md](bugs/copy-replaces-order-it-calls-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_unmined_order_of_a_later_one`, `crates/wallet/tests/trading/repeats.rs::a_key_is_free_again_once_a_block_has_shut_its_listed_order_out` |
+| copy-replaces-parent-of-placed-order | fixed | [copy-replaces-parent-of-placed-order.md](bugs/copy-replaces-parent-of-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused`, `crates/wallet/tests/trading/repeats.rs::a_copy_withholds_every_coin_if_the_list_with_a_refused_order_is_full`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool` |
+| copy-waits-for-evicted-order | fixed | [copy-waits-for-evicted-order.md](bugs/copy-waits-for-evicted-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused`, `crates/wallet/tests/trading/repeats.rs::a_refused_order_keeps_its_coin_while_one_provider_that_is_heard_lists_it`, `crates/wallet/tests/trading/repeats.rs::a_refused_order_has_its_coin_again_if_a_fork_removes_its_block` |
 | copys-version-misstates-price | fixed | [copys-version-misstates-price.md](bugs/copys-version-misstates-price.md) | `crates/wallet/tests/trading/copies.rs::a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid` |
 | corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_descends_from_an_earlier_release_waits_for_the_pinned_one`, `crates/provider/tests/together/release/corrections.rs::a_node_that_is_given_only_the_pin_of_a_correction_fetches_it_before_it_shows_its_ledger` |
 | crashed-takers-test-fails-by-chance | fixed | [crashed-takers-test-fails-by-chance.md](bugs/crashed-takers-test-fails-by-chance.md) | `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |

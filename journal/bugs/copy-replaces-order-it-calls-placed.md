@@ -11,6 +11,6 @@ The [survey](put-back-folder-forgets-an-unmined-order.md) told only keys. The ch
 Providers now list all of a tagged transaction's inputs that are the wallet's. Once the wallet has refused that order's key, those coins are `waiting` until a block settles it.
 Before that a liar may have made the list up, so a payment takes such coins only if no others will do. An order that a block has shut out no longer holds its key.
 
-**The cost.** A liar that sees the true order can add the wallet's other coins to it. They then wait until that order is mined, or the node restarts.
+**The cost.** A liar that sees the true order can add the wallet's other coins to it. They then wait until that order is mined, or [no provider lists it](copy-waits-for-evicted-order.md).
 
 **What is left.** A copy still replaces a lost order that had no key, and one whose key has not been repeated if it needs that coin or trades with it. The later repeat is then refused until the replacement is mined.

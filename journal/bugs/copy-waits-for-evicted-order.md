@@ -1,12 +1,16 @@
 # copy-waits-for-evicted-order: an older folder holds coins for an order that has left every mempool
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused`, `crates/wallet/tests/trading/repeats.rs::a_refused_order_keeps_its_coin_while_one_provider_that_is_heard_lists_it`, `crates/wallet/tests/trading/repeats.rs::a_refused_order_has_its_coin_again_if_a_fork_removes_its_block`
 - **Found by:** a model that tested the fixes
 
-A copy refused the key of an unmined order, which then left every mempool. Its coins were still `waiting` 300 blocks later, and the key was still refused. A restart of the node frees both.
+A copy refused the key of an unmined order, which then left every mempool. Its coins were still `waiting` 300 blocks later, and the key was still refused as if the order were on its way.
 
-**Cause.** The fix of [copy-replaces-order-it-calls-placed](copy-replaces-order-it-calls-placed.md) holds those coins until a block spends them, and a provider is asked for its mempool only once after a start.
-That fix stays, since a payee who silently gets nothing is worse.
+**Cause.** The fix of [copy-replaces-order-it-calls-placed](copy-replaces-order-it-calls-placed.md) held those coins until a block spent them, and a provider was asked for its mempool only once after a start.
 
-**To try.** Ask again at each block while a list still names an order. The old list must stand until the search has reached the new one's tip, or an order that has just been mined would look unused. No fix has been built.
+**Fix.** While it withholds coins, the wallet asks each provider again at each block. It frees them once every provider that it hears has listed no refused order at the node's block, and has been searched up to there.
+
+The key stays refused until a block shuts its order out, and the refusal now says that the order has left the mempools. A miner may still have it, so a repeat with other coins could pay twice.
+
+**The cost.** One more call to each provider for each block. A provider that is heard, and that goes on listing an evicted order or never answers that call, keeps the coins waiting until the roster drops it or the wallet is restored from its words.
+Its answers are those of the one honest provider whose mempool still has the order.

@@ -23,7 +23,7 @@ pub trait Archive {
         true
     }
 
-    /// The tagged inputs in the mempool, each with its [owner](Tagged::owner).
+    /// The [`Tagged`] inputs in the mempool, each with its [owner](Tagged::owner).
     fn tagged(&self) -> Vec<(Fingerprint, Tagged)> {
         Vec::new()
     }

@@ -121,7 +121,7 @@ impl Coins {
         };
         let (spent, mut held) =
             (inputs(|tx| tx.footing > Footing::Losing), inputs(|tx| tx.holds_inputs));
-        held.extend(wallet.spent_by_refused_keys());
+        held.extend(wallet.withheld_outputs());
         let is_searching = coverage.is_far_behind();
         let or_claimed = |outpoint: &OutPoint, key: Option<KeyId>, line| match key {
             Some(KeyId { branch: Branch::Offer, .. }) | None if wallet.is_offered(outpoint) => {

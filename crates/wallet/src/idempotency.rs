@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Psbt, Sequence, Txid};
+use bitcoin::{OutPoint, Psbt, Sequence};
 use kestrel_ledger::{Payload, find_nonce};
 use serde::Serialize;
 
@@ -102,24 +102,29 @@ impl Wallet {
         Ok(found)
     }
 
-    /// The transactions that another copy of the wallet has signed with this key. The search may have
-    /// yet to show that their inputs are the wallet's.
-    fn signed_elsewhere(&self, key: &str) -> Vec<Txid> {
+    /// The inputs on which another copy of the wallet has put this key's tag. The search may have
+    /// yet to show that they are the wallet's.
+    fn signed_elsewhere(&self, key: &str) -> Vec<Tagged> {
         let tagger = self.tagger(key);
         let foreign = self.graph.txs.iter().filter(|(_, known)| known.made.is_none());
         let all = foreign.flat_map(|(&txid, known)| Tagged::inputs(txid, &known.tx));
         let has_tag = |it: &Tagged| is_tag(it.sequence) && it.sequence == tagger.tag(it.from);
-        all.chain(self.listed_inputs()).filter(has_tag).map(|it| it.txid).collect()
+        all.chain(self.listed_inputs()).chain(self.saved_inputs()).filter(has_tag).collect()
     }
 
     /// Refuses a key for which those are any, and names them.
-    fn require_none(&self, signed: &[Txid]) -> Result<(), Error> {
-        let Some(txid) = signed.first() else { return Ok(()) };
-        let ids =
-            BTreeSet::from_iter(signed.iter().filter_map(|it| self.graph.txs.get(it)?.activity));
-        Err(Error::KeyUsedElsewhere(match ids.is_empty() {
-            true => format!("transaction {txid}"),
-            false => items(&Vec::from_iter(ids)),
+    fn require_none(&self, signed: &[Tagged]) -> Result<(), Error> {
+        let Some(first) = signed.first() else { return Ok(()) };
+        let known = || signed.iter().filter_map(|it| self.graph.txs.get(&it.txid));
+        let ids = BTreeSet::from_iter(known().filter_map(|it| it.activity));
+        let is_evicted =
+            known().next().is_none() && !signed.iter().any(|it| self.withheld.is_listed(it.txid));
+        Err(Error::KeyUsedElsewhere(match first.txid {
+            _ if !ids.is_empty() => items(&Vec::from_iter(ids)),
+            txid if is_evicted => {
+                format!("transaction {txid}, which left providers' mempools but may yet be mined")
+            }
+            txid => format!("transaction {txid}"),
         }))
     }
 
@@ -148,7 +153,7 @@ impl Wallet {
     /// Succeeds once a new key counts as unused. It gives `Rescanning` while the search has yet to tell.
     pub fn check_key(&mut self, key: &str, height: u32) -> Result<(), Error> {
         let signed = self.signed_elsewhere(key);
-        self.survey.proven.extend(&signed);
+        self.withhold(&signed);
         self.require_none(&signed)?;
         self.check_surveyed()?;
         (self.scanned() >= height).then_some(()).ok_or(Error::Rescanning(self.scanned()))

@@ -72,6 +72,7 @@ mod terms;
 pub mod typed;
 mod voucher;
 mod wallet;
+mod withheld;
 
 pub use amount::Asset;
 pub use ancestors::Ancestors;

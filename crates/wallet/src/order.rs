@@ -136,6 +136,7 @@ impl Wallet {
             None => {
                 self.ready_to_sign(ledger)?;
                 let mut plan = self.plan(ledger, &order.action, rate)?;
+                self.spare_withheld(&mut plan)?;
                 self.tag(&mut plan.funded.psbt, key)?;
                 let checked = self.check_plan(ledger, &plan)?;
                 let mut preview = self.preview(ledger, &order.action, &plan, &checked);

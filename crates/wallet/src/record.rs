@@ -16,7 +16,7 @@ use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
 use crate::postings::{Part, Settings};
 use crate::search::{Completeness, Findings, Position, ProviderKey};
-use crate::{Error, Offer, Vault};
+use crate::{Error, Offer, Tagged, Vault};
 
 const VERSION: u8 = 1;
 
@@ -188,6 +188,15 @@ pub(crate) enum Record {
     Unheard(BTreeMap<ProviderKey, u64>),
     /// Whether the file is known to be a copy that may lack another's orders.
     Copied(bool),
+    /// This input's tag has matched a key, which was therefore refused.
+    Refused(Tagged),
+    /// A provider's list that has the unmined order of such a key.
+    Withheld {
+        provider: ProviderKey,
+        inputs: Vec<Tagged>,
+    },
+    /// The orders of all those lists have left providers' mempools.
+    Released,
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

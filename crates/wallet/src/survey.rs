@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bitcoin::{OutPoint, Script, Sequence, Transaction, TxIn, Txid};
+use bitcoin::{OutPoint, Script, Sequence, Transaction, Txid};
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,8 @@ use crate::record::Record;
 use crate::search::Witnesses;
 use crate::{Error, Ledger, ProviderKey, Wallet};
 
-/// An input of a transaction in which some sequence number has the form of a tag.
+/// An input of a transaction in which some sequence number has the form of a tag, or of an unmined
+/// ancestor of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tagged {
     pub txid: Txid,
@@ -34,11 +35,16 @@ pub struct Tagged {
 }
 
 impl Tagged {
+    pub fn is_in(tx: &Transaction) -> bool {
+        tx.input.iter().any(|it| is_tag(it.sequence))
+    }
+
     pub fn inputs(txid: Txid, tx: &Transaction) -> impl Iterator<Item = Self> {
-        let tagged =
-            move |it: &TxIn| Self { txid, from: it.previous_output, sequence: it.sequence };
-        let has_tag = tx.input.iter().any(|it| is_tag(it.sequence));
-        tx.input.iter().filter(move |_| has_tag).map(tagged)
+        tx.input.iter().map(move |it| Self {
+            txid,
+            from: it.previous_output,
+            sequence: it.sequence,
+        })
     }
 
     /// What a wallet asks for to get the inputs that spend an output with this script.
@@ -47,7 +53,7 @@ impl Tagged {
         Some(fingerprint(&script_item(false, key)))
     }
 
-    /// A provider's answer from all the tagged inputs in its mempool, each with its [owner](Self::owner).
+    /// A provider's answer from all such inputs in its mempool, each with its [owner](Self::owner).
     pub fn select(
         all: impl Iterator<Item = (Fingerprint, Self)>,
         owners: &Prefixes,
@@ -62,6 +68,22 @@ impl Tagged {
         asked.sort_by_key(|it| !is_tag(it.sequence));
         asked.truncate(MAX_LISTED_TAGS);
         Some(asked)
+    }
+}
+
+/// A provider's tip, and what its mempool held just before.
+#[derive(Clone)]
+pub(crate) struct Report {
+    tip: BlockId,
+    pub inputs: Vec<Tagged>,
+}
+
+impl Report {
+    /// The height of the tip, if that is on the chain and the list had room for every tag.
+    pub fn whole_at(&self, ledger: &dyn Ledger) -> Option<u32> {
+        let has_room =
+            self.inputs.iter().filter(|it| is_tag(it.sequence)).count() < MAX_LISTED_TAGS;
+        (has_room && ledger.contains(self.tip)?).then_some(self.tip.height)
     }
 }
 
@@ -80,10 +102,7 @@ pub(crate) struct Survey {
     /// The file is known to be a copy, and other copies' orders may yet turn up. Only this is saved.
     pub is_copy: bool,
     stage: Stage,
-    /// Each provider's tip, and what its mempool held just before.
-    reports: BTreeMap<ProviderKey, (BlockId, Vec<Tagged>)>,
-    /// The transactions whose tags have matched a key, which no liar can bring about.
-    pub proven: BTreeSet<Txid>,
+    reports: BTreeMap<ProviderKey, Report>,
 }
 
 impl Survey {
@@ -108,20 +127,12 @@ impl Survey {
         }
     }
 
-    /// The height of a provider's tip, if that is on the chain and its list had room for every tag.
     fn whole_at(&self, provider: &ProviderKey, ledger: &dyn Ledger) -> Option<u32> {
-        let (tip, inputs) = self.reports.get(provider)?;
-        let has_room = inputs.iter().filter(|it| is_tag(it.sequence)).count() < MAX_LISTED_TAGS;
-        (has_room && ledger.contains(*tip)?).then_some(tip.height)
+        self.reports.get(provider)?.whole_at(ledger)
     }
 
     pub fn is_done(&self) -> bool {
         matches!(self.stage, Stage::Needless | Stage::Done)
-    }
-
-    pub fn note(&mut self, provider: ProviderKey, tip: BlockId, mut tags: Vec<Tagged>) {
-        tags.truncate(MAX_LISTED_TAGS);
-        self.reports.insert(provider, (tip, tags));
     }
 }
 
@@ -133,37 +144,50 @@ impl Wallet {
         Query::Tags(Prefixes::new(&owners, 1))
     }
 
-    /// What providers have listed of other copies' transactions that can still be mined. Each list is
-    /// judged alone, so that no liar can add a spent input to an honest provider's.
-    pub(crate) fn listed_inputs(&self) -> impl Iterator<Item = Tagged> {
-        self.survey.reports.values().flat_map(move |(_, inputs)| {
-            let mut ended = BTreeSet::new();
-            for _ in 0..MAX_RELAYED_CHAIN {
-                let is_lost = |it: &&Tagged| match self.graph.mined_spender(&it.from) {
-                    Some((spender, _)) => spender != it.txid,
-                    None => ended.contains(&it.from.txid),
-                };
-                let lost = BTreeSet::from_iter(inputs.iter().filter(is_lost).map(|it| it.txid));
-                if lost == ended {
-                    break;
-                }
-                ended = lost;
-            }
-            let is_news = move |it: &Tagged| {
-                let known = self.graph.txs.get(&it.txid);
-                !ended.contains(&it.txid)
-                    && known.is_none_or(|it| it.made.is_none() && it.block.is_none())
-            };
-            inputs.iter().copied().filter(is_news)
-        })
+    /// The survey keeps a provider's first whole list, since what leaves a mempool may yet be mined.
+    pub(crate) fn note_tags(
+        &mut self,
+        ledger: &dyn Ledger,
+        provider: ProviderKey,
+        (tip, mut inputs): (BlockId, Vec<Tagged>),
+    ) {
+        inputs.truncate(MAX_LISTED_TAGS);
+        let report = Report { tip, inputs };
+        if self.survey.whole_at(&provider, ledger).is_none() {
+            self.survey.reports.insert(provider, report.clone());
+        }
+        self.withheld.note(provider, report);
     }
 
-    /// What the unmined orders spend whose keys the wallet has refused. Their owner counts them as
-    /// placed, so nothing may replace them.
-    pub(crate) fn spent_by_refused_keys(&self) -> impl Iterator<Item = OutPoint> {
-        let proven = &self.survey.proven;
-        let listed = (!proven.is_empty()).then(|| self.listed_inputs()).into_iter().flatten();
-        listed.filter(|it| proven.contains(&it.txid)).map(|it| it.from)
+    /// What providers have listed of other copies' transactions that can still be mined.
+    pub(crate) fn listed_inputs(&self) -> impl Iterator<Item = Tagged> {
+        self.survey.reports.values().flat_map(|it| self.still_open(&it.inputs))
+    }
+
+    /// The same for one list. Each is judged alone, so that no liar can add a spent input to an
+    /// honest provider's.
+    pub(crate) fn still_open(&self, inputs: &[Tagged]) -> impl Iterator<Item = Tagged> {
+        let mut ended = BTreeSet::new();
+        for _ in 0..MAX_RELAYED_CHAIN {
+            let is_lost = |it: &&Tagged| match self.graph.mined_spender(&it.from) {
+                Some((spender, _)) => spender != it.txid,
+                None => {
+                    ended.contains(&it.from.txid)
+                        || self.graph.txs.get(&it.from.txid).is_some_and(|parent| parent.dead)
+                }
+            };
+            let lost = BTreeSet::from_iter(inputs.iter().filter(is_lost).map(|it| it.txid));
+            if lost == ended {
+                break;
+            }
+            ended = lost;
+        }
+        let is_news = move |it: &Tagged| {
+            let known = self.graph.txs.get(&it.txid);
+            !ended.contains(&it.txid)
+                && known.is_none_or(|it| it.made.is_none() && it.block.is_none())
+        };
+        inputs.iter().copied().filter(is_news)
     }
 
     /// Refuses until the survey is over.

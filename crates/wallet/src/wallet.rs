@@ -15,6 +15,7 @@ use crate::postings::Postings;
 use crate::record::{self, Birth, Record};
 use crate::search::{ProviderKey, Search};
 use crate::survey::Survey;
+use crate::withheld::Withheld;
 use crate::{Error, Network, Signer, Vault};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
@@ -38,6 +39,7 @@ pub struct Wallet {
     pub(crate) postings: Postings,
     pub(crate) requests: Requests,
     pub(crate) survey: Survey,
+    pub(crate) withheld: Withheld,
     pub(crate) outbox: Outbox,
     pub(crate) search: Search,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
@@ -174,6 +176,7 @@ impl Wallet {
             is_ringed: false,
             requests: Requests::default(),
             survey: Survey::default(),
+            withheld: Withheld::default(),
             entries: Entries::default(),
             fee_rates: BTreeMap::new(),
             outbox: Outbox::default(),
@@ -296,6 +299,9 @@ impl Wallet {
                 self.requests.insert(key, request, id, self.postings.get(id).is_some())
             }
             Record::Copied(is_copy) => self.survey.is_copy = is_copy,
+            Record::Refused(input) => self.withheld.refuse(input),
+            Record::Withheld { provider, inputs } => self.withheld.keep(provider, inputs),
+            Record::Released => self.withheld.release(),
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.set_state(state);
                 self.activities.announce(Change::Activity { id, state, block, item: None });

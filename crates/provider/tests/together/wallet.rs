@@ -210,12 +210,15 @@ fn an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool() {
     let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
     let backup = payer.get("/backup")["backup"].take();
     let rent = json!({ "to": payer.addresses().coin_address, "amount": "9000" });
-    // The second spends an output of the first.
-    let orders = ["march", "april"].map(|key| {
-        let txid = payer.post("/send", Some(key), rent.clone()).1["txid"].take();
+    let pay = |key| {
+        let txid = payer.post("/send", key, rent.clone()).1["txid"].take();
         eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
-        (key, txid)
-    });
+        txid
+    };
+    // Each spends an output of the one before, and the first two have no tag.
+    pay(None);
+    pay(None);
+    let orders = ["march", "april"].map(|key| (key, pay(Some(key))));
     drop(payer);
 
     let copy = Trader::start(&bench, "copy", &MemoryDisk::new());

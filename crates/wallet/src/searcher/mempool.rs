@@ -1,6 +1,9 @@
-//! Asks one provider what the [survey](crate::survey) needs of its mempool.
+//! Asks one provider what the [survey](crate::survey) and the [withheld](crate::withheld) coins need of
+//! its mempool.
 
 use std::time::Duration;
+
+use kestrel_chain::BlockId;
 
 use super::calls::Purpose;
 use super::{Context, doubled};
@@ -11,16 +14,24 @@ pub(super) struct Mempool {
     /// When the provider may next be asked.
     due: Duration,
     tries: u32,
+    /// The ledger's block when withheld coins last called for a new answer.
+    block: Option<BlockId>,
 }
 
 impl Mempool {
     /// Asks ever less often, until the provider has answered.
     pub fn ask(&mut self, context: &mut Context) {
         let is_open = |it| matches!(it, (lane, &Purpose::Tags) if lane == &context.provider);
-        if !context.is_ready
-            || !context.wallet.survey.lacks(&context.provider, context.ledger)
-            || context.shared.calls.iter().any(is_open)
-        {
+        if !context.is_ready || context.shared.calls.iter().any(is_open) {
+            return;
+        }
+        let (wallet, ledger) = (&*context.wallet, context.ledger);
+        if wallet.is_withholding() && !wallet.withheld.is_current(&context.provider, ledger) {
+            let block = Some(ledger.block());
+            if self.block != block {
+                *self = Self { block, ..Self::default() };
+            }
+        } else if !wallet.survey.lacks(&context.provider, ledger) {
             return;
         }
         let now = context.situation.now;

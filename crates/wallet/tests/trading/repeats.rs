@@ -441,33 +441,134 @@ fn only_the_genesis_may_lack_the_parents_of_its_change() {
     }
 }
 
-#[test]
-#[should_panic(expected = "open bug copy-replaces-parent-of-placed-order")]
-fn a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused() {
-    let ((mut world, mut payer, _), (to, landlord)) = (market(), stranger(1));
-    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
-    let rent = keyed("rent", send(&to, 9_000));
-    payer.place(&mut world, send(&stranger(2).0, 9_000));
-    payer.place(&mut world, rent.clone());
-    assert_used(check(&world, &mut line, &mut copy, &rent));
-    // A refusal would be right too.
-    let _ = copy.order(&mut world, at(50.0, send(&stranger(3).0, 9_000)));
-    world.mine(1);
-    assert_eq!(world.payments_to(&landlord), 1, "open bug copy-replaces-parent-of-placed-order");
+fn rent() -> Order {
+    keyed("rent", send(&stranger(1).0, 9_000))
+}
+
+/// A payment that pays enough to replace whatever spends the same coin.
+fn dear_bill() -> Order {
+    at(50.0, send(&stranger(3).0, 9_000))
+}
+
+/// An older copy that has refused the rent's key and has saved that. The rent is unmined, and so are
+/// its `ancestors`, which have no keys.
+fn refused_rent(ancestors: usize, line: &mut Line) -> (World, Trader) {
+    let (mut world, mut payer, _) = market();
+    let mut copy = payer.backed_up(&world);
+    for _ in 0..ancestors {
+        payer.place(&mut world, send(&stranger(2).0, 9_000));
+    }
+    payer.place(&mut world, rent());
+    assert_used(check(&world, line, &mut copy, &rent()));
+    copy.save();
+    (world, copy)
+}
+
+/// Lets a minute pass, in which the node hears the first `heard` providers. Gives the base coin that
+/// can then be spent.
+fn spendable(world: &World, line: &mut Line, heard: usize, trader: &mut Trader) -> i128 {
+    trader.observe(world, &world.shown());
+    for _ in 0..60 {
+        let now = line.now;
+        line.providers.iter_mut().take(heard).for_each(|it| it.heard_at = Some(now));
+        line.run((world, &world.shown()), &mut trader.wallet, Duration::from_secs(1), |_| {});
+    }
+    trader.save();
+    trader.balance(world).coin.spendable.0
 }
 
 #[test]
-#[should_panic(expected = "open bug copy-waits-for-evicted-order")]
-fn a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused() {
+fn a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused() {
+    for (ancestors, is_restarted) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, mut copy) = refused_rent(ancestors, &mut outnumbered(2));
+        if is_restarted {
+            copy.restart(&world);
+        }
+        let refusal = copy.order(&mut world, dear_bill());
+        assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
+        world.mine(1);
+        assert_eq!(world.payments_to(&stranger(1).1), 1);
+        assert_all_free(&mut world, &mut copy);
+    }
+}
+
+#[test]
+fn a_copy_does_not_bump_its_own_parent_of_an_order_whose_key_it_has_refused() {
     let (mut world, mut payer, _) = market();
-    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
-    let rent = keyed("rent", send(&stranger(1).0, 9_000));
-    payer.place(&mut world, rent.clone());
-    assert_used(check(&world, &mut line, &mut copy, &rent));
-    world.base.forget_pending();
-    world.mine(10);
+    let parent = payer.place(&mut world, send(&stranger(2).0, 9_000)).id;
+    let mut copy = payer.backed_up(&world);
+    payer.place(&mut world, rent());
+    assert_used(check(&world, &mut outnumbered(2), &mut copy, &rent()));
+    let refusal = copy.order(&mut world, at(50.0, Action::Bump(parent)));
+    assert!(matches!(refusal, Err(Error::WrongState(_))), "{refusal:?}");
+    let cancel = Order { dry_run: true, ..Action::Cancel(parent).into() };
+    let preview = copy.wallet.place(&world.shown(), 0, &cancel).unwrap();
+    assert!(format!("{preview:?}").contains("may stop an unmined order"), "{preview:?}");
+    // The cancellation is signed all the same, and its block frees the key.
+    copy.place(&mut world, at(50.0, Action::Cancel(parent)));
+    world.mine(1);
     copy.sync(&mut world);
-    let bill = keyed("bill", send(&stranger(2).0, 9_000));
-    assert_eq!(check(&world, &mut line, &mut copy, &bill).0, Ok(()));
-    assert!(copy.order(&mut world, bill).is_ok(), "open bug copy-waits-for-evicted-order");
+    assert_eq!(check(&world, &mut outnumbered(2), &mut copy, &rent()).0, Ok(()));
+}
+
+#[test]
+fn a_copy_withholds_every_coin_if_the_list_with_a_refused_order_is_full() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 2 * COIN);
+    let mut copy = payer.backed_up(&world);
+    payer.place(&mut world, rent());
+    let mut line = Line::to([Provider::altering(|answer| {
+        if let Answer::Tags { tags, .. } = answer {
+            tags.extend(vec![Tagged { sequence: Sequence::MAX, ..tags[0] }; 1_100]);
+        }
+    })]);
+    assert_used(check(&world, &mut line, &mut copy, &rent()));
+    assert_eq!(spendable(&world, &mut line, 1, &mut copy), 0);
+}
+
+#[test]
+fn a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused() {
+    for (ancestors, is_restarted) in [(0, false), (0, true), (1, false)] {
+        let mut line = Line::to([Provider::honest()]);
+        let (mut world, mut copy) = refused_rent(ancestors, &mut line);
+        world.base.forget_pending();
+        world.mine(1);
+        if is_restarted {
+            copy.restart(&world);
+        }
+        assert_eq!(spendable(&world, &mut line, 1, &mut copy), COIN.into());
+        copy.restart(&world);
+        // A miner may still have the order, so its key is free only once a block has shut it out.
+        let refusal = check(&world, &mut line, &mut copy, &rent()).0.unwrap_err().to_string();
+        assert!(refusal.contains("left providers' mempools"), "{refusal}");
+        copy.place(&mut world, dear_bill());
+        world.mine(1);
+        copy.sync(&mut world);
+        assert_eq!(check(&world, &mut line, &mut copy, &rent()).0, Ok(()));
+    }
+}
+
+#[test]
+fn a_refused_order_keeps_its_coin_while_one_provider_that_is_heard_lists_it() {
+    let mut line = outnumbered(10);
+    let (mut world, mut copy) = refused_rent(1, &mut line);
+    for _ in 0..3 {
+        world.mine_only(Vec::new());
+        assert_eq!(spendable(&world, &mut line, 3, &mut copy), 0);
+        copy.restart(&world);
+    }
+    let writes = copy.writes.len();
+    assert_eq!(spendable(&world, &mut line, 3, &mut copy), 0);
+    assert_eq!(copy.writes.len(), writes, "a list is saved once");
+    assert_eq!(spendable(&world, &mut line, 2, &mut copy), COIN.into());
+}
+
+#[test]
+fn a_refused_order_has_its_coin_again_if_a_fork_removes_its_block() {
+    let mut line = Line::to([Provider::honest()]);
+    let (mut world, mut copy) = refused_rent(0, &mut line);
+    world.mine(1);
+    assert!(spendable(&world, &mut line, 1, &mut copy) > 0);
+    world.reorganise(1, Vec::new());
+    assert_eq!(spendable(&world, &mut line, 1, &mut copy), 0);
 }
