@@ -147,6 +147,8 @@ The index of every known bug: 22 open, 13 no fix possible, 15 not a bug, 341 fix
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
 | copy-bump-evicts-placed-order | fixed | [copy-bump-evicts-placed-order.md](bugs/copy-bump-evicts-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_bump_its_own_parent_of_an_order_whose_key_it_has_refused` |
+| copy-calls-own-purchase-unknown | fixed | [copy-calls-own-purchase-unknown.md](bugs/copy-calls-own-purchase-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_for_the_purchase_of_an_offer` |
+| copy-calls-replaced-order-placed | fixed | [copy-calls-replaced-order-placed.md](bugs/copy-calls-replaced-order-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | copy-from-before-upgrade-skips-events | fixed | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | copy-replaces-order-it-calls-placed | fixed | [copy-replaces-order-it-calls-placed.md](bugs/copy-replaces-order-it-calls-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_unmined_order_of_a_later_one`, `crates/wallet/tests/trading/repeats.rs::a_key_is_free_again_once_a_block_has_shut_its_listed_order_out` |
 | copy-replaces-parent-of-placed-order | fixed | [copy-replaces-parent-of-placed-order.md](bugs/copy-replaces-parent-of-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused`, `crates/wallet/tests/trading/repeats.rs::a_copy_withholds_every_coin_if_the_list_with_a_refused_order_is_full`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool` |
@@ -314,6 +316,7 @@ The index of every known bug: 22 open, 13 no fix possible, 15 not a bug, 341 fix
 | remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | remade-cancellation-overtakes-its-evictor | fixed | [remade-cancellation-overtakes-its-evictor.md](bugs/remade-cancellation-overtakes-its-evictor.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first` |
 | repeat-on-full-disk-says-never-sent | fixed | [repeat-on-full-disk-says-never-sent.md](bugs/repeat-on-full-disk-says-never-sent.md) | `crates/provider/tests/together/keys.rs::a_repeated_order_gets_its_item_on_a_full_disk` |
+| repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy` |
 | replaying-provider-freezes-totals | fixed | [replaying-provider-freezes-totals.md](bugs/replaying-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
 | restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults/listings.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |

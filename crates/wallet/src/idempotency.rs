@@ -115,6 +115,12 @@ impl Wallet {
     /// Refuses a key for which those are any, and names them.
     fn require_none(&self, signed: &[Tagged]) -> Result<(), Error> {
         let Some(first) = signed.first() else { return Ok(()) };
+        if let Some(txid) = signed.iter().map(|it| it.txid).find(|&it| self.is_contested_order(it))
+        {
+            return Err(Error::WrongState(format!(
+                "another copy of this wallet has signed transaction {txid} with that idempotency key, but an unmined order of this copy conflicts with it; repeat this order once a block has settled that"
+            )));
+        }
         let known = || signed.iter().filter_map(|it| self.graph.txs.get(&it.txid));
         let ids = BTreeSet::from_iter(known().filter_map(|it| it.activity));
         let is_evicted =
@@ -138,7 +144,10 @@ impl Wallet {
         action: Option<&Action>,
     ) -> Result<Option<u32>, Error> {
         let is_known = self.has_served(key) || self.requests.reserved.contains_key(key);
-        if is_known || action.is_some_and(|it| !it.needs_tag()) {
+        // An order about an item is often urgent, so it waits only where the id may be another item's.
+        let is_prompt = matches!(action, Some(Action::Cancel(id) | Action::Bump(id))
+            if !self.survey.is_copy || self.activities.get(*id).is_ok_and(|it| it.txs.is_empty()));
+        if is_known || is_prompt {
             return Ok(None);
         }
         self.ready_to_sign(ledger)?;

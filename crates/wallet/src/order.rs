@@ -59,11 +59,6 @@ impl Action {
         }
     }
 
-    /// False for what can be done only once anyway, or concerns an item that the file has.
-    pub(crate) fn needs_tag(&self) -> bool {
-        !matches!(self, Self::Take(_) | Self::Cancel(_) | Self::Bump(_))
-    }
-
     /// Whether its transaction may have no payload.
     pub(crate) fn may_be_plain(&self, network: &Network) -> bool {
         match self {
@@ -113,8 +108,7 @@ impl Wallet {
         if let Some(id) = self.recall(key, &request).or_else(|_| self.recall(key, &typed))? {
             return self.activity(id).map(Outcome::Placed);
         }
-        let tag = key.filter(|_| order.action.needs_tag());
-        let outcome = self.place_tagged(ledger, time, order, tag)?;
+        let outcome = self.place_tagged(ledger, time, order, key)?;
         if let Outcome::Placed(item) = &outcome {
             self.remember(key, &request, item.id);
         }

@@ -167,6 +167,30 @@ impl Wallet {
     /// The same for one list. Each is judged alone, so that no liar can add a spent input to an
     /// honest provider's.
     pub(crate) fn still_open(&self, inputs: &[Tagged]) -> impl Iterator<Item = Tagged> {
+        let ended = self.shut_out(inputs, |_| false);
+        let is_news = move |it: &Tagged| {
+            let known = self.graph.txs.get(&it.txid);
+            !ended.contains(&it.txid)
+                && known.is_none_or(|it| it.made.is_none() && it.block.is_none())
+        };
+        inputs.iter().copied().filter(is_news)
+    }
+
+    /// Whether an unmined transaction of this wallet's would shut a listed one out.
+    pub(crate) fn is_contested_order(&self, txid: Txid) -> bool {
+        let has_rival = |input: &Tagged| {
+            self.graph.spenders(&input.from).any(|(other, known)| {
+                other != input.txid && known.made.is_some() && self.is_expected(known)
+            })
+        };
+        let reports = self.survey.reports.values().map(|it| &it.inputs);
+        let mut lists = reports.chain(self.withheld.saved_lists());
+        self.graph.txs.get(&txid).is_none_or(|it| it.block.is_none())
+            && lists.any(|inputs| self.shut_out(inputs, has_rival).contains(&txid))
+    }
+
+    /// The transactions in a list that have lost an input or an ancestor to a block, or to a rival.
+    fn shut_out(&self, inputs: &[Tagged], has_rival: impl Fn(&Tagged) -> bool) -> BTreeSet<Txid> {
         let mut ended = BTreeSet::new();
         for _ in 0..MAX_RELAYED_CHAIN {
             let is_lost = |it: &&Tagged| match self.graph.mined_spender(&it.from) {
@@ -174,6 +198,7 @@ impl Wallet {
                 None => {
                     ended.contains(&it.from.txid)
                         || self.graph.txs.get(&it.from.txid).is_some_and(|parent| parent.dead)
+                        || has_rival(it)
                 }
             };
             let lost = BTreeSet::from_iter(inputs.iter().filter(is_lost).map(|it| it.txid));
@@ -182,12 +207,7 @@ impl Wallet {
             }
             ended = lost;
         }
-        let is_news = move |it: &Tagged| {
-            let known = self.graph.txs.get(&it.txid);
-            !ended.contains(&it.txid)
-                && known.is_none_or(|it| it.made.is_none() && it.block.is_none())
-        };
-        inputs.iter().copied().filter(is_news)
+        ended
     }
 
     /// Refuses until the survey is over.

@@ -59,6 +59,11 @@ impl Withheld {
         inputs.any(|it| it.txid == txid)
     }
 
+    /// The released ones too.
+    pub fn saved_lists(&self) -> impl Iterator<Item = &Vec<Tagged>> {
+        self.lists.iter().map(|(_, inputs)| inputs)
+    }
+
     fn standing(&self) -> &[(ProviderKey, Vec<Tagged>)] {
         &self.lists[self.released..]
     }
@@ -69,9 +74,9 @@ impl Withheld {
 }
 
 impl Wallet {
-    /// What can still be mined of the saved lists, the released ones too.
+    /// What can still be mined of the saved lists.
     pub(crate) fn saved_inputs(&self) -> impl Iterator<Item = Tagged> {
-        self.withheld.lists.iter().flat_map(|(_, inputs)| self.still_open(inputs))
+        self.withheld.saved_lists().flat_map(|inputs| self.still_open(inputs))
     }
 
     /// Withholds the coins of the orders that have these tags.

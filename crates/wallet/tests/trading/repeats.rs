@@ -572,3 +572,63 @@ fn a_refused_order_has_its_coin_again_if_a_fork_removes_its_block() {
     world.reorganise(1, Vec::new());
     assert_eq!(spendable(&world, &mut line, 1, &mut copy), 0);
 }
+
+#[test]
+fn a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced() {
+    for ancestors in 0..2 {
+        let (mut world, mut payer, _) = market();
+        let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+        for _ in 0..ancestors {
+            payer.place(&mut world, send(&stranger(2).0, 9_000));
+        }
+        payer.place(&mut world, rent());
+        let bill = Order { key: Some("bill".into()), ..dear_bill() };
+        assert_eq!(check(&world, &mut line, &mut copy, &bill).0, Ok(()));
+        copy.place(&mut world, bill);
+        let (checked, _) = check(&world, &mut line, &mut copy, &rent());
+        assert!(matches!(checked, Err(Error::WrongState(_))), "{checked:?}");
+        world.mine(1);
+        copy.sync(&mut world);
+        copy.place(&mut world, rent());
+        world.mine(1);
+        assert_eq!(world.payments_to(&stranger(1).1), 1);
+    }
+}
+
+#[test]
+fn a_key_holds_for_the_purchase_of_an_offer() {
+    let (mut world, mut seller, mut buyer) = market();
+    let take = keyed("lot", Action::Take(seller.list(&mut world, 100, 9_000).1));
+    buyer.sync(&mut world);
+    let (older, mut early) =
+        ((buyer.copied(&world), buyer.backed_up(&world)), buyer.backed_up(&world));
+    buyer.place(&mut world, take.clone());
+    assert_used(check(&world, &mut outnumbered(2), &mut early, &take));
+    for mut copy in older_copies(&mut world, older) {
+        let refusal = used_for_newest(&copy);
+        assert_eq!(copy.order(&mut world, take.clone()), Err(refusal));
+    }
+}
+
+#[test]
+fn a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy() {
+    let (mut world, mut seller, _) = market();
+    let (older, mut early) =
+        ((seller.copied(&world), seller.backed_up(&world)), seller.backed_up(&world));
+    // The quote takes an id, and leaves nothing on the chain.
+    let quote = quoted(&world, &mut seller).0;
+    seller.wallet.withdraw(quote).unwrap();
+    let cancel = keyed("end", Action::Cancel(seller.list(&mut world, 100, 9_000).0));
+    seller.list(&mut world, 200, 19_000);
+    seller.restart(&world);
+    seller.sync(&mut world);
+    let wait = seller.wallet.height_to_check_key(&world.shown(), "end", Some(&cancel.action));
+    assert_eq!(wait, Ok(None), "only a copy waits");
+    seller.place(&mut world, cancel.clone());
+    early.sync(&mut world);
+    assert_used(check(&world, &mut outnumbered(2), &mut early, &cancel));
+    for mut copy in older_copies(&mut world, older) {
+        let repeat = copy.order(&mut world, cancel.clone());
+        assert!(matches!(repeat, Err(Error::KeyUsedElsewhere(_))), "{repeat:?}");
+    }
+}
