@@ -211,6 +211,7 @@ The index of every known bug: 22 open, 13 no fix possible, 15 not a bug, 341 fix
 | hung-up-orders-queue | fixed | [hung-up-orders-queue.md](bugs/hung-up-orders-queue.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |
 | hung-up-unlocks-fill-memory | fixed | [hung-up-unlocks-fill-memory.md](bugs/hung-up-unlocks-fill-memory.md) | `crates/node/src/wallet/keys.rs::work_keeps_its_turn_after_its_caller_has_hung_up` |
 | init-without-snapshot-keeps-old-one | fixed | [init-without-snapshot-keeps-old-one.md](bugs/init-without-snapshot-keeps-old-one.md) | `tests/operator/init.rs::a_network_file_with_no_snapshot_beside_it_unties_a_provider_from_the_last_one` |
+| issuers-first-key-pays-twice | fixed | [issuers-first-key-pays-twice.md](bugs/issuers-first-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_spends_only_outputs_of_the_genesis_transaction` |
 | journal-copies-are-not-compared | fixed | [journal-copies-are-not-compared.md](bugs/journal-copies-are-not-compared.md) | `crates/store/tests/journal_copies.rs::twins_from_different_copies_are_refused_until_one_is_moved_away` |
 | kept-cancellation-is-announced-as-undone | fixed | [kept-cancellation-is-announced-as-undone.md](bugs/kept-cancellation-is-announced-as-undone.md) | `crates/wallet/tests/trading/figures/forks.rs::a_cancellation_that_an_unread_fork_has_kept_has_no_event`, `crates/wallet/tests/trading/figures/forks.rs::a_rival_that_an_unread_fork_has_kept_causes_no_event` |
 | kept-deposit-is-announced-reorged | fixed | [kept-deposit-is-announced-reorged.md](bugs/kept-deposit-is-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_plain_payment_that_the_new_chain_also_holds_has_no_event` |
@@ -316,7 +317,7 @@ The index of every known bug: 22 open, 13 no fix possible, 15 not a bug, 341 fix
 | remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | remade-cancellation-overtakes-its-evictor | fixed | [remade-cancellation-overtakes-its-evictor.md](bugs/remade-cancellation-overtakes-its-evictor.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first` |
 | repeat-on-full-disk-says-never-sent | fixed | [repeat-on-full-disk-says-never-sent.md](bugs/repeat-on-full-disk-says-never-sent.md) | `crates/provider/tests/together/keys.rs::a_repeated_order_gets_its_item_on_a_full_disk` |
-| repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy` |
+| repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy`, `crates/wallet/tests/trading/repeats.rs::both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled` |
 | replaying-provider-freezes-totals | fixed | [replaying-provider-freezes-totals.md](bugs/replaying-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
 | restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults/listings.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |

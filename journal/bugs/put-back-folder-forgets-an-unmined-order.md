@@ -28,7 +28,7 @@ A key whose tag turns up in either is refused with `key_used_elsewhere`. One hon
 | Ask for every new key | Each order would wait for the slowest provider |
 
 It [can't see](unshown-order-is-repeated.md) an order that no provider shows in that time.
-The same holds for what has no tag: all that release 7457b59 signed, and an order whose inputs all need a time lock, as when the issuer spends only outputs of the genesis transaction.
+The same holds for what has no tag: all that release 7457b59 signed, and an order that spends nothing but reattached tokens, whose inputs all need a time lock.
 
 A copy that is already past its survey does not see what a second running copy signs later, until that is mined. The manual says to trade from one at a time.
 [put-back-folder-forgets-a-quotes-key](put-back-folder-forgets-a-quotes-key.md) has live quotes.

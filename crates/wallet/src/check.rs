@@ -15,6 +15,7 @@ use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 use crate::activity::Role;
 use crate::draft::{SIGNATURE_VBYTES, value_of};
 use crate::graph::{Known, Made, Moved, Parent, is_recovery, spends};
+use crate::idempotency::tag_in;
 use crate::keys::{SECP, owner};
 use crate::limits::{MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER};
 use crate::lineage::{Lineage, WithPending, too_long_chain};
@@ -119,7 +120,9 @@ impl Wallet {
     ) -> Result<Checked, Error> {
         let tx = &psbt.unsigned_tx;
         require(
-            tx.version == Version::TWO && tx.lock_time == LockTime::ZERO,
+            tx.version == Version::TWO
+                && (tx.lock_time == LockTime::ZERO
+                    || tag_in(tx.lock_time).is_some() && self.may_tag_lock_time(tx)),
             "it has a time lock or an odd version",
         )?;
         let prevouts: Option<Vec<TxOut>> =

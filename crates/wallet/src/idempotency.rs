@@ -6,7 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Psbt, Sequence};
+use bitcoin::absolute::LockTime;
+use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn};
 use kestrel_ledger::{Payload, find_nonce};
 use serde::Serialize;
 
@@ -14,6 +15,7 @@ use crate::activity::Role;
 use crate::api::Outcome;
 use crate::draft::{Draft, input};
 use crate::error::items;
+use crate::graph::spends;
 use crate::keys::{Branch, KeyId};
 use crate::limits::MAX_KEY_BYTES;
 use crate::record::Record;
@@ -25,6 +27,8 @@ pub(crate) type Fingerprint = [u8; 16];
 /// A tag's top bits are `10`, so it sets no time lock (BIP68) and allows replacement (BIP125).
 const TAG_PREFIX: u32 = 0b10;
 const TAG_BITS: u32 = 30;
+/// A tag less this is a time between 1987 and January 2021, and so a lock time that has passed.
+const LOCK_TIME_OFFSET: u32 = 3 << 29;
 
 /// Gives one key's tags. They differ by the output that is spent, so nobody can copy one.
 struct Tagger([u8; 32]);
@@ -39,6 +43,12 @@ impl Tagger {
 
 pub(crate) fn is_tag(sequence: Sequence) -> bool {
     sequence.0 >> TAG_BITS == TAG_PREFIX
+}
+
+/// The tag that a lock time has the form of. It counts as the first input's.
+pub(crate) fn tag_in(lock_time: LockTime) -> Option<Sequence> {
+    let tag = lock_time.to_consensus_u32().checked_add(LOCK_TIME_OFFSET);
+    tag.map(Sequence).filter(|&it| is_tag(it))
 }
 
 #[derive(Default)]
@@ -174,19 +184,33 @@ impl Wallet {
         Tagger(blake3::keyed_hash(&salt.serialize(), key.as_bytes()).into())
     }
 
-    /// Puts a key's tag on the first of the wallet's inputs that has no time lock.
+    /// Puts a key's tag on the first of the wallet's inputs that has no time lock and no tag. Failing
+    /// that, a replacement of a tagged order has it in its lock time. Any other order has it on the
+    /// last input from the genesis transaction, since one lock does for all of those.
     pub(crate) fn tag(&self, psbt: &mut Psbt, key: Option<&str>) -> Result<(), Error> {
-        let tx = &mut psbt.unsigned_tx;
-        let free = tx.input.iter_mut().find(|it| {
-            let from = it.previous_output;
-            self.own_key(&from).is_some() && it.sequence == input(from).sequence
-        });
-        let Some((key, free)) = key.zip(free) else { return Ok(()) };
-        free.sequence = self.tagger(key).tag(free.previous_output);
+        let (Some(key), tx) = (key, &mut psbt.unsigned_tx) else { return Ok(()) };
+        let (tagger, may_use_lock_time) = (self.tagger(key), self.may_tag_lock_time(tx));
+        let is_own = |it: &TxIn| self.own_key(&it.previous_output).is_some();
+        let has = |it: &TxIn, usual: TxIn| is_own(it) && it.sequence == usual.sequence;
+        let free = tx.input.iter().position(|it| has(it, input(it.previous_output)));
+        let locked = tx.input.iter().rposition(|it| has(it, self.input(it.previous_output)));
+        match free.or(locked.filter(|_| !may_use_lock_time)) {
+            Some(at) => tx.input[at].sequence = tagger.tag(tx.input[at].previous_output),
+            None if may_use_lock_time => {
+                let Sequence(tag) = tagger.tag(tx.input[0].previous_output);
+                tx.lock_time = LockTime::from_consensus(tag - LOCK_TIME_OFFSET);
+            }
+            None => return Ok(()),
+        }
         if Payload::from_transaction(tx).is_ok() {
             find_nonce(tx, self.network.mark).map_err(Error::unsafe_because)?;
         }
         Ok(())
+    }
+
+    /// Another party would refuse a lock time, and providers list only what has a tagged input.
+    pub(crate) fn may_tag_lock_time(&self, tx: &Transaction) -> bool {
+        Tagged::is_in(tx) && spends(tx).all(|from| self.own_key(&from).is_some())
     }
 
     /// The tag for a swap in which a quote spends these outputs. A quote has no transaction of its own.

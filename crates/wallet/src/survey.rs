@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coverage::{Coverage, Gap};
 use crate::filter::{fingerprint, script_item};
-use crate::idempotency::is_tag;
+use crate::idempotency::{is_tag, tag_in};
 use crate::limits::{
     MAX_LISTED_TAGS, MAX_PREFIXES, MAX_RELAYED_CHAIN, SEARCH_GRACE, UNHEARD_AFTER,
 };
@@ -39,12 +39,11 @@ impl Tagged {
         tx.input.iter().any(|it| is_tag(it.sequence))
     }
 
+    /// The first comes twice if the lock time has a tag too.
     pub fn inputs(txid: Txid, tx: &Transaction) -> impl Iterator<Item = Self> {
-        tx.input.iter().map(move |it| Self {
-            txid,
-            from: it.previous_output,
-            sequence: it.sequence,
-        })
+        let second = tx.input.first().zip(tag_in(tx.lock_time));
+        let all = tx.input.iter().map(|it| (it, it.sequence)).chain(second);
+        all.map(move |(it, sequence)| Self { txid, from: it.previous_output, sequence })
     }
 
     /// What a wallet asks for to get the inputs that spend an output with this script.

@@ -134,37 +134,33 @@ fn a_restore_has_the_amount_of_tokens_that_were_detached_twice_and_then_sent() {
     assert_eq!(restored_item(&mut world, &trader, first.txid).tokens, Some(Units(1_000)));
 }
 
-#[test]
-fn a_void_output_that_other_software_put_into_a_transfer_is_not_restored_as_a_receipt_of_tokens() {
+/// A stranger's void transfer claims 500,000 tokens, and other software puts its output into a transfer of
+/// `amount`, with or without the wallet's true tokens. Gives what a restore says of the stranger's.
+fn void_output_passed_on(amount: u64, with_tokens: bool) -> Option<Units> {
     let (mut world, mut trader, mut other) = market();
     let (own, stranger) = (Cheat::new(&trader), Cheat::new(&other));
     let (to, payee) = (trader.wallet.receive(false), other.wallet.receive(false));
     let void = pay_with(&mut world, &stranger, &to.token_script, payload(&[(0, 500_000)], 1));
+    let inputs = if with_tokens { vec![own.tokens(&world), void] } else { vec![void] };
     let outputs = vec![
         output(546, &payee.token_script),
         output(50_000, &to.coin_script),
-        payload(&[(0, 1_000)], 1),
+        payload(&[(0, amount)], 1),
     ];
-    world.send(own.sign(&world, build(&[own.tokens(&world), void], outputs))).unwrap();
+    world.send(own.sign(&world, build(&inputs, outputs))).unwrap();
     world.mine(1);
-    assert_eq!(restored_item(&mut world, &trader, void.txid).tokens, None);
+    restored_item(&mut world, &trader, void.txid).tokens
+}
+
+#[test]
+fn a_void_output_that_other_software_put_into_a_transfer_is_not_restored_as_a_receipt_of_tokens() {
+    assert_eq!(void_output_passed_on(1_000, true), None);
 }
 
 #[test]
 #[should_panic(expected = "open bug void-output-passed-on-reads-as-receipt")]
 fn a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens() {
-    let (mut world, mut trader, mut other) = market();
-    let (own, stranger) = (Cheat::new(&trader), Cheat::new(&other));
-    let (to, payee) = (trader.wallet.receive(false), other.wallet.receive(false));
-    let void = pay_with(&mut world, &stranger, &to.token_script, payload(&[(0, 500_000)], 1));
-    let outputs = vec![
-        output(546, &payee.token_script),
-        output(50_000, &to.coin_script),
-        payload(&[(0, 500_000)], 1),
-    ];
-    world.send(own.sign(&world, build(&[void], outputs))).unwrap();
-    world.mine(1);
-    let tokens = restored_item(&mut world, &trader, void.txid).tokens;
+    let tokens = void_output_passed_on(500_000, false);
     assert!(
         matches!(tokens, None | Some(Units(0))),
         "open bug void-output-passed-on-reads-as-receipt: {tokens:?}"

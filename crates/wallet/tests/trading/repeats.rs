@@ -10,7 +10,7 @@ use kestrel_wallet::{
     Action, Archive, Error, FeeLimit, Ledger, Order, Posting, Share, Side, Tagged, Terms,
 };
 
-use crate::cheat::{Cheat, build, output};
+use crate::cheat::{Cheat, build, output, payload};
 use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::replacing::at;
 use crate::steps::{assert_all_free, deposit, quoted, stranger, wait};
@@ -630,5 +630,51 @@ fn a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy() {
     for mut copy in older_copies(&mut world, older) {
         let repeat = copy.order(&mut world, cancel.clone());
         assert!(matches!(repeat, Err(Error::KeyUsedElsewhere(_))), "{repeat:?}");
+    }
+}
+
+#[test]
+fn both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled() {
+    for action in [Action::Bump, Action::Cancel] {
+        let (mut world, mut payer, _) = market();
+        let (older, mut early) =
+            ((payer.copied(&world), payer.backed_up(&world)), payer.backed_up(&world));
+        let change = keyed("change", action(payer.place(&mut world, rent()).id));
+        payer.place(&mut world, change.clone());
+        let orders = [rent(), change];
+        orders
+            .iter()
+            .for_each(|it| assert_used(check(&world, &mut outnumbered(2), &mut early, it)));
+        for mut copy in older_copies(&mut world, older) {
+            for order in &orders {
+                let repeat = copy.order(&mut world, order.clone());
+                assert!(matches!(repeat, Err(Error::KeyUsedElsewhere(_))), "{repeat:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_key_holds_though_its_order_spends_only_outputs_of_the_genesis_transaction() {
+    for is_tokens in [false, true] {
+        let (mut world, mut first, mut other) = market();
+        let (funder, to) = (Cheat::new(&first), first.wallet.receive(true));
+        let outputs =
+            vec![output(546, &to.token_script), output(900_000, &to.coin_script), payload(&[], 0)];
+        let genesis = build(&[funder.tokens(&world), funder.coin(&world)], outputs);
+        let genesis = funder.sign(&world, genesis);
+        world.network.genesis_txid = Some(genesis.compute_txid());
+        world.send(genesis).unwrap();
+        world.mine(1);
+        let (mut issuer, to) = (first.restored(&mut world, 0), other.wallet.receive(false));
+        let to = if is_tokens { to.token_address } else { to.coin_address };
+        let grant = keyed("grant", send(&to, 900));
+        let txid = issuer.place(&mut world, grant.clone()).txid.unwrap();
+        let inputs = &world.transaction(txid).unwrap().input;
+        assert_eq!(inputs.iter().any(|it| it.sequence == Sequence(1)), is_tokens);
+        world.mine(1);
+        let mut copy = issuer.restored(&mut world, 0);
+        let refusal = used_for_newest(&copy);
+        assert_eq!(copy.order(&mut world, grant), Err(refusal));
     }
 }
