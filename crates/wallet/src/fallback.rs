@@ -170,6 +170,7 @@ impl Wallet {
             unanswered.iter().any(|threat| threat.lot == Some(lot))
                 && !self.graph.txs.contains_key(&fallback.tx.compute_txid())
                 && !self.graph.txs[&coin.txid].dead
+                && !self.withheld_outputs().contains(&coin)
                 && self.doubts([coin.txid]).is_subset(&self.doubts([lot.txid]))
                 && spenders.all(|it| it.dead || it.block.is_none() && !self.holds_inputs(it))
         };

@@ -136,6 +136,11 @@ impl Survey {
 }
 
 impl Wallet {
+    /// Notes that the file is a copy, or may be. Its first new key then waits longer for providers.
+    pub fn mark_as_copy(&mut self) {
+        self.record(Record::Copied(true));
+    }
+
     pub(crate) fn ask_for_tags(&self) -> Query {
         let owners = self.keys.watched().map(|key| fingerprint(&script_item(false, key)));
         let mut owners = Vec::from_iter(owners.take(MAX_PREFIXES));

@@ -9,6 +9,8 @@ use kestrel_wallet::api::Activity;
 use kestrel_wallet::{Action, Error, Posting, Side, Terms, Wallet, backup};
 use kestrel_worker::wallet::WalletFile;
 
+use crate::providers::Line;
+use crate::repeats::{check, mute, rent};
 use crate::trader::{Trader, market, sell, send};
 use crate::world::World;
 
@@ -311,4 +313,11 @@ fn a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original
     let (quotes, resumed, last) = start(&world, &copy, seen);
     assert_eq!((quotes, resumed), (1, Some(Error::EventsExpired)));
     assert_eq!(start(&world, &copy, last), (1, None, last), "it is a copy only once");
+
+    // Only the copy takes no new key while no provider shows its mempool.
+    for (folder, is_copy) in [(first, false), (copy, true)] {
+        maker.wallet = WalletFile::new(Arc::new(folder), world.network).last_saved().unwrap();
+        let (checked, _) = check(&world, &mut Line::to([mute()]), &mut maker, &rent());
+        assert_eq!(matches!(checked, Err(Error::Rescanning(_))), is_copy, "{checked:?}");
+    }
 }

@@ -140,7 +140,7 @@ fn a_repeat_that_takes_the_coin_of_its_unseen_order_pays_once() {
 }
 
 /// Checks a key as a node does before an order, and gives the outcome and the seconds that it took.
-fn check(
+pub fn check(
     world: &World,
     line: &mut Line,
     trader: &mut Trader,
@@ -159,6 +159,11 @@ fn check(
             return (checked, waited);
         }
     }
+}
+
+/// A provider that never shows its mempool.
+pub fn mute() -> Provider {
+    Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Tags(_))))
 }
 
 /// Two quick liars, and an honest provider whose every answer takes `seconds`.
@@ -246,7 +251,7 @@ fn a_liar_holds_up_only_the_first_new_key_and_only_for_a_while() {
     let paid = world.pay(&payer.wallet.receive(false).coin_script, COIN, 0);
     let liars: [&dyn Fn() -> Provider; 4] = [
         &|| Provider::new(|_, _| None),
-        &|| Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Tags(_)))),
+        &mute,
         &|| {
             Provider::altering(|it| {
                 if let Answer::Tags { tip, .. } = it {
@@ -283,9 +288,7 @@ fn a_liar_holds_up_only_the_first_new_key_and_only_for_a_while() {
 fn a_copy_takes_no_new_key_until_some_provider_shows_its_mempool() {
     let (world, payer, _) = market();
     let (mut copy, rent) = (payer.backed_up(&world), keyed("rent", send(&stranger(1).0, 9_000)));
-    let mute =
-        Provider::new(|world, it| world.answer(it).filter(|_| !matches!(it, Query::Tags(_))));
-    let mut line = Line::to([mute]);
+    let mut line = Line::to([mute()]);
     assert!(matches!(check(&world, &mut line, &mut copy, &rent).0, Err(Error::Rescanning(_))));
     line.providers[0] = Provider::honest();
     assert!(matches!(check(&world, &mut line, &mut copy, &rent), (Ok(()), ..=5)));
@@ -441,7 +444,7 @@ fn only_the_genesis_may_lack_the_parents_of_its_change() {
     }
 }
 
-fn rent() -> Order {
+pub fn rent() -> Order {
     keyed("rent", send(&stranger(1).0, 9_000))
 }
 
@@ -677,4 +680,20 @@ fn a_key_holds_though_its_order_spends_only_outputs_of_the_genesis_transaction()
         let refusal = used_for_newest(&copy);
         assert_eq!(copy.order(&mut world, grant), Err(refusal));
     }
+}
+
+#[test]
+fn a_cancellation_takes_no_fee_from_the_coin_of_an_order_whose_key_was_refused() {
+    let (mut world, mut payer, _) = market();
+    let (offer, _) = payer.list(&mut world, 100, 9_000);
+    payer.place(&mut world, send(&stranger(2).0, 9_000));
+    let mut copy = payer.backed_up(&world);
+    payer.place(&mut world, rent());
+    assert_used(check(&world, &mut outnumbered(2), &mut copy, &rent()));
+    let refusal = copy.order(&mut world, at(50.0, Action::Cancel(offer)));
+    assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
+    world.mine(1);
+    assert_eq!(world.payments_to(&stranger(1).1), 1);
+    copy.sync(&mut world);
+    copy.place(&mut world, Action::Cancel(offer));
 }

@@ -77,6 +77,7 @@ impl WalletFile {
         };
         self.derived = Some(wallet.derived_keys());
         if was_put_back || copied_at.is_some() {
+            wallet.mark_as_copy();
             wallet.renumber_events(copied_at.unwrap_or(0));
         }
         Ok(wallet)
