@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 22 open, 13 no fix possible, 15 not a bug, 341 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 347 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -21,6 +21,7 @@ The index of every known bug: 22 open, 13 no fix possible, 15 not a bug, 341 fix
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | earlier-release-key-pays-twice | open | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_know_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
+| issuers-first-fill-has-no-tag | open | [issuers-first-fill-has-no-tag.md](bugs/issuers-first-fill-has-no-tag.md) | `crates/wallet/tests/trading/claims.rs::the_words_know_the_key_of_a_quote_that_sold_from_the_genesis_transaction` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
 | outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote` |
 | sleeping-makers-use-up-first-order | open | [sleeping-makers-use-up-first-order.md](bugs/sleeping-makers-use-up-first-order.md) | `crates/market/tests/market/trading/faults/silence.rs::a_first_order_gets_past_three_sleeping_makers` |

@@ -12,4 +12,6 @@ An order with `rent-march` must be refused in the first, and paid in the second.
 The upgraded folder has the keys, and so does every backup that was made after the order. The manual and the changelog now give the limit, and say to make a backup.
 
 **Why it is open.** An [independent reading](../changed-checks.md) found that the argument holds only for a wallet that the new release never opened. An upgraded wallet knows its old keys, and could publish their tags, on the chain or with providers.
-That would cost fees that nobody ordered, or storage at every provider, and has not been built.
+That would cost fees that nobody ordered, or storage at every provider, and has not been built. It would not help a wallet that is lost while it is locked, has no coin or has reached no provider since the upgrade, for which the two worlds stand.
+
+A restored wallet could instead refuse every keyed payment that equals an untagged one in its history. That refuses in both worlds, and so would stop each recurring payment for good. It would also miss market orders, whose requests the chain does not show.

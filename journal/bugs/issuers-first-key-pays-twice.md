@@ -12,4 +12,4 @@ The issuer paid 1,000 KST with a key, and its words were then restored on anothe
 
 **The cost.** A keyed order with only one such input has no lock. Tokens that descend from it can't go into a swap until it is mined.
 
-**What is left.** A quote's fill in which the issuer spends only outputs of the genesis transaction has no tag, so that quote's key is known only from a later fill.
+**What is left.** A quote's fill from the genesis transaction [still has no tag](issuers-first-fill-has-no-tag.md).

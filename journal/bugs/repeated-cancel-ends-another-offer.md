@@ -12,5 +12,5 @@ An offer was cancelled with a key, and an older folder was put back. That gave t
 
 **The cost.** In a wallet that knows itself to be a copy, the first new key waits for providers' mempools also if it is a cancellation's. No other wallet's does.
 
-**What is left.** Only a transaction that is mined or in a mempool can show a key. So a copy does not know that of a withdrawn quote, of a bump or cancellation that a later version has replaced, or of a bump of a purchase whose own inputs all have tags.
+**What is left.** Only a transaction that is mined or in a mempool [can show a key](unshown-order-is-repeated.md). So a copy does not know that of a withdrawn quote, of a bump or cancellation that a later version has replaced, or of a bump of a purchase whose own inputs all have tags.
 The manual says to read ids anew after a restore.

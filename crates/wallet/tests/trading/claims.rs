@@ -125,6 +125,18 @@ fn an_issuer_sells_from_its_first_unconfirmed_change() {
 }
 
 #[test]
+#[should_panic(expected = "open bug issuers-first-fill-has-no-tag")]
+fn the_words_know_the_key_of_a_quote_that_sold_from_the_genesis_transaction() {
+    let (mut world, mut issuer, mut buyer) = market_of_issuer();
+    let quote = post(&mut issuer, &world, ASK);
+    issuer.wallet.remember(Some("k"), &(), quote);
+    swap(&mut world, &mut issuer, &mut buyer, quote, 100);
+    world.mine(1);
+    let recalled = issuer.restored(&mut world, 0).wallet.recall(Some("k"), &());
+    assert!(recalled.is_err(), "open bug issuers-first-fill-has-no-tag");
+}
+
+#[test]
 fn a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign() {
     for (side, was_used) in [(Side::Sell, true), (Side::Buy, true), (Side::Sell, false)] {
         let (mut world, mut maker, mut taker) = market();
