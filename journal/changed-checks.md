@@ -207,5 +207,5 @@ One more model read two changes, and ran nothing.
 
 | Check | Verdict |
 |---|---|
-| The audit's `copy_blocks` begins at the common ancestor | As strict, since [the act was wrong](bugs/audit-leaves-dissenters-on-a-dead-fork.md). The act no longer meets a side with old work that is overruled at the second count, which should have a test of its own |
+| The audit's `copy_blocks` begins at the common ancestor | As strict, since [the act was wrong](bugs/audit-leaves-dissenters-on-a-dead-fork.md). A side with old work that is overruled at the second count now has a test of its own in `dissent.rs` |
 | `expected` passes over a cancelling payment that is paused | As strict. It has since come to pass over one that lists no fee, as it did at 5f1db60, and nobody has read that |

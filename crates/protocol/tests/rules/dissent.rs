@@ -92,6 +92,23 @@ fn a_majority_whose_branch_gains_a_twentieth_of_the_work_is_never_overruled() {
 }
 
 #[test]
+fn a_majority_whose_branch_has_died_since_the_first_count_is_overruled_at_the_second() {
+    let mut bench = one_against_thirteen();
+    for height in 2..=230 {
+        bench.reach(0..1, &format!("b{height}"));
+        if height % 10 == 0 && height <= 60 {
+            bench.reach(1..14, &format!("a{}", 1 + height / 10));
+        }
+        if height == 190 {
+            bench.wait(25);
+            assert_eq!(bench.shows(), CONFLICT);
+        }
+    }
+    bench.wait(25);
+    assert_eq!(bench.shows(), Ok("b230"));
+}
+
+#[test]
 fn a_node_that_starts_late_counts_the_blocks_that_it_missed() {
     for (tip, shown) in [("b102", CONFLICT), ("b103", Ok("b103"))] {
         let mut bench = Bench::new(14);
