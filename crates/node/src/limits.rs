@@ -42,6 +42,8 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Callers that have sent nothing yet, or that are being closed. The protocol counts all others.
 pub const IDLE_SOCKETS: usize = 512;
 pub const LISTEN_BACKLOG: i32 = 4_096;
+/// How many free TCP ports a node tries, in search of one that is free for UDP as well.
+pub const PORT_TRIES: usize = 16;
 
 /// QUIC callers that may be answered at a time before they have proved their addresses.
 pub const UNPROVEN_CALLERS: usize = 16;

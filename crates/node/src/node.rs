@@ -52,13 +52,16 @@ impl Node {
             bound => bound,
         };
         let api = config.api.map(bind_api).transpose()?;
-        let listener = match config.listen {
+        let mut listener = match config.listen {
             Some(address) if config.listen_if_able => net::bind_if_able(address),
             listen => listen.map(|address| net::bind("other nodes", address)).transpose()?,
         };
+        let udp = match listener.as_mut().zip(config.listen) {
+            Some((listener, wanted)) => listener.bind_udp_beside(wanted),
+            None => net::bind_udp((config.usual_ip(), 0).into()),
+        };
         let (api_address, listen) =
             (api.as_ref().map(|it| it.address), listener.as_ref().map(|it| it.address));
-        let udp = net::bind_udp(listen.unwrap_or((config.usual_ip(), 0).into()));
         let (mapper, mapping) = match (hooks.transport.gateway(), listen) {
             (Gateway::System, Some(listen)) if config.wants_mapping(listen) => {
                 Mapper::new(listen, udp.as_ref()).unzip()

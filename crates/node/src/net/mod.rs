@@ -16,7 +16,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::limits::{ACCEPT_PAUSE, LISTEN_BACKLOG};
+use crate::limits::{ACCEPT_PAUSE, LISTEN_BACKLOG, PORT_TRIES};
 use crate::{Error, Tcp};
 
 /// An encrypted byte stream to another node, over either transport.
@@ -85,13 +85,32 @@ pub fn bind_if_able(address: SocketAddr) -> Option<Bound> {
 /// The same for QUIC. On another port than the listener's it still dials, and callers use TCP.
 pub fn bind_udp(wanted: SocketAddr) -> Option<UdpSocket> {
     substitutes(wanted).find_map(|address| {
-        let bound = unbound(address, Type::DGRAM)
-            .and_then(|socket| socket.bind(&address.into()).map(|()| socket.into()));
+        let bound = bind_udp_at(address);
         bound.inspect_err(|error| tracing::info!("cannot use UDP at {address}: {error}")).ok()
     })
 }
 
+fn bind_udp_at(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = unbound(address, Type::DGRAM)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
 impl Bound {
+    /// The UDP socket at the same port. A port that the system has picked in place of the `wanted`
+    /// one may be free for TCP alone, and then the listener moves to another.
+    pub fn bind_udp_beside(&mut self, wanted: SocketAddr) -> Option<UdpSocket> {
+        let tries = if self.address.port() == wanted.port() { 0 } else { PORT_TRIES };
+        for _ in 0..tries {
+            if let Ok(socket) = bind_udp_at(self.address) {
+                return Some(socket);
+            }
+            let Ok(other) = bind("other nodes", (self.address.ip(), 0).into()) else { break };
+            *self = other;
+        }
+        bind_udp(self.address)
+    }
+
     /// Joins the current runtime.
     pub fn listen(self) -> io::Result<TcpListener> {
         TcpListener::from_std(self.socket)
@@ -112,5 +131,25 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listener_leaves_a_port_that_is_taken_for_udp_unless_it_was_asked_to_have_that_one() {
+        let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+        let mut listener = bind("other nodes", any).unwrap();
+        let rival = listener.bind_udp_beside(any).unwrap();
+        let taken = rival.local_addr().unwrap();
+
+        let udp = listener.bind_udp_beside(taken).unwrap();
+        assert!(listener.address == taken && udp.local_addr().unwrap() != taken);
+
+        let udp = listener.bind_udp_beside(any).unwrap();
+        assert_eq!(udp.local_addr().unwrap(), listener.address);
+        assert_eq!(listener.socket.local_addr().unwrap(), listener.address);
     }
 }
