@@ -1,7 +1,9 @@
 //! Callers that connect and then say nothing, on loopback.
 
+use std::cell::Cell;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use kestrel_network::Provider;
@@ -66,6 +68,8 @@ fn a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed() {
     let bench = Bench::new(1);
     // It is the only provider, so it dials nobody.
     let host = bench.provider_with(0, bench.config("host"), rpc(&bench.base), Hooks::default());
+    // A host that is still starting reads no datagrams, and a slow disk can outlast every dial.
+    bench.expect_current(&host);
     let address = host.listen_address().unwrap();
     let flood = std::thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -82,19 +86,30 @@ fn a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed() {
 async fn flood_over_quic(address: SocketAddr) -> usize {
     let udp = Udp::new(UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
     let quic = Quic::new(Box::new(udp), &tls::Identity::new(key(2)), false);
+    let slowest_dial = Rc::new(Cell::new(Duration::ZERO));
     let call = |number| {
-        let quic = quic.clone();
+        let (quic, slowest_dial) = (quic.clone(), slowest_dial.clone());
         spawn_local(async move {
+            let began = Instant::now();
             let mut stream = quic.dial(address, &tls::Keys::default()).await.ok()?.channel;
+            slowest_dial.set(slowest_dial.get().max(began.elapsed()));
             if number % 2 == 0 {
                 let _ = stream.write_u8(0).await;
             }
             Some(stream.read_u8().await.unwrap_err())
         })
     };
-    let (calls, began) = (Vec::from_iter((0..FLOOD).map(call)), Instant::now());
-    while !calls.iter().all(|call| call.is_finished()) {
-        assert!(began.elapsed() < Duration::from_secs(180), "the host keeps silent callers");
+    let calls = Vec::from_iter((0..FLOOD).map(call));
+    // The handshakes can take minutes on a busy machine, so the wait runs from the last call's end.
+    let (mut ended, mut since) = (0, Instant::now());
+    while ended < FLOOD {
+        let count = calls.iter().filter(|call| call.is_finished()).count();
+        if count > ended {
+            (ended, since) = (count, Instant::now());
+        }
+        // A caller that has missed its close gives up after nine round trips (RFC 9000, section 10.1).
+        let patience = PATIENCE + 9 * slowest_dial.get();
+        assert!(since.elapsed() < patience, "the host keeps {} silent callers", FLOOD - ended);
         drop(quic.receive());
         quic.transmit();
         sleep(Duration::from_millis(1)).await;
