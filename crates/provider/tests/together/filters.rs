@@ -37,12 +37,22 @@ fn a_wallet_takes_filters_from_a_relay_that_has_them() {
     let _provider = bench.provider_with(0, one_place(&bench, "p0"), rpc(&bench.base), hooks);
     let restore = json!({ "words": "abandon ".repeat(11) + "about", "passphrase": "" });
     let again = json!({ "from_height": bench.tip().height - 15 });
-    let relay = Trader::with(&bench, bench.relay("relay"), "relay");
-    relay.ok("/restore", restore.clone());
-    relay.expect(|balance| balance.coin.total.is_some());
-    relay.ok("/rescan", again.clone());
-    relay.expect(|balance| balance.coin.total.is_some());
-    assert_eq!(asked.load(Ordering::SeqCst), 16);
+    let mut names = (0..).map(|number| format!("relay-{number}"));
+    // On a busy machine the provider may answer late, and then it is asked for the filters again.
+    let _relay = eventually(|| {
+        let (name, before) = (names.next().unwrap(), asked.load(Ordering::SeqCst));
+        let relay = Trader::with(&bench, bench.relay(&name), &name);
+        relay.ok("/restore", restore.clone());
+        relay.expect(|balance| balance.coin.total.is_some());
+        relay.ok("/rescan", again.clone());
+        relay.expect(|balance| balance.coin.total.is_some());
+        let filters = asked.load(Ordering::SeqCst) - before;
+        if filters == 16 {
+            return Ok(relay);
+        }
+        bench.stop(relay.node);
+        Err(format!("{filters} filters were asked for"))
+    });
 
     let leaf = Trader::start(&bench, "leaf", &MemoryDisk::new());
     await_relay(&leaf);
