@@ -21,6 +21,23 @@ export function launch() {
   return chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
 }
 
+/**
+ * Runs in the page. A node that a busy machine has held up for 3 s is unsynced for a moment, and rightly
+ * refuses any order that was on its way. This repeats such a call. The page still gets the refusals that
+ * tests make up, which have no date.
+ */
+function repeatWhileUnsynced() {
+  // A test may stop the page's clock later.
+  const [send, later] = [fetch, setTimeout];
+  globalThis.fetch = async (path, options) => {
+    for (; ; await new Promise((wake) => later(wake, 200))) {
+      const reply = await send(path, options);
+      const isRefused = options?.body && reply.status === 503 && reply.headers.has("Date");
+      if (!isRefused || (await reply.clone().json()).code !== "unsynced") return reply;
+    }
+  };
+}
+
 export class Tab {
   /** Uncaught errors, and whatever the content security policy blocked. @type {string[]} */
   faults = [];
@@ -43,6 +60,7 @@ export class Tab {
    */
   static async open(browser, link, options = {}) {
     const tab = new Tab(await browser.newPage({ viewport: WIDE, ...options }));
+    await tab.page.addInitScript(repeatWhileUnsynced);
     await tab.page.goto(link);
     return tab;
   }
@@ -63,9 +81,21 @@ export class Tab {
     return this.page.getByRole("button", { name, exact: true });
   }
 
-  /** @param {string | RegExp} name */
-  press(name) {
-    return this.button(name).click();
+  /**
+   * Trading can go off between the driver's look at a button and its click, which then does nothing.
+   * @param {string | RegExp} name
+   * @param {import("playwright-core").Locator} [within]
+   */
+  async press(name, within = this.page.locator("body")) {
+    const watch = await this.page.evaluateHandle(() => {
+      const seen = { press: false };
+      const note = (/** @type {Event} */ { target }) =>
+        (seen.press ||= target instanceof Element && target.closest("button:enabled") !== null);
+      document.addEventListener("click", note, { capture: true });
+      return seen;
+    });
+    do await within.getByRole("button", { name, exact: true }).click();
+    while (!(await watch.evaluate((seen) => seen.press)));
   }
 
   /** @param {string} view */
@@ -127,7 +157,9 @@ export class Tab {
   /** Signs the preview, and closes the receipt, which must have this title. */
   async confirm(title = "Order placed", action = "Confirm and sign") {
     await this.press(action);
-    await this.button("Done").or(this.dialog.locator(".bad[role=alert]")).waitFor();
+    // The note that trading is off has no key, and an earlier try's notes stay while the form is busy.
+    const refusal = this.dialog.locator(":not([aria-busy=true]) > .bad[role=alert][data-key]");
+    await this.button("Done").or(refusal).first().waitFor();
     const text = await this.dialog.innerText();
     assert.ok(text.startsWith(title), text);
     await this.press("Done");
@@ -140,7 +172,10 @@ export class Tab {
    */
   async pressOnceSearched(name, path) {
     const reply = await eventually(async () => {
-      const [it] = await Promise.all([this.page.waitForResponse(`**${path}`), this.press(name)]);
+      const answered = this.page.waitForResponse(
+        async (it) => it.url().endsWith(path) && (it.ok() || (await it.json()).code !== "unsynced"),
+      );
+      const [it] = await Promise.all([answered, this.press(name)]);
       return it.ok() || (await it.json()).code !== "rescanning" ? it : undefined;
     });
     assert.ok(reply.ok(), await reply.text());

@@ -35,7 +35,7 @@ export function consent(world, browser) {
   const newestItem = async () => (await node.call("/v1/wallet/history")).items[0];
   const titled = (/** @type {string} */ name) =>
     tab.dialog.getByRole("heading", { name, exact: true }).waitFor();
-  const preview = () => tab.dialog.getByRole("button", { name: "Preview" }).click();
+  const preview = () => tab.press("Preview", tab.dialog);
 
   /** @param {Record<string, string>} values */
   const previewPayment = async (values) => {

@@ -83,7 +83,7 @@ export function making(world, browser) {
     await tab.dialog.getByLabel("Amount").fill("40");
     await tab.dialog.getByLabel("Price").fill("0.003");
     await tab.review("quote-change");
-    await tab.dialog.getByRole("button", { name: "Preview" }).click();
+    await tab.press("Preview", tab.dialog);
     await tab.sees("+0.12 coin", tab.dialog);
     await tab.confirm("Quote changed");
     const legs = (await quotes()).map((quote) => [quote.id, quote.tokens, quote.coin]);

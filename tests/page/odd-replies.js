@@ -37,7 +37,9 @@ export function oddReplies(world, browser) {
     tab.page.route(
       ({ pathname }) => pathname.replace(/\d+$/, "ID") === path,
       async (route) => {
-        const real = await (await route.fetch()).json();
+        const response = await route.fetch();
+        if (!response.ok()) return route.fulfill({ response });
+        const real = await response.json();
         const { searchParams } = new URL(route.request().url());
         await route.fulfill({ json: { ...real, ...changes(real, searchParams) } });
       },

@@ -132,7 +132,7 @@ export function slips(world, browser) {
     const { id } = await bid(maker, "100000");
     await tab.press("Sell up to 20 KST for 0.001 coin");
     await tab.dialog.getByLabel("Amount").fill("10");
-    await tab.dialog.getByRole("button", { name: "Preview" }).click();
+    await tab.press("Preview", tab.dialog);
     await tab.sees("+0.0005 coin", tab.dialog);
     const before = await newestItem();
     await maker.call(`/v1/market/quotes/${id}/withdraw`, {});
@@ -151,7 +151,7 @@ export function slips(world, browser) {
     await tab.page.route(
       "**/v1/wallet/send",
       async (route) => {
-        const real = await (await route.fetch()).json();
+        const real = await node.call("/v1/wallet/send", route.request().postDataJSON());
         await route.fulfill({ json: { ...real, fee: "1", agreed: { ...real.agreed, fee: "1" } } });
       },
       { times: 1 },

@@ -156,7 +156,7 @@ export class LiteNode {
   }
 
   /**
-   * Asks the API directly, to check what the page shows.
+   * Asks the API directly, to check what the page shows. It waits while the node is unsynced.
    * @param {string} path
    * @param {object} [body]
    * @returns {Promise<any>}
@@ -164,12 +164,13 @@ export class LiteNode {
   async call(path, body) {
     const [origin, token] = this.link.split("/#token=");
     const headers = { Authorization: `Bearer ${token}` };
-    const reply = await fetch(origin + path, {
-      method: body ? "POST" : "GET",
-      headers,
-      body: JSON.stringify(body),
-    });
-    if (!reply.ok) throw new Error(`${path}: ${await reply.text()}`);
-    return reply.json();
+    const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
+    for (const end = Date.now() + PATIENCE_MS; ; await sleep(200)) {
+      const reply = await fetch(origin + path, options);
+      if (reply.ok) return reply.json();
+      const refusal = await reply.text();
+      const isUnsynced = refusal.includes('"code":"unsynced"');
+      if (!isUnsynced || Date.now() > end) throw new Error(`${path}: ${refusal}`);
+    }
   }
 }
