@@ -1,0 +1,17 @@
+# page-tests-fail-when-unsynced: the page's tests fail if their node is unsynced for a moment
+
+- **State:** fixed
+- **Test:** `tests/page/slips.js`, "holds an order to the fee of its preview"
+- **Found by:** a run of all tests on a loaded machine
+
+The test failed once in a few full runs, since the new preview never came. That run's dialog is lost. A loop of its steps failed once in 60 rounds on two busy cores, and in 11 of 48 rounds with the node paused for 3.2 s every few seconds.
+
+**Cause.** The node and the page were right, and the tests were wrong in three ways. New blocks alone refused none of 15,000 previews and orders.
+
+- A node that is held up for 3 s is unsynced for a moment, and refuses an order or a preview that was on its way. The tests did not repeat it.
+- Trading can go off between the driver's look at a button and its click, which then does nothing. This was the failure without pauses.
+- `Tab.confirm` took any alert for a refusal, even "Trading is off" or a note from an earlier try.
+
+**Fix.** The shared helpers deal with each, so it holds for all of the page's tests. A tab and `LiteNode.call` repeat a call that the real node refuses as `unsynced`. `Tab.press` clicks until an enabled button has had the click. `Tab.confirm` waits for the order's own outcome. The page's handling of such a refusal is still tested, with a made-up one. With the same pauses, 77 of 77 rounds passed.
+
+The few steps that use the keyboard, a tap or a plain click on a row are not repeated, and can still lose their input in such a moment.
