@@ -3,6 +3,10 @@
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
 - Quotes ended unasked in three recorded loads. In one of them other copies of the wallet were trading, which ends quotes by design. The other two were not traced.
+- A restored wallet may be unable to resend or cancel a payment that its lost file signed and a fork has dropped.
+- A wallet asks for the tags of at most 16,384 keys, which one from 5b2e521 can exceed.
+- A quote can't be repriced while its wallet is locked, and an unlock first lists the old price again.
+- A taker that was paused for 4 s during an order got `no_match` in 9 of 23 runs, with a note that it had not heard all of the book. It signed nothing.
 - In recorded loads, some dead deposits read `reorged` for 18 to 22 blocks before they read `conflicted`.
 - If a synced node hears no current provider for 30 s, a keyed repeat of `sell` or `take` is only tried, and could get a refusal in place of its item. A node that hears none was always unsynced first.
 - A provider shows its full node only 6 blocks of a heavier branch. One whose full node has no peers therefore dissents from a deeper valid fork.
@@ -14,5 +18,8 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - In one run of `tests/deep_reorganisation.rs` on a loaded machine, one process had no API for 180 s, so it had ended or never finished starting. Its log was lost. Over 80 more runs, and over 200 restarts of all six processes after the fork, did not repeat it. A failure now prints each log and how each process ended.
 - Twice on a loaded machine, a script's first node was not synced 60 s after it and its provider had started, and the logs are lost. That did not recur in 2,700 starts, 32 of them with pauses. The script could give two processes one port, about once in 1,600 starts. A provider that takes over 30 s to start would also do it, since the node then dials only every 30 s.
 - If a node's snapshot at a new release's block rests on run proofs, the release takes its place and the node's later tables are laid on it. Those would carry over the spend of a false entry from an earlier release.
+- A node that is given a pin whose snapshot nobody holds seems to replay from the genesis, where the manual says that it stays unsynced.
+- One run of `home-reorg` reported a block that nobody mined, while the machine's wall clock jumped. The lab dates blocks by that clock, and replies by the monotonic one.
+- A frozen provider [delays the base-coin total](../docs/performance.md#failures-trading-and-the-laptop) by 2 s for about 80 s. The likely cause is the wait for its filters while it still [counts in the search](whole-blocks.md).
 
 Not tried: false proofs on real nodes, since the unchanged verifier accepts none; a very large mempool; and a laptop that really sleeps.
