@@ -9,6 +9,7 @@ use kestrel_network::Network;
 use kestrel_protocol::HistoryPolicy;
 use kestrel_store::{Disk, LedgerView, Limits, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_worker::Observer;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::sleep;
 
 use super::Doubt;
@@ -142,20 +143,23 @@ pub(super) struct Replay<'a> {
     handle: &'a Handle,
     transport: &'a Arc<dyn Transport>,
     folder: PathBuf,
+    /// Held while a node starts or runs in the folder. A start goes on after its caller has given up.
+    in_use: Arc<Mutex<()>>,
 }
 
 impl<'a> Replay<'a> {
     pub fn new(handle: &'a Handle, transport: &'a Arc<dyn Transport>) -> Self {
-        Replay { handle, transport, folder: handle.config().folder.join("audit") }
+        let folder = handle.config().folder.join("audit");
+        Replay { handle, transport, folder, in_use: Arc::default() }
     }
 
     /// The pin that the history leads to at the release's block.
     pub async fn rebuild(&self, block: BlockId, claimed: Pin) -> Pin {
         self.retry(|network, folder, hooks| async move {
             let start = move || Audit::start(&folder, &network, (block, claimed), hooks);
-            let audit = blocking(start).await?;
+            let audit = self.start(start).await?;
             loop {
-                if let Some(outcome) = audit.outcome() {
+                if let Some(outcome) = audit.0.outcome() {
                     blocking(|| drop(audit)).await;
                     return outcome;
                 }
@@ -169,9 +173,9 @@ impl<'a> Replay<'a> {
     pub async fn other_digest(&self, doubt: &Doubt) -> Option<[u8; 32]> {
         self.retry(|network, folder, hooks| async move {
             let node =
-                blocking(move || Node::start(from_genesis(&folder, &network), hooks)).await?;
-            while !node.handle().is_stopping() {
-                let replayed = node.handle().view().ledger;
+                self.start(move || Node::start(from_genesis(&folder, &network), hooks)).await?;
+            while !node.0.handle().is_stopping() {
+                let replayed = node.0.handle().view().ledger;
                 let own = self.handle.reader().and_then(|it| it.view_with(replayed.ledger_hash()));
                 if let Some(own) = own.filter(|own| doubt.covers(own)) {
                     let digests = blocking(move || (replayed.digest(), own.digest(), drop(node)));
@@ -186,7 +190,16 @@ impl<'a> Replay<'a> {
         .await
     }
 
+    async fn start<T: Send + 'static>(
+        &self,
+        start: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<(T, OwnedMutexGuard<()>), Error> {
+        let in_use = self.in_use.clone().lock_owned().await;
+        blocking(move || Ok((start()?, in_use))).await
+    }
+
     pub async fn clear(&self) {
+        let _unused = self.in_use.lock().await;
         let folder = self.folder.clone();
         blocking(|| _ = std::fs::remove_dir_all(folder)).await
     }

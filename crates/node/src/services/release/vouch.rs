@@ -4,6 +4,7 @@
 //! brought. A provider that ran before the release has entries of its own making.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_ledger::LedgerHash;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::Doubt;
 use crate::limits::{DIGEST_PATIENCE, DIGEST_PAUSES, DISPUTED_DIGESTS, KEPT_DIGESTS};
 use crate::view::Hold;
-use crate::{Call, Handle, blocking, finished};
+use crate::{Call, Handle, Report, blocking, finished};
 
 type Digest = [u8; 32];
 type Key = [u8; 32];
@@ -46,6 +47,44 @@ pub async fn serve(handle: Handle, mut calls: mpsc::Receiver<Call>) {
 
 async fn digest(handle: &Handle, view: LedgerView) -> Option<Digest> {
     blocking(move || view.digest()).await.inspect_err(|_| handle.repair()).ok()
+}
+
+fn keys(report: &Report) -> Vec<Key> {
+    report.roster.providers.iter().map(|it| it.key.0.to_bytes()).collect()
+}
+
+/// The providers that the node hears, by their places in the roster.
+fn heard(report: &Report) -> BTreeMap<usize, Key> {
+    let keys = keys(report);
+    let providers = report.providers.iter();
+    providers
+        .filter(|it| matches!(it.standing, Standing::Current | Standing::Late))
+        .map(|it| usize::from(it.provider))
+        .filter_map(|place| Some((place, *keys.get(place)?)))
+        .collect()
+}
+
+/// The providers that the node has heard at any time.
+#[derive(Default)]
+struct Met(BTreeSet<Key>);
+
+impl Met {
+    /// Waits for `pause`, and gives the next one. A provider that is `heard` for the first time may settle
+    /// the vote, so it ends the wait and the pauses start afresh. One that comes and goes does that once.
+    async fn rest<F>(&mut self, pause: Duration, heard: impl Fn() -> F) -> Duration
+    where
+        F: Future<Output = Vec<Key>>,
+    {
+        let (end, known) = (Instant::now() + pause, self.0.len());
+        while Instant::now() < end {
+            sleep(*DIGEST_PAUSES.start()).await;
+            self.0.extend(heard().await);
+            if self.0.len() > known {
+                return *DIGEST_PAUSES.start();
+            }
+        }
+        (2 * pause).min(*DIGEST_PAUSES.end())
+    }
 }
 
 /// Whether each provider that has answered has the node's entries, by its key.
@@ -100,21 +139,17 @@ impl Votes {
 
     /// Asks once, and ends the hold as soon as no further answer could change that. It gives nothing if
     /// the node's own ledger is damaged.
-    async fn gather(&mut self, handle: &Handle, doubt: &Doubt) -> Option<Count> {
+    async fn gather(&mut self, handle: &Handle, doubt: &Doubt, met: &mut Met) -> Option<Count> {
         let ledger = super::machine_is_synced(handle, |it| doubt.covers(&it.ledger)).await.ledger;
         let (report, hash) = (handle.report().await?, ledger.ledger_hash());
-        let roster: Vec<_> = report.roster.providers.iter().map(|it| it.key.0.to_bytes()).collect();
+        let (roster, heard) = (keys(&report), heard(&report));
+        met.0.extend(heard.values());
         let own_key = handle.config().provider_key.as_ref().map(|it| it.verifying_key().to_bytes());
         self.0.extend(own_key.map(|key| (key, true)));
-        let heard = report.providers.iter();
-        let heard: BTreeSet<_> = heard
-            .filter(|it| matches!(it.standing, Standing::Current | Standing::Late))
-            .map(|it| usize::from(it.provider))
-            .collect();
         // A provider is synced before it has heard the others.
         let is_asked = |place: &usize| match own_key {
             Some(key) => roster[*place] != key,
-            None => heard.contains(place),
+            None => heard.contains_key(place),
         };
         let mut open: BTreeSet<_> = (0..roster.len()).filter(is_asked).collect();
         let ask = |&place: &usize| {
@@ -126,7 +161,7 @@ impl Votes {
         let own = digest(handle, ledger).await?;
         loop {
             let count =
-                self.count(&roster, |place| open.contains(&place) || heard.contains(&place));
+                self.count(&roster, |place| open.contains(&place) || heard.contains_key(&place));
             if count.finding() == Finding::Agreed {
                 handle.board().hold(doubt.cleared());
             }
@@ -146,8 +181,12 @@ pub async fn compare(handle: &Handle, doubt: &Doubt, is_disputed: &watch::Sender
     let is_provider = handle.config().provider_key.is_some();
     let (mut votes, mut pause) = (Votes::default(), *DIGEST_PAUSES.start());
     let (mut disputes, mut leads_since) = (0, None::<Instant>);
+    let mut met = Met::default();
+    let heard_now = || async {
+        handle.report().await.map(|it| heard(&it).into_values().collect()).unwrap_or_default()
+    };
     loop {
-        if let Some(count) = votes.gather(handle, doubt).await {
+        if let Some(count) = votes.gather(handle, doubt, &mut met).await {
             let finding = count.finding();
             match (&finding, leads_since) {
                 (Finding::Disputed, _) => handle.board().hold(Hold::MISMATCH),
@@ -174,14 +213,24 @@ pub async fn compare(handle: &Handle, doubt: &Doubt, is_disputed: &watch::Sender
                 return;
             }
         }
-        sleep(pause).await;
-        pause = (2 * pause).min(*DIGEST_PAUSES.end());
+        pause = met.rest(pause, heard_now).await;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_provider_ends_a_long_pause_only_when_it_is_first_heard() {
+        let (mut met, start) = (Met::default(), Instant::now());
+        let (shortest, longest) = DIGEST_PAUSES.into_inner();
+        let arrival = 10 * shortest;
+        let heard =
+            || async move { Vec::from_iter((start.elapsed() >= arrival).then_some([1; 32])) };
+        assert_eq!((met.rest(longest, heard).await, start.elapsed()), (shortest, arrival));
+        assert_eq!((met.rest(longest, heard).await, start.elapsed()), (longest, arrival + longest));
+    }
 
     #[test]
     fn one_liar_stops_no_node_that_hears_two_others_and_starts_no_replay() {

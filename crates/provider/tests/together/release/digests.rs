@@ -45,12 +45,13 @@ fn a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entri
 fn one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share() {
     let mut bench = Bench::new(3);
     let snapshot = Some(pin_release(&mut bench, true));
-    let _honest = archive(&bench);
-    let _others = [1, 2].map(|number| {
+    let honest = archive(&bench);
+    let others = [1, 2].map(|number| {
         let config = Config { snapshot: snapshot.clone(), ..bench.config(&format!("p{number}")) };
         let hooks = Hooks { tap: Box::new(Deaf), ..bench.hooks() };
         bench.provider_with(number, config, rpc(&bench.base), hooks)
     });
+    others.iter().chain([&honest]).for_each(|provider| expect_at_tip(&bench, provider));
     let config = Config { snapshot, ..bench.config("trader") };
     let note = config.folder.join(format!("audit-{}.vouched", pin(&bench)));
     let node = Node::start(config, bench.hooks()).unwrap();
@@ -65,11 +66,17 @@ fn replays_in_a_tie() -> bool {
     let _odd = provider_with_other_entries(&mut bench);
     let snapshot = Some(pin_release(&mut bench, false));
     let config = Config { history: everything(), ..bench.config("p1") };
-    let honest = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
+    // A node that got the honest digest before it heard the odd provider would confirm at once.
+    let is_heard = Arc::new(AtomicBool::new(false));
+    let hooks = Hooks { tap: Box::new(Unheard(is_heard.clone())), ..bench.hooks() };
+    let honest = bench.provider_with(1, config, rpc(&bench.base), hooks);
     bench.expect_current(&honest);
     let config = Config { snapshot, ..bench.config("trader") };
     let verdict = config.folder.join(format!("audit-{}.verdict", pin(&bench)));
     let node = Node::start(config, bench.hooks()).unwrap();
+    let is_disputed = || node.handle().view().reason == Reason::LedgerMismatch;
+    eventually(|| is_disputed().then_some(()).ok_or("there is no dispute".into()));
+    is_heard.store(true, Ordering::Relaxed);
     bench.expect_current(&node);
     verdict.exists()
 }
@@ -90,7 +97,8 @@ fn one_provider_with_other_entries_holds_back_no_node_that_the_others_vouch_for(
     let mut bench = Bench::new(3);
     let _odd = provider_with_other_entries(&mut bench);
     let snapshot = Some(pin_release(&mut bench, false));
-    let _others = [1, 2].map(|number| bench.provider(number));
+    let others = [1, 2].map(|number| bench.provider(number));
+    others.iter().for_each(|provider| expect_at_tip(&bench, provider));
     let config = Config { snapshot, ..bench.config("trader") };
     let node = Node::start(config.clone(), bench.hooks()).unwrap();
     expect_vouched(&bench, "trader");
@@ -283,8 +291,9 @@ fn a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay() 
     let odd = provider_with_other_entries(&mut bench);
     let snapshot = Some(pin_release(&mut bench, false));
     let config = Config { history: everything(), ..bench.config("p1") };
-    let _honest = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
+    let honest = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
     let leaving = bench.provider(2);
+    [&honest, &leaving].into_iter().for_each(|provider| expect_at_tip(&bench, provider));
     let config = Config { snapshot, run_proofs: false, ..bench.config("trader") };
     let node = Node::start(config.clone(), bench.hooks()).unwrap();
     expect_vouched(&bench, "trader");
