@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use kestrel_network::{Network, Provider, Roster, SigningKey};
 use kestrel_protocol::{Job, PeerId};
-use kestrel_store::{BundleLog, Folder, Limits, MemoryDisk, Options, Release, Store};
+use kestrel_store::{BundleLog, Folder, Limits, MemoryDisk, Options, Pin, Release, Store};
 use kestrel_traffic::{History, Load, World};
 use kestrel_worker::Worker;
 use serde_json::Value;
@@ -26,21 +26,36 @@ fn node(folder: &Path, blocks: usize, limits: Limits, log_bytes: Option<u64>) ->
     let provider = Provider { name: "unused".into(), key, addresses: vec![address.into()] };
     let roster = Roster { number: 1, providers: vec![provider] };
     let network = kestrel_basechain::network(&history, &mut world, roster);
-    let disk = Arc::new(Folder::open(folder).unwrap());
+    std::fs::create_dir_all(folder).unwrap();
     network.write(&folder.join("network.toml")).unwrap();
+    apply_blocks(folder, &network, blocks, limits, log_bytes);
+    network
+}
+
+/// Brings the folder's ledger up to `blocks` blocks after the genesis.
+fn apply_blocks(
+    folder: &Path,
+    network: &Network,
+    blocks: usize,
+    limits: Limits,
+    log_bytes: Option<u64>,
+) {
+    let disk = Arc::new(Folder::open(folder).unwrap());
     let store =
-        Store::open(disk.clone(), Options { limits, ..kestrel_node::store_options(&network) })
+        Store::open(disk.clone(), Options { limits, ..kestrel_node::store_options(network) })
             .unwrap();
     let log = BundleLog::open(disk, log_bytes).unwrap();
     let mut worker = Worker::open(store, log, network.mark, &mut ()).unwrap().0;
-    for block in world.blocks().take(blocks) {
+    let held = worker.store().chain().height();
+    for block in
+        World::new(&history()).blocks().skip(2).take(blocks).filter(|it| it.id().height > held)
+    {
         let parts = vec![block.bundle(network.mark).unwrap().wire()];
         worker
             .run(Job::CheckBundle { from: PeerId(0), block: block.chain.clone(), parts }, &mut ());
         worker.run(Job::Apply { block: block.chain }, &mut ());
         worker.run_tasks().unwrap();
     }
-    network
 }
 
 /// The JSON that the command prints, or its error.
@@ -157,6 +172,26 @@ fn a_node_builds_on_no_release_that_it_only_holds() {
     network.release = Some(kestrel_network::Release { hash, bytes, block });
     network.write(&path("a/network.toml")).unwrap();
     assert_eq!(build(), truth);
+}
+
+#[test]
+fn build_refuses_a_ledger_whose_release_the_node_has_found_false() {
+    let root = tempfile::tempdir().unwrap();
+    let (run, path) = (|args| snapshot(root.path(), args), |name| root.path().join(name));
+    node(&path("a"), 420, Limits::default(), None).write(&path("network.toml")).unwrap();
+    run("build --data-dir a --pin-in network.toml").unwrap();
+    let network = Network::read(&path("network.toml")).unwrap();
+    let (pin, disk) = (Pin(network.release.unwrap().hash), Folder::open(path("b")).unwrap());
+    pin.install(&path("release.snapshot"), &disk).unwrap();
+    network.write(&path("b/network.toml")).unwrap();
+    apply_blocks(&path("b"), &network, 520, Limits::default(), None);
+    run("build --data-dir b --out sound").unwrap();
+
+    let verdict = path("b").join(format!("audit-{pin}.verdict"));
+    std::fs::write(verdict, format!("{}\n", Pin([1; 32]))).unwrap();
+    let said = run("build --data-dir b --out copied").unwrap_err();
+    assert!(said.contains("rests on a false release"), "{said}");
+    assert!(!path("copied").exists());
 }
 
 #[test]

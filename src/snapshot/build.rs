@@ -53,10 +53,14 @@ pub fn build(
     );
 
     let workshop = Workshop::open(&source.join(WORKSHOP))?;
-    let disk = Arc::new(clone_ledger(&Folder::open(source)?, &workshop.files)?);
+    let disk = Arc::new(clone_ledger(&Folder::open(&source)?, &workshop.files)?);
     // A release that the node holds only to serve or to compare with may be false.
     let options = kestrel_node::store_options(&network);
     let store = Store::open(disk.clone(), options.clone())?;
+    if let Some(origin) = store.view().origin() {
+        kestrel_node::refuse_false_origin(&Folder::open(source)?, origin)
+            .context("this node's ledger rests on a false release; build on an archive")?;
+    }
     let pin = options.pin.filter(|pin| store.view().origin() == Some(*pin));
     store.remove_other_origins()?;
     let open = |pin| {

@@ -50,7 +50,7 @@ pub use net::visit::{visit, visit_over_quic};
 pub use node::Node;
 pub use platform::{allow_many_files, become_background_process, interrupted, machine_memory};
 pub use services::release::audit::Audit;
-pub use services::release::machine_is_synced;
+pub use services::release::{machine_is_synced, refuse_false_origin};
 pub use services::roster::stored_roster;
 pub use setup::{Call, Mail, Mailbox, Setup, SourceLink};
 pub use view::View;

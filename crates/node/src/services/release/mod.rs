@@ -20,6 +20,7 @@ use crate::limits::{DIGEST_CALLS, SNAPSHOT_PATIENCE};
 use crate::{Call, Error, Handle, Mail, Mailbox, Setup, Transport, View, blocking};
 
 pub use doubt::{Doubt, judge};
+pub use verdict::refuse_false_origin;
 
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     let handle = setup.handle();

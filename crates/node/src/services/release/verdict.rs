@@ -126,6 +126,17 @@ pub fn refuse_if_false(disk: &dyn Disk, pin: Pin) -> Result<(), Error> {
     }
 }
 
+/// Fails if a replay in this folder has shown the entries of a ledger with this origin to be false.
+pub fn refuse_false_origin(disk: &dyn Disk, origin: Pin) -> Result<(), Error> {
+    let files = disk
+        .list()
+        .map_err(|cause| Error::service(format!("cannot list the data folder: {cause}")))?;
+    let audited = files.iter().filter_map(|file| Some(Pin::in_name(&file.name, PREFIX)?.0));
+    audited
+        .filter(|pin| matching(disk, *pin).contains(&origin))
+        .try_for_each(|pin| refuse_if_false(disk, pin))
+}
+
 /// Discards the ledger once for each release, other than `pinned`, that was audited and is not known to be true.
 pub fn leave_false_releases(disk: &dyn Disk, pinned: Option<Pin>) -> Result<(), Error> {
     let failed = |cause| Error::service(format!("cannot leave a false release: {cause}"));
