@@ -1,7 +1,7 @@
 # outvoted-provider-misses-false-release: a false release passes if most providers that answer share its entries
 
 - **State:** open
-- **Test:** `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote`
+- **Test:** `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote`, `crates/provider/tests/together/release/digests.rs::a_release_that_contradicts_itself_is_disputed_although_every_provider_shares_it`
 - **Found by:** a model that fixed N8
 
 It is what remains of [N8](N8.md). Providers that started from a false release, or lie, can outvote one that has the true entries. The first test above is the expected failure that shows it.
@@ -13,6 +13,7 @@ These parts are fixed.
 | A node confirmed if no provider gave a digest in 10 s | It waits for one |
 | One agreeing digest confirmed if the other providers refused or took over 10 s, and their answers were dropped | Every answer counts. The node waits 30 s or more while providers that it hears could still outvote those that agree |
 | A provider asked nobody, so it showed a false release's balances and vouched for them for good | It compares as a node does. One other provider's dissent makes it replay the history, and it stops if the release is false |
+| A majority could vouch for a release that contradicts itself, such as one with a misreported spend or extra tokens | The digest's pass works out the supply, balances and postings from the rows. A ledger that differs is disputed, whatever the votes |
 
 So one honest provider with the true entries now takes a false release off every other honest provider, in the time of one replay.
 
@@ -30,9 +31,11 @@ If a node kept asking while anyone dissents, one liar would cost every node a pa
 So a node that a misled majority has vouched for keeps the false entries until a corrected release is pinned.
 
 **The cost.** A node that can't get digests from half of the providers that it hears starts 30 to 45 s later. One liar can make each provider that started from a release replay the history, once for each release.
-Until it has replayed the history, a provider makes a pass over its ledger at each start and every 10 minutes.
+Until it has replayed the history, a provider makes a pass over its ledger at each start and every 10 minutes. The check of a ledger against itself adds no pass, but four short hashes for each entry at most. It has not been timed at full size.
 
-**Why it is open.** An [independent reading](../changed-checks.md) found two ways to tell the worlds apart without the whole history. Neither has been built.
+**Why it is open.** What still passes is a release that keeps the supply and agrees with itself, such as one that gives one owner's tokens to another. The tests now forge that kind.
+An [independent reading](../changed-checks.md) found a way to tell the worlds apart for it without the whole history, and that has not been built.
+The two sides could halve their digests down to one entry, and an archive could prove that against the ledger hash that all sign. Today's hash takes each block's changes whole, so a short proof needs a new hash,
+and with it new pins, stored tables and signed statements. That was too large to do safely in the time left.
 
-- A release whose rows are true and whose balances are false contradicts itself. A node could work out the balances and postings from the rows when it installs one.
-- For a false row, the two sides could halve their digests down to one entry, and an archive could prove that against the ledger hash that all sign. Today's hash takes each block's changes whole, so a short proof needs a new format for it.
+By a reading of the code, with no test, neither the digest nor the check covers a release's two indexes or its old headers. Only a replay from the genesis checks those.

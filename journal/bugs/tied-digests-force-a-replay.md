@@ -19,4 +19,5 @@ What remains is a node that takes its entries from the release: a new one, or on
 The node gets the same bytes in both, short of the old blocks. If it confirms, it gives wrong balances in the second. If it only waits, one liar [stops it](one-odd-digest-holds-node.md) in the first, beside an honest provider.
 So it waits for a third provider, and replays meanwhile. The replay keeps 32 MB of blocks.
 
-**Why it is open.** The argument has the same gaps as that for [an outvoted provider](outvoted-provider-misses-false-release.md). The first test named above is the expected failure.
+**Why it is open.** A node now checks a release against itself. That can show a release false but never true, since one with a moved entry passes, so it breaks no tie.
+Only the proof of one entry that is described for [an outvoted provider](outvoted-provider-misses-false-release.md) would, and it needs a new ledger hash. The first test named above is the expected failure.

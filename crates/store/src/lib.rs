@@ -5,6 +5,7 @@
 //! keeps what can't be fetched again. They may share one [`Disk`]. `docs/storage.md` has the formats.
 
 mod abandoned;
+mod digest;
 mod disk;
 mod error;
 mod files;
@@ -27,6 +28,7 @@ mod view;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+pub use digest::Survey;
 pub use disk::{
     Appender, Disk, FileInfo, Folder, MemoryDisk, expect_random_reads,
     forgo_restart_after_stop_signal, make_public, map_file, replace_file,

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use kestrel_chain::{BlockId, Chain, Checkpoint, Header, OutPoint, Params, TxMerkleNode};
 use kestrel_ledger::{Entry, LedgerHash, Owner, Proven, Tokens, View};
 
+use crate::digest::{Survey, survey};
 use crate::error::{Error, Result};
 use crate::files::is_release_file;
 use crate::layer::Layer;
 use crate::lookahead::{Lookahead, search};
 use crate::overlay::Overlay;
 use crate::release::Pin;
-use crate::table::{Balance, Merge, Posting, Record, Replayed, Row, Span, Table, entry_key};
+use crate::table::{Merge, Posting, Record, Replayed, Row, Span, Table, entry_key};
 
 /// The ledger and the headers as they stood after one block, whatever the store does later.
 ///
@@ -150,17 +151,12 @@ impl LedgerView {
     /// A hash of all entries and balances, which is the same on every node that has them right.
     /// It reads the whole ledger.
     pub fn digest(&self) -> Result<[u8; 32]> {
-        fn section<R: Record>(tables: &[&Table]) -> Result<[u8; 32]> {
-            let (mut records, mut hasher) = (Merge::<R>::new(tables, None)?, blake3::Hasher::new());
-            while let Some((record, _)) = records.next()? {
-                hasher.update(record.as_bytes());
-            }
-            Ok(hasher.finalize().into())
-        }
-        let tables = self.tables()?;
-        let sections =
-            [section::<Row>(&tables)?, section::<Balance>(&tables)?, section::<Posting>(&tables)?];
-        Ok(blake3::hash(sections.as_flattened()).into())
+        Ok(self.survey()?.digest)
+    }
+
+    /// The same pass, which also tells whether the ledger contradicts itself.
+    pub fn survey(&self) -> Result<Survey> {
+        survey(&self.tables()?, self.supply())
     }
 
     /// This chain's header at any height from the genesis block to the view's own.

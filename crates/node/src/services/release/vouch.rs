@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{Callee, ProviderId, Service, Standing};
-use kestrel_store::LedgerView;
+use kestrel_store::{LedgerView, Survey};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -34,7 +34,7 @@ pub async fn serve(handle: Handle, mut calls: mpsc::Receiver<Call>) {
         let Some(hash) = subject(&call) else { continue };
         if known.iter().all(|(its, _)| *its != hash)
             && let Some(view) = handle.reader().and_then(|reader| reader.view_with(hash))
-            && let Some(digest) = digest(&handle, view).await
+            && let Some(Survey { digest, .. }) = survey(&handle, view).await
         {
             known.push_front((hash, digest));
             known.truncate(KEPT_DIGESTS);
@@ -45,8 +45,8 @@ pub async fn serve(handle: Handle, mut calls: mpsc::Receiver<Call>) {
     }
 }
 
-async fn digest(handle: &Handle, view: LedgerView) -> Option<Digest> {
-    blocking(move || view.digest()).await.inspect_err(|_| handle.repair()).ok()
+async fn survey(handle: &Handle, view: LedgerView) -> Option<Survey> {
+    blocking(move || view.survey()).await.inspect_err(|_| handle.repair()).ok()
 }
 
 fn keys(report: &Report) -> Vec<Key> {
@@ -158,7 +158,12 @@ impl Votes {
             async move { (place, handle.ask(to, Service::Snapshot, body).await) }
         };
         let mut answers: JoinSet<_> = open.iter().map(ask).collect();
-        let own = digest(handle, ledger).await?;
+        let Survey { digest: own, is_consistent } = survey(handle, ledger).await?;
+        if !is_consistent {
+            // The ledger's own word against itself outweighs any number of providers.
+            tracing::error!("this ledger's balances do not follow from its entries or its supply");
+            return Some(Count { agree: 0, differ: 1, awaited: 0, roster: roster.len() });
+        }
         loop {
             let count =
                 self.count(&roster, |place| open.contains(&place) || heard.contains_key(&place));

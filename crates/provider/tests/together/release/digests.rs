@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kestrel_basechain::Order;
+use kestrel_ledger::{Delta, Tokens};
 use kestrel_node::{Config, Error, Hooks, Node};
 use kestrel_protocol::{Command, Input, Machine, NoTap, Now, Reason, Tap};
 
 use super::{
     Deaf, Pruned, RELEASE_HEIGHT, Regained, archive, everything, expect_at_tip,
-    expect_own_snapshot, expect_vouched, pin, pin_forged_at, pin_release, pin_release_at,
-    pin_undoable_release, provider_with_other_entries,
+    expect_own_snapshot, expect_vouched, pin, pin_edited, pin_forged_at, pin_release,
+    pin_release_at, pin_undoable_release, provider_with_other_entries,
 };
 use crate::bench::{Bench, LOAD, call, eventually, rpc};
 
@@ -58,6 +59,32 @@ fn one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share()
     let is_settled = || note.exists() || node.handle().is_stopping();
     eventually(|| is_settled().then_some(()).ok_or("it has not settled".into()));
     assert!(!note.exists(), "open bug outvoted-provider-misses-false-release");
+}
+
+#[test]
+fn a_release_that_contradicts_itself_is_disputed_although_every_provider_shares_it() {
+    let misreport_a_spend: fn(&mut Delta) = |delta| delta.spent[0].1.amount = Tokens(1);
+    let keep_spent_tokens: fn(&mut Delta) = |delta| _ = delta.spent.pop();
+    for flaw in [misreport_a_spend, keep_spent_tokens] {
+        let mut bench = Bench::new(1);
+        let snapshot = pin_edited(&mut bench, RELEASE_HEIGHT, &[], |height, delta| {
+            if height == RELEASE_HEIGHT {
+                flaw(delta);
+            }
+        });
+        // Without the first blocks no replay ends, so the provider goes on giving its digest.
+        let provider = provider_on(&bench, 0, &snapshot, Box::new(Pruned(12)));
+        let config = Config { snapshot: Some(snapshot), ..bench.config("trader") };
+        for node in [&Node::start(config, bench.hooks()).unwrap(), &provider] {
+            eventually(|| {
+                let view = node.handle().view();
+                assert!(!view.is_synced());
+                (view.reason == Reason::LedgerMismatch)
+                    .then_some(())
+                    .ok_or("there is no dispute".into())
+            });
+        }
+    }
 }
 
 /// Waits until a new node beside an archive and an odd provider is current, and says whether it has replayed.

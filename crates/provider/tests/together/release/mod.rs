@@ -5,6 +5,7 @@ mod audits;
 mod corrections;
 mod digests;
 mod fetching;
+mod forgery;
 mod undo_steps;
 mod undoing;
 
@@ -13,19 +14,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use kestrel_basechain::Order;
-use kestrel_ledger::Tokens;
-use kestrel_node::{Config, Hooks, Node, store_options};
+use kestrel_chain::OutPoint;
+use kestrel_ledger::Entry;
+use kestrel_node::{Config, Hooks, Node};
 use kestrel_protocol::HistoryPolicy;
 use kestrel_protocol::{Input, Machine, Message, Now, Tap};
-use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
-use kestrel_traffic::World;
+use kestrel_store::Pin;
 
 use crate::bench::{Bench, LOAD, eventually, rpc, status};
+use forgery::pin_edited;
 
 const RELEASE_HEIGHT: u32 = 20;
 
-/// Pins a snapshot and returns its file. A forged one has the right ledger hash, but extra tokens
-/// for one owner from a spend whose amount was misreported.
+/// Pins a snapshot and returns its file. A forged one has the right ledger hash, but gives one owner
+/// another's tokens, and does not contradict itself.
 fn pin_release(bench: &mut Bench, forged: bool) -> PathBuf {
     pin_undoable_release(bench, forged, &[])
 }
@@ -40,30 +42,15 @@ fn pin_release_at(bench: &mut Bench, at: u32, forged: bool, undo_to: &[u32]) -> 
 }
 
 fn pin_forged_at(bench: &mut Bench, at: u32, forged: Option<u32>, undo_to: &[u32]) -> PathBuf {
-    let mark = bench.network.mark;
-    let mut store =
-        Store::open(Arc::new(MemoryDisk::new()), store_options(&bench.network)).unwrap();
-    let mut earlier = Vec::new();
-    for block in
-        World::new(&bench.history).blocks().skip(2).take_while(|block| block.id().height <= at)
-    {
-        if undo_to.contains(&store.chain().height()) {
-            earlier.insert(0, Stage::from(store.view()));
-        }
-        let (height, bundle) = (block.id().height, block.bundle(mark).unwrap());
-        let mut delta =
-            store.read(|view| kestrel_ledger::apply(view, height, &bundle)).unwrap().unwrap();
+    // These are a faucet's tokens, which no generated block spends.
+    let (outpoint, entry) = bench.network.genesis.entries().find(|it| it.0.vout == 1).unwrap();
+    let stolen = Entry { owner: bench.owners[0], ..entry };
+    pin_edited(bench, at, undo_to, |height, delta| {
         if forged == Some(height) {
-            delta.spent[0].1.amount = Tokens(1);
+            delta.spent.push((outpoint, entry));
+            delta.created.push((OutPoint { vout: u32::MAX, ..outpoint }, stolen));
         }
-        store.commit(&block.chain, delta).unwrap();
-    }
-    let folder = Folder::open(bench.folder.path()).unwrap();
-    let release =
-        Release::build_undoable(store.view(), &earlier, &folder, "release.snapshot").unwrap();
-    let (hash, bytes, block) = (release.pin().0, release.bytes(), release.block());
-    bench.network.release = Some(kestrel_network::Release { hash, bytes, block });
-    folder.path().join("release.snapshot")
+    })
 }
 
 /// It starts from the snapshot, so it has no older blocks to give.

@@ -1,0 +1,75 @@
+//! Building a release that has the true ledger hashes, whatever its entries.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kestrel_ledger::Delta;
+use kestrel_node::store_options;
+use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
+use kestrel_traffic::World;
+
+use crate::bench::Bench;
+
+/// A table ends with its footer's hash, the footer's length, a version and a magic.
+const TRAILER_BYTES: usize = 48;
+
+/// Pins a release at height `at`, with undo steps to these heights, and returns its file.
+/// `edit` may alter the changes of the block at each height.
+pub fn pin_edited(
+    bench: &mut Bench,
+    at: u32,
+    undo_to: &[u32],
+    edit: impl Fn(u32, &mut Delta),
+) -> PathBuf {
+    let open = || Store::open(Arc::new(MemoryDisk::new()), store_options(&bench.network)).unwrap();
+    let (mut truth, mut store) = (open(), open());
+    let (mut earlier, mut swaps) = (Vec::new(), Vec::new());
+    for block in World::new(&bench.history).blocks().skip(2).take_while(|it| it.id().height <= at) {
+        if undo_to.contains(&store.chain().height()) {
+            earlier.insert(0, Stage::from(store.view()));
+        }
+        let (height, bundle) = (block.id().height, block.bundle(bench.network.mark).unwrap());
+        let mut delta =
+            truth.read(|view| kestrel_ledger::apply(view, height, &bundle)).unwrap().unwrap();
+        let true_hash = truth.commit(&block.chain, &delta).unwrap();
+        edit(height, &mut delta);
+        swaps.push((store.commit(&block.chain, delta).unwrap().0.to_vec(), true_hash.0.to_vec()));
+    }
+    let (folder, name) = (Folder::open(bench.folder.path()).unwrap(), "release.snapshot");
+    let release = Release::build_undoable(store.view(), &earlier, &folder, name).unwrap();
+    let (steps, bytes, block) = (release.undo_steps(), release.bytes(), release.block());
+    drop(release);
+
+    let (path, undo_path) =
+        (folder.path().join(name), folder.path().join(Release::undo_file_name(name)));
+    if !steps.is_empty() {
+        let (mut file, mut start) = (std::fs::read(&undo_path).unwrap(), 0);
+        for step in steps {
+            let pin = reseal(&mut file[start..][..step.bytes as usize], &swaps);
+            swaps.push((step.pin.to_string().into_bytes(), pin.to_string().into_bytes()));
+            start += step.bytes as usize;
+        }
+        std::fs::write(undo_path, file).unwrap();
+    }
+    let mut file = std::fs::read(&path).unwrap();
+    let hash = reseal(&mut file, &swaps).0;
+    std::fs::write(&path, file).unwrap();
+    bench.network.release = Some(kestrel_network::Release { hash, bytes, block });
+    path
+}
+
+/// Replaces the first of each pair with the second in a table's footer, and gives the new pin.
+fn reseal(table: &mut [u8], swaps: &[(Vec<u8>, Vec<u8>)]) -> Pin {
+    let (rest, trailer) = table.split_at_mut(table.len() - TRAILER_BYTES);
+    let start = rest.len() - u32::from_le_bytes(trailer[32..36].try_into().unwrap()) as usize;
+    let footer = &mut rest[start..];
+    for (old, new) in swaps {
+        let places = 0..footer.len().saturating_sub(old.len() - 1);
+        for at in Vec::from_iter(places.filter(|&at| footer[at..].starts_with(old))) {
+            footer[at..][..new.len()].copy_from_slice(new);
+        }
+    }
+    let pin = Pin(blake3::hash(footer).into());
+    trailer[..32].copy_from_slice(&pin.0);
+    pin
+}
