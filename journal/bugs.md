@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 352 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 353 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -250,6 +250,7 @@ The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 352 fix
 | max-peers-exceeded | fixed | [max-peers-exceeded.md](bugs/max-peers-exceeded.md) | `crates/protocol/src/net/admission.rs::a_relay_keeps_to_the_cap_that_its_operator_has_set` |
 | missed-rival-leaves-deposit-open | fixed | [missed-rival-leaves-deposit-open.md](bugs/missed-rival-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit`, `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit` |
 | mixed-rosters-hide-maker | fixed | [mixed-rosters-hide-maker.md](bugs/mixed-rosters-hide-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider` |
+| new-provider-goes-unasked | fixed | [new-provider-goes-unasked.md](bugs/new-provider-goes-unasked.md) | `crates/node/src/services/release/vouch.rs::a_provider_ends_a_long_pause_only_when_it_is_first_heard`, `crates/provider/tests/together/release/digests.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard` |
 | new-provider-is-never-searched | fixed | [new-provider-is-never-searched.md](bugs/new-provider-is-never-searched.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid` |
 | new-provider-spins-on-proven-run | fixed | [new-provider-spins-on-proven-run.md](bugs/new-provider-spins-on-proven-run.md) | `crates/provider/tests/together/runs.rs::a_provider_that_is_not_in_the_roster_catches_up_past_a_proven_run` |
 | new-wallet-skips-blocks-of-catch-up | fixed | [new-wallet-skips-blocks-of-catch-up.md](bugs/new-wallet-skips-blocks-of-catch-up.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures/totals.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once` |
