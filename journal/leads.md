@@ -12,8 +12,8 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A provider shows its full node only 6 blocks of a heavier branch. One whose full node has no peers therefore dissents from a deeper valid fork.
 - For about 6 ms after a start, a preview used the fallback fee rate. A slow line may widen that.
 - In `conflict` the page can withdraw all quotes, but not a single one.
-- With an eightieth of a core, and a fiercer form of the test's QUIC flood, a provider did not get a connected node from the flood's own address through 122 blocks in 90 s, in 5 of 5 runs. The connection stayed open. The flood's handshakes probably left the provider few turns for the bundles. It was not tried on separate processes.
-- Once, a demo that was stopped on a loaded machine reported that five nodes showed a block "which nobody mined", all in its last moments. Its checker had probably not read that block yet.
+- With an eightieth of a core, and a fiercer form of the test's QUIC flood, a provider did not get a connected node from the flood's own address through 122 blocks in 90 s, in 9 of 10 runs. In the tenth, only 9 handshakes ended. The node's connection stayed open in the log that was read. The flood's handshakes probably left the provider few turns for the bundles. It was not tried on separate processes.
+- Once, a demo that was stopped on a loaded machine reported that five nodes showed a block "which nobody mined", all in its last moments. Its checker may not have read that block yet, or the machine's clock may have jumped.
 - With one provider paused and two full nodes at 3 s a call, a start took 17 s. Two balance calls took 3.7 s just after an upgrade, on a loaded machine.
 - In one run of `tests/deep_reorganisation.rs` on a loaded machine, one process had no API for 180 s, so it had ended or never finished starting. Its log was lost. Over 80 more runs, and over 200 restarts of all six processes after the fork, did not repeat it. A failure now prints each log and how each process ended.
 - Twice on a loaded machine, a script's first node was not synced 60 s after it and its provider had started, and the logs are lost. That did not recur in 2,700 starts, 32 of them with pauses. The script could give two processes one port, about once in 1,600 starts. A provider that takes over 30 s to start would also do it, since the node then dials only every 30 s.

@@ -10,10 +10,10 @@ Three ways to fail were found. Which of them CI met is unknown. The third fits i
 |---|---|---|---|---|
 | "only 0 handshakes ended" | The host's port was taken for UDP | [free-port-lacks-udp](free-port-lacks-udp.md) | 5 of 8, with half of the ports taken | 0 of 8 |
 | The same | The flood ran out while the host was still starting, which writes a file | The flood begins once the host is current | 4 of 4, with that write held for 16 s | 0 of 4 |
-| "the host keeps silent callers" | The test gave its own callers 180 s in all | The wait runs from the last call's end | 1 of about 5 runs of all tests at a load over 100 | Not repeated at will |
+| "the host keeps silent callers" | The test gave its own callers 180 s in all | The wait runs from the last call's end | Once, in a run of all tests at a load over 100 | Not repeated at will |
 
 **The third.** One thread makes all 3,000 calls, and on a busy machine it falls behind. Its callers then took its delays for round trips of 12 s. One that has missed its close waits three round trips after a sign that the host is gone, and nine without. A dump of the callers showed those that were left at 60 to 90 s in that state, long after the host had last answered them. A node's own dials end after 8 s.
 
-The test now fails once no call has ended for 90 s and nine times the slowest dial. The flood, the count of handshakes and the waits for the two nodes are unchanged. It passed 20 of 20 runs at ten to a core, and 5 of 5 beside 70 busy loops on one core, where the old test passed too.
+The test now fails once no call has ended for 90 s and nine times the slowest dial. The flood, the count of handshakes and the waits for the two nodes are unchanged. It passed 20 of 20 runs at ten to a core, and 5 of 5 beside 70 busy loops on one core, where the old test passed too. It failed 2 of 2 runs against a host that left one caller in seven open.
 
 Small UDP buffers, a limit of 1,024 files, syncs of up to 20 s and pauses of up to 8 s did not fail it. Its sibling for TCP passed all 16 runs with a starved core, slow syncs or pauses.
