@@ -32,6 +32,9 @@ pub(super) struct Publisher {
     published: Duration,
     /// The empty sheet that withdraws it, signed ahead for when the wallet is locked.
     withdrawal: Option<Sheet>,
+    /// The withdrawals of the sheets on earlier stakes, until those sheets expire. Books list such a
+    /// sheet again if a block brings its stake back, and take its withdrawal only then.
+    abandoned: Vec<Sheet>,
     /// The serial of the sheet at whose renewal the hosts were last rotated.
     rotated: Option<u64>,
     /// The restored offers for whose prices the book has been fetched, and how long that is awaited.
@@ -86,6 +89,7 @@ impl Publisher {
         });
         let stock = kept.unwrap_or_else(|| {
             let (quotes, expires, stake) = self.take_stock(turn);
+            self.withdraw_abandoned(turn, stake);
             Stock { basis: basis(turn), taken: turn.now(), expires, quotes, stake }
         });
         stock.expires.map(|at| turn.has_reached(at));
@@ -161,9 +165,24 @@ impl Publisher {
         (quotes, lasts.map(|lasts| turn.now() + lasts), stake)
     }
 
+    /// Gives up the last sheet if it is not on `stake`, and empties each that was given up and stands.
+    fn withdraw_abandoned(&mut self, turn: &mut Turn, stake: Option<OutPoint>) {
+        let has_moved = |last: &mut Sheet| stake.is_some_and(|it| it != last.voucher.outpoint);
+        if let Some(last) = self.sheet.take_if(has_moved) {
+            // A sheet with no withdrawal is one itself.
+            self.abandoned.push(self.withdrawal.take().unwrap_or(last));
+        }
+        self.abandoned.retain(|withdrawal| turn.height() <= withdrawal.until);
+        for withdrawal in &self.abandoned {
+            if withdrawal.voucher.entry(turn.ledger).is_some() {
+                turn.emit(Effect::Publish(Listing::Sheet(withdrawal.clone().into())));
+            }
+        }
+    }
+
     /// Publishes a sheet if the last one is out of date. An empty one withdraws it.
     fn advertise(&mut self, turn: &mut Turn, counter: &Counter, stake: OutPoint, stock: &Stock) {
-        let last = self.sheet.as_ref().filter(|sheet| sheet.voucher.outpoint == stake);
+        let last = self.sheet.as_ref();
         let blocks_left = last.map_or(0, |sheet| sheet.until.saturating_sub(turn.height()));
         let is_fresh = (SHEET_BLOCKS / 2..=SHEET_BLOCKS).contains(&blocks_left);
         let mut stall = Stall::default();

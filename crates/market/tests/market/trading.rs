@@ -402,6 +402,11 @@ impl Floor {
 
     fn mine(&mut self) {
         self.world.mine(1);
+        self.settle();
+    }
+
+    /// Brings every node to the tip, and runs what is due.
+    fn settle(&mut self) {
         for index in 0..self.nodes.len() {
             self.nodes[index].trader.sync(&mut self.world);
             self.turn(index);

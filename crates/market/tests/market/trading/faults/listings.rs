@@ -1,6 +1,7 @@
 //! What the book lists, and what a maker is told if its listing is left out.
 
 use bitcoin::consensus::serialize;
+use kestrel_ledger::View;
 use kestrel_market::{Sheet, Stall};
 use kestrel_wallet::Ledger;
 
@@ -167,4 +168,59 @@ fn a_restored_wallet_knows_its_bid_on_any_of_its_coins() {
     kestrel_market::find_own(&mut copy.wallet, &shown, gossip.book_mut());
     let own = |side| Vec::from_iter(gossip.book().rows(side, floor.now).iter().map(|it| it.is_own));
     assert_eq!((own(Side::Buy), own(Side::Sell)), (vec![true], vec![false]));
+}
+
+impl Floor {
+    /// Lists the quote on a deposit, and has a fork put that back in the mempool.
+    fn with_unmined_stake() -> Self {
+        let mut floor = Floor::new();
+        floor.nodes[MAKER].trader.wallet.withdraw_all();
+        let pocket = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
+        floor.world.pay(&pocket, 546, 5_000);
+        floor.mine();
+        let posting = Posting { fee_budget: Some(Units(0)), ..Posting::new(ASK, Tokens(10), 600) };
+        floor.nodes[MAKER].trader.wallet.quote(&floor.world.shown(), 0, &posting).unwrap();
+        floor.settle();
+        let stake = floor.nodes[MAKER].trader.wallet.listed_stake().unwrap();
+        floor.world.reorganise(1, Vec::new());
+        floor.settle();
+        assert!(floor.world.shown().entry(&stake).is_none());
+        assert_eq!(floor.asks(), 1);
+        floor
+    }
+}
+
+#[test]
+fn a_sheet_that_a_fork_took_the_stake_from_does_not_return_with_it() {
+    for withdraws in [true, false] {
+        let mut floor = Floor::with_unmined_stake();
+        withdraws.then(|| floor.nodes[MAKER].trader.wallet.withdraw_all());
+        floor.reprice(101);
+        floor.mine();
+        assert_eq!(floor.asks(), usize::from(!withdraws));
+    }
+}
+
+#[test]
+fn a_sheet_does_not_return_when_a_fork_undoes_the_spend_of_its_stake() {
+    let mut floor = Floor::new();
+    floor.order(purchase(100, 10_000)).unwrap();
+    floor.mine();
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.settle();
+    floor.world.reorganise(1, Vec::new());
+    floor.settle();
+    assert_eq!(floor.asks(), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug fork-relists-stopped-makers-quote")]
+fn a_withdrawn_quote_does_not_return_with_its_stake_after_its_maker_has_restarted() {
+    let mut floor = Floor::with_unmined_stake();
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.settle();
+    assert_eq!(floor.asks(), 0);
+    floor.nodes[MAKER].trading = Trading::new([99; 32]);
+    floor.mine();
+    assert_eq!(floor.asks(), 0, "open bug fork-relists-stopped-makers-quote");
 }
