@@ -9,6 +9,7 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A taker that was paused for 4 s during an order got `no_match` in 9 of 23 runs, with a note that it had not heard all of the book. It signed nothing.
 - In recorded loads, some dead deposits read `reorged` for 18 to 22 blocks before they read `conflicted`.
 - If a synced node hears no current provider for 30 s, a keyed repeat of `sell` or `take` is only tried, and could get a refusal in place of its item. A node that hears none was always unsynced first.
+- After a deep fork, four wallets made providers ask their full nodes for about 500 blocks a second. The cause was not traced. A wallet whose refused transaction has ancestors in no abandoned block has each provider walk that branch again at every tip, and a provider caches only 16 blocks.
 - A provider shows its full node only 6 blocks of a heavier branch. One whose full node has no peers therefore dissents from a deeper valid fork.
 - For about 6 ms after a start, a preview used the fallback fee rate. A slow line may widen that.
 - In `conflict` the page can withdraw all quotes, but not a single one.

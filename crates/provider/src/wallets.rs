@@ -158,14 +158,16 @@ impl Caller {
         let is_on_chain =
             |it: BlockId| self.desk.handle.view().ledger.block_at(it.height) == Some(it);
         while let Some(next) = ancestors.next_block(is_on_chain) {
-            // The blocks that have been read stay in the cache, so the next call gets further.
-            (started.elapsed() <= INDEXING_BUDGET).then_some(())?;
             let block = self.block(next.hash).await?;
             let read = move |_: &Desk| {
                 ancestors.read(&block);
                 ancestors
             };
             ancestors = self.in_turn(&self.desk.indexing, read).await;
+            // The answer names the next block, from which the wallet asks again.
+            if started.elapsed() > INDEXING_BUDGET {
+                break;
+            }
         }
         Some(ancestors.answer())
     }

@@ -115,8 +115,8 @@ impl Wallet {
         shared_height(self.graph.fork_after(known).map_or(&[], |fork| &fork.trail), ledger)
     }
 
-    /// Whether a walk from `block` that has stopped before `next` has abandoned blocks left. It may
-    /// also have stopped because its answer was full, if the wallet `has_learnt` of more ancestors.
+    /// Whether a walk from `block` that has stopped before `next` has abandoned blocks left. Only a
+    /// walk that got somewhere goes on: it has read a block, or the wallet `has_learnt` of more ancestors.
     pub(crate) fn is_cut_short(
         &self,
         ledger: &dyn Ledger,
@@ -125,7 +125,7 @@ impl Wallet {
         has_learnt: bool,
     ) -> bool {
         let read = block.height.checked_sub(next.height);
-        read.is_some_and(|read| has_learnt || read == MAX_QUERY_BLOCKS as u32)
+        read.is_some_and(|read| has_learnt || read > 0)
             && ledger.contains(next) != Some(true)
             && next.height > self.fork_below(ledger, &self.graph.txs[&txid])
     }

@@ -6,7 +6,7 @@ use bitcoin::OutPoint;
 use kestrel_chain::Tx;
 use kestrel_wallet::api::{RefusedPart, State, Units};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Action, Archive, Ledger, backup};
+use kestrel_wallet::{Action, Ancestors, Archive, Ledger, backup};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::providers::{Line, Provider, ROUND_TRIP};
@@ -179,6 +179,26 @@ fn after_a_deep_loss() -> (World, Trader) {
     world.reorganise(32, vec![rival]);
     shop.sync(&mut world);
     (world, shop)
+}
+
+#[test]
+fn a_payment_ends_though_a_slow_provider_reads_few_abandoned_blocks_for_each_call() {
+    for blocks in [1, 5] {
+        let (world, mut shop) = after_a_deep_loss();
+        assert_eq!(shop.items()[0].state, State::Pending);
+        let slow = move |world: &World, query: &Query| {
+            let Query::Ancestors { wanted, block } = query else { return world.answer(query) };
+            let mut walk = Ancestors::new(wanted, *block);
+            for _ in 0..blocks {
+                let next = walk.next_block(|it| world.block_at(it.height) == Some(it));
+                next.into_iter().for_each(|it| walk.read(world.indexed(it.hash).unwrap()));
+            }
+            Some(walk.answer())
+        };
+        let mut line = Line::to([Provider::new(slow)]);
+        line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+        assert_eq!([0, 1].map(|at| shop.items()[at].state), [State::Conflicted; 2], "{blocks}");
+    }
 }
 
 /// Release 7457b59 wrote the file, at the end of [`after_a_deep_loss`].
