@@ -125,4 +125,13 @@ mod tests {
             assert_eq!(is_being_checked(&report, reason, 200), expected, "{report:?} {reason:?}");
         }
     }
+
+    #[test]
+    fn an_entry_from_a_node_of_release_5b2e521_can_be_read() {
+        let entry = serde_json::json!({
+            "id": 0, "name": "first", "key": "00", "addresses": [], "standing": "current",
+            "reason": "", "dissents": [], "overruled": false,
+        });
+        assert!(!serde_json::from_value::<ProviderEntry>(entry).unwrap().checking);
+    }
 }

@@ -192,6 +192,7 @@ pub struct ProviderEntry {
     #[schema(value_type = String, example = "current")]
     pub standing: Standing,
     /// The node has yet to judge it, so `standing` is likely to change.
+    #[serde(default)]
     pub checking: bool,
     /// The standing, for people.
     pub reason: String,
