@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 353 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 24 open, 13 no fix possible, 15 not a bug, 357 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -20,6 +20,7 @@ The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 353 fix
 | N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited` |
 | N32 | open | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
 | earlier-release-key-pays-twice | open | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_know_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
+| fork-relists-stopped-makers-quote | open | [fork-relists-stopped-makers-quote.md](bugs/fork-relists-stopped-makers-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_withdrawn_quote_does_not_return_with_its_stake_after_its_maker_has_restarted` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
 | issuers-first-fill-has-no-tag | open | [issuers-first-fill-has-no-tag.md](bugs/issuers-first-fill-has-no-tag.md) | `crates/wallet/tests/trading/claims.rs::the_words_know_the_key_of_a_quote_that_sold_from_the_genesis_transaction` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
@@ -194,6 +195,7 @@ The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 353 fix
 | follower-cancels-unasked | fixed | [follower-cancels-unasked.md](bugs/follower-cancels-unasked.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_copy_does_not_replace_a_cancellation_that_a_fork_has_put_back_in_the_mempool` |
 | follower-ends-the-makers-quote | fixed | [follower-ends-the-makers-quote.md](bugs/follower-ends-the-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_backup_that_is_restored_elsewhere_leaves_the_makers_quote_alone` |
 | follower-keeps-dead-deposit | fixed | [follower-keeps-dead-deposit.md](bugs/follower-keeps-dead-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_copy_that_sends_nothing_ends_a_deposit_whose_parent_has_lost_and_what_spent_it` |
+| fork-relists-withdrawn-quote | fixed | [fork-relists-withdrawn-quote.md](bugs/fork-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_sheet_that_a_fork_took_the_stake_from_does_not_return_with_it`, `crates/market/tests/market/trading/faults/listings.rs::a_sheet_does_not_return_when_a_fork_undoes_the_spend_of_its_stake` |
 | free-offers-void-shortlists | fixed | [free-offers-void-shortlists.md](bugs/free-offers-void-shortlists.md) | `crates/market/tests/market/best.rs::offers_that_no_order_could_take_do_not_crowd_out_the_best_rows` |
 | free-port-lacks-udp | fixed | [free-port-lacks-udp.md](bugs/free-port-lacks-udp.md) | `crates/node/src/net/mod.rs::a_listener_leaves_a_port_that_is_taken_for_udp_unless_it_was_asked_to_have_that_one` |
 | fresh-address-repeats | fixed | [fresh-address-repeats.md](bugs/fresh-address-repeats.md) | `crates/wallet/tests/trading/outputs.rs::each_fresh_address_is_new_and_is_found_by_a_restore` |
@@ -235,6 +237,7 @@ The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 353 fix
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | legs-are-quadratic | fixed | [legs-are-quadratic.md](bugs/legs-are-quadratic.md) | `crates/wallet/tests/trading/large_blocks.rs::a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole` |
 | library-misses-a-stop | fixed | [library-misses-a-stop.md](bugs/library-misses-a-stop.md) | `crates/provider/tests/together/following.rs::a_program_that_waits_for_the_next_view_can_learn_that_the_node_has_stopped` |
+| loading-mempool-passes-for-whole | fixed | [loading-mempool-passes-for-whole.md](bugs/loading-mempool-passes-for-whole.md) | `crates/provider/tests/rpc.rs::a_mempool_that_is_still_being_loaded_is_not_listed` |
 | lock-cuts-swap-short | fixed | [lock-cuts-swap-short.md](bugs/lock-cuts-swap-short.md) | `tests/market/trading.rs::a_wallet_that_is_locked_during_a_swap_first_completes_it` |
 | locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
@@ -302,6 +305,7 @@ The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 353 fix
 | provider-lists-cancelled-offer | fixed | [provider-lists-cancelled-offer.md](bugs/provider-lists-cancelled-offer.md) | `tests/market/providers.rs::an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it` |
 | provider-moves-onto-release | fixed | [provider-moves-onto-release.md](bugs/provider-moves-onto-release.md) | `crates/store/tests/store/false_release.rs::a_release_does_not_replace_the_nodes_own_snapshot_at_its_block` |
 | provider-outage-leaves-spent-offer-listed | fixed | [provider-outage-leaves-spent-offer-listed.md](bugs/provider-outage-leaves-spent-offer-listed.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_early_in_a_long_run_of_new_blocks_is_not_shown` |
+| providers-command-fails-on-old-node | fixed | [providers-command-fails-on-old-node.md](bugs/providers-command-fails-on-old-node.md) | `crates/node/src/api/providers.rs::an_entry_from_a_node_of_release_5b2e521_can_be_read` |
 | pruned-full-node-is-called-unreachable | fixed | [pruned-full-node-is-called-unreachable.md](bugs/pruned-full-node-is-called-unreachable.md) | `crates/provider/tests/together/following.rs::a_new_provider_beside_a_pruned_full_node_names_pruning` |
 | put-back-folder-fills-quote-again | fixed | [put-back-folder-fills-quote-again.md](bugs/put-back-folder-fills-quote-again.md) | `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign`, `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purchase` |
 | put-back-folder-forgets-a-key | fixed | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_whichever_version_of_its_live_swap_is_mined`, `crates/market/tests/market/trading/restarts.rs::a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_search` |
@@ -354,6 +358,7 @@ The index of every known bug: 23 open, 13 no fix possible, 15 not a bug, 353 fix
 | sheets-lose-a-withdrawal | fixed | [sheets-lose-a-withdrawal.md](bugs/sheets-lose-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_wallets_withdrawal_outlasts_a_folder_that_is_put_back`, `crates/market/tests/market/trading/restarts.rs::a_slow_providers_answer_still_ends_the_quotes_of_an_old_folder`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_the_output_that_its_quote_was_listed_on`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_a_new_quote_from_a_still_older_folder`, `crates/market/tests/market/trading/restarts.rs::an_old_folders_quotes_end_even_if_the_first_save_of_that_fails`, `tests/market/providers.rs::a_provider_that_has_restarted_still_knows_of_a_withdrawal` |
 | shorter-heavier-deep-fork | fixed | [shorter-heavier-deep-fork.md](bugs/shorter-heavier-deep-fork.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
 | sleeping-makers-fail-purchase | fixed | [sleeping-makers-fail-purchase.md](bugs/sleeping-makers-fail-purchase.md) | `crates/market/tests/market/trading/faults/silence.rs::an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left` |
+| slow-full-node-leaves-deposit-open | fixed | [slow-full-node-leaves-deposit-open.md](bugs/slow-full-node-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_a_slow_provider_reads_few_abandoned_blocks_for_each_call` |
 | slow-full-node-stalls-provider | fixed | [slow-full-node-stalls-provider.md](bugs/slow-full-node-stalls-provider.md) | `crates/protocol/tests/rules/signing.rs::a_provider_waits_for_its_full_nodes_headers_longer_than_for_a_strangers` |
 | slow-full-node-unsyncs-nodes | fixed | [slow-full-node-unsyncs-nodes.md](bugs/slow-full-node-unsyncs-nodes.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced`, `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
 | slow-search-announces-kept-deposit-reorged | fixed | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept` |

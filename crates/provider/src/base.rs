@@ -136,7 +136,21 @@ impl BaseNode {
         replies.into_iter().map(|reply| Ok(reply?.map(output))).collect()
     }
 
+    /// It fails while a full node that has just started is loading the mempool that it saved, since
+    /// a wallet takes the list to be whole.
     pub fn mempool(&self) -> Result<Vec<Txid>, RpcError> {
+        #[derive(Deserialize)]
+        struct Mempool {
+            loaded: Option<bool>,
+        }
+        match self.rpc.call("getmempoolinfo", json!([])) {
+            Ok(Mempool { loaded: Some(false) }) => {
+                return Err(RpcError::WarmingUp("loading its mempool".into()));
+            }
+            // A full node that lacks or forbids this call would never tell.
+            Ok(_) | Err(RpcError::Forbidden | RpcError::Refused { .. }) => {}
+            Err(error) => return Err(error),
+        }
         self.rpc.call("getrawmempool", json!([]))
     }
 
