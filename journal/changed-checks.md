@@ -5,7 +5,7 @@ They built and ran nothing, so the fixes that they propose are untried. Renaming
 
 ## Wrongly loosened
 
-Each that they named has been restored. A [later reading](#from-5f1db60-to-17646abb) names one that has not.
+Each that they named has been restored, and so has the one that a [later reading](#from-5f1db60-to-17646abb) names.
 
 ## Looser, as the cost of an ordered fix
 
@@ -165,7 +165,7 @@ These hold.
 ## The last changes
 
 Another model read these. [The test of a taker's crash](bugs/crashed-takers-test-fails-by-chance.md) and [two planted faults](bugs/planted-faults-go-stale.md) were rightly changed, though that test no longer meets a crash between signing and sending by chance.
-The argument on [a fast clock](bugs/fast-clock-waits-for-a-block.md) holds only for a first start, so that bug is open.
+The argument on [a fast clock](bugs/fast-clock-waits-for-a-block.md) holds only for a first start, and the rest has since been fixed.
 
 ## From 5f1db60 to 17646abb
 
@@ -191,7 +191,7 @@ These arguments leave a part that could be fixed, so their bugs are open.
 | Argument | What it misses | A fix |
 |---|---|---|
 | [An outvoted provider](bugs/outvoted-provider-misses-false-release.md), [tied digests](bugs/tied-digests-force-a-replay.md) | The worlds differ short of the whole history. Every provider signs the same ledger hash, which commits to each created entry and each spent output, so a liar can't copy an honest archive's evidence | Halve the digests down to one entry. The side that has it shows the changes of the block that made it, and the other side those of a block that spent it, each with the chain of hashes. That chain needs a small link for each block, so the hash's format must change, which is a cost |
-| The same two | The tests' forged release has true rows and one false balance. The release itself then tells the worlds apart | Recompute balances and postings from the rows when a release is installed, and let the tests forge a row |
+| The same two | The tests' forged release has true rows and one false balance. The release itself then tells the worlds apart | Since done: the digest's pass recomputes balances and postings from the rows, and the tests forge a row |
 | [K14](bugs/K14.md) | It holds for a slow taker and for lost providers. A maker that crashes and is back within 10 s can ask about the taker's coins, and refuses only because it kept its shares in memory. Shutting out more than three shares is a price, and not impossible | Save each share, or let the taker return it sealed. Measure a higher bound |
 | [A key from before the upgrade](bugs/earlier-release-key-pays-twice.md) | It holds for a wallet that the new release never opened. The reported one was upgraded first, and then knew the key. | Let the upgraded wallet publish tags of its old keys, on the chain or with providers, at a cost in fees or storage |
 
@@ -208,4 +208,4 @@ One more model read two changes, and ran nothing.
 | Check | Verdict |
 |---|---|
 | The audit's `copy_blocks` begins at the common ancestor | As strict, since [the act was wrong](bugs/audit-leaves-dissenters-on-a-dead-fork.md). A side with old work that is overruled at the second count now has a test of its own in `dissent.rs` |
-| `expected` passes over a cancelling payment that is paused | As strict. It has since come to pass over one that lists no fee, as it did at 5f1db60, and nobody has read that |
+| `expected` passes over a cancelling payment that is paused | As strict. The next section has its later change |

@@ -6,3 +6,9 @@
 
 The [survey](put-back-folder-forgets-an-unmined-order.md) can't see an order that no provider shows in its time. It may have reached only a miner, a liar or a slower provider, have left their mempools, or be a live swap that its maker has yet to sign.
 In one world the lost file signed such an order, and in the other the order never reached the node. The folder, the chain and every answer are the same, and the repeat must be refused in the first and paid in the second.
+
+**What the argument leaves out.** It shows that a copy can't know of the order, and not that it must pay twice. Every unmined order descends from some coin of the wallet. If a copy moved all of its coins before it took a new key,
+and searched up to that block, the lost order would be either found or shut out, and both worlds would pay once. That would cost a fee and a block, link all of the coins, and end every other unmined order and open offer of the lost file.
+It is a price that a known copy could pay. A disk image would have to pay it at each start. It has not been built, and no test shows the fault.
+
+Two more cases are choices. A disk image gives a provider that it hears 5 s, where a known copy gives 45 s. And its keyed `cancel` or `bump` does not wait for the survey at all, although a provider could show the first one.
