@@ -1,15 +1,18 @@
 //! Callers that connect and then say nothing, on loopback.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use kestrel_network::Provider;
 use kestrel_node::parsers::{Quic, tls};
 use kestrel_node::{Hooks, Udp};
 use kestrel_protocol::limits::{PROVIDER_VISITORS, RELAY_VISITORS};
+use kestrel_protocol::{Input, Machine, Now, Output, PeerId, Tap};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
@@ -63,17 +66,49 @@ fn connections_that_stay_silent_or_stall_in_the_handshake_keep_nobody_out() {
     }
 }
 
+/// Notes when a host took each caller that it still keeps and that has sent no message.
+#[derive(Clone, Default)]
+struct Silent(Arc<Mutex<BTreeMap<PeerId, Instant>>>);
+
+impl Silent {
+    fn longest_kept(&self) -> Duration {
+        self.0.lock().unwrap().values().min().map_or(Duration::ZERO, Instant::elapsed)
+    }
+}
+
+impl Tap for Silent {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        match &input {
+            Input::Accepted { peer, .. } => self.0.lock().unwrap().insert(*peer, Instant::now()),
+            Input::Received { peer, .. } | Input::Closed { peer } => {
+                self.0.lock().unwrap().remove(peer)
+            }
+            _ => None,
+        };
+        machine.handle(now, input);
+    }
+
+    fn poll(&mut self, machine: &mut Machine, _: Now) -> Option<Output> {
+        let output = machine.poll();
+        if let Some(Output::Close { peer }) = &output {
+            self.0.lock().unwrap().remove(peer);
+        }
+        output
+    }
+}
+
 #[test]
 fn a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed() {
-    let bench = Bench::new(1);
+    let (bench, silent) = (Bench::new(1), Silent::default());
+    let hooks = Hooks { tap: Box::new(silent.clone()), ..Hooks::default() };
     // It is the only provider, so it dials nobody.
-    let host = bench.provider_with(0, bench.config("host"), rpc(&bench.base), Hooks::default());
+    let host = bench.provider_with(0, bench.config("host"), rpc(&bench.base), hooks);
     // A host that is still starting reads no datagrams, and a slow disk can outlast every dial.
     bench.expect_current(&host);
     let address = host.listen_address().unwrap();
     let flood = std::thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        LocalSet::new().block_on(&runtime, flood_over_quic(address))
+        LocalSet::new().block_on(&runtime, flood_over_quic(address, &silent))
     });
     bench.expect_current(&bench.node("during"));
     let greeted = flood.join().unwrap();
@@ -83,7 +118,7 @@ fn a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed() {
 
 /// Calls all at once, and waits until the host has ended each call. Half of the callers begin a
 /// frame, and the rest say nothing. Returns how many got through their handshakes.
-async fn flood_over_quic(address: SocketAddr) -> usize {
+async fn flood_over_quic(address: SocketAddr, silent: &Silent) -> usize {
     let udp = Udp::new(UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
     let quic = Quic::new(Box::new(udp), &tls::Identity::new(key(2)), false);
     let slowest_dial = Rc::new(Cell::new(Duration::ZERO));
@@ -107,6 +142,8 @@ async fn flood_over_quic(address: SocketAddr) -> usize {
         if count > ended {
             (ended, since) = (count, Instant::now());
         }
+        // The host's own limit does not depend on how fast this thread runs.
+        assert!(silent.longest_kept() < PATIENCE, "the host is slow to close a silent caller");
         // A caller that has missed its close gives up after nine round trips (RFC 9000, section 10.1).
         let patience = PATIENCE + 9 * slowest_dial.get();
         assert!(since.elapsed() < patience, "the host keeps {} silent callers", FLOOD - ended);

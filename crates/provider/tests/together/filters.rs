@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use kestrel_basechain::Order;
 use kestrel_node::{Config, Hooks, Peer};
@@ -44,8 +45,12 @@ fn a_wallet_takes_filters_from_a_relay_that_has_them() {
         let relay = Trader::with(&bench, bench.relay(&name), &name);
         relay.ok("/restore", restore.clone());
         relay.expect(|balance| balance.coin.total.is_some());
+        let (began, restored) = (Instant::now(), asked.load(Ordering::SeqCst));
         relay.ok("/rescan", again.clone());
         relay.expect(|balance| balance.coin.total.is_some());
+        // A wallet waits 1.5 s for an answer, so a quicker search has no such excuse.
+        let rescanned = asked.load(Ordering::SeqCst) - restored;
+        assert!(rescanned <= 16 || began.elapsed() > Duration::from_secs(1), "{rescanned} filters");
         let filters = asked.load(Ordering::SeqCst) - before;
         if filters == 16 {
             return Ok(relay);
