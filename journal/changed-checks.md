@@ -5,7 +5,7 @@ They built and ran nothing, so the fixes that they propose are untried. Renaming
 
 ## Wrongly loosened
 
-Each that they named has been restored, and so has the one that a [later reading](#from-5f1db60-to-17646abb) names.
+Each that they named has been restored. So have those of two later readings, [from 5f1db60](#from-5f1db60-to-17646abb) and [from b488b96d](#from-b488b96d).
 
 ## Looser, as the cost of an ordered fix
 
@@ -209,3 +209,43 @@ One more model read two changes, and ran nothing.
 |---|---|
 | The audit's `copy_blocks` begins at the common ancestor | As strict, since [the act was wrong](bugs/audit-leaves-dissenters-on-a-dead-fork.md). A side with old work that is overruled at the second count now has a test of its own in `dissent.rs` |
 | `expected` passes over a cancelling payment that is paused | As strict. The next section has its later change |
+
+## From b488b96d
+
+Another model that wrote none of these changes read every removed or altered line of a check, in that commit and since. No seed, audit rule or checker changed, and no scenario was altered.
+
+Two tests were rightly called wrong, but their replacements were wrongly loosened. Both are restored.
+
+| Check | What had come to pass | Today |
+|---|---|---|
+| [The QUIC flood](bugs/flood-test-fails-under-load.md) waits from the last call's end, where it had 180 s in all | A host that closes its callers a few at a time, for as long as it likes | The host must also close each silent caller within 90 s of taking it. That is timed at the host, so a slow client can't fail it. The close's way to the caller has only the new wait |
+| [The relay's 16 filters](bugs/filter-test-fails-under-load.md) are counted again with a new relay | A wallet that only sometimes asks twice, with no late answer | A rescan that ends within 1 s may not ask for more than 16 |
+
+The model planted each of those two faults. The loosened tests passed with them, and the restored ones failed. Without the faults, both passed 20 of 20 runs at ten to a core.
+The other verdicts come from reading.
+
+| Check | Verdict |
+|---|---|
+| `expected` passes over a cancelling payment that lists no fee | Looser, since the sum was wrong to count a payment whose parent is lost. It takes the wallet's word for the fee, but stays exact. `a_refused_replacement_leaves_…` and `a_payment_stays_pending_while_…` still require a live one to count |
+| [The page's helpers](bugs/page-tests-fail-when-unsynced.md) repeat a call that is refused as `unsynced` | Looser, since a node that is held up must refuse. They would now miss a needless refusal that soon ends. The provider's tests place orders on real nodes and allow none, and the page's handling is tested with a made-up one |
+| `Tab.press`, `Tab.confirm`, the page's altered replies | As strict. Only a click that no enabled button got is repeated, and the receipt must have the same title |
+| The expected failure of the first order is a plain test, with a book from a real carrier | Stricter, as it wants the price in three ways. The old set-up gave an empty book by hand, which is what the fix keeps a carrier from doing |
+| The expected failures of a copy's parent and of an evicted order are plain tests | Stricter. They add restarts and ancestors. The second now needs a provider to be heard, which is how the fix learns of an eviction |
+| The wallet's model provider lists ancestors of tagged transactions | As strict. So does the real one, and a test with real nodes has such ancestors |
+| `an_older_copy_refuses_the_keys_…` has two untagged ancestors | As strict. The keys and assertions are the same, and `a_copy_refuses_a_used_key_at_…` has the old case of an order whose parent is mined |
+| The forged release moves one entry, and agrees with itself | Stricter, since it is harder to find. The old forgery has a test of its own, which requires a dispute |
+| Three tests of digests wait for their providers, and `replays_in_a_tie` holds the honest digest back | As strict. Each sets up the vote that it names, and the tie must now show as a dispute |
+| The split of the market's `faults.rs`; the shared helpers of `guesses.rs`, `keys.rs` and `tests/snapshot.rs` | As strict. The cases and assertions are the same |
+| `trading-unsaved-quote` also names `quote-crashes`; the new cases in `disk_faults.rs`, `journey.js` and the tests of secrets | Stricter |
+
+Each of these arguments leaves a part uncovered, which its file now names. None of those parts has a test.
+
+| Argument | What holds | What it misses |
+|---|---|---|
+| [A disk image](bugs/disk-image-forgets-unsent-orders.md) | An unsent order is known nowhere | Event numbers could be kept apart, with a new range at each start |
+| [A fast clock](bugs/fast-clock-waits-at-a-first-start.md) | The first start | A node that returns could go by the difference between the clocks that it once believed |
+| [An unshown order](bugs/unshown-order-is-repeated.md) | A copy can't know of it | A copy could shut it out by moving all of its coins first, at a high price |
+| [`--max-peers`](bugs/max-peers-omits-providers.md) | Providers need places of their own | Any caller can claim one |
+| [A late `--archive`](bugs/late-archive-lacks-older-blocks.md) | No balance is at stake | Only the manual changed, and the node does not say what it lacks |
+
+The argument that a release's check of itself [breaks no tie](bugs/tied-digests-force-a-replay.md) holds.

@@ -14,6 +14,6 @@ Three ways to fail were found. Which of them CI met is unknown. The third fits i
 
 **The third.** One thread makes all 3,000 calls, and on a busy machine it falls behind. Its callers then took its delays for round trips of 12 s. One that has missed its close waits three round trips after a sign that the host is gone, and nine without. A dump of the callers showed those that were left at 60 to 90 s in that state, long after the host had last answered them. A node's own dials end after 8 s.
 
-The test now fails once no call has ended for 90 s and nine times the slowest dial. The flood, the count of handshakes and the waits for the two nodes are unchanged. It passed 20 of 20 runs at ten to a core, and 5 of 5 beside 70 busy loops on one core, where the old test passed too. It failed 2 of 2 runs against a host that left one caller in seven open.
+The test now fails once no call has ended for 90 s and nine times the slowest dial. It also fails if the host keeps any silent caller for 90 s. The flood, the count of handshakes and the waits for the two nodes are unchanged. It passed 20 of 20 runs at ten to a core, and 5 of 5 beside 70 busy loops on one core, where the old test passed too. It failed 2 of 2 runs against a host that left one caller in seven open.
 
 Small UDP buffers, a limit of 1,024 files, syncs of up to 20 s and pauses of up to 8 s did not fail it. Its sibling for TCP passed all 16 runs with a starved core, slow syncs or pauses.
