@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 24 open, 13 no fix possible, 15 not a bug, 357 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 24 open, 13 no fix possible, 15 not a bug, 358 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -287,6 +287,7 @@ The index of every known bug: 24 open, 13 no fix possible, 15 not a bug, 357 fix
 | own-cancellation-freezes-refused-swap | fixed | [own-cancellation-freezes-refused-swap.md](bugs/own-cancellation-freezes-refused-swap.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_holds_nothing_back_though_its_cancellation_is_refused_too` |
 | own-fee-error-hides-book | fixed | [own-fee-error-hides-book.md](bugs/own-fee-error-hides-book.md) | `crates/market/tests/market/trading/faults/orders.rs::a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller` |
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/provider/tests/together/keys.rs::a_copy_that_is_shown_no_mempool_takes_only_the_keys_of_its_own_run`, and the payment in `tests/page/journey.js` |
+| page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/provider/tests/together/keys.rs::an_order_with_a_key_of_its_own_run_spares_the_coin_of_another_copys_order` |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
 | page-tests-fail-when-unsynced | fixed | [page-tests-fail-when-unsynced.md](bugs/page-tests-fail-when-unsynced.md) | `tests/page/slips.js`, "holds an order to the fee of its preview" |
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |

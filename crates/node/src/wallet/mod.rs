@@ -169,11 +169,12 @@ impl Purse {
         key: Option<String>,
         action: Option<Action>,
     ) -> Result<(), ApiError> {
-        // A key that names this run is younger than every other copy's orders.
-        let Some(key) = key.filter(|it| !it.starts_with(&self.0.handle.0.run)) else {
-            return Ok(());
-        };
+        let Some(key) = key else { return Ok(()) };
         let Err(fault) = self.check_key(key.clone(), action).await else { return Ok(()) };
+        // A key that names this run is no other copy's. It has waited only to spare their orders' coins.
+        if key.starts_with(&self.0.handle.0.run) {
+            return Ok(());
+        }
         // A key that the saved wallet has served needs no check.
         self.repeat(Some(key), fault, |_, _| Ok(())).await.map_err(|error| self.refusal(error))
     }

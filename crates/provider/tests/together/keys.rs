@@ -70,6 +70,12 @@ fn a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty() {
     assert_eq!(refusal, "503 rescanning");
 }
 
+/// A key of the kind that the page makes.
+fn key_of_run(trader: &Trader) -> String {
+    let session: Value = get(&trader.node, "/v1/session");
+    format!("{} rent", session["run"].as_str().unwrap())
+}
+
 #[test]
 fn a_copy_that_is_shown_no_mempool_takes_only_the_keys_of_its_own_run() {
     let bench = Bench::new(1);
@@ -82,14 +88,37 @@ fn a_copy_that_is_shown_no_mempool_takes_only_the_keys_of_its_own_run() {
     copy.expect(|balance| balance.coin.spendable == COIN.into());
 
     let pay_with_run_of = |trader: &Trader| {
-        let session: Value = get(&trader.node, "/v1/session");
-        let key = format!("{} rent", session["run"].as_str().unwrap());
+        let key = key_of_run(trader);
         copy.post("/send", Some(&key), json!({ "to": bench.owners[0].to_string(), "amount": "1" }))
     };
     assert_eq!(pay_with_run_of(&first).1["code"], "rescanning");
     let (status, placed) = pay_with_run_of(&copy);
     assert_eq!(status, 200, "{placed}");
     assert_eq!(pay_with_run_of(&copy).1["id"], placed["id"]);
+}
+
+#[test]
+fn an_order_with_a_key_of_its_own_run_spares_the_coin_of_another_copys_order() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
+    let own = payer.addresses().coin_address;
+    payer.confirm(&payer.ok("/send", json!({ "to": own, "amount": (COIN / 2).to_string() })));
+    let (backup, coin) = (payer.get("/backup")["backup"].take(), payer.balance().coin.spendable);
+    let pay = |trader: &Trader, fee_rate: u32| {
+        let order = json!({ "to": own, "amount": "9000", "fee_rate": fee_rate });
+        let txid = trader.post("/send", Some(&key_of_run(trader)), order).1["txid"].take();
+        eventually(|| trader.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
+        txid
+    };
+    let rent = pay(&payer, 2);
+    drop(payer);
+
+    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
+    copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
+    copy.expect(|balance| balance.coin.spendable == coin);
+    pay(&copy, 20);
+    assert!(copy.mempool().contains(&rent));
 }
 
 #[test]
