@@ -186,6 +186,5 @@ impl Gossip {
             (*open, *sure_answers) = (None, 0);
         }
         self.round.drained.clear();
-        self.unstaked = None;
     }
 }

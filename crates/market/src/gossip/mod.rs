@@ -216,7 +216,7 @@ impl Gossip {
     pub fn set_wakes(&mut self, wakes: u64) {
         if std::mem::replace(&mut self.wakes, wakes) != wakes {
             self.end_round();
-            (self.best, self.patience) = (None, None);
+            (self.best, self.unstaked, self.patience) = (None, None, None);
         }
     }
 

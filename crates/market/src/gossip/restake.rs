@@ -18,7 +18,8 @@ use crate::listing::{Flaw, slots};
 use crate::message::Note;
 use crate::{Id, Listing};
 
-/// The sheets that peers have given, and whose stakes the ledger lacks.
+/// The sheets that peers have given, and whose stakes the ledger lacks. They outlast a round of
+/// comparisons, as do the best rows that they may have come with.
 pub(super) struct Unstaked {
     /// The first of them sets this, so that a liar can't prolong the wait.
     pub until: Duration,
@@ -56,7 +57,10 @@ impl Gossip {
     ) -> Result<bool, Flaw> {
         if !self.has_compared()
             && matches!(&listing, Listing::Sheet(sheet) if sheet.stall.is_sound())
-            && self.book.kept_at(&listing.outpoint()).is_none()
+            && self
+                .book
+                .kept_at(&listing.outpoint())
+                .is_none_or(|kept| kept.rank() < listing.rank())
             && listing.entry(ledger).is_none()
         {
             let begin = || Unstaked { until: now + RESTAKE_TIME, sheets: BTreeMap::new() };

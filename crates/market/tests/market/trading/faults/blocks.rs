@@ -96,25 +96,33 @@ enum FirstLook {
 }
 
 impl Floor {
-    /// Mines a swap from the maker's stake, and gives the taker an empty book. The maker's next sheet
-    /// comes after `delay`.
+    /// Mines a swap from the maker's stake. The maker's next sheet comes after `delay`.
+    fn spend_stake(&mut self, delay: f64) {
+        self.order(purchase(100, 10_000)).unwrap();
+        self.nodes[MAKER].delay = seconds(delay);
+        self.mine();
+    }
+
+    /// The same, with a taker whose book is then empty.
     fn with_spent_stake(delay: f64) -> Self {
         let mut floor = Floor::new();
-        floor.order(purchase(100, 10_000)).unwrap();
-        floor.nodes[MAKER].delay = seconds(delay);
-        floor.mine();
+        floor.spend_stake(delay);
         floor.nodes[TAKER].gossip = Gossip::new(Book::new(floor.world.network, 100), true);
         floor.nodes[TAKER].gossip.set_peers(&[(PeerId(1), true)].into());
         floor
     }
 
-    /// Passes the notes of one way between the taker and the carrier of the makers' sheets.
     fn fetch_book(&mut self, way: FirstLook) {
+        self.nodes[TAKER].gossip.look(&self.world.shown(), self.now);
+        self.pass_notes(way);
+    }
+
+    /// Passes the notes of one way between the taker and the carrier of the makers' sheets.
+    fn pass_notes(&mut self, way: FirstLook) {
         let (shown, now) = (self.world.shown(), self.now);
         let (taker, carrier) = (&mut self.nodes[TAKER].gossip, &mut self.sheets);
         carrier.set_peers(&[(PeerId(2), false)].into());
         carrier.advance(&shown, now);
-        taker.look(&shown, now);
         for _ in 0..3 {
             taker.advance(&shown, now);
             while let Some(Output::Tell(_, note)) = taker.poll() {
@@ -185,4 +193,38 @@ fn made_up_sheets_hold_an_order_once_and_never_enter_the_book() {
         floor.run(seconds(1.0));
     }
     assert_eq!(floor.results.pop(), Some(Err(OrderError::NoMatch(None))));
+}
+
+#[test]
+fn a_node_that_wakes_with_an_older_sheet_on_the_spent_stake_waits_for_the_newer_price() {
+    let mut floor = Floor::new();
+    let book = floor.sheets.book();
+    let stake = book.sorted_rows(Side::Sell, floor.now)[0].id.outpoint;
+    let Some(Listing::Sheet(old)) = book.at(&stake).cloned() else { unreachable!() };
+    let mut stall = old.stall.clone();
+    stall.quotes[0].rate.price *= 2;
+    let (wallet, height) = (&floor.nodes[MAKER].trader.wallet, floor.world.shown().block().height);
+    let dearer = Sheet::sign(wallet, wallet.stake(None).unwrap(), stall, height, old.serial - 1);
+    let mut sleeper = Gossip::new(Book::new(floor.world.network, 100), true);
+    sleeper.set_peers(&[(PeerId(1), true)].into());
+    let listings = vec![Listing::Sheet(dearer.unwrap().into())];
+    give(&mut sleeper, listings, &floor.world.shown(), floor.now);
+    assert!(sleeper.book().at(&stake).is_some());
+
+    floor.spend_stake(0.3);
+    sleeper.set_wakes(1);
+    floor.nodes[TAKER].gossip = sleeper;
+    floor.fetch_book(FirstLook::BestRows);
+    assert_eq!(floor.asks(), 0);
+    assert_eq!(floor.order(purchase(100, 10_000)).map(|traded| traded.price), Ok(Units(10_000)));
+}
+
+#[test]
+fn a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among_them() {
+    let mut floor = Floor::with_spent_stake(0.3);
+    floor.nodes[TAKER].gossip.prefetch(floor.now);
+    floor.pass_notes(FirstLook::BestRows);
+    floor.nodes[TAKER].gossip.look(&floor.world.shown(), floor.now);
+    assert_eq!(floor.asks(), 0);
+    assert_eq!(floor.order(purchase(100, 10_000)).map(|traded| traded.price), Ok(Units(10_000)));
 }
