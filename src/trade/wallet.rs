@@ -218,7 +218,7 @@ fn write_backup(file: &Path, client: &Client, context: &Context) -> anyhow::Resu
         true => "Restoring it takes the wallet's passphrase.",
         false => "Its seed is not encrypted: whoever reads it can spend.",
     };
-    kestrel_network::write_private(file, &backup, false).context("the backup was not written")?;
+    kestrel_network::write_private(file, &backup, false).context("the backup failed")?;
     context.show(&json!({ "file": file }), |_| format!("Wrote {}. {note}", file.display()))
 }
 
