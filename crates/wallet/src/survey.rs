@@ -23,7 +23,7 @@ use crate::lookup::{Fingerprint, Prefixes};
 use crate::query::Query;
 use crate::record::Record;
 use crate::search::Witnesses;
-use crate::{Error, Ledger, ProviderKey, Wallet};
+use crate::{Action, Error, Ledger, ProviderKey, Wallet};
 
 /// An input of a transaction in which some sequence number has the form of a tag, or of an unmined
 /// ancestor of one.
@@ -225,6 +225,21 @@ impl Wallet {
                 "this copy of the wallet can't tell whether that idempotency key has been used, so it takes only orders without one, such as a command without --key. {why}"
             ))),
             _ => Err(Error::Rescanning(self.scanned())),
+        }
+    }
+
+    /// Begins a known copy's survey for an order with no key, and says whether that should still wait.
+    /// It needs only the lists, to spare the coins in them. A cancellation does not read those.
+    pub fn awaits_lists(&mut self, ledger: &dyn Ledger, action: &Action) -> bool {
+        let is_cancel = matches!(action, Action::Cancel(_));
+        if !self.survey.is_copy || is_cancel || self.ready_to_sign(ledger).is_err() {
+            return false;
+        }
+        match self.check_surveyed() {
+            Ok(()) => false,
+            Err(Error::Rescanning(_)) => true,
+            // Pruned blocks keep the survey from ending.
+            Err(_) => self.survey.reports.is_empty(),
         }
     }
 

@@ -179,6 +179,22 @@ impl Purse {
         self.repeat(Some(key), fault, |_, _| Ok(())).await.map_err(|error| self.refusal(error))
     }
 
+    /// Lets a copy learn which coins other copies' orders spend, before an order with no key picks its
+    /// own. The order goes on after the wait, so that no provider can stop it.
+    pub(crate) async fn let_search_list_orders(&self, action: &Action) {
+        let (deadline, mut turns) =
+            (Instant::now() + ORDER_SEARCH_WAIT, self.0.scanned.subscribe());
+        let awaits = || {
+            let action = action.clone();
+            move |wallet: &mut Wallet, ledger: &dyn Ledger| Ok(wallet.awaits_lists(ledger, &action))
+        };
+        let mut is_early = self.serve(awaits()).await;
+        while is_early == Ok(true) && Instant::now() < deadline {
+            let _ = timeout_at(deadline, turns.changed()).await;
+            is_early = self.with(awaits()).await;
+        }
+    }
+
     async fn check_key(&self, key: String, action: Option<Action>) -> Result<(), Error> {
         let (deadline, begun) = (Instant::now() + ORDER_SEARCH_WAIT, key.clone());
         let goal = self.serve(move |wallet, ledger| {

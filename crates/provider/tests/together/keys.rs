@@ -95,29 +95,40 @@ fn a_copy_that_is_shown_no_mempool_takes_only_the_keys_of_its_own_run() {
     let (status, placed) = pay_with_run_of(&copy);
     assert_eq!(status, 200, "{placed}");
     assert_eq!(pay_with_run_of(&copy).1["id"], placed["id"]);
+    // Nor does that provider stop an order with no key.
+    copy.ok("/send", json!({ "to": bench.owners[0].to_string(), "amount": "1" }));
 }
 
 #[test]
 fn an_order_with_a_key_of_its_own_run_spares_the_coin_of_another_copys_order() {
+    spares_the_coin_of_another_copys_order(|copy| Some(key_of_run(copy)));
+}
+
+#[test]
+fn an_order_with_no_key_spares_the_coin_of_another_copys_order() {
+    spares_the_coin_of_another_copys_order(|_| None);
+}
+
+fn spares_the_coin_of_another_copys_order(key_of_copy: fn(&Trader) -> Option<String>) {
     let bench = Bench::new(1);
     let _provider = bench.provider(0);
     let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
     let own = payer.addresses().coin_address;
     payer.confirm(&payer.ok("/send", json!({ "to": own, "amount": (COIN / 2).to_string() })));
     let (backup, coin) = (payer.get("/backup")["backup"].take(), payer.balance().coin.spendable);
-    let pay = |trader: &Trader, fee_rate: u32| {
+    let pay = |trader: &Trader, key: Option<String>, fee_rate: u32| {
         let order = json!({ "to": own, "amount": "9000", "fee_rate": fee_rate });
-        let txid = trader.post("/send", Some(&key_of_run(trader)), order).1["txid"].take();
+        let txid = trader.post("/send", key.as_deref(), order).1["txid"].take();
         eventually(|| trader.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
         txid
     };
-    let rent = pay(&payer, 2);
+    let rent = pay(&payer, Some(key_of_run(&payer)), 2);
     drop(payer);
 
     let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
     copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
     copy.expect(|balance| balance.coin.spendable == coin);
-    pay(&copy, 20);
+    pay(&copy, key_of_copy(&copy), 20);
     assert!(copy.mempool().contains(&rent));
 }
 
