@@ -197,6 +197,8 @@ pub(crate) enum Record {
     },
     /// The orders of all those lists have left providers' mempools.
     Released,
+    /// One of those orders is back, so all the lists count again.
+    Returned,
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -302,6 +302,7 @@ impl Wallet {
             Record::Refused(input) => self.withheld.refuse(input),
             Record::Withheld { provider, inputs } => self.withheld.keep(provider, inputs),
             Record::Released => self.withheld.release(),
+            Record::Returned => self.withheld.resume(),
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.set_state(state);
                 self.activities.announce(Change::Activity { id, state, block, item: None });

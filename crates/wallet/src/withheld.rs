@@ -2,8 +2,8 @@
 //! those orders as placed, so nothing may replace them or their ancestors.
 //!
 //! The wallet saves each provider's list that has such an order, and withholds all that it spends. Providers are
-//! asked again at each block, until the orders are settled or no witness lists one. A key stays
-//! refused even then, since a miner may still have its order.
+//! asked again at each block, until the orders are settled. The coins are free while no witness lists
+//! one. A key stays refused even then, since a miner may still have its order.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,6 +41,10 @@ impl Withheld {
 
     pub fn release(&mut self) {
         self.released = self.lists.len();
+    }
+
+    pub fn resume(&mut self) {
+        self.released = 0;
     }
 
     pub fn note(&mut self, provider: ProviderKey, report: Report) {
@@ -91,17 +95,25 @@ impl Wallet {
 
     /// A provider adds one list at most for each tag, so no liar can swell the file.
     fn save_new_lists(&mut self) {
-        let withheld = &self.withheld;
-        let is_saved = |provider: &ProviderKey, tag: &Tagged| {
-            let lists = withheld.standing().iter().filter(|it| it.0 == *provider);
-            lists.flat_map(|it| &it.1).any(|it| (it.from, it.sequence) == (tag.from, tag.sequence))
-        };
-        let new = withheld.newest.iter().filter(|(provider, report)| {
-            self.refused_orders(&report.inputs).iter().any(|tag| !is_saved(provider, tag))
-        });
+        let Withheld { newest, lists, .. } = &self.withheld;
+        let new = newest.iter().filter(|(provider, _)| self.lists_more_than(provider, lists));
         let new =
             new.map(|(&provider, it)| Record::Withheld { provider, inputs: it.inputs.clone() });
         Vec::from_iter(new).into_iter().for_each(|record| self.record(record));
+    }
+
+    /// Whether a provider's newest answer has a refused order that its lists among `saved` lack.
+    fn lists_more_than(
+        &self,
+        provider: &ProviderKey,
+        saved: &[(ProviderKey, Vec<Tagged>)],
+    ) -> bool {
+        let is_saved = |tag: &Tagged| {
+            let lists = saved.iter().filter(|it| it.0 == *provider);
+            lists.flat_map(|it| &it.1).any(|it| (it.from, it.sequence) == (tag.from, tag.sequence))
+        };
+        let newest = self.withheld.newest.get(provider);
+        newest.is_some_and(|it| !self.refused_orders(&it.inputs).iter().all(is_saved))
     }
 
     /// The refused tags in a list whose orders can still be mined.
@@ -116,7 +128,12 @@ impl Wallet {
         lists.filter(|inputs| !self.refused_orders(inputs).is_empty())
     }
 
-    pub(crate) fn is_withholding(&self) -> bool {
+    /// Whether a refused order can still be mined, even one that has left the mempools.
+    pub(crate) fn has_unsettled_refusal(&self) -> bool {
+        self.withheld.saved_lists().any(|inputs| !self.refused_orders(inputs).is_empty())
+    }
+
+    fn is_withholding(&self) -> bool {
         self.withholding_lists().next().is_some()
     }
 
@@ -150,9 +167,14 @@ impl Wallet {
     }
 
     /// Takes in providers' newest lists. It releases the coins once every witness has shown that
-    /// no refused order is in its mempool, or in the blocks up to that mempool's tip.
+    /// no refused order is in its mempool, or in the blocks up to that mempool's tip. It withholds
+    /// them again once a witness lists one.
     pub(crate) fn review_withheld(&mut self, ledger: &dyn Ledger, witnesses: &Witnesses) {
         self.save_new_lists();
+        let is_back = |provider| self.lists_more_than(provider, self.withheld.standing());
+        if witnesses.present.iter().chain(&witnesses.expected).any(is_back) {
+            self.record(Record::Returned);
+        }
         let lacks_them = |provider: &ProviderKey| {
             self.withheld.is_current(provider, ledger)
                 && self.search.cursor(provider) >= ledger.block().height

@@ -14,7 +14,7 @@ pub(super) struct Mempool {
     /// When the provider may next be asked.
     due: Duration,
     tries: u32,
-    /// The ledger's block when withheld coins last called for a new answer.
+    /// The ledger's block when a refused order last called for a new answer.
     block: Option<BlockId>,
 }
 
@@ -26,7 +26,8 @@ impl Mempool {
             return;
         }
         let (wallet, ledger) = (&*context.wallet, context.ledger);
-        if wallet.is_withholding() && !wallet.withheld.is_current(&context.provider, ledger) {
+        if wallet.has_unsettled_refusal() && !wallet.withheld.is_current(&context.provider, ledger)
+        {
             let block = Some(ledger.block());
             if self.block != block {
                 *self = Self { block, ..Self::default() };

@@ -697,3 +697,33 @@ fn a_cancellation_takes_no_fee_from_the_coin_of_an_order_whose_key_was_refused()
     copy.sync(&mut world);
     copy.place(&mut world, Action::Cancel(offer));
 }
+
+#[test]
+fn a_refused_order_has_its_coin_again_if_it_returns_to_a_mempool() {
+    for is_restarted in [false, true] {
+        let mut line = Line::to([Provider::honest()]);
+        let (mut world, mut payer, _) = market();
+        let mut copy = payer.backed_up(&world);
+        let txid = payer.place(&mut world, rent()).txid.unwrap();
+        let tx = world.transaction(txid).unwrap().clone();
+        assert_used(check(&world, &mut line, &mut copy, &rent()));
+        for _ in 0..2 {
+            world.base.forget_pending();
+            world.mine(1);
+            assert_eq!(spendable(&world, &mut line, 1, &mut copy), COIN.into());
+            if is_restarted {
+                copy.restart(&world);
+            }
+            world.send(tx.clone()).unwrap();
+            world.mine_only(Vec::new());
+            assert_eq!(spendable(&world, &mut line, 1, &mut copy), 0);
+        }
+        copy.restart(&world);
+        let refusal = copy.order(&mut world, dear_bill());
+        assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
+        assert_used(check(&world, &mut line, &mut copy, &rent()));
+        world.mine(1);
+        assert_eq!(world.payments_to(&stranger(1).1), 1);
+        assert_all_free(&mut world, &mut copy);
+    }
+}
