@@ -153,7 +153,8 @@ pub fn check(
         line.providers.iter_mut().for_each(|it| it.heard_at = Some(now));
         line.run((world, &shown), wallet, ROUND_TRIP, |_| {});
         let height = wallet.height_to_check_key(&shown, key, Some(&order.action));
-        let checked = height.and_then(|height| wallet.check_key(key, height.unwrap()));
+        let checked = height
+            .and_then(|height| wallet.check_key(&shown, key, Some(&order.action), height.unwrap()));
         let waited = (line.now - began).as_secs();
         if !matches!(checked, Err(Error::Rescanning(_))) || waited >= 300 {
             return (checked, waited);
@@ -725,5 +726,29 @@ fn a_refused_order_has_its_coin_again_if_it_returns_to_a_mempool() {
         world.mine(1);
         assert_eq!(world.payments_to(&stranger(1).1), 1);
         assert_all_free(&mut world, &mut copy);
+    }
+}
+
+#[test]
+fn a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another() {
+    for is_restarted in [false, true] {
+        let (mut world, mut seller, mut buyer) = market();
+        let (id, offer) = seller.list(&mut world, 100, 9_000);
+        let take = keyed("lot", Action::Take(offer));
+        buyer.sync(&mut world);
+        let (mut copy, mut line) = (buyer.backed_up(&world), Line::to([Provider::honest()]));
+        buyer.place(&mut world, take.clone());
+        assert_used(check(&world, &mut line, &mut copy, &take));
+        copy.save();
+        world.base.forget_pending();
+        seller.place(&mut world, Action::Cancel(id));
+        world.mine(1);
+        if is_restarted {
+            copy.restart(&world);
+        }
+        copy.sync(&mut world);
+        assert_eq!(check(&world, &mut line, &mut copy, &take).0, Ok(()));
+        assert_eq!(copy.order(&mut world, take), Err(Error::OfferUnknown));
+        assert_eq!(spendable(&world, &mut line, 1, &mut copy), COIN.into());
     }
 }
