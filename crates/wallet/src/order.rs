@@ -252,9 +252,11 @@ impl Wallet {
     }
 
     /// The item in which the wallet has taken an offer, unless that has failed or was called off.
+    /// Another copy's purchase counts once it is mined.
     pub(crate) fn purchase_of(&self, offer: &Offer) -> Option<u64> {
+        let is_foreign = self.own_key(&offer.outpoint).is_none();
         let mut takes = self.graph.spenders(&offer.outpoint).filter(|(txid, known)| {
-            known.made.is_some()
+            (known.made.is_some() || is_foreign && known.block.is_some() && self.spends_own(known))
                 && !known.dead
                 && !self.is_all_own(known)
                 && (known.block.is_some() || !self.is_withdrawn(*txid))

@@ -752,3 +752,19 @@ fn a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another() {
         assert_eq!(spendable(&world, &mut line, 1, &mut copy), COIN.into());
     }
 }
+
+#[test]
+fn a_copy_answers_a_second_key_for_an_offer_with_its_mined_purchase() {
+    let (mut world, mut seller, mut buyer) = market();
+    let take = Action::Take(seller.list(&mut world, 100, 9_000).1);
+    buyer.sync(&mut world);
+    let older = (buyer.copied(&world), buyer.backed_up(&world));
+    let first = buyer.place(&mut world, keyed("first", take.clone()));
+    assert_eq!(buyer.place(&mut world, keyed("second", take.clone())).id, first.id);
+    for mut copy in older_copies(&mut world, older) {
+        assert_eq!(copy.place(&mut world, keyed("second", take.clone())).txid, first.txid);
+    }
+    // The seller's wallet has that transaction too, and has bought nothing.
+    seller.sync(&mut world);
+    assert!(seller.order(&mut world, take).is_err());
+}
