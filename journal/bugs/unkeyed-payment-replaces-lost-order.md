@@ -1,0 +1,15 @@
+# unkeyed-payment-replaces-lost-order: a restored wallet's payment with no key replaced an unmined one
+
+- **State:** fixed
+- **Test:** `crates/provider/tests/together/keys.rs::an_order_with_no_key_spares_the_coin_of_another_copys_order`
+- **Found by:** a model that tested the fixes for keys
+
+A rent with a key waited in the mempool, and the wallet was restored. A payment with no key took the rent's coin at a higher fee, although another coin was free.
+
+**Cause.** Only a key began the [survey](put-back-folder-forgets-an-unmined-order.md), which also tells which coins to spare.
+
+**Fix.** In a wallet that knows itself to be a copy, a wallet order with no key begins the survey too. It waits up to 20 s and then goes on, so no provider can stop it. A `cancel` does not wait, since it does not read the lists.
+
+**The cost.** Each such order takes 20 s until the survey ends. That is 45 s if one provider stalls, and for as long as none shows its mempool.
+
+**What is left.** A disk image does not wait, and neither does a market order or a quote with no key. The [limits of sparing](copy-replaces-order-it-calls-placed.md) stay: a payment still takes a listed coin if no other will do.
