@@ -2,6 +2,8 @@
 #![cfg(feature = "lab")]
 
 mod programs;
+#[path = "../crates/provider/tests/together/release/seals.rs"]
+mod seals;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -111,6 +113,20 @@ fn two_unlike_nodes_build_the_same_bytes_and_verify_accepts_only_those() {
     bytes[5000] ^= 1;
     std::fs::write(root.path().join("flipped"), bytes).unwrap();
     assert!(refusal("flipped").contains("fails its checksum"));
+}
+
+#[test]
+fn verify_refuses_a_snapshot_that_matches_its_pin_and_contradicts_itself() {
+    let root = tempfile::tempdir().unwrap();
+    node(&root.path().join("a"), 220, Limits::default(), None);
+    snapshot(root.path(), "build --data-dir a").unwrap();
+    for flaw in seals::Flaw::ALL {
+        let mut file = std::fs::read(root.path().join("release.snapshot")).unwrap();
+        let pin = flaw.put_in(&mut file);
+        std::fs::write(root.path().join("flawed"), file).unwrap();
+        let said = snapshot(root.path(), &format!("verify flawed --pin {pin}")).unwrap_err();
+        assert!(said.contains("the snapshot is false"), "{flaw:?}: {said}");
+    }
 }
 
 #[test]

@@ -5,7 +5,6 @@ mod verify;
 
 use std::path::PathBuf;
 
-use anyhow::Context as _;
 use kestrel_chain::BlockId;
 use kestrel_store::Pin;
 use serde::Serialize;
@@ -67,14 +66,9 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
                     .complete(context)?
                     .read_network(context)
             };
-            let pinned = || {
-                network()?
-                    .release
-                    .context("the network file pins no snapshot; give a pin with --pin")
-            };
             let release = match pin {
-                Some(pin) => verify(&file, pin)?,
-                None => verify_pinned(&file, &pinned()?)?,
+                Some(pin) => verify(&file, pin, None)?,
+                None => verify_pinned(&file, &network()?)?,
             };
             let undo = if verify_undo(&file, &release)? { ", as does its undo data" } else { "" };
             if reproduce {

@@ -1,9 +1,10 @@
-//! Checks a release snapshot against its pin, and against a replay from the genesis.
+//! Checks a release snapshot against its pin, against itself, and against a replay from the genesis.
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
+use kestrel_ledger::Tokens;
 use kestrel_network::Network;
 use kestrel_node::{Audit, Hooks};
 use kestrel_store::{Pin, Release, map_file};
@@ -12,19 +13,26 @@ use crate::cli::{BLOCKS_BAR, Context, progress_bar};
 
 const REDRAW: Duration = Duration::from_millis(100);
 
-pub fn verify(file: &Path, pin: Pin) -> anyhow::Result<Release> {
+pub fn verify(file: &Path, pin: Pin, supply: Option<Tokens>) -> anyhow::Result<Release> {
     ensure!(!file.is_dir(), "{} is a folder, not a snapshot", file.display());
     let bytes = map_file(file).with_context(|| format!("cannot read {}", file.display()))?;
     let release = Release::from_bytes(&file.display().to_string(), bytes, Some(pin))?;
     let bar = progress_bar(release.bytes(), "checking {wide_bar} {bytes}/{total_bytes}");
     let result = release.verify(|done| bar.set_position(done));
     bar.finish_and_clear();
-    Ok(result.map(|()| release)?)
+    result?;
+    ensure!(
+        release.is_consistent(supply)?,
+        "the snapshot is false: it matches its pin, but its entries, balances, indexes or headers don't agree"
+    );
+    Ok(release)
 }
 
 /// The same, and it checks what else the network file says of the snapshot.
-pub fn verify_pinned(file: &Path, pinned: &kestrel_network::Release) -> anyhow::Result<Release> {
-    let release = verify(file, Pin(pinned.hash))?;
+pub fn verify_pinned(file: &Path, network: &Network) -> anyhow::Result<Release> {
+    let pinned =
+        network.release.context("the network file pins no snapshot; give a pin with --pin")?;
+    let release = verify(file, Pin(pinned.hash), Some(network.genesis.supply()))?;
     let (block, bytes) = (release.block(), release.bytes());
     ensure!(
         (pinned.block, pinned.bytes) == (block, bytes),

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use kestrel_chain::{BlockId, Chain, Checkpoint, Header, OutPoint, Params, TxMerkleNode};
 use kestrel_ledger::{Entry, LedgerHash, Owner, Proven, Tokens, View};
 
-use crate::digest::{Survey, survey};
+use crate::digest::{Survey, digest, survey};
 use crate::error::{Error, Result};
 use crate::files::is_release_file;
 use crate::layer::Layer;
 use crate::lookahead::{Lookahead, search};
 use crate::overlay::Overlay;
-use crate::release::Pin;
+use crate::release::{Pin, Release};
 use crate::table::{Merge, Posting, Record, Replayed, Row, Span, Table, entry_key};
 
 /// The ledger and the headers as they stood after one block, whatever the store does later.
@@ -151,12 +151,17 @@ impl LedgerView {
     /// A hash of all entries and balances, which is the same on every node that has them right.
     /// It reads the whole ledger.
     pub fn digest(&self) -> Result<[u8; 32]> {
-        Ok(self.survey()?.digest)
+        digest(&self.tables()?)
     }
 
-    /// The same pass, which also tells whether the ledger contradicts itself.
+    /// The digest, and whether the ledger contradicts itself.
     pub fn survey(&self) -> Result<Survey> {
-        survey(&self.tables()?, self.supply())
+        survey(&self.tables()?, Some(self.supply()))
+    }
+
+    /// Whether the release's own file is the bottom of this ledger.
+    pub fn stands_on(&self, release: &Release) -> bool {
+        self.layers()[0].table().pages().hash() == Some(release.pin().0)
     }
 
     /// This chain's header at any height from the genesis block to the view's own.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Checkpoint};
-use kestrel_ledger::LedgerHash;
+use kestrel_ledger::{LedgerHash, Tokens};
 use same_file::is_same_file;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ pub use download::{Download, Piece};
 pub use refutation::{Refutation, discard_ledger, is_first_hand};
 pub use undo::{Stage, Undo, UndoStep, sweep_steps};
 
+use crate::digest::survey;
 use crate::disk::{Disk, Folder, discard, publish};
 use crate::error::{During, Error, Result};
 use crate::files::{DAMAGED_SUFFIX, RELEASE_PREFIX, RELEASE_SUFFIX, SCRATCH_SUFFIX};
@@ -199,6 +200,11 @@ impl Release {
     /// The size of the file.
     pub fn bytes(&self) -> u64 {
         self.0.table().bytes()
+    }
+
+    /// Whether the snapshot agrees with itself, and with the supply if that is known. It reads every record.
+    pub fn is_consistent(&self, supply: Option<Tokens>) -> Result<bool> {
+        Ok(survey(&[self.0.table()], supply)?.is_consistent)
     }
 
     /// Checks every byte against the pin, and reports how many are done as it goes.

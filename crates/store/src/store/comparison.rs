@@ -104,7 +104,8 @@ impl Store {
             let Some(delta) = changes(&trial, &block)? else { return Ok(Comparison::Unknown) };
             trial.commit(&block.trimmed(0), delta)?;
         }
-        let is_same = trial.view().digest()? == own.digest()?;
+        let own = own.survey()?;
+        let is_same = own.is_consistent && trial.view().survey()? == own;
         Ok(if is_same { Comparison::Same } else { Comparison::Different })
     }
 

@@ -1,6 +1,7 @@
 //! An immutable, sorted account of what a run of blocks changed. `docs/storage.md` has the format.
 
 mod changes;
+mod form;
 mod lookup;
 mod merge;
 mod pages;

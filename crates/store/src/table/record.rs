@@ -233,7 +233,9 @@ impl Record for Posting {
 }
 
 /// The records whose keys fall in one range. A search for an absent key seldom goes further.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[derive(
+    Clone, Copy, Default, PartialEq, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned,
+)]
 #[repr(C)]
 pub struct Bucket {
     pub first: U32,
@@ -246,8 +248,21 @@ impl Bucket {
     pub const TAGS: usize = 11;
     const MEAN_RECORDS: usize = 5;
 
-    pub fn count_for(records: usize) -> usize {
-        records.div_ceil(Bucket::MEAN_RECORDS)
+    /// The index of the records with these keys, which must be in order.
+    pub fn index(keys: impl ExactSizeIterator<Item = u64>) -> impl Iterator<Item = Bucket> {
+        let buckets = keys.len().div_ceil(Bucket::MEAN_RECORDS);
+        let (mut keys, mut position) = (keys.peekable(), 0u32);
+        (0..buckets).map(move |number| {
+            let mut bucket = Bucket { first: position.into(), ..Bucket::default() };
+            while let Some(key) = keys.next_if(|&key| Bucket::number(key, buckets) == number) {
+                if let Some(tag) = bucket.tags.get_mut(usize::from(bucket.count)) {
+                    *tag = Bucket::tag(key);
+                }
+                bucket.count = bucket.count.saturating_add(1);
+                position += 1;
+            }
+            bucket
+        })
     }
 
     /// Rises with the key, so that buckets and records have one order.

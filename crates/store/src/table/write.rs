@@ -279,21 +279,8 @@ impl<'a> Writer<'a> {
     /// The number of buckets depends on how many records survived the merge, so indexes are made
     /// afterwards, from the keys of the records as written.
     fn write_index<R: Indexed>(&mut self, keys: impl ExactSizeIterator<Item = u64>) -> Result<()> {
-        let buckets = Bucket::count_for(keys.len());
-        let mut keys = keys.peekable();
-        let mut position = 0u32;
         self.write_section(R::INDEX, |writer| {
-            (0..buckets).try_for_each(|number| {
-                let mut bucket = Bucket { first: position.into(), ..Bucket::default() };
-                while let Some(key) = keys.next_if(|&key| Bucket::number(key, buckets) == number) {
-                    if let Some(tag) = bucket.tags.get_mut(usize::from(bucket.count)) {
-                        *tag = Bucket::tag(key);
-                    }
-                    bucket.count = bucket.count.saturating_add(1);
-                    position += 1;
-                }
-                writer.write(bucket.as_bytes())
-            })
+            Bucket::index(keys).try_for_each(|bucket| writer.write(bucket.as_bytes()))
         })
     }
 

@@ -85,6 +85,21 @@ fn a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables() {
 }
 
 #[test]
+fn no_table_of_an_earlier_release_is_found_to_contradict_itself() {
+    let (world, disk, branch) = released();
+    let mut store = world.open(&disk);
+    for height in 10..=100 {
+        world.follow(&mut store, branch.ancestor(height).unwrap());
+        assert!(store.view().survey().unwrap().is_consistent, "{height}");
+    }
+    // Every release has built these bytes.
+    let store = twenty_blocks(SMALL, &MemoryDisk::new());
+    let bytes = release_of(store.view()).unwrap().1;
+    let release = Release::from_bytes("file", bytes, Some(PIN.parse().unwrap())).unwrap();
+    assert!(release.is_consistent(Some(store.view().supply())).unwrap());
+}
+
+#[test]
 fn the_tables_of_the_last_release_open_and_merge_with_new_ones() {
     let (world, disk, branch) = released();
     for height in [10, 100] {

@@ -169,7 +169,8 @@ impl<'a> Replay<'a> {
         .await
     }
 
-    /// Replays up to a recent block of the ledger in doubt, and gives its digest there if that is not the ledger's.
+    /// Replays up to a recent block of the ledger in doubt, and gives its digest there if that is not the ledger's,
+    /// or if the ledger contradicts itself.
     pub async fn other_digest(&self, doubt: &Doubt) -> Option<[u8; 32]> {
         self.retry(|network, folder, hooks| async move {
             let node =
@@ -178,10 +179,10 @@ impl<'a> Replay<'a> {
                 let replayed = node.0.handle().view().ledger;
                 let own = self.handle.reader().and_then(|it| it.view_with(replayed.ledger_hash()));
                 if let Some(own) = own.filter(|own| doubt.covers(own)) {
-                    let digests = blocking(move || (replayed.digest(), own.digest(), drop(node)));
+                    let digests = blocking(move || (replayed.digest(), own.survey(), drop(node)));
                     let (replayed, own, ()) = digests.await;
                     let own = own.inspect_err(|_| self.handle.repair())?;
-                    return Ok(Some(replayed?).filter(|digest| *digest != own));
+                    return Ok(Some(replayed?).filter(|it| *it != own.digest || !own.is_consistent));
                 }
                 sleep(AUDIT_POLL).await;
             }

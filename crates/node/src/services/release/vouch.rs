@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{Callee, ProviderId, Service, Standing};
-use kestrel_store::{LedgerView, Survey};
+use kestrel_store::Survey;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -34,7 +34,7 @@ pub async fn serve(handle: Handle, mut calls: mpsc::Receiver<Call>) {
         let Some(hash) = subject(&call) else { continue };
         if known.iter().all(|(its, _)| *its != hash)
             && let Some(view) = handle.reader().and_then(|reader| reader.view_with(hash))
-            && let Some(Survey { digest, .. }) = survey(&handle, view).await
+            && let Some(digest) = read(&handle, move || view.digest()).await
         {
             known.push_front((hash, digest));
             known.truncate(KEPT_DIGESTS);
@@ -45,8 +45,11 @@ pub async fn serve(handle: Handle, mut calls: mpsc::Receiver<Call>) {
     }
 }
 
-async fn survey(handle: &Handle, view: LedgerView) -> Option<Survey> {
-    blocking(move || view.survey()).await.inspect_err(|_| handle.repair()).ok()
+async fn read<T: Send + 'static>(
+    handle: &Handle,
+    pass: impl FnOnce() -> kestrel_store::Result<T> + Send + 'static,
+) -> Option<T> {
+    blocking(pass).await.inspect_err(|_| handle.repair()).ok()
 }
 
 fn keys(report: &Report) -> Vec<Key> {
@@ -158,10 +161,18 @@ impl Votes {
             async move { (place, handle.ask(to, Service::Snapshot, body).await) }
         };
         let mut answers: JoinSet<_> = open.iter().map(ask).collect();
-        let Survey { digest: own, is_consistent } = survey(handle, ledger).await?;
+        // A merge makes new indexes, but the ledger may yet fall back on the release's own file.
+        let release = handle.0.release.borrow().clone();
+        let spare = release.filter(|it| doubt.origins.contains(&it.pin()) && !ledger.stands_on(it));
+        let check = move || {
+            let Survey { digest, is_consistent } = ledger.survey()?;
+            let spare = spare.map(|it| it.is_consistent(Some(ledger.supply())));
+            Ok((digest, is_consistent && spare.unwrap_or(Ok(true))?))
+        };
+        let (own, is_consistent) = read(handle, check).await?;
         if !is_consistent {
             // The ledger's own word against itself outweighs any number of providers.
-            tracing::error!("this ledger's balances do not follow from its entries or its supply");
+            tracing::error!("this ledger or its release snapshot contradicts itself");
             return Some(Count { agree: 0, differ: 1, awaited: 0, roster: roster.len() });
         }
         loop {

@@ -13,8 +13,8 @@ use kestrel_protocol::{Command, Input, Machine, NoTap, Now, Reason, Tap};
 
 use super::{
     Deaf, Pruned, RELEASE_HEIGHT, Regained, archive, everything, expect_at_tip,
-    expect_own_snapshot, expect_vouched, pin, pin_edited, pin_forged_at, pin_release,
-    pin_release_at, pin_undoable_release, provider_with_other_entries,
+    expect_own_snapshot, expect_refusal, expect_vouched, pin, pin_edited, pin_forged_at,
+    pin_release, pin_release_at, pin_undoable_release, provider_with_other_entries,
 };
 use crate::bench::{Bench, LOAD, call, eventually, rpc};
 
@@ -212,14 +212,6 @@ fn a_dispute_over_entries_ends_although_the_release_has_left_the_chain() {
     expect_at_tip(&bench, &node);
     is_regained.store(true, Ordering::Relaxed);
     bench.expect_current(&node);
-}
-
-/// Waits until the node stops, and sees that it confirms nothing on the way.
-fn expect_refusal(node: &Node) {
-    eventually(|| {
-        assert!(!node.handle().view().is_synced());
-        node.handle().is_stopping().then_some(()).ok_or("it is still running".into())
-    });
 }
 
 #[test]

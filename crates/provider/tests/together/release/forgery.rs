@@ -1,17 +1,15 @@
 //! Building a release that has the true ledger hashes, whatever its entries.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kestrel_ledger::Delta;
 use kestrel_node::store_options;
-use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
+use kestrel_store::{Folder, MemoryDisk, Release, Stage, Store};
 use kestrel_traffic::World;
 
+use super::seals::{Flaw, reseal};
 use crate::bench::Bench;
-
-/// A table ends with its footer's hash, the footer's length, a version and a magic.
-const TRAILER_BYTES: usize = 48;
 
 /// Pins a release at height `at`, with undo steps to these heights, and returns its file.
 /// `edit` may alter the changes of the block at each height.
@@ -19,7 +17,7 @@ pub fn pin_edited(
     bench: &mut Bench,
     at: u32,
     undo_to: &[u32],
-    edit: impl Fn(u32, &mut Delta),
+    mut edit: impl FnMut(u32, &mut Delta),
 ) -> PathBuf {
     let open = || Store::open(Arc::new(MemoryDisk::new()), store_options(&bench.network)).unwrap();
     let (mut truth, mut store) = (open(), open());
@@ -58,18 +56,9 @@ pub fn pin_edited(
     path
 }
 
-/// Replaces the first of each pair with the second in a table's footer, and gives the new pin.
-fn reseal(table: &mut [u8], swaps: &[(Vec<u8>, Vec<u8>)]) -> Pin {
-    let (rest, trailer) = table.split_at_mut(table.len() - TRAILER_BYTES);
-    let start = rest.len() - u32::from_le_bytes(trailer[32..36].try_into().unwrap()) as usize;
-    let footer = &mut rest[start..];
-    for (old, new) in swaps {
-        let places = 0..footer.len().saturating_sub(old.len() - 1);
-        for at in Vec::from_iter(places.filter(|&at| footer[at..].starts_with(old))) {
-            footer[at..][..new.len()].copy_from_slice(new);
-        }
-    }
-    let pin = Pin(blake3::hash(footer).into());
-    trailer[..32].copy_from_slice(&pin.0);
-    pin
+/// Puts a flaw into the pinned release's file, and pins it anew.
+pub fn pin_flawed(bench: &mut Bench, snapshot: &Path, flaw: Flaw) {
+    let mut file = std::fs::read(snapshot).unwrap();
+    bench.network.release.as_mut().unwrap().hash = flaw.put_in(&mut file).0;
+    std::fs::write(snapshot, file).unwrap();
 }

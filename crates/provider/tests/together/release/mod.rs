@@ -5,7 +5,9 @@ mod audits;
 mod corrections;
 mod digests;
 mod fetching;
+mod flaws;
 mod forgery;
+mod seals;
 mod undo_steps;
 mod undoing;
 
@@ -105,6 +107,14 @@ fn provider_with_other_entries(bench: &mut Bench) -> Node {
 fn expect_at_tip(bench: &Bench, node: &Node) {
     let is_there = || node.handle().view().block() == bench.tip();
     eventually(|| is_there().then_some(()).ok_or("it is not at the tip".into()));
+}
+
+/// Waits until the node stops, and sees that it confirms nothing on the way.
+fn expect_refusal(node: &Node) {
+    eventually(|| {
+        assert!(!node.handle().view().is_synced());
+        node.handle().is_stopping().then_some(()).ok_or("it is still running".into())
+    });
 }
 
 fn expect_vouched(bench: &Bench, node: &str) {
