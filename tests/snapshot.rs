@@ -211,6 +211,34 @@ fn build_refuses_a_ledger_whose_release_the_node_has_found_false() {
 }
 
 #[test]
+fn build_refuses_a_ledger_that_names_no_origin_until_it_has_left_a_false_release() {
+    let root = tempfile::tempdir().unwrap();
+    let (run, path) = (|args| snapshot(root.path(), args), |name: &str| root.path().join(name));
+    node(&path("a"), 220, Limits::default(), None).write(&path("network.toml")).unwrap();
+    run("build --data-dir a --pin-in network.toml").unwrap();
+    let network = Network::read(&path("network.toml")).unwrap();
+    let pin = Pin(network.release.unwrap().hash);
+    pin.install(&path("release.snapshot"), &Folder::open(path("b")).unwrap()).unwrap();
+    network.write(&path("b/network.toml")).unwrap();
+    apply_blocks(&path("b"), &network, 700, Limits::default(), None);
+    // The tables have absorbed the snapshot, and release 7457b59 would not have recorded its pin.
+    for file in std::fs::read_dir(path("b")).unwrap().map(|it| it.unwrap().path()) {
+        if file.extension() == Some("table".as_ref()) {
+            let mut table = std::fs::read(&file).unwrap();
+            seals::reseal(&mut table, &[(pin.0.into(), Pin::UNKNOWN.0.into())]);
+            std::fs::write(file, table).unwrap();
+        }
+    }
+    run("build --data-dir b --out sound").unwrap();
+
+    std::fs::write(path(&format!("b/audit-{pin}.verdict")), format!("{}\n", Pin([1; 32]))).unwrap();
+    let said = run("build --data-dir b --out copied").unwrap_err();
+    assert!(said.contains("rests on a false release"), "{said}");
+    std::fs::write(path(&format!("b/audit-{pin}.cleared")), "").unwrap();
+    run("build --data-dir b --out sound").unwrap();
+}
+
+#[test]
 fn build_replaces_only_a_snapshot_and_leaves_nothing_in_the_data_folder() {
     let root = tempfile::tempdir().unwrap();
     let (run, path) = (|args| snapshot(root.path(), args), |name| root.path().join(name));

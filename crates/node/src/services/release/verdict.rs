@@ -132,8 +132,10 @@ pub fn refuse_false_origin(disk: &dyn Disk, origin: Pin) -> Result<(), Error> {
         .list()
         .map_err(|cause| Error::service(format!("cannot list the data folder: {cause}")))?;
     let audited = files.iter().filter_map(|file| Some(Pin::in_name(&file.name, PREFIX)?.0));
+    // Tables that name no origin may descend from any release that the folder has not left.
+    let may_descend = |pin| origin == Pin::UNKNOWN && !Note::Cleared.exists(disk, pin);
     audited
-        .filter(|pin| matching(disk, *pin).contains(&origin))
+        .filter(|pin| matching(disk, *pin).contains(&origin) || may_descend(*pin))
         .try_for_each(|pin| refuse_if_false(disk, pin))
 }
 
