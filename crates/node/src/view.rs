@@ -1,7 +1,7 @@
 //! The one published view, and the lease that keeps it from outliving a sleep.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
@@ -40,12 +40,26 @@ impl View {
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Hold {
     pub reason: Option<Reason>,
-    /// Ledgers with these origins are not held. The store may move to any other at any time.
-    pub cleared: Vec<Pin>,
+    /// These ledgers are not held. The store may move to any other at any time.
+    pub cleared: Option<Arc<Ledgers>>,
 }
 
 impl Hold {
-    pub const MISMATCH: Hold = Hold { reason: Some(Reason::LedgerMismatch), cleared: Vec::new() };
+    pub const MISMATCH: Hold = Hold { reason: Some(Reason::LedgerMismatch), cleared: None };
+}
+
+/// The ledgers that have one of these origins and all of these blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Ledgers {
+    pub origins: Vec<Pin>,
+    pub blocks: Vec<BlockId>,
+}
+
+impl Ledgers {
+    pub fn include(&self, ledger: &LedgerView) -> bool {
+        ledger.origin().is_some_and(|origin| self.origins.contains(&origin))
+            && self.blocks.iter().all(|block| ledger.contains(*block).unwrap_or(false))
+    }
 }
 
 /// The driver writes here, and everyone else reads.
@@ -116,25 +130,34 @@ impl Board {
     }
 
     pub fn read(&self, clock: &dyn Clock) -> View {
-        let view = self.read_unheld(clock);
-        let doubt = self.doubt(&view.ledger).filter(|_| view.is_synced());
-        View { reason: doubt.unwrap_or(view.reason), ..view }
+        self.read_with(clock, |ledger| self.doubt(ledger))
     }
 
-    /// Why this ledger's entries may be false, whatever its block.
+    /// Why this ledger's entries may be false.
     pub fn doubt(&self, ledger: &LedgerView) -> Option<Reason> {
-        let held = self.held();
-        held.reason.filter(|_| ledger.origin().is_some_and(|it| !held.cleared.contains(&it)))
+        let Hold { reason, cleared } = self.held().clone();
+        reason.filter(|_| ledger.origin().is_some() && cleared.is_none_or(|it| !it.include(ledger)))
+    }
+
+    /// The ledgers that the hold lets through, if there are any.
+    pub fn cleared(&self) -> Option<Arc<Ledgers>> {
+        self.held().cleared.clone()
     }
 
     /// The view as the machine has it.
     pub fn read_unheld(&self, clock: &dyn Clock) -> View {
+        self.read_with(clock, |_| None)
+    }
+
+    fn read_with(&self, clock: &dyn Clock, doubt: impl Fn(&LedgerView) -> Option<Reason>) -> View {
         // In this order, a renewed lease is never paired with a status from before the sleep,
-        // and a sleep between two of the steps is seen.
+        // and a sleep between two of the steps is seen. So is a slow read of a header for `doubt`.
         let lease_end = self.lease_end();
         let (status, ledger) = self.latest.borrow().clone();
+        let doubt = doubt(&ledger);
         let now = clock.elapsed();
         let reason = if now >= lease_end { Reason::Starting } else { status.reason_at(now) };
+        let reason = doubt.filter(|_| reason.state() == State::Synced).unwrap_or(reason);
         View { reason, ledger, target: status.target }
     }
 
@@ -197,8 +220,6 @@ fn starting(ledger: &LedgerView) -> Status {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use kestrel_store::{MemoryDisk, Store};
     use tokio::time::{Instant, sleep, timeout};
 

@@ -169,9 +169,9 @@ impl<'a> Replay<'a> {
         .await
     }
 
-    /// Replays up to a recent block of the ledger in doubt, and gives its digest there if that is not the ledger's,
-    /// or if the ledger contradicts itself.
-    pub async fn other_digest(&self, doubt: &Doubt) -> Option<[u8; 32]> {
+    /// Replays up to a recent block of the ledger in doubt. Gives that block, and the replay's digest
+    /// there if that is not the ledger's or if the ledger contradicts itself.
+    pub async fn other_digest(&self, doubt: &Doubt) -> (BlockId, Option<[u8; 32]>) {
         self.retry(|network, folder, hooks| async move {
             let node =
                 self.start(move || Node::start(from_genesis(&folder, &network), hooks)).await?;
@@ -179,10 +179,13 @@ impl<'a> Replay<'a> {
                 let replayed = node.0.handle().view().ledger;
                 let own = self.handle.reader().and_then(|it| it.view_with(replayed.ledger_hash()));
                 if let Some(own) = own.filter(|own| doubt.covers(own)) {
+                    let block = own.block();
                     let digests = blocking(move || (replayed.digest(), own.survey(), drop(node)));
                     let (replayed, own, ()) = digests.await;
                     let own = own.inspect_err(|_| self.handle.repair())?;
-                    return Ok(Some(replayed?).filter(|it| *it != own.digest || !own.is_consistent));
+                    let other =
+                        Some(replayed?).filter(|it| *it != own.digest || !own.is_consistent);
+                    return Ok((block, other));
                 }
                 sleep(AUDIT_POLL).await;
             }

@@ -1,6 +1,7 @@
 //! The release snapshot: serving it, fetching it when it is missing or damaged, undoing it, and
 //! reproducing it.
 
+mod agreement;
 pub mod audit;
 mod doubt;
 mod fetch;

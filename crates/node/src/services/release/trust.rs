@@ -4,13 +4,15 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 
+use kestrel_chain::BlockId;
 use kestrel_store::{Disk, Pin, Release};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::agreement::Agreement;
 use super::audit::Replay;
 use super::doubt::{Doubt, Need};
-use super::verdict::{Note, Verdict};
+use super::verdict::Verdict;
 use super::{machine_is_synced, vouch};
 use crate::limits::DIGEST_PAUSES;
 use crate::view::Hold;
@@ -27,8 +29,8 @@ struct Trust {
 enum Outcome {
     /// The replay gave this pin at the release's block.
     Rebuilt(Pin),
-    /// The replay gave the ledger's entries at a recent block.
-    Same,
+    /// The replay gave the ledger's entries at this recent block.
+    Same(BlockId),
     /// It gave other entries there, with this digest.
     Different([u8; 32]),
     /// The ledger does not match the release, which is off the chain and can be undone in its place.
@@ -52,12 +54,16 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>, pin: Pin) {
 }
 
 impl Trust {
-    /// A rollback or damage can move the store to a ledger with another origin.
+    /// A rollback or damage can move the store to a ledger with another origin, or off a block
+    /// at which its entries were compared.
     async fn follow(&self, mut doubt: Doubt) -> Infallible {
         loop {
             self.handle.board().hold(doubt.hold());
-            let has_moved =
-                |view: &View| view.ledger.rests_on_release() && !doubt.covers(&view.ledger);
+            let has_moved = |View { ledger, .. }: &View| {
+                let cleared = self.handle.board().cleared();
+                ledger.rests_on_release()
+                    && (!doubt.covers(ledger) || cleared.is_some_and(|it| !it.include(ledger)))
+            };
             let settle = async {
                 self.settle(&doubt).await;
                 pending().await
@@ -66,8 +72,8 @@ impl Trust {
                 view = machine_is_synced(&self.handle, has_moved) => view,
                 never = settle => never,
             };
-            let origin = view.ledger.origin().unwrap_or(self.pin);
-            doubt = self.on_disk(move |disk, pin| Doubt::of(disk, pin, origin)).await;
+            doubt =
+                self.on_disk(move |disk, pin| Doubt::of(disk, pin, &view.ledger, |_| false)).await;
         }
     }
 
@@ -82,24 +88,16 @@ impl Trust {
             Ok(None) | Err(_) => (handle.config().verify_release, true),
         };
         let is_disputed = watch::Sender::new(doubt.need == Need::Replay);
-        let is_pinned = doubt.origins.contains(pin);
-        let vouched = async || {
-            handle.board().hold(doubt.cleared());
-            // What was learnt of a ledger holds for the release only if the two match.
-            let note = if is_pinned { Note::Vouched } else { Note::VouchedApart(doubt.origins[0]) };
-            // A missing release may yet correct the ledger, and the providers with it.
-            if is_pinned || handle.0.release.borrow().is_some() {
-                self.on_disk(move |disk, pin| note.save(disk, pin)).await;
-            }
-        };
+        let is_pinned = doubt.has_origin(*pin);
         // Providers that all agree may all have started from a false release, so they keep asking.
         let keeps_asking =
             handle.config().provider_key.is_some() && is_open && doubt.need != Need::Replay;
         let votes = async {
             let mut asks = keeps_asking || doubt.need == Need::Votes;
+            let mut doubt = doubt.clone();
             while asks {
-                vouch::compare(handle, doubt, &is_disputed).await;
-                vouched().await;
+                let block = vouch::compare(handle, &doubt, &is_disputed).await;
+                doubt = self.vouched(&doubt, block).await;
                 asks = keeps_asking;
                 sleep(*DIGEST_PAUSES.end()).await;
             }
@@ -114,11 +112,24 @@ impl Trust {
             Outcome::Different(digest) if is_pinned => {
                 self.conclude(doubt, Pin(digest), is_ordered).await
             }
-            Outcome::Same => vouched().await,
+            Outcome::Same(block) => _ = self.vouched(doubt, block).await,
             Outcome::Different(_) | Outcome::Unmatched => {
                 _ = handle.0.doubt.send_replace(Doubt { need: Need::Replacement, ..doubt.clone() })
             }
         }
+    }
+
+    /// Ends the hold on entries that were borne out at `block`.
+    async fn vouched(&self, doubt: &Doubt, block: BlockId) -> Doubt {
+        let (settled, is_pinned) = (doubt.settled_at(block), doubt.has_origin(self.pin));
+        self.handle.board().hold(settled.hold());
+        // What was learnt of a ledger holds for the release only if the two match.
+        let note = Agreement::Vouched(if is_pinned { self.pin } else { doubt.ledgers.origins[0] });
+        // A missing release may yet correct the ledger, and the providers with it.
+        if doubt.need != Need::Nothing && (is_pinned || self.handle.0.release.borrow().is_some()) {
+            self.on_disk(move |disk, pin| note.save(disk, pin, block)).await;
+        }
+        settled
     }
 
     /// The history is fetched only if that was ordered, or for as long as nothing else can end a
@@ -131,7 +142,7 @@ impl Trust {
         is_disputed: &watch::Sender<bool>,
     ) -> Outcome {
         let Trust { handle, transport, pin, .. } = self;
-        let is_pinned = doubt.origins.contains(pin);
+        let is_pinned = doubt.has_origin(*pin);
         // Rebuilding the release says nothing of a ledger that can't be compared with it.
         let is_of_release = is_pinned || is_ordered || doubt.need == Need::Replay;
         let replay = Replay::new(handle, transport);
@@ -156,7 +167,8 @@ impl Trust {
                 } else if held.is_some() && block.is_none() && !is_pinned {
                     Outcome::Unmatched
                 } else {
-                    replay.other_digest(doubt).await.map_or(Outcome::Same, Outcome::Different)
+                    let (block, other) = replay.other_digest(doubt).await;
+                    other.map_or(Outcome::Same(block), Outcome::Different)
                 }
             };
             let has_changed =
@@ -197,7 +209,7 @@ impl Trust {
             return if saved.is_ok() { handle.reload().await } else { handle.stop() };
         }
         tracing::info!(%pin, "the release snapshot was reproduced from the genesis");
-        match doubt.origins.contains(&pin) {
+        match doubt.has_origin(pin) {
             true => handle.board().hold(doubt.cleared()),
             false => handle.reload().await,
         }

@@ -1,5 +1,6 @@
 //! What a replay from the genesis has shown of each release that a data folder has had.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use kestrel_store::{Disk, Pin, RELEASE_PREFIX, Release, discard_ledger, replace_file};
@@ -9,19 +10,13 @@ use crate::Error;
 const PREFIX: &str = "audit-";
 /// Holds the pin that the replay gave, and on a second line the BLAKE3 hash of the first. Releases up to 7457b59 wrote only the first.
 const VERDICT_SUFFIX: &str = ".verdict";
-const MATCHED: &str = ".matched-";
+pub const MATCHED: &str = ".matched-";
 
 /// An empty file, whose name says something of a release.
 #[derive(Clone, Copy)]
 pub enum Note {
     /// The ledger no longer descends from that false release.
     Cleared,
-    /// A ledger with this origin has the entries that the release leads to.
-    Matched(Pin),
-    /// The providers had those entries too.
-    Vouched,
-    /// The providers had the entries of a ledger with this origin, which is not known to match the release.
-    VouchedApart(Pin),
     /// The folder held that release when the network file pinned none.
     Unpinned,
 }
@@ -44,42 +39,28 @@ impl Note {
     fn suffix(self) -> String {
         match self {
             Note::Cleared => ".cleared".into(),
-            Note::Matched(origin) => format!("{MATCHED}{origin}"),
-            Note::Vouched => ".vouched".into(),
-            Note::VouchedApart(origin) => format!(".vouched-{origin}"),
             Note::Unpinned => ".unpinned".into(),
         }
     }
 }
 
-/// The origins of the ledgers that are known to have a release's entries. Its own pin is the first.
+/// The origins of the ledgers that had a release's entries at some block. Its own pin is the first.
 pub fn matching(disk: &dyn Disk, pin: Pin) -> Vec<Pin> {
     let (files, prefix) = (disk.list().unwrap_or_default(), file_name(pin, MATCHED));
     let others = files.iter().filter_map(|file| Some(Pin::in_name(&file.name, &prefix)?.0));
     std::iter::once(pin).chain(others).collect()
 }
 
-/// Whether the providers or a replay have borne out the entries of `origin`, under the release `pin`.
-pub fn is_settled(disk: &dyn Disk, pin: Pin, origin: Pin) -> bool {
-    match matching(disk, pin).contains(&origin) {
-        true => Note::Vouched.exists(disk, pin) || is_reproduced(disk, pin),
-        false => Note::VouchedApart(origin).exists(disk, pin),
-    }
+/// The releases that the folder has any note of.
+pub fn audited(disk: &dyn Disk) -> Result<BTreeSet<Pin>, Error> {
+    let files = disk
+        .list()
+        .map_err(|cause| Error::service(format!("cannot list the data folder: {cause}")))?;
+    Ok(files.iter().filter_map(|file| Some(Pin::in_name(&file.name, PREFIX)?.0)).collect())
 }
 
 pub fn is_reproduced(disk: &dyn Disk, pin: Pin) -> bool {
     matches!(Verdict::read(disk, pin), Ok(Some(Verdict::True)))
-}
-
-/// Notes that a ledger has the entries of the release `pin`. If those were settled under an earlier
-/// release, they are for this one too.
-pub fn note_match(disk: &dyn Disk, pin: Pin, origin: Pin) {
-    let files = disk.list().unwrap_or_default();
-    let mut earlier = files.iter().filter_map(|file| Some(Pin::in_name(&file.name, PREFIX)?.0));
-    if earlier.any(|it| is_settled(disk, it, origin)) {
-        Note::Vouched.save(disk, pin);
-    }
-    Note::Matched(origin).save(disk, pin);
 }
 
 pub enum Verdict {
@@ -128,13 +109,10 @@ pub fn refuse_if_false(disk: &dyn Disk, pin: Pin) -> Result<(), Error> {
 
 /// Fails if a replay in this folder has shown the entries of a ledger with this origin to be false.
 pub fn refuse_false_origin(disk: &dyn Disk, origin: Pin) -> Result<(), Error> {
-    let files = disk
-        .list()
-        .map_err(|cause| Error::service(format!("cannot list the data folder: {cause}")))?;
-    let audited = files.iter().filter_map(|file| Some(Pin::in_name(&file.name, PREFIX)?.0));
     // Tables that name no origin may descend from any release that the folder has not left.
     let may_descend = |pin| origin == Pin::UNKNOWN && !Note::Cleared.exists(disk, pin);
-    audited
+    audited(disk)?
+        .into_iter()
         .filter(|pin| matching(disk, *pin).contains(&origin) || may_descend(*pin))
         .try_for_each(|pin| refuse_if_false(disk, pin))
 }
@@ -160,14 +138,7 @@ pub fn leave_false_releases(disk: &dyn Disk, pinned: Option<Pin>) -> Result<(), 
     Ok(())
 }
 
-pub fn has_had_release(disk: &dyn Disk) -> Result<bool, Error> {
-    let files = disk
-        .list()
-        .map_err(|cause| Error::service(format!("cannot list the data folder: {cause}")))?;
-    Ok(files.iter().any(|file| Pin::in_name(&file.name, PREFIX).is_some()))
-}
-
-fn file_name(pin: Pin, suffix: &str) -> String {
+pub fn file_name(pin: Pin, suffix: &str) -> String {
     format!("{PREFIX}{pin}{suffix}")
 }
 

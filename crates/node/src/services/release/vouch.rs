@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{Callee, ProviderId, Service, Standing};
 use kestrel_store::Survey;
@@ -90,9 +91,9 @@ impl Met {
     }
 }
 
-/// Whether each provider that has answered has the node's entries, by its key.
+/// For each provider that has answered, the block since which it has the node's entries, or `None` if it has others.
 #[derive(Default)]
-struct Votes(BTreeMap<Key, bool>);
+struct Votes(BTreeMap<Key, Option<BlockId>>);
 
 /// The votes of the providers in the roster.
 #[derive(Clone, Copy)]
@@ -134,10 +135,22 @@ impl Count {
 
 impl Votes {
     fn count(&self, roster: &[Key], is_awaited: impl Fn(usize) -> bool) -> Count {
-        let count = |vote| roster.iter().filter(|key| self.0.get(*key) == Some(&vote)).count();
+        let count = |vote| {
+            roster.iter().filter(|key| self.0.get(*key).map(Option::is_some) == Some(vote)).count()
+        };
         let silent = (0..roster.len()).filter(|&place| !self.0.contains_key(&roster[place]));
         let awaited = silent.filter(|&place| is_awaited(place)).count();
         Count { agree: count(true), differ: count(false), awaited, roster: roster.len() }
+    }
+
+    fn cast(&mut self, key: Key, block: BlockId, agrees: bool) {
+        let vote = self.0.entry(key).or_default();
+        *vote = agrees.then(|| vote.unwrap_or(block));
+    }
+
+    /// The lowest block at which every vote for the node's entries holds.
+    fn block(&self) -> BlockId {
+        *self.0.values().flatten().max_by_key(|block| block.height).expect("somebody agrees")
     }
 
     /// Asks once, and ends the hold as soon as no further answer could change that. It gives nothing if
@@ -148,7 +161,8 @@ impl Votes {
         let (roster, heard) = (keys(&report), heard(&report));
         met.0.extend(heard.values());
         let own_key = handle.config().provider_key.as_ref().map(|it| it.verifying_key().to_bytes());
-        self.0.extend(own_key.map(|key| (key, true)));
+        let block = ledger.block();
+        self.0.retain(|_, vote| vote.is_none_or(|at| ledger.contains(at).unwrap_or(false)));
         // A provider is synced before it has heard the others.
         let is_asked = |place: &usize| match own_key {
             Some(key) => roster[*place] != key,
@@ -163,7 +177,7 @@ impl Votes {
         let mut answers: JoinSet<_> = open.iter().map(ask).collect();
         // A merge makes new indexes, but the ledger may yet fall back on the release's own file.
         let release = handle.0.release.borrow().clone();
-        let spare = release.filter(|it| doubt.origins.contains(&it.pin()) && !ledger.stands_on(it));
+        let spare = release.filter(|it| doubt.has_origin(it.pin()) && !ledger.stands_on(it));
         let check = move || {
             let Survey { digest, is_consistent } = ledger.survey()?;
             let spare = spare.map(|it| it.is_consistent(Some(ledger.supply())));
@@ -175,25 +189,29 @@ impl Votes {
             tracing::error!("this ledger or its release snapshot contradicts itself");
             return Some(Count { agree: 0, differ: 1, awaited: 0, roster: roster.len() });
         }
+        own_key.into_iter().for_each(|key| self.cast(key, block, true));
         loop {
             let count =
                 self.count(&roster, |place| open.contains(&place) || heard.contains_key(&place));
             if count.finding() == Finding::Agreed {
-                handle.board().hold(doubt.cleared());
+                handle.board().hold(doubt.settled_at(self.block()).hold());
             }
             if open.is_empty() || count.is_final(own_key.is_some()) {
                 return Some(count);
             }
             let (place, answer) = finished(answers.join_next().await?).await;
             open.remove(&place);
-            self.0.extend(answer.map(|theirs| (roster[place], theirs == own[..])));
+            if let Some(theirs) = answer {
+                self.cast(roster[place], block, theirs == own[..]);
+            }
         }
     }
 }
 
 /// Holds the node's figures back unless more providers vouch for its entries than dispute them.
-/// `is_disputed` says when only a replay can settle it. It returns once enough of the roster have vouched.
-pub async fn compare(handle: &Handle, doubt: &Doubt, is_disputed: &watch::Sender<bool>) {
+/// `is_disputed` says when only a replay can settle it. Once enough of the roster have vouched,
+/// it gives the block from which their votes hold.
+pub async fn compare(handle: &Handle, doubt: &Doubt, is_disputed: &watch::Sender<bool>) -> BlockId {
     let is_provider = handle.config().provider_key.is_some();
     let (mut votes, mut pause) = (Votes::default(), *DIGEST_PAUSES.start());
     let (mut disputes, mut leads_since) = (0, None::<Instant>);
@@ -211,7 +229,7 @@ pub async fn compare(handle: &Handle, doubt: &Doubt, is_disputed: &watch::Sender
                     (leads_since, pause) = (Some(Instant::now()), *DIGEST_PAUSES.start())
                 }
                 (Finding::Leading, Some(since)) if since.elapsed() >= DIGEST_PATIENCE => {
-                    handle.board().hold(doubt.cleared())
+                    handle.board().hold(doubt.settled_at(votes.block()).hold())
                 }
                 _ => {}
             }
@@ -226,7 +244,7 @@ pub async fn compare(handle: &Handle, doubt: &Doubt, is_disputed: &watch::Sender
             }
             is_disputed.send_replace(is_opposed && disputes >= DISPUTED_DIGESTS);
             if count.is_final(is_provider) {
-                return;
+                return votes.block();
             }
         }
         pause = met.rest(pause, heard_now).await;
@@ -262,7 +280,8 @@ mod tests {
             (6, 6, 12, Finding::Disputed, false),
             (7, 7, 14, Finding::Disputed, false),
         ] {
-            let votes = std::iter::repeat_n(true, agree).chain(std::iter::repeat_n(false, differ));
+            let block = Some(crate::fixtures::network().genesis.block);
+            let votes = std::iter::repeat_n(block, agree).chain(std::iter::repeat_n(None, differ));
             let votes = Votes(roster.iter().copied().zip(votes).collect());
             let count = votes.count(&roster, |place| place < heard);
             assert_eq!(

@@ -7,6 +7,7 @@ mod digests;
 mod fetching;
 mod flaws;
 mod forgery;
+mod revivals;
 mod seals;
 mod undo_steps;
 mod undoing;
