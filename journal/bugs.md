@@ -126,6 +126,7 @@ The index of every known bug: 24 open, 13 no fix possible, 15 not a bug, 365 fix
 | book-calls-own-offer-foreign | fixed | [book-calls-own-offer-foreign.md](bugs/book-calls-own-offer-foreign.md) | `tests/market/trading.rs::no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers` |
 | book-cursor-misleads | fixed | [book-cursor-misleads.md](bugs/book-cursor-misleads.md) | `crates/market/tests/market/trading/faults/listings.rs::the_books_cursor_changes_exactly_when_the_rows_do`, `tests/market/guards.rs::a_long_poll_of_the_book_ends_only_with_a_new_cursor` |
 | build-copies-a-refuted-release | fixed | [build-copies-a-refuted-release.md](bugs/build-copies-a-refuted-release.md) | `tests/snapshot.rs::build_refuses_a_ledger_whose_release_the_node_has_found_false` |
+| build-copies-false-entries-after-upgrade | fixed | [build-copies-false-entries-after-upgrade.md](bugs/build-copies-false-entries-after-upgrade.md) | `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_until_it_has_left_a_false_release` |
 | bump-costs-more-than-its-preview | fixed | [bump-costs-more-than-its-preview.md](bugs/bump-costs-more-than-its-preview.md) | `crates/wallet/tests/trading/fees.rs::a_bump_that_was_previewed_as_a_replacement_adds_no_child` |
 | burst-of-orders-hides-maker | fixed | [burst-of-orders-hides-maker.md](bugs/burst-of-orders-hides-maker.md) | `crates/market/tests/market/trading/faults/silence.rs::orders_that_fail_together_hide_a_maker_no_longer_than_one_does`, `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
 | busy-makers-swaps-cancelled-after-reorg | fixed | [busy-makers-swaps-cancelled-after-reorg.md](bugs/busy-makers-swaps-cancelled-after-reorg.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled` |
@@ -183,6 +184,7 @@ The index of every known bug: 24 open, 13 no fix possible, 15 not a bug, 365 fix
 | events-restart-after-restore | fixed | [events-restart-after-restore.md](bugs/events-restart-after-restore.md) | `crates/provider/tests/together/keys.rs::a_stream_of_events_does_not_resume_on_a_restored_wallet` |
 | export-on-failing-disk-omits-payments | fixed | [export-on-failing-disk-omits-payments.md](bugs/export-on-failing-disk-omits-payments.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
 | extension-replaces-wallet-in-use | fixed | [extension-replaces-wallet-in-use.md](bugs/extension-replaces-wallet-in-use.md) | `crates/provider/tests/together/keys.rs::a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty` |
+| false-index-passes-every-check | fixed | [false-index-passes-every-check.md](bugs/false-index-passes-every-check.md) | `crates/provider/tests/together/release/flaws.rs::a_node_confirms_nothing_from_a_release_with_a_false_index_header_or_order` |
 | false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
 | far-behind-provider-freezes-totals | fixed | [far-behind-provider-freezes-totals.md](bugs/far-behind-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | fast-clock-ignores-returning-providers | fixed | [fast-clock-ignores-returning-providers.md](bugs/fast-clock-ignores-returning-providers.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_once_most_providers_return_after_its_restart` |
@@ -198,6 +200,7 @@ The index of every known bug: 24 open, 13 no fix possible, 15 not a bug, 365 fix
 | follower-ends-the-makers-quote | fixed | [follower-ends-the-makers-quote.md](bugs/follower-ends-the-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_backup_that_is_restored_elsewhere_leaves_the_makers_quote_alone` |
 | follower-keeps-dead-deposit | fixed | [follower-keeps-dead-deposit.md](bugs/follower-keeps-dead-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_copy_that_sends_nothing_ends_a_deposit_whose_parent_has_lost_and_what_spent_it` |
 | fork-relists-withdrawn-quote | fixed | [fork-relists-withdrawn-quote.md](bugs/fork-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_sheet_that_a_fork_took_the_stake_from_does_not_return_with_it`, `crates/market/tests/market/trading/faults/listings.rs::a_sheet_does_not_return_when_a_fork_undoes_the_spend_of_its_stake` |
+| fork-revives-unvouched-entries | fixed | [fork-revives-unvouched-entries.md](bugs/fork-revives-unvouched-entries.md) | `crates/provider/tests/together/release/revivals.rs::a_node_confirms_no_false_entry_that_a_fork_brings_back` |
 | free-offers-void-shortlists | fixed | [free-offers-void-shortlists.md](bugs/free-offers-void-shortlists.md) | `crates/market/tests/market/best.rs::offers_that_no_order_could_take_do_not_crowd_out_the_best_rows` |
 | free-port-lacks-udp | fixed | [free-port-lacks-udp.md](bugs/free-port-lacks-udp.md) | `crates/node/src/net/mod.rs::a_listener_leaves_a_port_that_is_taken_for_udp_unless_it_was_asked_to_have_that_one` |
 | fresh-address-repeats | fixed | [fresh-address-repeats.md](bugs/fresh-address-repeats.md) | `crates/wallet/tests/trading/outputs.rs::each_fresh_address_is_new_and_is_found_by_a_restore` |

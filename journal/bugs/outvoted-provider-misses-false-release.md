@@ -31,11 +31,11 @@ If a node kept asking while anyone dissents, one liar would cost every node a pa
 So a node that a misled majority has vouched for keeps the false entries until a corrected release is pinned.
 
 **The cost.** A node that can't get digests from half of the providers that it hears starts 30 to 45 s later. One liar can make each provider that started from a release replay the history, once for each release.
-Until it has replayed the history, a provider makes a pass over its ledger at each start and every 10 minutes. The check of a ledger against itself adds no pass, but four short hashes for each entry at most. It has not been timed at full size.
+Until it has replayed the history, a provider makes a pass over its ledger at each start and every 10 minutes. The check of a ledger's records against each other adds no pass, but four short hashes for each entry at most. It has not been timed at full size.
 
 **Why it is open.** What still passes is a release that keeps the supply and agrees with itself, such as one that gives one owner's tokens to another. The tests now forge that kind.
 An [independent reading](../changed-checks.md) found a way to tell the worlds apart for it without the whole history, and that has not been built.
 The two sides could halve their digests down to one entry, and an archive could prove that against the ledger hash that all sign. Today's hash takes each block's changes whole, so a short proof needs a new hash,
 and with it new pins, stored tables and signed statements. That was too large to do safely in the time left.
 
-By a reading of the code, with no test, neither the digest nor the check covers a release's two indexes or its old headers. Only a replay from the genesis checks those.
+The check also covers [a release's indexes and headers](false-index-passes-every-check.md).
