@@ -1,13 +1,14 @@
-# copy-calls-lost-purchase-placed: a copy refused the key of a purchase that a rival had won
+# copy-calls-lost-purchase-placed: a copy refuses the key of a purchase that a rival has won
 
-- **State:** fixed
+- **State:** open
 - **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another`
-- **Found by:** a model that tested the fixes for keys
+- **Found by:** a model that tested the fixes for keys, and for market orders by one that tested the clients
 
-A copy saw a keyed `take` in a mempool. A block then gave the offer to a rival, but the repeat still got `key_used_elsewhere`, which said that the purchase might yet be mined.
+A copy saw a keyed `take` or market order in a mempool. A block then gave the offer to a rival, but the repeat still gets `key_used_elsewhere`, which says that the purchase may yet be mined. The balance and the history are right.
 
-**Cause.** A provider lists only the wallet's own inputs, and the rival had spent none of those.
+**Cause.** A provider lists only the wallet's own inputs, and the rival has spent none of those.
 
-**Fix.** The repeat names the offer. If the ledger lacks that, the lists don't count for its key. The repeat waits for the search like any new key, and then gets `key_used_elsewhere` if the purchase was mined, and `offer_unknown` if not. It can sign nothing.
+**What failed.** The repeat of a `take` names the offer, so the lists were made not to count for its key if the ledger lacked that offer. But the ledger also lacks an offer whose opening [a fork has put back in the mempool](fork-calls-pooled-purchase-unknown.md).
+That bug was worse, so the fix was undone. It had not covered market orders either.
 
-**What is left.** Another order with that key is still refused. So is the repeat if the seller spent the output with other software and so detached its tokens, since the ledger then keeps the entry.
+**What is left to try.** Providers would have to list the other side's inputs too, and prove a mined rival for one. That is a change of the wire.

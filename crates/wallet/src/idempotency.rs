@@ -104,33 +104,22 @@ impl Wallet {
         key: Option<&str>,
         request: &impl Serialize,
     ) -> Result<Option<u64>, Error> {
-        self.recall_order(key, request, false)
-    }
-
-    /// The same for an order that may be [void](Action::is_void).
-    pub(crate) fn recall_order(
-        &self,
-        key: Option<&str>,
-        request: &impl Serialize,
-        is_void: bool,
-    ) -> Result<Option<u64>, Error> {
         let Some(key) = key else { return Ok(None) };
         let found = self.requests.find(key, fingerprint(request))?;
         if found.is_none() {
-            self.require_none(&self.signed_elsewhere(key, is_void))?;
+            self.require_none(&self.signed_elsewhere(key))?;
         }
         Ok(found)
     }
 
     /// The inputs on which another copy of the wallet has put this key's tag. The search may have
-    /// yet to show that they are the wallet's. A void order counts only if a block has had it.
-    fn signed_elsewhere(&self, key: &str, is_void: bool) -> Vec<Tagged> {
+    /// yet to show that they are the wallet's.
+    fn signed_elsewhere(&self, key: &str) -> Vec<Tagged> {
         let tagger = self.tagger(key);
         let foreign = self.graph.txs.iter().filter(|(_, known)| known.made.is_none());
         let all = foreign.flat_map(|(&txid, known)| Tagged::inputs(txid, &known.tx));
         let has_tag = |it: &Tagged| is_tag(it.sequence) && it.sequence == tagger.tag(it.from);
-        let listed = self.listed_inputs().chain(self.saved_inputs()).filter(|_| !is_void);
-        all.chain(listed).filter(has_tag).collect()
+        all.chain(self.listed_inputs()).chain(self.saved_inputs()).filter(has_tag).collect()
     }
 
     /// Refuses a key for which those are any, and names them.
@@ -181,14 +170,8 @@ impl Wallet {
     }
 
     /// Succeeds once a new key counts as unused. It gives `Rescanning` while the search has yet to tell.
-    pub fn check_key(
-        &mut self,
-        ledger: &dyn Ledger,
-        key: &str,
-        action: Option<&Action>,
-        height: u32,
-    ) -> Result<(), Error> {
-        let signed = self.signed_elsewhere(key, action.is_some_and(|it| it.is_void(ledger)));
+    pub fn check_key(&mut self, key: &str, height: u32) -> Result<(), Error> {
+        let signed = self.signed_elsewhere(key);
         self.withhold(&signed);
         self.require_none(&signed)?;
         self.check_surveyed()?;

@@ -59,12 +59,6 @@ impl Action {
         }
     }
 
-    /// Whether it takes an offer that the ledger lacks, and so can be neither signed nor mined.
-    /// Providers' lists can't show that, since they have only the wallet's own inputs.
-    pub(crate) fn is_void(&self, ledger: &dyn Ledger) -> bool {
-        matches!(self, Self::Take(offer) if offer.verify_entry(ledger) == Err(Error::OfferUnknown))
-    }
-
     /// Whether its transaction may have no payload.
     pub(crate) fn may_be_plain(&self, network: &Network) -> bool {
         match self {
@@ -110,10 +104,8 @@ impl Wallet {
         let (typed, request) =
             ((&order.action, order.fee_rate), (order.action.tidied(), order.fee_rate));
         let key = order.key.as_deref().filter(|_| !order.dry_run);
-        let is_void = key.is_some() && order.action.is_void(ledger);
-        let recalled = self.recall_order(key, &request, is_void);
         // Release 0.1.0 saved keys with the address as it was typed.
-        if let Some(id) = recalled.or_else(|_| self.recall_order(key, &typed, is_void))? {
+        if let Some(id) = self.recall(key, &request).or_else(|_| self.recall(key, &typed))? {
             return self.activity(id).map(Outcome::Placed);
         }
         let outcome = self.place_tagged(ledger, time, order, key)?;

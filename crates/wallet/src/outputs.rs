@@ -143,7 +143,7 @@ impl Wallet {
         free.map(|it| it.0).filter(|it| it.is_stranded() && it.confirmed && is_plain(it)).collect()
     }
 
-    /// The `named` outputs, or all that a payment could spend and the stranded coin.
+    /// The `named` outputs, or all that a payment would choose first and the stranded coin.
     fn spendable(&self, asset: Holding, named: &[OutPoint]) -> Result<Vec<Spendable>, Error> {
         let funds = self.funds();
         let mut outputs = if asset == Holding::Tokens {
@@ -151,7 +151,9 @@ impl Wallet {
         } else {
             [funds.coin, self.stranded()].concat()
         };
-        if !named.is_empty() {
+        if named.is_empty() {
+            outputs.retain(|output| !output.is_promised);
+        } else {
             let wanted = std::collections::BTreeSet::from_iter(named);
             outputs.retain(|output| wanted.contains(&output.outpoint));
         }

@@ -196,18 +196,16 @@ impl Purse {
     }
 
     async fn check_key(&self, key: String, action: Option<Action>) -> Result<(), Error> {
-        let (deadline, begun) = (Instant::now() + ORDER_SEARCH_WAIT, (key.clone(), action.clone()));
+        let (deadline, begun) = (Instant::now() + ORDER_SEARCH_WAIT, key.clone());
         let goal = self.serve(move |wallet, ledger| {
-            wallet.height_to_check_key(ledger, &begun.0, begun.1.as_ref())
+            wallet.height_to_check_key(ledger, &begun, action.as_ref())
         });
         let Some(height) = goal.await? else { return Ok(()) };
         // Every turn of the search marks this as changed.
         let mut turns = self.0.scanned.subscribe();
         loop {
-            let (key, action) = (key.clone(), action.clone());
-            let checked = self
-                .with(move |wallet, ledger| wallet.check_key(ledger, &key, action.as_ref(), height))
-                .await;
+            let key = key.clone();
+            let checked = self.with(move |wallet, _| wallet.check_key(&key, height)).await;
             let is_early =
                 matches!(checked, Err(Error::Rescanning(_))) && Instant::now() < deadline;
             if !is_early {

@@ -1,0 +1,11 @@
+# split-replaces-listed-order: a split or a merge in a restored wallet replaced the lost copy's payment
+
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_split_or_a_merge_spares_the_coin_of_another_copys_order`
+- **Found by:** a model that tested the clients
+
+A rent with a key waited in the mempool, and the wallet was restored. `outputs split` waited for the providers' lists, and then spent the rent's coin because it was the largest. `outputs merge` took it too.
+
+**Cause.** Only the choice of a payment's coins looked at whether an output was promised elsewhere.
+
+**Fix.** A split or a merge takes such an output only if the order names it.
