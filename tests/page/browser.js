@@ -82,11 +82,11 @@ export class Tab {
   }
 
   /**
-   * Trading can go off between the driver's look at a button and its click, which then does nothing.
-   * @param {string | RegExp} name
-   * @param {import("playwright-core").Locator} [within]
+   * Whether some input reaches an enabled button. Trading can go off between the driver's look at a
+   * button and its input, which then does nothing. Enter in a field clicks the button of its form.
+   * @param {() => Promise<unknown>} input
    */
-  async press(name, within = this.page.locator("body")) {
+  async isPressedBy(input) {
     const watch = await this.page.evaluateHandle(() => {
       const seen = { press: false };
       const note = (/** @type {Event} */ { target }) =>
@@ -94,8 +94,31 @@ export class Tab {
       document.addEventListener("click", note, { capture: true });
       return seen;
     });
-    do await within.getByRole("button", { name, exact: true }).click();
-    while (!(await watch.evaluate((seen) => seen.press)));
+    await input();
+    return watch.evaluate((seen) => seen.press);
+  }
+
+  /** @param {import("playwright-core").Locator} button */
+  async click(button) {
+    while (!(await this.isPressedBy(() => button.click())));
+  }
+
+  /**
+   * @param {string | RegExp} name
+   * @param {import("playwright-core").Locator} [within]
+   */
+  press(name, within = this.page.locator("body")) {
+    return this.click(within.getByRole("button", { name, exact: true }));
+  }
+
+  /**
+   * Types in the field that has the focus, and submits its form with Enter.
+   * @param {string} text
+   * @param {{ delay?: number }} [options]
+   */
+  async enter(text, options) {
+    await this.page.keyboard.type(text, options);
+    await eventually(() => this.isPressedBy(() => this.page.keyboard.press("Enter")));
   }
 
   /** @param {string} view */

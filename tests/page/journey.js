@@ -101,7 +101,7 @@ export function journey(world, browser) {
       .region("Order book")
       .getByRole("button", { name: /^Buy \d/ })
       .first();
-    await offer.click();
+    await tab.click(offer);
     await tab.sees("Network fee", tab.dialog);
     const preview = digits(await tab.dialog.innerText());
     await tab.review("preview");
@@ -126,18 +126,17 @@ export function journey(world, browser) {
     await tab.region("Order").getByRole("button", { name: "Sell", exact: true }).press("Enter");
     for (let stop = 0; stop < 4; stop++) await keyboard.press("Tab");
     // Typing spans several redraws, none of which may take the focus or the text.
-    await keyboard.type("1,000", { delay: 500 });
-    await keyboard.press("Enter");
+    await tab.enter("1,000", { delay: 500 });
     await tab.sees("can be read two ways");
     await keyboard.press("ControlOrMeta+a");
     await keyboard.type(" 40 KST");
     await keyboard.press("Tab");
-    await keyboard.type("0.0001\n");
+    await tab.enter("0.0001");
     await tab.sees("−40 KST", tab.dialog);
-    await keyboard.type("wrong\n");
+    await tab.enter("wrong");
     await tab.sees("not the wallet's passphrase");
     await keyboard.press("ControlOrMeta+a");
-    await keyboard.type(`${PASSPHRASE}\n`);
+    await tab.enter(PASSPHRASE);
     // The demo's quotes move, and an order that they have outrun gets a new preview.
     await eventually(async () => {
       const isRenewed = await tab.dialog.getByText("new preview").isVisible();

@@ -311,10 +311,7 @@ export function oddReplies(world, browser) {
   it("shows a row's refusal in a dialog, and leaves none behind in the book", async () => {
     const json = { code: "no_match", message: "nothing in the book can be traded" };
     await tab.page.route("**/v1/market/buy", (route) => route.fulfill({ status: 422, json }));
-    await tab
-      .button(/^Buy \d/)
-      .first()
-      .click();
+    await tab.click(tab.button(/^Buy \d/).first());
     await tab.sees("Nothing in the book", tab.dialog);
     await tab.press("OK");
     await tab.misses("Nothing in the book");

@@ -58,14 +58,17 @@ export function slips(world, browser) {
     page.on("request", (request) => (orders += Number("idempotency-key" in request.headers())));
     // The page's clock stands still, so the second half is prompt however busy the machine is.
     await page.clock.install();
-    /** @type {(first: () => Promise<void>, second: (x: number, y: number) => Promise<void>) => Promise<void>} */
-    const double = async (first, second) => {
-      // The moment to pause at may have passed by the time that a busy browser is told of it.
+    /** @type {(name: string, first: "click" | "tap", second: (x: number, y: number) => Promise<void>) => Promise<void>} */
+    const double = async (name, first, second) => {
+      const button = tab.button(name);
+      // The moment to pause at may have passed by the time that a busy browser is told of it. And if
+      // trading goes off just then, the clock must run for the page to see it come back.
       await eventually(async () => {
+        await page.clock.resume();
+        await button.click({ trial: true });
         await page.clock.pauseAt(await page.evaluate(() => Date.now() + 500));
-        return true;
+        return tab.isPressedBy(() => button[first]({ timeout: 10_000 }).catch(() => {}));
       });
-      await first();
       const box = await eventually(() => tab.button("Confirm and sign").boundingBox());
       await second(box.x + box.width / 2, box.y + box.height / 2);
       await page.clock.resume();
@@ -74,18 +77,10 @@ export function slips(world, browser) {
     // Other tests buy the demo's offers meanwhile, and nobody wants one at this price.
     await eventually(() => maker.call("/v1/wallet/sell", { tokens: "9", price: "450000" }));
     await tab.narrowBook(({ price }) => price === "450000");
-    const lot = tab.button("Buy 9 KST for 0.0045 coin");
-    await lot.click({ trial: true });
-    await double(
-      () => lot.click(),
-      (x, y) => page.mouse.click(x, y),
-    );
+    await double("Buy 9 KST for 0.0045 coin", "click", (x, y) => page.mouse.click(x, y));
     await page.setViewportSize(NARROW);
     await fillPayment({ Amount: "1" });
-    await double(
-      () => tab.button("Preview").tap(),
-      (x, y) => page.touchscreen.tap(x, y),
-    );
+    await double("Preview", "tap", (x, y) => page.touchscreen.tap(x, y));
     assert.deepEqual([orders, await newestItem()], [0, before]);
   });
 
