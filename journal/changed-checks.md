@@ -238,7 +238,7 @@ The other verdicts come from reading.
 | The split of the market's `faults.rs`; the shared helpers of `guesses.rs`, `keys.rs` and `tests/snapshot.rs` | As strict. The cases and assertions are the same |
 | `trading-unsaved-quote` also names `quote-crashes`; the new cases in `disk_faults.rs`, `journey.js` and the tests of secrets | Stricter |
 
-Each of these arguments leaves a part uncovered, which its file now names. None of those parts has a test.
+Each of these arguments leaves a part uncovered, which its file names. Those parts are open bugs with expected failures, except that of the unshown order.
 
 | Argument | What holds | What it misses |
 |---|---|---|

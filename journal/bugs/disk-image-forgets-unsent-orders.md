@@ -1,4 +1,4 @@
-# disk-image-forgets-unsent-orders: a disk image that is put back lacks later orders that were never sent, and gives out event numbers again
+# disk-image-forgets-unsent-orders: a disk image that is put back lacks later orders that were never sent
 
 - **State:** no fix possible
 - **Test:** None, since the two worlds give the node the same bytes
@@ -7,5 +7,4 @@
 This is what [K19](K19.md) leaves. No fix can cover a disk that goes back as a whole. In one world the node stops after write 5. In the other it makes write 6, and the disk returns to an image from before that.
 Both give the next start the same files, and an order that was saved and not yet sent is known nowhere else. Mined orders come back by the search.
 
-**What the argument leaves out.** It covers the orders, and not the event numbers. Those need no way to tell the worlds apart. If each start began a new range of numbers, and the journal kept its ranges, a number from a lost state
-would lie in none of them and get `events_expired`. The price is the API's rule that numbers rise by one. That has not been built, and no test shows the fault.
+The argument covers the orders, and not [the event numbers](disk-image-repeats-event-numbers.md).

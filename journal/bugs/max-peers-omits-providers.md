@@ -8,5 +8,4 @@ That is so, by the code, and is meant. Other providers have places of their own,
 
 The manual and the option's help did not say so, and now do.
 
-**What the verdict leaves out.** A caller gets one of those places by naming a provider in its `Hello`, and proves nothing. By a reading of the code, strangers can therefore hold them all, two for each public address.
-With 14 providers that is 28 peers over the operator's cap, and the real providers must compete for them. The upload cap still holds, and a lite node has no such places. No test shows this.
+That [any caller can claim such a place](callers-claim-providers-places.md) is a bug.

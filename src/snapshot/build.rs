@@ -86,7 +86,7 @@ pub fn build(
     if heights.len() < wanted.len() {
         let depth = heights.last().map_or(0, |lowest| height - lowest);
         eprintln!(
-            "This node's blocks reach only far enough to undo the release by {depth} blocks. Build it on an archive for the full depth."
+            "This node's blocks reach only far enough to undo the release by {depth} blocks. Build it on a provider that keeps an archive for the full depth."
         );
     }
     heights.insert(0, height);
@@ -204,7 +204,7 @@ fn move_to(
     let held: Vec<u32> = snapshots.iter().map(|block| block.height).collect();
     ensure!(
         worker.store().chain().id() == point.id,
-        "this node no longer holds the blocks that lead to {height}; it has snapshots at {held:?}, and an archive can build any height"
+        "this node no longer holds the blocks that lead to {height}; it has snapshots at {held:?}, and a provider that keeps an archive can build any height"
     );
     Ok(worker.store().view().clone())
 }

@@ -1,6 +1,7 @@
 //! The operator's commands, run as an operator runs them, against a simulated full node.
 #![cfg(all(unix, feature = "lab"))]
 
+mod archives;
 mod bad_pages;
 mod full_disk;
 mod init;

@@ -183,6 +183,23 @@ fn a_node_whose_clock_is_fast_is_synced_after_a_short_sleep_in_which_a_block_cam
 }
 
 #[test]
+#[should_panic(expected = "open bug fast-clock-waits-after-an-absence")]
+fn a_node_whose_clock_is_fast_is_synced_at_a_new_tip_after_a_long_absence() {
+    let shows_new_tip = |clock_error_s| {
+        let mut bench = fast_node();
+        bench.clock_error_s = clock_error_s;
+        bench.now += Duration::from_secs(2 * QUIET_S);
+        bench.mine("b", "a2");
+        bench.providers.iter_mut().for_each(|script| script.tip = "b3".into());
+        bench.restart();
+        bench.wait(30);
+        bench.shows().map(|tip| tip == "b3")
+    };
+    assert_eq!(shows_new_tip(0), Ok(true), "a clock that has been put right");
+    assert_eq!(shows_new_tip(DAY_S), Ok(true), "open bug fast-clock-waits-after-an-absence");
+}
+
+#[test]
 fn restarts_give_a_frozen_tip_no_more_time_although_providers_set_their_clocks_back() {
     let (mut running, mut restarted) = (fast_node(), fast_node());
     let mut synced_for = 0;

@@ -237,6 +237,22 @@ fn visitors_that_fill_a_relay_make_way_for_others_and_push_out_only_their_own() 
 }
 
 #[test]
+#[should_panic(expected = "open bug callers-claim-providers-places")]
+fn a_caller_that_only_names_a_provider_gets_no_place_over_the_cap() {
+    let mut provider = Host::provider(&Blocks::new());
+    let mut admitted = |networks: std::ops::Range<u8>, named| {
+        let call = |network| {
+            provider.pass(10_000);
+            provider.call([network, 0, 0, 1], Hello { provider: named, ..joining() });
+        };
+        networks.for_each(call);
+        provider.machine.stats().inbound_peers
+    };
+    assert_eq!(admitted(20..50, None), 16);
+    assert_eq!(admitted(50..80, Some(1)), 16, "open bug callers-claim-providers-places");
+}
+
+#[test]
 fn one_address_may_have_all_of_a_relays_places_until_others_want_them() {
     let mut relay = Host::relay(&Blocks::new());
     let mut admitted = |ip| {

@@ -15,6 +15,7 @@ mod false_proofs;
 mod fees;
 mod figures;
 mod guesses;
+mod images;
 mod large_blocks;
 mod late;
 mod lookups;
