@@ -350,6 +350,7 @@ The index of every known bug: 29 open, 13 no fix possible, 14 not a bug, 366 fix
 | restored-copy-misses-own-rows | fixed | [restored-copy-misses-own-rows.md](bugs/restored-copy-misses-own-rows.md) | `crates/market/tests/market/trading/faults/listings.rs::a_restored_wallet_knows_its_bid_on_any_of_its_coins` |
 | restored-issuer-suspects-a-gap | fixed | [restored-issuer-suspects-a-gap.md](bugs/restored-issuer-suspects-a-gap.md) | `crates/wallet/tests/trading/repeats.rs::only_the_genesis_may_lack_the_parents_of_its_change` |
 | restored-offer-stays-cancelling | fixed | [restored-offer-stays-cancelling.md](bugs/restored-offer-stays-cancelling.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_restored_wallet_makes_again_the_cancellation_that_a_fork_has_dropped` |
+| restored-payment-cannot-be-cancelled | fixed | [restored-payment-cannot-be-cancelled.md](bugs/restored-payment-cannot-be-cancelled.md) | `crates/wallet/tests/trading/dropped.rs::a_dropped_order_of_a_lost_copy_is_not_sent_and_can_be_cancelled` |
 | restored-reattach-reads-as-offer | fixed | [restored-reattach-reads-as-offer.md](bugs/restored-reattach-reads-as-offer.md) | `crates/wallet/tests/trading/guesses.rs::a_reattached_lot_is_not_restored_as_an_open_offer` |
 | restored-seller-takes-no-key | fixed | [restored-seller-takes-no-key.md](bugs/restored-seller-takes-no-key.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_whose_only_provider_hides_something_takes_a_new_key_in_the_end`, `crates/wallet/tests/trading/repeats.rs::a_sale_to_a_quote_is_no_sign_of_a_gap` |
 | returned-order-is-not-withheld | fixed | [returned-order-is-not-withheld.md](bugs/returned-order-is-not-withheld.md) | `crates/wallet/tests/trading/repeats.rs::a_refused_order_has_its_coin_again_if_it_returns_to_a_mempool` |

@@ -3,7 +3,6 @@
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
 - Quotes ended unasked in three recorded loads. In one of them other copies of the wallet were trading, which ends quotes by design. The other two were not traced.
-- A restored wallet may be unable to resend or cancel a payment that its lost file signed and a fork has dropped.
 - A restored wallet's cancellation of an offer once took the coin of the lost file's unmined payment, whose key it had not been given, although other coins were free. `fund_cancellation` does not look at providers' lists.
 - With one of three providers dead, a restored wallet's base-coin total once stood still for over 70 s, where the manual says 45 s.
 - A wallet asks for the tags of at most 16,384 keys, which one from 5b2e521 can exceed.

@@ -8,6 +8,7 @@ use bitcoin::{OutPoint, Psbt, TxIn, TxOut, Txid};
 use kestrel_ledger::Tokens;
 
 use crate::activity::{Activity, Role};
+use crate::amounts::Amounts;
 use crate::api::State;
 use crate::coins::{Coins, Spendable};
 use crate::draft::{Draft, Fee, Funded};
@@ -53,17 +54,14 @@ impl Wallet {
         let (threats, unanswered) = (self.threats(activity), self.unanswered(activity));
         let role = if activity.offers.is_empty() { Role::Deal } else { Role::Split };
         let likeliest = self.version(activity, role).map(|(txid, _)| txid);
-        let is_own = |it: &&Threat| it.lot.is_some() || self.graph.txs[&it.txid].made.is_some();
+        let is_own = |it: &&Threat| it.lot.is_some() || self.is_own(&self.graph.txs[&it.txid]);
         let threat = threats.iter().filter(is_own).max_by_key(|it| {
             let frees_coins = it.lot.is_none() && !self.inputs_of(it.txid, Basis::Sound).is_empty();
             let is_unanswered = it.lot.is_none() && unanswered.contains(it);
             (is_unanswered, frees_coins, Some(it.txid) == likeliest)
         });
         let threat = *threat.filter(|_| is_open).ok_or_else(refusal)?;
-        // A child would share the fate of an opening that can't be mined, so that is replaced.
-        let replaces_opening =
-            self.graph.txs[&threat.txid].made.is_some() && !self.doubts([threat.txid]).is_empty();
-        let draft = match threat.lot.filter(|_| !replaces_opening) {
+        let draft = match threat.lot.filter(|&lot| !self.must_replace_opening(lot, price)) {
             Some(lot) => self.draft_withdrawal(lot),
             None => self.draft_rival(threat.txid, &threats)?,
         };
@@ -81,6 +79,23 @@ impl Wallet {
         }
         let funded = self.fund_cancellation(draft, price)?;
         Ok(Plan { stops, warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
+    }
+
+    /// A child would share the fate of an opening that can't be mined. And another copy's opening that
+    /// a fork has dropped may have spent all the coin that could pay for a child, or an unknown amount.
+    fn must_replace_opening(&self, lot: OutPoint, price: Pricing<'_>) -> bool {
+        let is_doubtful = !self.doubts([lot.txid]).is_empty();
+        let opening = &self.graph.txs[&lot.txid];
+        if opening.made.is_some() {
+            return is_doubtful;
+        }
+        let can_have_child = || {
+            opening.moved.is_some()
+                && self.fund_cancellation(self.draft_withdrawal(lot), price).is_ok()
+        };
+        self.graph.open.contains(&lot.txid)
+            && !self.inputs_of(lot.txid, Basis::Doubtful).is_empty()
+            && (is_doubtful || !can_have_child())
     }
 
     /// Whether a cancellation of this wallet's is on its way, and another could do no more.
@@ -175,10 +190,12 @@ impl Wallet {
             _ if !any.is_empty() => any,
             _ => return Err(Error::WrongState(self.why_no_rival(txid))),
         };
-        let spent = self.graph.txs[&txid].moved.iter().flat_map(|moved| &moved.spent);
-        let spent =
-            spent.filter(|it| inputs.iter().any(|(input, _)| input.previous_output == it.0));
-        let tokens = spent.map(|(_, amount)| amount.0).sum();
+        // No replay has shown what a transaction from before a restore spends, but the ledger does.
+        let mut amounts = Amounts::of(self);
+        let spent = inputs.iter().filter_map(|(TxIn { previous_output: from, .. }, _)| {
+            self.entries.get(from).map(|entry| entry.amount).or_else(|| amounts.spent(txid, from))
+        });
+        let tokens = spent.map(|amount| amount.0).sum();
         Ok(self.draft_to_self(inputs, tokens))
     }
 
@@ -245,7 +262,7 @@ impl Wallet {
     /// The other items that a cancellation of item `id` stops, and what to tell of all that it evicts.
     fn side_effects(&self, id: u64, draft: &Draft) -> (Vec<u64>, Vec<String>) {
         let evicted = self.evicted_by(draft.spends());
-        let own = evicted.iter().map(|txid| &self.graph.txs[txid]).filter(|it| it.made.is_some());
+        let own = evicted.iter().map(|txid| &self.graph.txs[txid]).filter(|it| self.is_own(it));
         let touched: BTreeSet<_> =
             own.filter_map(|it| it.activity).filter(|it| *it != id).collect();
         let (mut stopped, mut redone, mut slowed) = (Vec::new(), Vec::new(), Vec::new());
@@ -291,7 +308,9 @@ impl Wallet {
         let doubts = self.doubts(draft.spends().map(|from| from.txid));
         let evicted = self.evicted_by(draft.spends());
         let ancestors = Lineage::of(&self.graph, draft.spends(), &[]);
-        let used: BTreeSet<_> = ancestors.transactions().flat_map(|(_, tx)| spends(tx)).collect();
+        // The inputs of another copy's order count as free, though the draft has them already.
+        let used = ancestors.transactions().flat_map(|(_, tx)| spends(tx)).chain(draft.spends());
+        let used = BTreeSet::from_iter(used);
         let may_join = |from: OutPoint| {
             let lineage = Lineage::of(&self.graph, draft.spends().chain([from]), &[]);
             !used.contains(&from)

@@ -458,11 +458,16 @@ impl Graph {
         pending
     }
 
-    /// This wallet's other living transactions that spend one of the same outputs.
-    pub fn rivals<'a>(&'a self, known: &'a Known) -> impl Iterator<Item = &'a Known> {
+    /// The other living transactions that spend one of the same outputs, whoever signed them.
+    pub fn conflicting<'a>(&'a self, known: &'a Known) -> impl Iterator<Item = &'a Known> {
         let spenders = known.spends().flat_map(|outpoint| self.spenders(&outpoint));
         let others = spenders.map(|(_, other)| other).filter(|other| other.order != known.order);
-        others.filter(|other| other.made.is_some() && !other.dead)
+        others.filter(|other| !other.dead)
+    }
+
+    /// Those of them that this wallet signed.
+    pub fn rivals<'a>(&'a self, known: &'a Known) -> impl Iterator<Item = &'a Known> {
+        self.conflicting(known).filter(|other| other.made.is_some())
     }
 
     /// Blocks on the chain above height `after` and up to `last`, lowest first.

@@ -35,6 +35,11 @@ impl Wallet {
             || known.spends().any(|from| self.own_key(&from).is_some())
     }
 
+    /// Whether this wallet or another copy of it has signed a transaction.
+    pub(crate) fn is_own(&self, known: &Known) -> bool {
+        known.made.is_some() || self.spends_own(known)
+    }
+
     pub(crate) fn is_to_self(&self, known: &Known) -> bool {
         let mut paid = known.tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
         paid.all(|output| self.keys.owner(&output.script_pubkey).is_some())

@@ -111,7 +111,7 @@ impl Wallet {
             || self.is_given_up(known)
             || self.is_superseded(known)
             || !known.is_complete()
-            || self.graph.rivals(known).any(is_threat)
+            || self.graph.conflicting(known).any(is_threat)
         {
             Footing::Unsettled
         } else if is_contested {
@@ -150,10 +150,14 @@ pub(crate) fn txid_of(graph: &Graph, known: &Known) -> Txid {
     *graph.txs.get_index(known.order).expect("a transaction's order is its place").0
 }
 
-/// The whole fee of a transaction that this wallet signed, the other side's part included. None
-/// if it is more than full nodes take, as the other side of a swap may have claimed.
-pub(crate) fn whole_fee(known: &Known) -> Option<u64> {
-    let fee = value_of(&known.made.as_ref()?.prevouts).saturating_sub(value_of(&known.tx.output));
+/// The whole fee of a transaction, the other side's part included. None if an input's value is
+/// unknown, or if it is more than full nodes take, as the other side of a swap may have claimed.
+pub(crate) fn whole_fee(graph: &Graph, known: &Known) -> Option<u64> {
+    let brought = match &known.made {
+        Some(made) => value_of(&made.prevouts),
+        None => value_of(known.spends().map(|it| graph.output(&it)).collect::<Option<Vec<_>>>()?),
+    };
+    let fee = brought.saturating_sub(value_of(&known.tx.output));
     // The signatures that a swap still lacks will add to its size.
     let unsigned = known.tx.input.iter().filter(|input| input.witness.is_empty()).count() as u64;
     let vbytes = known.tx.vsize() as u64 + SIGNATURE_VBYTES * unsigned;

@@ -193,7 +193,9 @@ impl Wallet {
             let it = &self.graph.txs[txid];
             let is_evicted = |txid: &Txid| self.is_outranked(&self.graph.txs[txid]);
             let ancestors = ancestry(&self.graph, it.spends().map(|from| from.txid));
-            whole_fee(it).is_some() && may_hold(it) && !ancestors.iter().any(is_evicted)
+            whole_fee(&self.graph, it).is_some()
+                && may_hold(it)
+                && !ancestors.iter().any(is_evicted)
         };
         let (mut mined_at, mut replaced) = (None, None::<Replaced>);
         for txid in self.conflicts_with(draft.spends()).filter(is_held) {
@@ -241,7 +243,8 @@ impl Wallet {
     /// The fees and the virtual bytes of some transactions. A fee that is not known counts as none.
     pub(crate) fn weigh(&self, txids: &[Txid]) -> (u64, u64) {
         let known = || txids.iter().map(|txid| &self.graph.txs[txid]);
-        (known().filter_map(whole_fee).sum(), known().map(|it| it.tx.vsize() as u64).sum())
+        let fees = known().filter_map(|it| whole_fee(&self.graph, it));
+        (fees.sum(), known().map(|it| it.tx.vsize() as u64).sum())
     }
 }
 

@@ -88,17 +88,26 @@ impl Wallet {
         let threats = self.threats(activity);
         let is_missing = |txid: &Txid| self.is_missing(*txid);
         let is_raced = || threats.iter().all(|it| self.is_raced(it.txid));
+        let versions = || threats.iter().map(|it| &self.graph.txs[&it.txid]);
+        let is_receipt = activity.kind.is_none() && !versions().any(|it| self.is_own(it));
+        let is_dropped =
+            activity.offers.is_empty() && versions().all(|it| it.made.is_none() && it.was_mined);
+        let is_unopposed = || !self.is_called_off(activity) && !is_raced();
         Some(match self.check_unlocked() {
-            _ if threats.is_empty() || activity.kind.is_none() => return None,
+            _ if threats.is_empty() || is_receipt => return None,
             Ok(()) if self.has_lost_cancellation(activity) => {
                 "its cancellation was lost, and is made again once there is coin for the fee"
             }
             Err(_) if self.has_lost_cancellation(activity) => {
                 "its cancellation was lost, and is made again once the wallet is unlocked"
             }
-            _ if activity.has_ended && !self.is_called_off(activity) && !is_raced() => {
+            _ if activity.has_ended && is_unopposed() => {
                 "it had ended, but a reorganisation has made it possible again; the wallet does not \
                  send or list it, and only a cancellation keeps others from completing it"
+            }
+            _ if is_dropped && is_unopposed() => {
+                "another copy of this wallet signed it, and a reorganisation has removed it; this \
+                 copy does not send it, and only a cancellation keeps others from completing it"
             }
             _ if self.doubts(threats.iter().map(|it| it.txid)).iter().any(is_missing) => {
                 "it rests on a deposit that a reorganisation removed, and that providers lack; if it \
@@ -147,7 +156,8 @@ impl Wallet {
         let quote = activity.quote.and_then(|quote| self.postings.get(quote));
         // A new version takes the place of a lost one, whose fee is then never paid.
         let budget = |it| self.fee_budget_left(it) + self.dearest_cancellation(activity);
-        let most = quote.map_or(own_fee, budget).min(whole_fee(known).unwrap_or(u64::MAX));
+        let most =
+            quote.map_or(own_fee, budget).min(whole_fee(&self.graph, known).unwrap_or(u64::MAX));
         let least = *FEE_RATE_KVB.start();
         let own_rate = (own_fee * 1000 / known.tx.vsize() as u64).max(least);
         let mut refusal = Error::Changed("a cancellation would cost more than was agreed".into());

@@ -11,6 +11,7 @@ mod claims;
 mod copies;
 mod crashes;
 mod disk_faults;
+mod dropped;
 mod false_proofs;
 mod fees;
 mod figures;
