@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
-use bitcoin::{Amount, OutPoint, Psbt, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
+use bitcoin::{
+    Amount, OutPoint, Psbt, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid, Witness,
+};
 use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens, find_nonce};
 
 use crate::coins::Spendable;
@@ -279,7 +281,12 @@ impl Wallet {
         inputs: impl Iterator<Item = OutPoint>,
         rate: u64,
     ) -> u64 {
-        let (paid, vbytes) = self.weigh(&ancestry(&self.graph, inputs.map(|from| from.txid)));
+        self.owed_for(&ancestry(&self.graph, inputs.map(|from| from.txid)), rate)
+    }
+
+    /// What some open transactions together lack for a rate.
+    pub(crate) fn owed_for(&self, txids: &[Txid], rate: u64) -> u64 {
+        let (paid, vbytes) = self.weigh(txids);
         Fee::at(rate).of(vbytes).saturating_sub(paid)
     }
 

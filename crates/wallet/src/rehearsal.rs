@@ -25,9 +25,10 @@ pub enum Intent {
 /// The fee for one swap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cost {
-    /// Exact for an offer. For a live quote, it holds if the maker brings one input.
+    /// Exact for an offer. For a live quote, it holds if the maker brings one confirmed input.
     pub likely: u64,
-    /// If the maker brings as many inputs and outputs as it may.
+    /// If the maker brings as many inputs and outputs as it may, and they rest on all of this
+    /// wallet's cheaper unconfirmed transactions.
     pub most: u64,
 }
 
@@ -46,26 +47,33 @@ impl Wallet {
         for (nth, intent) in (0..).zip(earlier) {
             self.draw(ledger, &mut funds, (nth, intent), fee)?;
         }
-        let likely = self.draw(ledger, &mut funds, (earlier.len() as u32, next), fee)?;
+        let cost = self.draw(ledger, &mut funds, (earlier.len() as u32, next), fee)?;
         // A higher fee, in this swap or an earlier one, may take one more of the taker's coins.
         let more = match next {
             Intent::Live(_) => {
                 MAX_SHARE_INPUTS as u64 * INPUT_VBYTES + OUTPUT_VBYTES + AMOUNT_VBYTES
             }
-            Intent::Take(_) if earlier.is_empty() => 0,
+            Intent::Take(_) if earlier.is_empty() => return Ok(Cost { most: cost.likely, ..cost }),
             Intent::Take(_) => INPUT_VBYTES,
         };
-        Ok(Cost { likely, most: likely + fee.of(more) })
+        Ok(Cost { most: cost.most + fee.of(more), ..cost })
     }
 
-    /// Takes the coins for a swap out of `funds`, puts its change in, and gives its fee.
+    /// The most that any choice of inputs can owe for its parents. A maker's input may descend from
+    /// this wallet's earlier swaps or payments, and the taker then pays for those as for its own.
+    fn most_for_parents(&self, rate: u64) -> u64 {
+        self.graph.open.iter().map(|&txid| self.owed_for(&[txid], rate)).sum()
+    }
+
+    /// Takes the coins for a swap out of `funds`, puts its change in, and gives its fee. The most is
+    /// that for a swap of the same size with other parents.
     fn draw(
         &self,
         ledger: &dyn Ledger,
         funds: &mut Funds,
         (nth, intent): (u32, &Intent),
         fee: Fee,
-    ) -> Result<u64, Error> {
+    ) -> Result<Cost, Error> {
         let mut token_change = 0;
         let mut draft = match intent {
             Intent::Take(offer) if self.purchase_of(offer).is_some() => {
@@ -104,7 +112,8 @@ impl Wallet {
                 token_change,
             ));
         }
-        Ok(paid)
+        let for_itself = paid - self.owed_for_parents(draft.spends(), fee.rate);
+        Ok(Cost { likely: paid, most: for_itself + self.most_for_parents(fee.rate) })
     }
 
     /// The share of a maker that has one input, and change.

@@ -8,6 +8,8 @@ use kestrel_wallet::api::{Activity, Agreed, Balance, Outcome, Preview, State, Un
 use kestrel_wallet::{Action, Error, FeeLimit, Intent, Order, Posting, Seed, Side, Signer, Terms};
 
 use crate::cheat::Cheat;
+use crate::quotes::{post, share, swap};
+use crate::steps::deposit;
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
@@ -140,6 +142,26 @@ fn a_maker_with_many_outputs_costs_no_more_than_was_agreed() {
     assert!(matches!(propose(cost.likely), Err(Error::Changed(_))));
     let (id, _) = propose(cost.most).unwrap();
     assert!(taker.wallet.activity(id).unwrap().fee.unwrap().0 > 2 * i128::from(cost.likely));
+}
+
+#[test]
+fn the_most_that_a_swap_can_cost_covers_the_takers_earlier_swaps_with_that_maker() {
+    // With one coin the taker's own input descends from those swaps too, and they count once.
+    for more_coins in [0, 4] {
+        let (mut world, mut maker, mut taker) = market();
+        (0..more_coins).for_each(|_| deposit(&mut world, &mut taker, COIN));
+        maker.sync(&mut world);
+        let ask = Terms { side: Side::Sell, tokens: Tokens(500), price: 50_000 };
+        let quote = post(&mut maker, &world, ask);
+        (0..4).for_each(|_| _ = swap(&mut world, &mut maker, &mut taker, quote, 50));
+        let (given, shown) = (share(&mut maker, &world, 0, quote, 50).unwrap(), world.shown());
+        let (terms, rate) = (given.terms.mirrored(), Some(40.0));
+        let cost = taker.wallet.rehearse(&shown, &[], &Intent::Live(terms), rate).unwrap();
+        let fees = FeeLimit { rate, most: Some(cost.most) };
+        let (id, _) = taker.wallet.propose(&shown, 0, terms, &given, fees).unwrap();
+        let spare = i128::from(cost.most) - taker.wallet.activity(id).unwrap().fee.unwrap().0;
+        assert!(spare < 40 * 800, "{spare} is more than a maker's further inputs could cost");
+    }
 }
 
 #[test]
