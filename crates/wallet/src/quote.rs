@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Advice, LiveQuote, Preview, Requote, State, Units};
 use crate::check::Net;
-use crate::coins::{Coins, Line};
+use crate::coins::{Coins, Funds, Line};
 use crate::error::coin;
 use crate::limits::{CLOCK_STEP_SECONDS, MAX_COIN, MAX_QUOTES, QUOTE_SECONDS};
 use crate::order::{amount, fee_rate};
@@ -24,6 +24,8 @@ const QUOTE_WARNING: &str = "Others can take any part at this price, and your no
     asking again. The quote is paused while the node is off or the wallet is locked, as it is after \
     a restart if it has a passphrase.";
 const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
+const CHEAP_PARENT: &str =
+    "what it trades comes from a transaction with a low fee, which has to be mined first";
 const NO_STAKE: &str = "the wallet has no confirmed output that it can list a quote against, until a \
     small payment to it is mined. The node makes one if the fee budget allows, and so does `kestrel \
     outputs split 2 --coin`";
@@ -151,11 +153,10 @@ impl Wallet {
                 coin(budget)
             ));
         }
-        if self.capacity(&self.stock(ledger)?, rate) < least.min(left) {
-            warnings.push(format!("The quote starts paused, because {NO_FUNDS}."));
-        } else if self.stake(None).is_none() {
-            warnings.push(format!("The quote starts paused, because {NO_STAKE}."));
-        }
+        let is_short = |stock: &Funds| self.capacity(stock, rate) < least.min(left);
+        let pause = self.shortage(settings, &self.stock(ledger)?, is_short);
+        let pause = pause.or_else(|| self.stake(None).is_none().then_some(NO_STAKE));
+        warnings.extend(pause.map(|why| format!("The quote starts paused, because {why}.")));
         Ok(Preview {
             advice: Advice::new(Some((tokens, paid)), warnings),
             fee_budget: Some(budget.into()),
@@ -310,7 +311,9 @@ impl Wallet {
         }
         let funds = self.custody.signer().map(|_| self.likely_stock()).unwrap_or_default();
         for Quote { id, most, .. } in &mut open {
-            *most = self.postings.get(*id).map_or(Tokens::ZERO, |it| self.tradable(it, &funds));
+            *most = self.postings.get(*id).map_or(Tokens::ZERO, |it| {
+                self.tradable(it, &self.without_cheap_parents(&it.settings, &funds))
+            });
         }
         open
     }
@@ -377,8 +380,20 @@ impl Wallet {
             Some(NO_STAKE)
         } else {
             let least = least.min(self.tally(posted, quota).left());
-            (self.tradable(posted, &self.likely_stock()) < least).then_some(NO_FUNDS)
+            let is_short = |stock: &Funds| self.tradable(posted, stock) < least;
+            self.shortage(&posted.settings, &self.likely_stock(), is_short)
         }
+    }
+
+    /// Why a quote has too little of the stock to trade from, if it has.
+    fn shortage(
+        &self,
+        settings: &Settings,
+        stock: &Funds,
+        is_short: impl Fn(&Funds) -> bool,
+    ) -> Option<&'static str> {
+        is_short(&self.without_cheap_parents(settings, stock))
+            .then(|| if is_short(stock) { NO_FUNDS } else { CHEAP_PARENT })
     }
 
     fn pause_of_offer(&self, id: u64) -> Option<&'static str> {

@@ -88,8 +88,8 @@ impl Wallet {
             return Err(Error::Rescanning(self.scanned()));
         }
         let least_fee_rate = self.least_fee_rate(&posted.settings);
-        let mut stock = self.stock(ledger)?.of_side(terms.side);
-        let prompt_rate = least_fee_rate.min(self.usual_least_fee_rate());
+        let mut stock =
+            self.without_cheap_parents(&posted.settings, &self.stock(ledger)?).of_side(terms.side);
         // A taker that pays with the change of an earlier fill joins that one's chain to this swap's.
         // Two long chains that are joined fill up together, so it stays on its own.
         let own_chain = cluster(&self.graph, reserved.taker.map(|coin| coin.txid));
@@ -97,13 +97,11 @@ impl Wallet {
         if stock.iter().any(|it| is_on_chain(it) && it.worth(terms.side) >= self.cost_of(terms)) {
             stock.retain(|output| output.confirmed || is_on_chain(output));
         }
-        // The taker will ask providers about these outputs, and does not pay for their parents.
+        // The taker will ask providers about these outputs. Their verdict on a new parent takes only a
+        // moment, so the quote stays listed meanwhile and the taker waits.
         stock.retain(|it| {
-            let is_sound = || {
-                self.outbox.is_accepted(it.outpoint.txid)
-                    && self.owed_for_parents([it.outpoint].into_iter(), prompt_rate) == 0
-            };
-            !reserved.outputs.contains(&it.outpoint) && (it.confirmed || is_sound())
+            !reserved.outputs.contains(&it.outpoint)
+                && (it.confirmed || self.outbox.is_accepted(it.outpoint.txid))
         });
         // Each share that is out will lengthen its chain, and the maker stands by them all.
         let promised: Vec<_> =
@@ -128,6 +126,17 @@ impl Wallet {
             tag: self.tag_of_quote(quote, draft.spends()),
             quota: posted.settings.quota,
         })
+    }
+
+    /// The part of the stock that a quote trades from. A taker does not pay for a stranger's
+    /// transactions, so its swap would linger behind a cheap one.
+    pub(crate) fn without_cheap_parents(&self, settings: &Settings, stock: &Funds) -> Funds {
+        let rate = self.least_fee_rate(settings).min(self.usual_least_fee_rate());
+        let mut stock = stock.clone();
+        stock.retain(|it| {
+            it.confirmed || self.owed_for_parents([it.outpoint].into_iter(), rate) == 0
+        });
+        stock
     }
 
     /// The outputs that a swap must spend to trade `needed`, because they shut out failed fills.

@@ -43,8 +43,9 @@ pub(super) struct Publisher {
 
 /// What the wallet has to list. Working it out takes a pass over the wallet's coins.
 struct Stock {
-    /// It holds while the block, the wallet's last event and its lock stay as they were.
-    basis: (BlockId, u64, [bool; 2]),
+    /// It holds while the block, the wallet's last event, its lock and the fee rate that it asks
+    /// of its stock's parents stay as they were.
+    basis: (BlockId, u64, [bool; 2], u64),
     /// When it was worked out, and when that must be done again at the latest.
     taken: Duration,
     expires: Option<Duration>,
@@ -76,7 +77,12 @@ impl Publisher {
         let is_closing = turn.is_about_to_lock();
         let basis = |turn: &Turn| {
             let locks = [turn.wallet.check_unlocked().is_err(), is_closing];
-            (turn.ledger.block(), turn.wallet.last_event(), locks)
+            (
+                turn.ledger.block(),
+                turn.wallet.last_event(),
+                locks,
+                turn.wallet.usual_least_fee_rate(),
+            )
         };
         if !turn.ledger.is_synced() {
             // A maker that was out of sync may have been paused, which no event shows.

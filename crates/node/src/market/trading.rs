@@ -85,7 +85,8 @@ pub(super) async fn run(
         (Arc::new(Trading::new(seed).into()), Default::default());
     let mut driver =
         Driver { market: market.clone(), trading, orders, callers, waiters, last_caller: 0 };
-    let mut left_out = market.0.left_out.subscribe();
+    let (mut left_out, mut least_fee_rate) =
+        (market.0.left_out.subscribe(), purse.least_fee_rate());
     progress.mark_changed();
     loop {
         let (deadline, awaits_book, awaits_peers) = {
@@ -105,6 +106,7 @@ pub(super) async fn run(
             _ = progress.changed() => {}
             _ = unlocked.changed() => {}
             _ = left_out.changed() => {}
+            _ = least_fee_rate.changed() => {}
             _ = peers.changed(), if awaits_peers => {}
             _ = standing.changed(), if awaits_book => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}

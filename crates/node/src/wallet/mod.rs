@@ -52,6 +52,8 @@ struct Shared {
     /// If the wallet can sign, the elapsed time until which its owner has unlocked it. `Duration::MAX` is
     /// no end. A holder's unlocking does not count, since it is for one order and not for quotes.
     unlocked: watch::Sender<Option<Duration>>,
+    /// What quotes ask by default. It follows the providers' estimates, which make no event.
+    least_fee_rate: watch::Sender<u64>,
     parcels: mpsc::UnboundedSender<Parcel>,
     /// Tells the search that there may be work.
     search: Notify,
@@ -93,6 +95,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         unread: Mutex::default(),
         swarm,
         progress: watch::Sender::new(None),
+        least_fee_rate: watch::Sender::new(0),
         unlocked: watch::Sender::new(None),
         parcels,
         search: Notify::new(),
@@ -127,13 +130,15 @@ impl Purse {
             return Err(Error::NoWallet);
         }
         self.with_file(|purse, file| {
-            let Shared { parcels, progress, .. } = &*purse.0;
+            let Shared { parcels, progress, least_fee_rate, .. } = &*purse.0;
             let result = purse.with_ledger(|ledger| {
                 file.wallet()?;
                 purse.catch_up(file);
                 file.run(ledger, |wallet| work(wallet, ledger), |parcel| drop(parcels.send(parcel)))
             });
-            if let Some(event) = file.loaded().map(|wallet| wallet.last_event()) {
+            if let Some(wallet) = file.loaded() {
+                let (event, rate) = (wallet.last_event(), wallet.usual_least_fee_rate());
+                least_fee_rate.send_if_modified(|last| std::mem::replace(last, rate) != rate);
                 progress.send_if_modified(|last| last.replace(event) != Some(event));
             }
             result
@@ -274,6 +279,11 @@ impl Purse {
     /// The number of the newest saved event, as it changes. None while there is no wallet.
     pub fn progress(&self) -> watch::Receiver<Option<u64>> {
         self.0.progress.subscribe()
+    }
+
+    /// The least fee rate that quotes ask by default, as it changes.
+    pub(crate) fn least_fee_rate(&self) -> watch::Receiver<u64> {
+        self.0.least_fee_rate.subscribe()
     }
 
     /// Until when the wallet can sign for its quotes, as that changes.

@@ -6,7 +6,8 @@ use kestrel_wallet::{Action, Error, FeeLimit, Posting, Side, Stalled, Terms};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::quotes::{post, share, swap};
-use crate::trader::{COIN, TOKENS, Trader, market};
+use crate::replacing::at;
+use crate::trader::{COIN, TOKENS, Trader, market, send};
 use crate::world::World;
 
 const ASK: Terms = Terms { side: Side::Sell, tokens: Tokens(500), price: 500_000 };
@@ -184,6 +185,30 @@ fn a_taker_must_pay_the_makers_least_fee_rate() {
     let fees = FeeLimit::from(Some(5.0));
     let (_, fair) = taker.wallet.propose_again(&shown, id, terms, &given, fees).unwrap();
     maker.wallet.accept(&shown, 0, &given, fair).unwrap();
+}
+
+#[test]
+fn a_quote_is_paused_while_its_stock_rests_on_a_payment_that_is_too_cheap_for_it() {
+    for (side, least_fee_rate) in [(Side::Sell, None), (Side::Buy, None), (Side::Sell, Some(3.0))] {
+        let (mut world, mut maker, mut taker) = market();
+        maker.wallet.estimated([9; 32], 10_000);
+        maker.place(&mut world, at(3.0, send(&taker.wallet.receive(false).token_address, 10)));
+        let posting = Posting::new(Terms { side, ..ASK }, Tokens(1), 60);
+        let (posting, shown) = (Posting { least_fee_rate, ..posting }, world.shown());
+        let preview = maker.wallet.preview_quote(&shown, 0, &posting).unwrap();
+        let quote = maker.wallet.quote(&shown, 0, &posting).unwrap();
+        let paused = |maker: &Trader| maker.wallet.activity(quote).unwrap().paused;
+        let signs = [
+            share(&mut maker, &world, 0, quote, 100).is_err(),
+            left(&mut maker) == [0],
+            paused(&maker).is_some_and(|why| why.contains("low fee")),
+            preview.advice.warnings.iter().any(|it| it.contains("low fee")),
+        ];
+        assert_eq!(signs, [least_fee_rate.is_none(); 4]);
+        world.mine(1);
+        maker.sync(&mut world);
+        assert_eq!((paused(&maker), left(&mut maker)), (None, vec![500]));
+    }
 }
 
 /// The taker spends its coin again in a plain transaction.

@@ -7,7 +7,7 @@ use kestrel_wallet::Ledger;
 
 use super::*;
 use crate::swarm::Swarm;
-use crate::trader::{offer_of, sell};
+use crate::trader::{offer_of, sell, send};
 
 #[test]
 fn the_books_cursor_changes_exactly_when_the_rows_do() {
@@ -73,6 +73,20 @@ fn a_quote_that_the_book_has_no_room_for_reads_paused() {
     floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), true);
     floor.turn(MAKER);
     assert!(paused(&floor).unwrap().contains("the book is full"));
+}
+
+#[test]
+fn a_quote_leaves_the_book_while_the_estimate_is_far_above_what_its_stocks_parent_pays() {
+    let mut floor = Floor::new();
+    let to = floor.nodes[TAKER].trader.wallet.receive(false).token_address;
+    let payment = kestrel_wallet::Order { fee_rate: Some(3.0), ..send(&to, 10).into() };
+    floor.nodes[MAKER].trader.place(&mut floor.world, payment);
+    for (estimate, asks) in [(6_000, 1), (10_000, 0), (6_000, 1)] {
+        floor.nodes[MAKER].trader.wallet.estimated([9; 32], estimate);
+        floor.turn(MAKER);
+        floor.run(seconds(5.0));
+        assert_eq!(floor.asks(), asks, "at {estimate}");
+    }
 }
 
 #[test]
