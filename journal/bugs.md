@@ -148,6 +148,7 @@ The index of every known bug: 29 open, 13 no fix possible, 14 not a bug, 366 fix
 | capped-sweep-refused-after-upgrade | fixed | [capped-sweep-refused-after-upgrade.md](bugs/capped-sweep-refused-after-upgrade.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
 | catch-up-fee-freezes-coin | fixed | [catch-up-fee-freezes-coin.md](bugs/catch-up-fee-freezes-coin.md) | `crates/wallet/tests/trading/fees.rs::no_payment_is_signed_whose_fee_for_its_parents_is_more_than_full_nodes_take` |
 | change-forgets-the-least-part | fixed | [change-forgets-the-least-part.md](bugs/change-forgets-the-least-part.md) | `crates/wallet/tests/trading/changes.rs::a_change_keeps_the_least_part_and_is_always_announced` |
+| cheap-parent-leaves-quote-open | fixed | [cheap-parent-leaves-quote-open.md](bugs/cheap-parent-leaves-quote-open.md) | `crates/wallet/tests/trading/making.rs::a_quote_is_paused_while_its_stock_rests_on_a_payment_that_is_too_cheap_for_it`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_leaves_the_book_while_the_estimate_is_far_above_what_its_stocks_parent_pays` |
 | check-misses-forbidden-calls | fixed | [check-misses-forbidden-calls.md](bugs/check-misses-forbidden-calls.md) | `tests/launch/check.rs::each_needed_call_that_the_full_node_forbids_is_named` |
 | check-misses-relay-settings | fixed | [check-misses-relay-settings.md](bugs/check-misses-relay-settings.md) | `tests/launch/check.rs::each_setting_that_fails_wallets_is_named` |
 | clock-put-right-hides-quote | fixed | [clock-put-right-hides-quote.md](bugs/clock-put-right-hides-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_maker_that_restarts_with_its_clock_set_back_replaces_its_old_sheet` |
@@ -182,6 +183,7 @@ The index of every known bug: 29 open, 13 no fix possible, 14 not a bug, 366 fix
 | dropping-proofs-skips-release | fixed | [dropping-proofs-skips-release.md](bugs/dropping-proofs-skips-release.md) | `crates/store/tests/store/trail.rs::dropping_the_proofs_goes_back_no_further_than_a_later_release` |
 | dry-run-ignored | fixed | [dry-run-ignored.md](bugs/dry-run-ignored.md) | `tests/market/guards.rs::a_dry_run_that_a_route_does_not_read_is_refused` |
 | dust-blocks-second-swap | fixed | [dust-blocks-second-swap.md](bugs/dust-blocks-second-swap.md) | `crates/wallet/tests/trading/fees.rs::tiny_deposits_do_not_make_a_payment_dearer` |
+| earlier-swaps-raise-fee-past-preview | fixed | [earlier-swaps-raise-fee-past-preview.md](bugs/earlier-swaps-raise-fee-past-preview.md) | `crates/wallet/tests/trading/orders.rs::the_most_that_a_swap_can_cost_covers_the_takers_earlier_swaps_with_that_maker` |
 | equal-offers-fail-purchase | fixed | [equal-offers-fail-purchase.md](bugs/equal-offers-fail-purchase.md) | `crates/market/tests/market/shortlists.rs::a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds` |
 | event-names-a-later-block | fixed | [event-names-a-later-block.md](bugs/event-names-a-later-block.md) | `crates/wallet/tests/trading/figures/forks.rs::an_event_of_a_history_that_is_held_names_the_block_at_which_its_state_is_true` |
 | events-restart-after-restore | fixed | [events-restart-after-restore.md](bugs/events-restart-after-restore.md) | `crates/provider/tests/together/keys.rs::a_stream_of_events_does_not_resume_on_a_restored_wallet` |
