@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 29 open, 13 no fix possible, 14 not a bug, 366 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 30 open, 13 no fix possible, 14 not a bug, 373 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -32,6 +32,7 @@ The index of every known bug: 29 open, 13 no fix possible, 14 not a bug, 366 fix
 | outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote`, `crates/provider/tests/together/release/digests.rs::a_release_that_contradicts_itself_is_disputed_although_every_provider_shares_it` |
 | sleeping-makers-use-up-first-order | open | [sleeping-makers-use-up-first-order.md](bugs/sleeping-makers-use-up-first-order.md) | `crates/market/tests/market/trading/faults/silence.rs::a_first_order_gets_past_three_sleeping_makers` |
 | tied-digests-force-a-replay | open | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_makes_no_node_replay_the_history`, `crates/provider/tests/together/release/digests.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`, `crates/provider/tests/together/release/digests.rs::a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay` |
+| two-copies-at-once-repeat-a-key | open | [two-copies-at-once-repeat-a-key.md](bugs/two-copies-at-once-repeat-a-key.md) | `crates/wallet/tests/trading/standby.rs::a_running_wallet_refuses_such_a_key_however_soon_it_comes` |
 | void-output-passed-on-reads-as-receipt | open | [void-output-passed-on-reads-as-receipt.md](bugs/void-output-passed-on-reads-as-receipt.md) | `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
@@ -164,6 +165,7 @@ The index of every known bug: 29 open, 13 no fix possible, 14 not a bug, 366 fix
 | copy-replaces-order-it-calls-placed | fixed | [copy-replaces-order-it-calls-placed.md](bugs/copy-replaces-order-it-calls-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_unmined_order_of_a_later_one`, `crates/wallet/tests/trading/repeats.rs::a_key_is_free_again_once_a_block_has_shut_its_listed_order_out` |
 | copy-replaces-parent-of-placed-order | fixed | [copy-replaces-parent-of-placed-order.md](bugs/copy-replaces-parent-of-placed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused`, `crates/wallet/tests/trading/repeats.rs::a_copy_withholds_every_coin_if_the_list_with_a_refused_order_is_full`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool` |
 | copy-waits-for-evicted-order | fixed | [copy-waits-for-evicted-order.md](bugs/copy-waits-for-evicted-order.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused`, `crates/wallet/tests/trading/repeats.rs::a_refused_order_keeps_its_coin_while_one_provider_that_is_heard_lists_it`, `crates/wallet/tests/trading/repeats.rs::a_refused_order_has_its_coin_again_if_a_fork_removes_its_block` |
+| copys-first-preview-is-refused | fixed | [copys-first-preview-is-refused.md](bugs/copys-first-preview-is-refused.md) | `crates/provider/tests/together/keys.rs::a_copys_first_preview_has_the_fee_of_its_order` |
 | copys-version-misstates-price | fixed | [copys-version-misstates-price.md](bugs/copys-version-misstates-price.md) | `crates/wallet/tests/trading/copies.rs::a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid` |
 | corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_descends_from_an_earlier_release_waits_for_the_pinned_one`, `crates/provider/tests/together/release/corrections.rs::a_node_that_is_given_only_the_pin_of_a_correction_fetches_it_before_it_shows_its_ledger` |
 | crashed-takers-test-fails-by-chance | fixed | [crashed-takers-test-fails-by-chance.md](bugs/crashed-takers-test-fails-by-chance.md) | `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
@@ -301,6 +303,7 @@ The index of every known bug: 29 open, 13 no fix possible, 14 not a bug, 366 fix
 | page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/provider/tests/together/keys.rs::an_order_with_a_key_of_its_own_run_spares_the_coin_of_another_copys_order` |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
 | page-tests-fail-when-unsynced | fixed | [page-tests-fail-when-unsynced.md](bugs/page-tests-fail-when-unsynced.md) | `tests/page/slips.js`, "holds an order to the fee of its preview" |
+| page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/standby.rs::a_purchase_spares_the_coin_of_another_copys_order` |
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | payment-in-gap-reads-refused | fixed | [payment-in-gap-reads-refused.md](bugs/payment-in-gap-reads-refused.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures/pruned.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused` |
 | payment-spends-falsely-freed-coin | fixed | [payment-spends-falsely-freed-coin.md](bugs/payment-spends-falsely-freed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_payment_spends_last_what_only_a_refusal_has_freed` |
@@ -363,6 +366,7 @@ The index of every known bug: 29 open, 13 no fix possible, 14 not a bug, 366 fix
 | roster-change-leaves-one-voter | fixed | [roster-change-leaves-one-voter.md](bugs/roster-change-leaves-one-voter.md) | `crates/provider/tests/together/roster.rs::no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_roster` |
 | run-proofs-false-keeps-proofs | fixed | [run-proofs-false-keeps-proofs.md](bugs/run-proofs-false-keeps-proofs.md) | `crates/protocol/tests/rules/disputes.rs::a_node_that_restarts_with_proofs_off_goes_back_below_those_that_it_took` |
 | running-copy-relists-withdrawn-quote | fixed | [running-copy-relists-withdrawn-quote.md](bugs/running-copy-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_copy_that_runs_beside_the_maker_ends_a_withdrawn_quote_at_the_next_block` |
+| running-copy-repeats-pooled-key | fixed | [running-copy-repeats-pooled-key.md](bugs/running-copy-repeats-pooled-key.md) | `crates/wallet/tests/trading/standby.rs::a_running_wallet_refuses_the_key_of_an_order_that_another_copy_has_sent_since_its_last`, `crates/provider/tests/together/keys.rs::a_wallet_that_never_stopped_refuses_the_key_of_its_copys_unmined_order` |
 | sale-before-its-opening-has-two-items | fixed | [sale-before-its-opening-has-two-items.md](bugs/sale-before-its-opening-has-two-items.md) | `crates/wallet/tests/trading/random.rs::a_sale_has_one_item_if_it_is_found_before_another_copys_version_of_its_opening` |
 | saved-snapshot-path-stops-provider | fixed | [saved-snapshot-path-stops-provider.md](bugs/saved-snapshot-path-stops-provider.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | saved-words-restore-another-wallet | fixed | [saved-words-restore-another-wallet.md](bugs/saved-words-restore-another-wallet.md) | `crates/wallet/tests/words.rs::a_layout_that_misleads_never_gives_another_wallet` |
@@ -406,6 +410,7 @@ The index of every known bug: 29 open, 13 no fix possible, 14 not a bug, 366 fix
 | two-downloads-lose-an-undo-step | fixed | [two-downloads-lose-an-undo-step.md](bugs/two-downloads-lose-an-undo-step.md) | `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/release/undo_steps.rs` |
 | unconfirmed-tip-gets-silent-votes | fixed | [unconfirmed-tip-gets-silent-votes.md](bugs/unconfirmed-tip-gets-silent-votes.md) | `crates/protocol/tests/rules/votes.rs::silent_providers_do_not_vote_for_the_block_at_which_the_ledger_stood_at_the_start` |
 | undone-sale-reads-closed-for-good | fixed | [undone-sale-reads-closed-for-good.md](bugs/undone-sale-reads-closed-for-good.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed` |
+| unkeyed-order-uses-up-survey | fixed | [unkeyed-order-uses-up-survey.md](bugs/unkeyed-order-uses-up-survey.md) | `crates/wallet/tests/trading/standby.rs::a_first_key_does_not_go_by_the_lists_that_an_order_with_no_key_got` |
 | unkeyed-payment-replaces-lost-order | fixed | [unkeyed-payment-replaces-lost-order.md](bugs/unkeyed-payment-replaces-lost-order.md) | `crates/provider/tests/together/keys.rs::an_order_with_no_key_spares_the_coin_of_another_copys_order` |
 | unopenable-index-file-freezes-totals | fixed | [unopenable-index-file-freezes-totals.md](bugs/unopenable-index-file-freezes-totals.md) | `crates/provider/src/index/tests.rs::a_file_that_cannot_be_opened_or_removed_is_made_again`, `crates/node/src/market/stamps.rs::a_file_that_cannot_be_opened_is_replaced_by_the_first_write` |
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |

@@ -19,7 +19,7 @@ A key whose tag turns up in either is refused with `key_used_elsewhere`. One hon
 | The first new key after a start waits for the slowest provider | As above. The order gets `rescanning` after 20 s, and can be repeated |
 | Providers get 24 bits of a hash of each of the wallet's keys | A lookup after 16 blocks away gives them the same |
 | A provider reads its full node's mempool when a wallet asks | At most four times a second, and each transaction once. It needs `getrawmempool` and `getrawtransaction` |
-| A liar's made-up tags can refuse a key by chance | Once in 2^20 keys |
+| A liar's made-up tags can refuse a key by chance | Once in 2^19 keys |
 
 | Option | Why not |
 |---|---|
@@ -30,5 +30,5 @@ A key whose tag turns up in either is refused with `key_used_elsewhere`. One hon
 It [can't see](unshown-order-is-repeated.md) an order that no provider shows in that time.
 The same holds for what has no tag: all that release 7457b59 signed, and an order that spends nothing but reattached tokens, whose inputs all need a time lock.
 
-A copy that is already past its survey does not see what a second running copy signs later, until that is mined. The manual says to trade from one at a time.
+Later keys [begin the survey anew](running-copy-repeats-pooled-key.md).
 [put-back-folder-forgets-a-quotes-key](put-back-folder-forgets-a-quotes-key.md) has live quotes.

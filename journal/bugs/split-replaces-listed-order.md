@@ -9,3 +9,5 @@ A rent with a key waited in the mempool, and the wallet was restored. `outputs s
 **Cause.** Only the choice of a payment's coins looked at whether an output was promised elsewhere.
 
 **Fix.** A split or a merge takes such an output only if the order names it.
+
+**The cost.** A liar that lists all of a wallet's outputs makes its owner name them.

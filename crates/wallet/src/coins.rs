@@ -24,8 +24,8 @@ pub(crate) struct Spendable {
     pub confirmed: bool,
     /// How many unconfirmed transactions are joined to its own by spending.
     pub chain: usize,
-    /// It is in a share that a taker may still sign or, for a payment, in a refused swap or in
-    /// what some provider lists as another copy's order.
+    /// It is in a share that a taker may still sign, in what some provider lists as another copy's
+    /// order or, for a payment, in a refused swap.
     pub is_promised: bool,
 }
 
@@ -131,6 +131,8 @@ impl Coins {
             _ if is_searching && line <= Line::Contested => Line::Waiting,
             _ => line,
         };
+        let listed = BTreeSet::from_iter(wallet.listed_inputs().map(|it| it.from));
+        let is_promised = |at: &OutPoint| wallet.postings.is_promised(at) || listed.contains(at);
 
         let height = wallet.entries.block().map_or(0, |block| block.height);
         for (&outpoint, coin, entry) in joined(&wallet.graph.coins, &wallet.entries) {
@@ -148,7 +150,7 @@ impl Coins {
                 recovered: entry.is_some_and(|entry| entry.recovered.is_some()),
                 confirmed: true,
                 chain: 0,
-                is_promised: wallet.postings.is_promised(&outpoint),
+                is_promised: is_promised(&outpoint),
             };
             let line = if is_ripe { Line::Spendable } else { Line::Maturing };
             coins.add(output, or_claimed(&outpoint, Some(output.key), line), is_counted);
@@ -191,7 +193,7 @@ impl Coins {
                     recovered: false,
                     confirmed: false,
                     chain: cluster,
-                    is_promised: wallet.postings.is_promised(&outpoint),
+                    is_promised: is_promised(&outpoint),
                 };
                 coins.add(output, or_claimed(&outpoint, Some(output.key), line), true);
             }
@@ -253,9 +255,7 @@ impl Wallet {
     /// What a payment may spend.
     pub(crate) fn funds(&self) -> Funds {
         let mut funds = Coins::of(self).for_payment();
-        let listed = BTreeSet::from_iter(self.listed_inputs().map(|it| it.from));
         for output in funds.coin.iter_mut().chain(&mut funds.tokens) {
-            output.is_promised |= listed.contains(&output.outpoint);
             // Providers may have lied about refusing a swap, and its other side can then take this.
             output.is_promised |= self.graph.spenders(&output.outpoint).any(|(_, it)| !it.dead);
         }

@@ -152,7 +152,11 @@ pub(crate) const MAX_UNVERIFIED_OUTPUTS: usize = 1_024;
 /// Events kept for clients that resume a stream.
 pub(crate) const MAX_EVENTS: usize = 10_000;
 pub(crate) const MAX_KEY_BYTES: usize = 200;
-/// Tags in one provider's answer. A liar's made-up ones refuse one new key in 2^20.
+/// For how long new keys go by the same lists of providers' mempools, so that a burst of orders
+/// calls each provider once.
+pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(10);
+/// Tags in one provider's answer. As many again are kept of its earlier ones, so a liar's made-up
+/// tags refuse one new key in 2^19.
 pub(crate) const MAX_LISTED_TAGS: usize = 1_024;
 /// Characters kept of a provider's reason for refusing a transaction.
 pub(crate) const MAX_REASON_CHARS: usize = 120;

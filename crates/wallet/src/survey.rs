@@ -1,10 +1,10 @@
 //! Finds the orders that a later copy of the wallet's file has signed, before a new idempotency key
 //! counts as unused.
 //!
-//! Any start may be from an older file, so the first new key after it has each provider list the
-//! [tags](crate::idempotency) in its mempool, and name its tip. What is no longer in that mempool is
-//! in the blocks up to that tip, which the search then covers. One honest provider is enough. A liar
-//! can't guess a key's tag, and can only make the first key wait.
+//! Any start may be from an older file, and another copy may have signed while this one slept or stood
+//! by. So a new key has each provider list the [tags](crate::idempotency) in its mempool, and name its
+//! tip. What is no longer in that mempool is in the blocks up to that tip, which the search then covers.
+//! One honest provider is enough. A liar can't guess a key's tag, and can only make the key wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::coverage::{Coverage, Gap};
 use crate::filter::{fingerprint, script_item};
 use crate::idempotency::{is_tag, tag_in};
 use crate::limits::{
-    MAX_LISTED_TAGS, MAX_PREFIXES, MAX_RELAYED_CHAIN, SEARCH_GRACE, UNHEARD_AFTER,
+    MAX_LISTED_TAGS, MAX_PREFIXES, MAX_RELAYED_CHAIN, SEARCH_GRACE, SURVEY_LIFE, UNHEARD_AFTER,
 };
 use crate::lookup::{Fingerprint, Prefixes};
 use crate::query::Query;
@@ -102,10 +102,16 @@ pub(crate) struct Survey {
     pub is_copy: bool,
     stage: Stage,
     reports: BTreeMap<ProviderKey, Report>,
+    /// How often the survey has begun anew since the start.
+    pub round: u64,
+    /// When a new key next needs new lists.
+    stale_at: Duration,
+    /// What each provider listed in earlier rounds, since what leaves a mempool may yet be mined.
+    earlier: BTreeMap<ProviderKey, Vec<Tagged>>,
 }
 
 impl Survey {
-    /// For a new seed, of which there is no other file.
+    /// For a new seed, of which there is no other file yet.
     pub fn needless() -> Self {
         Self { stage: Stage::Needless, ..Self::default() }
     }
@@ -133,12 +139,42 @@ impl Survey {
     pub fn is_done(&self) -> bool {
         matches!(self.stage, Stage::Needless | Stage::Done)
     }
+
+    /// Whether this is a known copy's first round, which has the most to find.
+    fn is_thorough(&self) -> bool {
+        self.is_copy && self.round == 0
+    }
+
+    fn lists(&self) -> impl Iterator<Item = &Vec<Tagged>> {
+        self.reports.values().map(|it| &it.inputs).chain(self.earlier.values())
+    }
 }
 
 impl Wallet {
     /// Notes that the file is a copy, or may be. Its first new key then waits longer for providers.
     pub fn mark_as_copy(&mut self) {
         self.record(Record::Copied(true));
+    }
+
+    /// Begins the survey anew for a new key, unless another key has just done so.
+    pub fn renew_survey(&mut self, now: Duration) {
+        if now < self.survey.stale_at {
+            return;
+        }
+        self.survey.stale_at = now + SURVEY_LIFE;
+        if !self.survey.is_done() {
+            return;
+        }
+        for (provider, Report { mut inputs, .. }) in std::mem::take(&mut self.survey.reports) {
+            let mut all = self.survey.earlier.remove(&provider).unwrap_or_default();
+            let had = BTreeSet::from_iter(all.iter().map(|it| it.txid));
+            inputs.retain(|it| !had.contains(&it.txid));
+            all.append(&mut inputs);
+            let open = self.still_open(&all).take(MAX_LISTED_TAGS).collect();
+            self.survey.earlier.insert(provider, open);
+        }
+        self.survey.stage = Stage::Wanted(None);
+        self.survey.round += 1;
     }
 
     pub(crate) fn ask_for_tags(&self) -> Query {
@@ -148,7 +184,7 @@ impl Wallet {
         Query::Tags(Prefixes::new(&owners, 1))
     }
 
-    /// The survey keeps a provider's first whole list, since what leaves a mempool may yet be mined.
+    /// A round keeps a provider's first whole list, since what leaves a mempool may yet be mined.
     pub(crate) fn note_tags(
         &mut self,
         ledger: &dyn Ledger,
@@ -165,7 +201,7 @@ impl Wallet {
 
     /// What providers have listed of other copies' transactions that can still be mined.
     pub(crate) fn listed_inputs(&self) -> impl Iterator<Item = Tagged> {
-        self.survey.reports.values().flat_map(|it| self.still_open(&it.inputs))
+        self.survey.lists().flat_map(|inputs| self.still_open(inputs))
     }
 
     /// The same for one list. Each is judged alone, so that no liar can add a spent input to an
@@ -187,8 +223,7 @@ impl Wallet {
                 other != input.txid && known.made.is_some() && self.is_expected(known)
             })
         };
-        let reports = self.survey.reports.values().map(|it| &it.inputs);
-        let mut lists = reports.chain(self.withheld.saved_lists());
+        let mut lists = self.survey.lists().chain(self.withheld.saved_lists());
         self.graph.txs.get(&txid).is_none_or(|it| it.block.is_none())
             && lists.any(|inputs| self.shut_out(inputs, has_rival).contains(&txid))
     }
@@ -221,18 +256,18 @@ impl Wallet {
         let is_pruned = matches!(coverage.gap, Some(Gap::Pruned { .. }));
         match coverage.why_no_total() {
             _ if self.survey.is_done() => Ok(()),
-            Some(why) if self.survey.is_copy && is_pruned => Err(Error::WrongState(format!(
+            Some(why) if self.survey.is_thorough() && is_pruned => Err(Error::WrongState(format!(
                 "this copy of the wallet can't tell whether that idempotency key has been used, so it takes only orders without one, such as a command without --key. {why}"
             ))),
             _ => Err(Error::Rescanning(self.scanned())),
         }
     }
 
-    /// Begins a known copy's survey for an order with no key, and says whether that should still wait.
+    /// Begins a known copy's survey for a preview or an order with no key, and says whether that should still wait.
     /// It needs only the lists, to spare the coins in them. A cancellation does not read those.
-    pub fn awaits_lists(&mut self, ledger: &dyn Ledger, action: &Action) -> bool {
-        let is_cancel = matches!(action, Action::Cancel(_));
-        if !self.survey.is_copy || is_cancel || self.ready_to_sign(ledger).is_err() {
+    pub fn awaits_lists(&mut self, ledger: &dyn Ledger, action: Option<&Action>) -> bool {
+        let is_cancel = matches!(action, Some(Action::Cancel(_)));
+        if !self.survey.is_thorough() || is_cancel || self.ready_to_sign(ledger).is_err() {
             return false;
         }
         match self.check_surveyed() {
@@ -244,7 +279,7 @@ impl Wallet {
     }
 
     /// Ends the survey once every witness has shown its mempool and its blocks, or has had its time.
-    /// A known copy needs at least one of them, and gives the others as long as a balance does. Gives
+    /// A known copy at first needs one of them, and gives the others as long as a balance does. Gives
     /// the time at which to call this again.
     pub(crate) fn conclude_survey(
         &mut self,
@@ -259,14 +294,16 @@ impl Wallet {
             let height = self.survey.whole_at(provider, ledger);
             height.is_some_and(|height| self.search.cursor(provider) >= height)
         };
-        let expected = witnesses.expected.iter().filter(|_| is_copy);
+        let is_thorough = self.survey.is_thorough();
+        let expected = witnesses.expected.iter().filter(|_| is_thorough);
         let shown = Vec::from_iter(witnesses.present.iter().chain(expected).map(has_shown));
         let Coverage { gap, is_rescanning, .. } = self.coverage();
         let lacks_blocks = is_rescanning || matches!(gap, Some(Gap::Pruned { .. }));
-        if is_copy && (!shown.contains(&true) || lacks_blocks) {
+        if is_thorough && (!shown.contains(&true) || lacks_blocks) {
             return None;
         }
-        let deadline = deadline.unwrap_or(now + if is_copy { UNHEARD_AFTER } else { SEARCH_GRACE });
+        let deadline =
+            deadline.unwrap_or(now + if is_thorough { UNHEARD_AFTER } else { SEARCH_GRACE });
         if now < deadline && (shown.is_empty() || shown.contains(&false)) {
             self.survey.stage = Stage::Wanted(Some(deadline));
             return Some(deadline);

@@ -48,9 +48,6 @@ impl Desk {
         let (Self { market, key }, Options { fee_rate, dry_run, agreed }) = (self, options);
         let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
         purse.let_search_catch_up().await;
-        if order.key.is_none() && !dry_run {
-            purse.let_search_list_orders(&order.action).await;
-        }
         let key = order.key.clone().filter(|_| !dry_run);
         purse.let_search_check_key(key, Some(order.action.clone())).await?;
         // A market order and a maker ask providers about the other side's coins, which serves as well.

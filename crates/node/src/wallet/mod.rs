@@ -169,29 +169,40 @@ impl Purse {
     }
 
     /// Waits until the wallet has seen each order in which another copy may have used `key`.
+    /// A preview gives no key, and waits only as an order without one does.
     pub(crate) async fn let_search_check_key(
         &self,
         key: Option<String>,
         action: Option<Action>,
     ) -> Result<(), ApiError> {
-        let Some(key) = key else { return Ok(()) };
+        let Some(key) = key else {
+            self.let_search_list_orders(action).await;
+            return Ok(());
+        };
         let Err(fault) = self.check_key(key.clone(), action).await else { return Ok(()) };
-        // A key that names this run is no other copy's. It has waited only to spare their orders' coins.
-        if key.starts_with(&self.0.handle.0.run) {
+        // It has waited only to spare the coins of other copies' orders.
+        if self.is_own_key(&key) {
             return Ok(());
         }
         // A key that the saved wallet has served needs no check.
         self.repeat(Some(key), fault, |_, _| Ok(())).await.map_err(|error| self.refusal(error))
     }
 
+    /// A key that names this run is no other copy's.
+    fn is_own_key(&self, key: &str) -> bool {
+        key.starts_with(&self.0.handle.0.run)
+    }
+
     /// Lets a copy learn which coins other copies' orders spend, before an order with no key picks its
     /// own. The order goes on after the wait, so that no provider can stop it.
-    pub(crate) async fn let_search_list_orders(&self, action: &Action) {
+    async fn let_search_list_orders(&self, action: Option<Action>) {
         let (deadline, mut turns) =
             (Instant::now() + ORDER_SEARCH_WAIT, self.0.scanned.subscribe());
         let awaits = || {
             let action = action.clone();
-            move |wallet: &mut Wallet, ledger: &dyn Ledger| Ok(wallet.awaits_lists(ledger, &action))
+            move |wallet: &mut Wallet, ledger: &dyn Ledger| {
+                Ok(wallet.awaits_lists(ledger, action.as_ref()))
+            }
         };
         let mut is_early = self.serve(awaits()).await;
         while is_early == Ok(true) && Instant::now() < deadline {
@@ -202,8 +213,13 @@ impl Purse {
 
     async fn check_key(&self, key: String, action: Option<Action>) -> Result<(), Error> {
         let (deadline, begun) = (Instant::now() + ORDER_SEARCH_WAIT, key.clone());
+        let (is_own, now) = (self.is_own_key(&key), self.0.handle.clock().elapsed());
         let goal = self.serve(move |wallet, ledger| {
-            wallet.height_to_check_key(ledger, &begun, action.as_ref())
+            let height = wallet.height_to_check_key(ledger, &begun, action.as_ref())?;
+            if height.is_some() && !is_own {
+                wallet.renew_survey(now);
+            }
+            Ok(height)
         });
         let Some(height) = goal.await? else { return Ok(()) };
         // Every turn of the search marks this as changed.

@@ -133,6 +133,49 @@ fn spares_the_coin_of_another_copys_order(key_of_copy: fn(&Trader) -> Option<Str
 }
 
 #[test]
+fn a_wallet_that_never_stopped_refuses_the_key_of_its_copys_unmined_order() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let first = Trader::funded(&bench, "first", &MemoryDisk::new(), "");
+    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
+    copy.ok("/restore", json!({ "backup": first.get("/backup")["backup"], "passphrase": "" }));
+    copy.expect(|balance| balance.coin.spendable == COIN.into());
+    let (key, order) =
+        (key_of_run(&copy), json!({ "to": bench.owners[0].to_string(), "amount": "1" }));
+    let txid = copy.post("/send", Some(&key), order.clone()).1["txid"].take();
+    eventually(|| copy.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
+    // The wallet can't afford this, so it may be repeated if the provider is slow.
+    let order = json!({ "to": order["to"], "amount": "999999999999" });
+    eventually(|| {
+        let refusal = first.post("/send", Some(&key), order.clone()).1;
+        (refusal["code"] == "key_used_elsewhere").then_some(()).ok_or(refusal.to_string())
+    });
+}
+
+#[test]
+fn a_copys_first_preview_has_the_fee_of_its_order() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
+    let own = payer.addresses().coin_address;
+    for _ in 0..2 {
+        payer.confirm(&payer.ok("/outputs/split", json!({ "asset": "coin", "parts": 2 })));
+    }
+    let (backup, coin) = (payer.get("/backup")["backup"].take(), payer.balance().coin.spendable);
+    // It takes the half, or both quarters.
+    let order = |dry_run: bool| json!({ "to": own, "amount": (COIN / 3).to_string(), "fee_rate": 10, "dry_run": dry_run });
+    let txid = payer.post("/send", Some(&key_of_run(&payer)), order(false)).1["txid"].take();
+    eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
+    drop(payer);
+
+    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
+    copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
+    copy.expect(|balance| balance.coin.spendable == coin);
+    let [previewed, paid] = [true, false].map(|it| copy.ok("/send", order(it))["fee"].take());
+    assert!(previewed.is_string() && previewed == paid, "{previewed} and {paid}");
+}
+
+#[test]
 fn a_passphrase_that_would_go_unused_and_a_search_from_the_future_are_refused() {
     let bench = Bench::new(1);
     let _provider = bench.provider(0);

@@ -16,6 +16,8 @@ pub(super) struct Mempool {
     tries: u32,
     /// The ledger's block when a refused order last called for a new answer.
     block: Option<BlockId>,
+    /// The survey's round in which those tries were made.
+    round: u64,
 }
 
 impl Mempool {
@@ -26,11 +28,15 @@ impl Mempool {
             return;
         }
         let (wallet, ledger) = (&*context.wallet, context.ledger);
+        let round = wallet.survey.round;
+        if self.round != round {
+            *self = Self { round, ..Self::default() };
+        }
         if wallet.has_unsettled_refusal() && !wallet.withheld.is_current(&context.provider, ledger)
         {
             let block = Some(ledger.block());
             if self.block != block {
-                *self = Self { block, ..Self::default() };
+                *self = Self { block, round, ..Self::default() };
             }
         } else if !wallet.survey.lacks(&context.provider, ledger) {
             return;

@@ -36,6 +36,7 @@ mod repeats;
 mod replacing;
 mod restoring;
 mod searching;
+mod standby;
 mod steps;
 mod trader;
 mod truth;

@@ -17,7 +17,7 @@ use crate::steps::{assert_all_free, deposit, quoted, stranger, wait};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
-fn keyed(key: &str, action: Action) -> Order {
+pub fn keyed(key: &str, action: Action) -> Order {
     Order { key: Some(key.into()), ..action.into() }
 }
 
@@ -148,11 +148,15 @@ pub fn check(
 ) -> (Result<(), Error>, u64) {
     let (shown, key, began) = (world.shown(), order.key.as_deref().unwrap(), line.now);
     trader.observe(world, &shown);
+    let mut is_begun = false;
     loop {
         let (now, wallet) = (line.now, &mut trader.wallet);
         line.providers.iter_mut().for_each(|it| it.heard_at = Some(now));
         line.run((world, &shown), wallet, ROUND_TRIP, |_| {});
         let height = wallet.height_to_check_key(&shown, key, Some(&order.action));
+        if height.is_ok() && !std::mem::replace(&mut is_begun, true) {
+            wallet.renew_survey(line.now);
+        }
         let checked = height.and_then(|height| wallet.check_key(key, height.unwrap()));
         let waited = (line.now - began).as_secs();
         if !matches!(checked, Err(Error::Rescanning(_))) || waited >= 300 {
@@ -173,7 +177,7 @@ fn outnumbered(seconds: u64) -> Line {
 }
 
 #[track_caller]
-fn assert_used((checked, _): (Result<(), Error>, u64)) {
+pub fn assert_used((checked, _): (Result<(), Error>, u64)) {
     assert!(matches!(checked, Err(Error::KeyUsedElsewhere(_))), "{checked:?}");
 }
 
@@ -246,7 +250,7 @@ fn a_copy_takes_no_new_key_while_no_provider_has_some_of_its_blocks() {
 }
 
 #[test]
-fn a_liar_holds_up_only_the_first_new_key_and_only_for_a_while() {
+fn a_liar_holds_up_only_the_key_that_begins_a_survey_and_only_for_a_while() {
     let (mut world, mut payer, _) = market();
     let paid = world.pay(&payer.wallet.receive(false).coin_script, COIN, 0);
     let liars: [&dyn Fn() -> Provider; 4] = [
@@ -273,9 +277,11 @@ fn a_liar_holds_up_only_the_first_new_key_and_only_for_a_while() {
         },
     ];
     for liar in liars {
-        for (mut copy, most) in [(payer.backed_up(&world), 46), (payer.copied(&world), 6)] {
+        // After 46 s the lists are too old for the second key.
+        let copies = [(payer.backed_up(&world), [46, 6, 0]), (payer.copied(&world), [6, 0, 0])];
+        for (mut copy, waits) in copies {
             let mut line = Line::to([liar(), Provider::honest()]);
-            for (key, most) in [("first", most), ("second", 0)] {
+            for (key, most) in ["first", "second", "third"].into_iter().zip(waits) {
                 let order = keyed(key, send(&stranger(1).0, 9_000));
                 let (checked, waited) = check(&world, &mut line, &mut copy, &order);
                 assert!(checked.is_ok() && waited <= most, "{checked:?} after {waited} s");

@@ -1,0 +1,99 @@
+//! Wallets that stay open while another copy places orders.
+
+use std::time::Duration;
+
+use kestrel_wallet::{Action, Error, Order};
+
+use crate::providers::{Line, Provider};
+use crate::repeats::{assert_used, check, keyed, mute, rent};
+use crate::replacing::at;
+use crate::steps::{deposit, stranger};
+use crate::trader::{COIN, market, send};
+
+const NAP: Duration = Duration::from_secs(10);
+
+fn bill(key: &str) -> Order {
+    keyed(key, send(&stranger(3).0, 9_000))
+}
+
+#[test]
+fn a_running_wallet_refuses_the_key_of_an_order_that_another_copy_has_sent_since_its_last() {
+    for is_original in [false, true] {
+        let (mut world, original, _) = market();
+        let copy = original.backed_up(&world);
+        let (mut idle, mut payer) = if is_original { (original, copy) } else { (copy, original) };
+        let mut line = Line::to([Provider::hiding(), Provider::honest()]);
+        assert_eq!(check(&world, &mut line, &mut idle, &bill("gas")).0, Ok(()));
+        payer.sync(&mut world);
+        payer.place(&mut world, rent());
+        line.now += NAP;
+        assert_used(check(&world, &mut line, &mut idle, &rent()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug two-copies-at-once-repeat-a-key")]
+fn a_running_wallet_refuses_such_a_key_however_soon_it_comes() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+    assert_eq!(check(&world, &mut line, &mut copy, &bill("gas")).0, Ok(()));
+    payer.place(&mut world, rent());
+    let checked = check(&world, &mut line, &mut copy, &rent()).0;
+    let is_refused = matches!(checked, Err(Error::KeyUsedElsewhere(_)));
+    assert!(is_refused, "open bug two-copies-at-once-repeat-a-key");
+}
+
+#[test]
+fn a_first_key_does_not_go_by_the_lists_that_an_order_with_no_key_got() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+    let shown = world.shown();
+    copy.observe(&world, &shown);
+    let mut awaits = || {
+        line.providers[0].heard_at = Some(line.now);
+        line.run((&world, &shown), &mut copy.wallet, Duration::from_secs(2), |_| {});
+        copy.wallet.awaits_lists(&shown, None)
+    };
+    assert_eq!([awaits(), awaits()], [true, false]);
+    payer.place(&mut world, rent());
+    assert_used(check(&world, &mut line, &mut copy, &rent()));
+}
+
+#[test]
+fn new_lists_leave_the_key_of_an_evicted_order_refused() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+    payer.place(&mut world, rent());
+    for key in ["gas", "water", "power"] {
+        assert_eq!(check(&world, &mut line, &mut copy, &bill(key)).0, Ok(()));
+        world.base.forget_pending();
+        line.now += NAP;
+    }
+    assert_used(check(&world, &mut line, &mut copy, &rent()));
+}
+
+#[test]
+fn a_provider_that_shows_no_mempool_holds_a_copys_later_keys_for_five_seconds() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([mute(), Provider::honest()]));
+    payer.place(&mut world, rent());
+    assert_eq!(check(&world, &mut line, &mut copy, &bill("gas")).0, Ok(()));
+    for key in ["water", "power"] {
+        line.now += NAP;
+        assert_eq!(check(&world, &mut line, &mut copy, &bill(key)), (Ok(()), 5));
+    }
+}
+
+#[test]
+fn a_purchase_spares_the_coin_of_another_copys_order() {
+    let (mut world, mut seller, mut payer) = market();
+    let (_, offer) = seller.list(&mut world, 100, 9_000);
+    deposit(&mut world, &mut payer, COIN / 8);
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+    payer.place(&mut world, rent());
+    let take = Order { key: Some("lot".into()), ..at(50.0, Action::Take(offer)) };
+    assert_eq!(check(&world, &mut line, &mut copy, &take).0, Ok(()));
+    copy.place(&mut world, take);
+    world.mine(1);
+    assert_eq!(world.payments_to(&stranger(1).1), 1);
+}

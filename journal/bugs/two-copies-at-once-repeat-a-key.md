@@ -1,0 +1,10 @@
+# two-copies-at-once-repeat-a-key: two running copies of a wallet can both accept a key within 10 s
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/standby.rs::a_running_wallet_refuses_such_a_key_however_soon_it_comes`
+- **Found by:** the model that fixed [running-copy-repeats-pooled-key](running-copy-repeats-pooled-key.md), of which this is the rest
+
+A wallet takes a new key, and another copy then sends a rent with another. If the first wallet gets the rent's key within 10 s of its own, it goes by lists from before the rent, and pays again.
+
+**Why it is open.** New lists for every key would narrow the window to the time that a transaction takes to reach a provider, which [nothing can close](unshown-order-is-repeated.md). But each order would then call all 14 providers,
+and a provider reads its mempool at most four times a second. That was not tried under load. The manual says to trade from one copy at a time.
