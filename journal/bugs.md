@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 30 open, 13 no fix possible, 14 not a bug, 373 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 30 open, 13 no fix possible, 14 not a bug, 376 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -384,6 +384,7 @@ The index of every known bug: 30 open, 13 no fix possible, 14 not a bug, 373 fix
 | slow-search-announces-kept-deposit-reorged | fixed | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/store/tests/store/false_release.rs::a_ledger_does_not_match_a_correction_just_because_it_began_at_the_same_block` |
 | split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_split_or_a_merge_spares_the_coin_of_another_copys_order` |
+| stale-catch-up-after-reload | fixed | [stale-catch-up-after-reload.md](bugs/stale-catch-up-after-reload.md) | `crates/provider/tests/together/release/fetching.rs::a_reload_ends_the_catch_up_that_was_under_way` |
 | stale-fee-estimate | fixed | [stale-fee-estimate.md](bugs/stale-fee-estimate.md) | `crates/wallet/tests/trading/figures/totals.rs::a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median` |
 | stale-provider-lets-cut-off-node-sign | fixed | [stale-provider-lets-cut-off-node-sign.md](bugs/stale-provider-lets-cut-off-node-sign.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign` |
 | start-after-a-kill-finds-the-lock-held | fixed | [start-after-a-kill-finds-the-lock-held.md](bugs/start-after-a-kill-finds-the-lock-held.md) | `a_start_waits_for_a_process_that_takes_a_second_to_end` in `crates/node/src/folder.rs` |
@@ -418,6 +419,7 @@ The index of every known bug: 30 open, 13 no fix possible, 14 not a bug, 373 fix
 | unreadable-block-stalls-restore | fixed | [unreadable-block-stalls-restore.md](bugs/unreadable-block-stalls-restore.md) | `crates/provider/src/index/tests.rs::a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes` |
 | unsent-rival-hides-a-refused-payment | fixed | [unsent-rival-hides-a-refused-payment.md](bugs/unsent-rival-hides-a-refused-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up` |
 | unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
+| unsynced-birth-misses-deposit | fixed | [unsynced-birth-misses-deposit.md](bugs/unsynced-birth-misses-deposit.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_finds_a_deposit_that_a_deep_fork_mines_below_its_birth_before_its_first_sync` |
 | upgrade-calls-unopened-offer-open | fixed | [upgrade-calls-unopened-offer-open.md](bugs/upgrade-calls-unopened-offer-open.md) | `crates/wallet/src/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again` |
 | upgrade-leaves-dead-deposit-reorged | fixed | [upgrade-leaves-dead-deposit-reorged.md](bugs/upgrade-leaves-dead-deposit-reorged.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_whose_deposit_a_fork_has_replaced_before_an_upgrade` |
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |

@@ -199,6 +199,8 @@ pub(crate) enum Record {
     Released,
     /// One of those orders is back, so all the lists count again.
     Returned,
+    /// Some blocks of the chain that the node had when it made the seed, the newest first.
+    MadeOn(Vec<BlockId>),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

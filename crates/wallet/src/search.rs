@@ -95,8 +95,10 @@ pub(crate) struct Search {
     saved: (Position, Findings, Option<Completeness>),
     /// The height of the highest block that the wallet has ever followed.
     peak: u32,
-    /// How far the search stood when the wallet was made.
+    /// How far the search stood when the wallet was made, or less if a fork has gone far below that.
     born: Option<u32>,
+    /// The trail of the chain on which the wallet was made, which the node may not have confirmed.
+    pub made_on: Vec<BlockId>,
     /// The providers that the position speaks of. One with no cursor is at the front.
     enrolled: Vec<ProviderKey>,
     /// Such a release may have skipped the blocks from this height to its first synced one.
@@ -113,6 +115,21 @@ pub(crate) struct Search {
     pruned: BTreeMap<ProviderKey, u32>,
     /// The fingerprints that each filter read so far has matched.
     matched: BTreeMap<(BlockId, FilterHash), Vec<Fingerprint>>,
+}
+
+/// Some blocks of the ledger's chain, the newest first.
+pub(crate) fn trail_of(ledger: &dyn Ledger) -> Vec<BlockId> {
+    // A shallow reorganisation must set the search back so little that filters still cover it.
+    let depths = (0..=8).chain([12]).chain((2..16).map(|power| 1 << (2 * power)));
+    let heights = depths.filter_map(|depth| ledger.block().height.checked_sub(depth));
+    heights.filter_map(|height| Some(BlockId { height, hash: ledger.hash_at(height)? })).collect()
+}
+
+fn fork_of(trail: &[BlockId], ledger: &dyn Ledger) -> Option<u32> {
+    let mut verdicts = trail.iter().filter_map(|&block| Some((block, ledger.contains(block)?)));
+    verdicts.next().filter(|(_, on_chain)| !on_chain)?;
+    let shared = verdicts.find(|(_, on_chain)| *on_chain);
+    Some(shared.map_or(ledger.genesis_height(), |(block, _)| block.height))
 }
 
 impl Search {
@@ -137,6 +154,7 @@ impl Search {
             self.skipped_from = Some(born.saturating_sub(FINAL_DEPTH) + 1);
         }
         self.born.get_or_insert(position.front);
+        self.lower_birth(position.front);
         (self.saved.0, self.position) = (position.clone(), position);
         self.peak = self.peak.max(self.tip().map_or(0, |tip| tip.height));
         if self.saved.2.is_none() {
@@ -314,11 +332,7 @@ impl Search {
 
     /// A height up to which the ledger's chain agrees with the trail. None if it contradicts none of it.
     pub fn fork_height(&self, ledger: &dyn Ledger) -> Option<u32> {
-        let trail = self.position.trail.iter();
-        let mut verdicts = trail.filter_map(|&block| Some((block, ledger.contains(block)?)));
-        verdicts.next().filter(|(_, on_chain)| !on_chain)?;
-        let shared = verdicts.find(|(_, on_chain)| *on_chain);
-        Some(shared.map_or(ledger.genesis_height(), |(block, _)| block.height))
+        fork_of(&self.position.trail, ledger)
     }
 
     /// The height of `shown`, if it is below the tip and going back to it leaves every transaction
@@ -329,22 +343,18 @@ impl Search {
             .then_some(shown.height)
     }
 
-    pub fn move_to(&mut self, ledger: &dyn Ledger, fork: Option<u32>) {
+    pub fn move_to(&mut self, ledger: &dyn Ledger, mut fork: Option<u32>) {
         let (height, position) = (ledger.block().height, &mut self.position);
         if position.trail.is_empty() {
+            fork = fork_of(&self.made_on, ledger);
             position.front = position.front.min(height);
             if position.first.is_none() {
-                // The block at which the wallet was made may since have been replaced.
+                // Releases up to 7457b59 did not note the chain on which a wallet was made.
                 let front = position.front.saturating_sub(FINAL_DEPTH);
                 position.front = front.max(ledger.genesis_height());
             }
         }
-        // A shallow reorganisation must set the search back so little that filters still cover it.
-        let depths = (0..=8).chain([12]).chain((2..16).map(|power| 1 << (2 * power)));
-        let heights = depths.filter_map(|depth| height.checked_sub(depth));
-        position.trail = heights
-            .filter_map(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }))
-            .collect();
+        position.trail = trail_of(ledger);
         self.completeness.whole = self.completeness.whole.min(position.front);
         self.peak = self.peak.max(height);
         if let Some(fork) = fork {
@@ -370,6 +380,12 @@ impl Search {
             *height = last.min(*height);
         }
         self.forget_matches_above(last);
+        self.lower_birth(last);
+    }
+
+    /// Has a provider that joins the roster search the blocks above `last` too.
+    fn lower_birth(&mut self, last: u32) {
+        self.born = self.born.map(|born| born.min(last.saturating_add(FINAL_DEPTH)));
     }
 
     /// Has the block at `height` and all later ones searched again, unless it is older than the first.

@@ -13,10 +13,10 @@ use crate::keys::{Branch, DerivedKeys, KeyId, Keychain, owner};
 use crate::outbox::Outbox;
 use crate::postings::Postings;
 use crate::record::{self, Birth, Record};
-use crate::search::{ProviderKey, Search};
+use crate::search::{ProviderKey, Search, trail_of};
 use crate::survey::Survey;
 use crate::withheld::Withheld;
-use crate::{Error, Network, Signer, Vault};
+use crate::{Error, Ledger, Network, Signer, Vault};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +72,11 @@ impl Wallet {
         };
         wallet.derive();
         wallet
+    }
+
+    /// Notes the chain that a new wallet's height is of, so that its first sync can tell a fork.
+    pub fn made_on(&mut self, ledger: &dyn Ledger) {
+        self.record(Record::MadeOn(trail_of(ledger)));
     }
 
     /// Rebuilds a wallet from all that [`Wallet::save`] has written. It is locked, if it can be.
@@ -303,6 +308,7 @@ impl Wallet {
             Record::Withheld { provider, inputs } => self.withheld.keep(provider, inputs),
             Record::Released => self.withheld.release(),
             Record::Returned => self.withheld.resume(),
+            Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.set_state(state);
                 self.activities.announce(Change::Activity { id, state, block, item: None });

@@ -63,6 +63,7 @@ impl Session {
         let is_provider = matches!(role, Role::Provider { .. });
         handle.0.relaying.store(is_provider, Ordering::Relaxed);
         handle.0.reach.send_replace(if is_provider { Reach::Direct } else { Reach::Unknown });
+        handle.0.catch_up.send_replace(None);
 
         let config = Config {
             rules: Arc::new(config.network.rules(&roster)),

@@ -211,15 +211,19 @@ async fn info(State(purse): State<Purse>) -> Reply<Info> {
     responses((status = OK, body = Created), Refusal))]
 async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<Created> {
     let seed = Seed::from_entropy(random()?);
-    let height = purse.0.handle.view().block().height;
-    let (words, origin) = (seed.words(), Origin::New { height });
+    let words = seed.words();
     let made = purse.stretch(move |purse| {
         let Create { passphrase, kdf_memory_mib, unlock_seconds } = body;
-        let wallet = from_seed(purse.0.network, &seed, &passphrase, kdf_memory_mib, origin)?;
-        purse.install(wallet, Vec::new(), false, unlock_seconds)
+        let (wallet, height) = purse.with_ledger(|ledger| {
+            let (network, height) = (purse.0.network, ledger.block().height);
+            let origin = Origin::New { height };
+            let mut wallet = from_seed(network, &seed, &passphrase, kdf_memory_mib, origin)?;
+            wallet.made_on(ledger);
+            Ok::<_, Error>((wallet, height))
+        })?;
+        purse.install(wallet, Vec::new(), false, unlock_seconds).map(|_| height)
     });
-    made.await?;
-    let from_height = Some(height.saturating_sub(FINAL_DEPTH));
+    let from_height = Some(made.await?.saturating_sub(FINAL_DEPTH));
     Ok(Json(Created { words, has_extension: false, from_height }))
 }
 

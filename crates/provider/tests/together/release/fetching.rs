@@ -7,7 +7,7 @@ use kestrel_node::{Config, Hooks, Node};
 use kestrel_protocol::{Command, Input, Machine, Now, Tap};
 use kestrel_store::Folder;
 
-use super::{expect_whole, pin, pin_release, provider_from};
+use super::{Pruned, expect_whole, pin, pin_release, provider_from};
 use crate::bench::{Bench, eventually, rpc};
 
 #[test]
@@ -71,4 +71,17 @@ fn a_node_whose_only_provider_lies_about_pieces_gets_the_snapshot_from_a_relay()
     let _relay = bench.relay("relay");
     bench.expect_current(&node);
     expect_whole(&bench, "bare", &sound);
+}
+
+#[test]
+fn a_reload_ends_the_catch_up_that_was_under_way() {
+    let bench = Bench::new(1);
+    let provider = bench.provider(0);
+    let hooks = Hooks { tap: Box::new(Pruned(u32::MAX)), ..bench.hooks() };
+    let node = Node::start(Config { run_proofs: false, ..bench.config("trader") }, hooks).unwrap();
+    eventually(|| node.handle().catch_up().ok_or("it is not catching up".into()));
+    drop(provider);
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    runtime.block_on(node.handle().reload());
+    eventually(|| node.handle().catch_up().map_or(Ok(()), |it| Err(format!("{it:?}"))));
 }

@@ -101,6 +101,23 @@ fn a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_me
     assert_eq!(made.audit(&mut world).1 + 546, 5_000);
 }
 
+#[test]
+fn a_wallet_finds_a_deposit_that_a_deep_fork_mines_below_its_birth_before_its_first_sync() {
+    for depth in [7, 20] {
+        let mut world = World::new();
+        world.mine(30);
+        let mut made = Trader::with(&world, 3, Origin::New { height: world.height() });
+        made.wallet.made_on(&world.shown());
+        let paid = world.pay(&made.wallet.receive(false).coin_script, 5_000, 0);
+        made.save();
+        let deposit = world.transaction(paid.txid).unwrap().clone();
+        world.reorganise(depth, vec![deposit]);
+        made.restart(&world);
+        made.skip(&world);
+        assert_eq!(made.audit(&mut world).1 + 546, 5_000);
+    }
+}
+
 /// Another copy of the wallet is paid before this one's node has first synced.
 fn made_before_a_payment() -> (World, Trader) {
     let mut world = World::new();
