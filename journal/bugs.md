@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 30 open, 13 no fix possible, 14 not a bug, 376 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 31 open, 13 no fix possible, 14 not a bug, 379 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -33,6 +33,7 @@ The index of every known bug: 30 open, 13 no fix possible, 14 not a bug, 376 fix
 | sleeping-makers-use-up-first-order | open | [sleeping-makers-use-up-first-order.md](bugs/sleeping-makers-use-up-first-order.md) | `crates/market/tests/market/trading/faults/silence.rs::a_first_order_gets_past_three_sleeping_makers` |
 | tied-digests-force-a-replay | open | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_makes_no_node_replay_the_history`, `crates/provider/tests/together/release/digests.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`, `crates/provider/tests/together/release/digests.rs::a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay` |
 | two-copies-at-once-repeat-a-key | open | [two-copies-at-once-repeat-a-key.md](bugs/two-copies-at-once-repeat-a-key.md) | `crates/wallet/tests/trading/standby.rs::a_running_wallet_refuses_such_a_key_however_soon_it_comes` |
+| unwaiting-order-replaces-lost-one | open | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/standby.rs::a_disk_images_payment_with_no_key_spares_the_coin_of_a_later_order` |
 | void-output-passed-on-reads-as-receipt | open | [void-output-passed-on-reads-as-receipt.md](bugs/void-output-passed-on-reads-as-receipt.md) | `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
@@ -303,7 +304,7 @@ The index of every known bug: 30 open, 13 no fix possible, 14 not a bug, 376 fix
 | page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/provider/tests/together/keys.rs::an_order_with_a_key_of_its_own_run_spares_the_coin_of_another_copys_order` |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
 | page-tests-fail-when-unsynced | fixed | [page-tests-fail-when-unsynced.md](bugs/page-tests-fail-when-unsynced.md) | `tests/page/slips.js`, "holds an order to the fee of its preview" |
-| page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/standby.rs::a_purchase_spares_the_coin_of_another_copys_order` |
+| page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/standby.rs::a_trade_or_a_cancellation_spares_the_coin_of_another_copys_order` |
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | payment-in-gap-reads-refused | fixed | [payment-in-gap-reads-refused.md](bugs/payment-in-gap-reads-refused.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures/pruned.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused` |
 | payment-spends-falsely-freed-coin | fixed | [payment-spends-falsely-freed-coin.md](bugs/payment-spends-falsely-freed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_payment_spends_last_what_only_a_refusal_has_freed` |
@@ -387,6 +388,7 @@ The index of every known bug: 30 open, 13 no fix possible, 14 not a bug, 376 fix
 | stale-catch-up-after-reload | fixed | [stale-catch-up-after-reload.md](bugs/stale-catch-up-after-reload.md) | `crates/provider/tests/together/release/fetching.rs::a_reload_ends_the_catch_up_that_was_under_way` |
 | stale-fee-estimate | fixed | [stale-fee-estimate.md](bugs/stale-fee-estimate.md) | `crates/wallet/tests/trading/figures/totals.rs::a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median` |
 | stale-provider-lets-cut-off-node-sign | fixed | [stale-provider-lets-cut-off-node-sign.md](bugs/stale-provider-lets-cut-off-node-sign.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign` |
+| stale-refusal-hides-bumped-payment | fixed | [stale-refusal-hides-bumped-payment.md](bugs/stale-refusal-hides-bumped-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_bumped_payment_is_pending_once_its_parcel_has_brought_its_refused_ancestors_back` |
 | start-after-a-kill-finds-the-lock-held | fixed | [start-after-a-kill-finds-the-lock-held.md](bugs/start-after-a-kill-finds-the-lock-held.md) | `a_start_waits_for_a_process_that_takes_a_second_to_end` in `crates/node/src/folder.rs` |
 | stat-error-destroys-journal-segment | fixed | [stat-error-destroys-journal-segment.md](bugs/stat-error-destroys-journal-segment.md) | `crates/store/tests/journal_copies.rs::files_that_cannot_be_examined_are_not_taken_for_missing_ones` |
 | stat-error-lets-create-replace-keys | fixed | [stat-error-lets-create-replace-keys.md](bugs/stat-error-lets-create-replace-keys.md) | `crates/wallet/tests/trading/disk_faults.rs::a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_lost` |

@@ -1,7 +1,7 @@
 # page-trade-replaces-lost-payment: a restored wallet's trade replaced the lost copy's payment
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/standby.rs::a_purchase_spares_the_coin_of_another_copys_order`
+- **Test:** `crates/wallet/tests/trading/standby.rs::a_trade_or_a_cancellation_spares_the_coin_of_another_copys_order`
 - **Found by:** a model that tested the clients
 
 A payment waited in the mempool, and the wallet was restored. A purchase on the page took the payment's coin at a higher fee, although another coin was free.
@@ -10,4 +10,4 @@ A payment waited in the mempool, and the wallet was restored. A purchase on the 
 
 **Fix.** They are marked where every order gets its outputs, in `Coins::within`. Market orders and quotes with no key now wait for the lists as payments do; no test shows that part.
 
-An order still takes a listed coin if no other will do, since a liar can list any. A cancellation prefers a final coin, even a listed one.
+An order still takes a listed coin if no other will do, since a liar can list any. [Some orders do not go by the lists](unwaiting-order-replaces-lost-one.md).

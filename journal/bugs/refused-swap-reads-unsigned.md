@@ -6,5 +6,5 @@
 
 An unsigned version is never sent, so it was never refused, and outranked the complete one. A complete version now ranks first.
 
-The case paused its taker past the 3 s in which providers must vouch for a maker's coins, which now fails the swap. A copy that delays the answer by 2.93 s and does not pause
+The case paused its taker past the 3 s in which providers must vouch for a maker's coins, which now fails the swap. A copy that delays only the answer to the taker, by 2.93 s, and does not pause
 fails on 7457b59, and passes now. The original's control passes.

@@ -13,4 +13,4 @@ The finder also feared that the key would be accepted. That did not repeat, sinc
 
 **The cost.** The call to each provider at each block goes on until a block spends the order's coin. The journal has a new record, `Returned`.
 
-**What is left.** The wallet learns of a return at the next block. A payment before then can replace the order, whose key then gets `wrong_state` and is free after a block.
+**What is left.** The wallet learns of a return at the next block. A payment before then can replace the order, whose key then gets `wrong_state` and is free after a block. No promise breaks: the manual withholds the coins again only at a later block, and the order is paid once.

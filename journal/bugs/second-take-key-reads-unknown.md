@@ -10,4 +10,4 @@ An offer was taken with one key, and again with another, which gave the same ite
 
 **Fix.** A `take` is also answered with a mined transaction that spends both the offer and a coin of the wallet's.
 
-**What is left.** While the purchase is unmined, providers' lists don't show which offer it takes, so the copy can sign another. Both spend the offer, so only one is mined.
+**What is left.** While the purchase is unmined, providers' lists don't show which offer it takes, so the copy can sign another. Both spend the offer, so only one is mined. So the promise holds that taking one offer twice trades once.

@@ -6,5 +6,6 @@
 
 A wallet takes a new key, and another copy then sends a rent with another. If the first wallet gets the rent's key within 10 s of its own, it goes by lists from before the rent, and pays again.
 
-**Why it is open.** New lists for every key would narrow the window to the time that a transaction takes to reach a provider, which [nothing can close](unshown-order-is-repeated.md). But each order would then call all 14 providers,
-and a provider reads its mempool at most four times a second. That was not tried under load. The manual says to trade from one copy at a time.
+**Why it is open.** New lists for every key would narrow the window to the time that a transaction takes to reach a provider, which [nothing can close](unshown-order-is-repeated.md). That was built, passed the case, and was not kept.
+Every order called every provider, and keyed orders in a row took 0.27 s each where they had taken 0.05 s, on loopback and in different kinds of build. So that one liar could not add 5 s to each order, it stopped waiting for a provider that had once been late, which may be the only honest one.
+Nobody ran it with a fleet, for which providers admit 8,192 visitors each. The manual says to trade from one copy at a time.

@@ -12,4 +12,4 @@ A rent with a key waited in the mempool, and the wallet was restored. A payment 
 
 **The cost.** Each such order takes 20 s until the survey ends. That is 45 s if one provider stalls, and for as long as none shows its mempool.
 
-**What is left.** A disk image does not wait, since it [can't know](disk-image-forgets-unsent-orders.md) that it is a copy. The [limits of sparing](copy-replaces-order-it-calls-placed.md) stay: a payment still takes a listed coin if no other will do.
+**What is left.** [Some orders don't wait](unwaiting-order-replaces-lost-one.md). The [limits of sparing](copy-replaces-order-it-calls-placed.md) stay: a payment still takes a listed coin if no other will do.

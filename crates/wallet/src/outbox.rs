@@ -137,6 +137,15 @@ impl Wallet {
     /// chooses among an item's versions, and ends none.
     pub fn submitted(&mut self, txid: Txid, refusal: Option<&str>) {
         let refusal = refusal.filter(|_| !self.may_lie_in_gap(txid));
+        if refusal.is_none() {
+            // The parcel has brought its ancestors too, so refusals of those are out of date.
+            for ancestor in ancestry(&self.graph, [txid]).into_iter().filter(|&it| it != txid) {
+                if self.outbox.refusal(ancestor).is_some() && !self.outbox.queue.contains(&ancestor)
+                {
+                    self.outbox.push(ancestor);
+                }
+            }
+        }
         if !self.outbox.note(txid, refusal) || !self.graph.open.contains(&txid) {
             return;
         }

@@ -377,6 +377,14 @@ fn a_locked_wallet_ends_an_offer_with_the_change_of_a_refused_transaction_that_i
     pay(&[&listed[..], &cancelled, &[(MineAny, 110), (Bump, 44)]].concat(), false);
 }
 
+#[test]
+fn a_bumped_payment_is_pending_once_its_parcel_has_brought_its_refused_ancestors_back() {
+    use Move::*;
+    let paid = [(Sell, 1), (Cancel, 28), (Mine, 1), (Pay, 1), (Pay, 1), (Bump, 32), (Deposit, 1)];
+    let dropped = [(PayNearlyAll, 1), (FeeFloor, 52), (Reorganise, 23), (ForgetMempool, 1)];
+    pay(&[&paid[..], &dropped, &[(Deposit, 1), (FeeFloor, 30), (Bump, 45)]].concat(), true);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 

@@ -455,7 +455,7 @@ pub fn rent() -> Order {
 }
 
 /// A payment that pays enough to replace whatever spends the same coin.
-fn dear_bill() -> Order {
+pub fn dear_bill() -> Order {
     at(50.0, send(&stranger(3).0, 9_000))
 }
 
@@ -475,7 +475,7 @@ fn refused_rent(ancestors: usize, line: &mut Line) -> (World, Trader) {
 
 /// Lets a minute pass, in which the node hears the first `heard` providers. Gives the base coin that
 /// can then be spent.
-fn spendable(world: &World, line: &mut Line, heard: usize, trader: &mut Trader) -> i128 {
+pub fn spendable(world: &World, line: &mut Line, heard: usize, trader: &mut Trader) -> i128 {
     trader.observe(world, &world.shown());
     for _ in 0..60 {
         let now = line.now;

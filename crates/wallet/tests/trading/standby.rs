@@ -5,10 +5,10 @@ use std::time::Duration;
 use kestrel_wallet::{Action, Error, Order};
 
 use crate::providers::{Line, Provider};
-use crate::repeats::{assert_used, check, keyed, mute, rent};
+use crate::repeats::{assert_used, check, dear_bill, keyed, mute, rent, spendable};
 use crate::replacing::at;
 use crate::steps::{deposit, stranger};
-use crate::trader::{COIN, market, send};
+use crate::trader::{COIN, market, sell, send};
 
 const NAP: Duration = Duration::from_secs(10);
 
@@ -85,15 +85,34 @@ fn a_provider_that_shows_no_mempool_holds_a_copys_later_keys_for_five_seconds() 
 }
 
 #[test]
-fn a_purchase_spares_the_coin_of_another_copys_order() {
-    let (mut world, mut seller, mut payer) = market();
-    let (_, offer) = seller.list(&mut world, 100, 9_000);
-    deposit(&mut world, &mut payer, COIN / 8);
-    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+fn a_trade_or_a_cancellation_spares_the_coin_of_another_copys_order() {
+    for kind in 0..3 {
+        let (mut world, mut seller, mut payer) = market();
+        let (_, offer) = seller.list(&mut world, 100, 9_000);
+        payer.sync(&mut world);
+        let (own, _) = payer.list(&mut world, 100, 9_000);
+        deposit(&mut world, &mut payer, 2 * COIN);
+        let mut copy = payer.backed_up(&world);
+        payer.place(&mut world, rent());
+        let action = [Action::Take(offer), sell(5, 900), Action::Cancel(own)][kind].clone();
+        let bill = keyed("bill", dear_bill().action);
+        assert_eq!(check(&world, &mut Line::to([Provider::honest()]), &mut copy, &bill).0, Ok(()));
+        copy.place(&mut world, at(50.0, action));
+        world.mine(1);
+        assert_eq!(world.payments_to(&stranger(1).1), 1, "kind {kind}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug unwaiting-order-replaces-lost-one")]
+fn a_disk_images_payment_with_no_key_spares_the_coin_of_a_later_order() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 2 * COIN);
+    let mut image = payer.copied(&world);
     payer.place(&mut world, rent());
-    let take = Order { key: Some("lot".into()), ..at(50.0, Action::Take(offer)) };
-    assert_eq!(check(&world, &mut line, &mut copy, &take).0, Ok(()));
-    copy.place(&mut world, take);
+    image.wallet.awaits_lists(&world.shown(), Some(&dear_bill().action));
+    spendable(&world, &mut Line::to([Provider::honest()]), 1, &mut image);
+    image.place(&mut world, dear_bill());
     world.mine(1);
-    assert_eq!(world.payments_to(&stranger(1).1), 1);
+    assert_eq!(world.payments_to(&stranger(1).1), 1, "open bug unwaiting-order-replaces-lost-one");
 }

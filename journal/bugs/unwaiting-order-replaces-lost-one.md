@@ -1,0 +1,12 @@
+# unwaiting-order-replaces-lost-one: an order that does not go by providers' lists can replace another copy's payment
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/standby.rs::a_disk_images_payment_with_no_key_spares_the_coin_of_a_later_order`
+- **Found by:** a model that fixed [the rest of the bug](unkeyed-payment-replaces-lost-order.md)
+
+Another copy's keyed payment is unmined, and this copy has not been given its key. An order of this copy can take its coin at a higher fee, although other coins are free. Nothing is paid twice: the first key gets `wrong_state`, and is free again after a block.
+
+**Cause.** An order with no key does not ask for the lists in a wallet that does not know itself to be a copy, such as a disk image. Nor does a cancellation with no key in any wallet, and a cancellation prefers a final coin even if it is listed.
+A maker also picks the outputs for a fill or a stake without regard to the lists.
+
+**What is left to try.** Every order could wait for a [round of the survey](running-copy-repeats-pooled-key.md), as a new key does. That has not been tried. Each would call every provider, and a slow one could delay a cancellation.
