@@ -224,9 +224,7 @@ impl Keeper {
             {
                 upkeep.push(thread);
             }
-            if self.worker.store().release().is_none() {
-                self.handle.0.release.send_if_modified(|release| release.take().is_some());
-            }
+            self.share_release();
             let snapshot = self.worker.store().snapshots().pop().map(Block::from);
             self.handle.0.storage.send_modify(|storage| storage.snapshot = snapshot);
             if let Some(pool) = &pool {
@@ -256,6 +254,17 @@ impl Keeper {
         self.worker.complete_log();
         upkeep.into_iter().for_each(|thread| drop(thread.join()));
         self.observers
+    }
+
+    /// A rollback may map the release's file anew, and the store repairs only damage that was found
+    /// through its own mapping. The services are woken only if the release is lost. One that has come
+    /// back is withheld until the ledger is reopened and compared with it.
+    fn share_release(&self) {
+        self.handle.0.release.send_if_modified(|shared| {
+            let was_held = shared.is_some();
+            *shared = self.worker.store().release().filter(|_| was_held);
+            was_held && shared.is_none()
+        });
     }
 
     /// Its own thread keeps the wait for the disk away from blocks and replies.

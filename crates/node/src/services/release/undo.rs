@@ -25,8 +25,9 @@ pub async fn keep_ready(handle: Handle, disk: Arc<dyn Disk>) {
         let tend = async {
             match release.filter(|release| !release.undo_steps().is_empty()) {
                 Some(release) => {
-                    let undo = Undo::new(release.clone(), disk.clone());
-                    Undoer { handle: &handle, release, undo, downloading: &downloading }.run().await
+                    Undoer { handle: &handle, release, disk: &disk, downloading: &downloading }
+                        .run()
+                        .await
                 }
                 None => std::future::pending().await,
             }
@@ -41,7 +42,7 @@ pub async fn keep_ready(handle: Handle, disk: Arc<dyn Disk>) {
 struct Undoer<'a> {
     handle: &'a Handle,
     release: Release,
-    undo: Undo,
+    disk: &'a Arc<dyn Disk>,
     /// A download that is given up still ends its write on another thread, and the next must wait for that.
     downloading: &'a Arc<Mutex<()>>,
 }
@@ -57,7 +58,7 @@ impl Undoer<'_> {
                 () = ledger_falls_below(self.handle, self.release.block().height) => {}
                 never = self.keep_every_step() => match never {},
             }
-            let undo = self.undo.clone();
+            let undo = self.undo();
             let steps = blocking(move || undo.needed()).await.unwrap_or_default();
             let pause = match self.race_the_replay(steps).await {
                 Ok(()) => SNAPSHOT_PATIENCE,
@@ -69,6 +70,12 @@ impl Undoer<'_> {
             };
             sleep(pause).await;
         }
+    }
+
+    /// It reads the store's current mapping of the release, so that the store sees any damage that it finds.
+    fn undo(&self) -> Undo {
+        let current = self.handle.0.release.borrow().clone();
+        Undo::new(current.unwrap_or_else(|| self.release.clone()), self.disk.clone())
     }
 
     /// A provider gets the steps before anyone needs them. A lite node does nothing here.
@@ -96,7 +103,7 @@ impl Undoer<'_> {
             () = overtaken => return Ok(()),
             gathered = self.gather(&steps) => gathered?,
         }
-        let undo = self.undo.clone();
+        let undo = self.undo();
         blocking(move || undo.apply(&steps)).await?;
         tracing::info!(height, "the release is off the best chain, and has been undone");
         // A reload would drop every connection, just when peers need to hear of the new branch.
@@ -106,7 +113,7 @@ impl Undoer<'_> {
 
     async fn gather(&self, steps: &[UndoStep]) -> kestrel_store::Result<()> {
         for &step in steps {
-            let (undo, handle) = (self.undo.clone(), self.handle.clone());
+            let (undo, handle) = (self.undo(), self.handle.clone());
             let guard = self.downloading.clone().lock_owned().await;
             let start = move || {
                 let download = || undo.download(&step, shipped(&handle).as_ref());

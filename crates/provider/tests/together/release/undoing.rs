@@ -5,10 +5,12 @@ use std::path::PathBuf;
 use kestrel_basechain::Order;
 use kestrel_node::{Config, Hooks, Node};
 use kestrel_store::MemoryDisk;
-use kestrel_traffic::Payment;
+use kestrel_traffic::{Load, Payment};
 use kestrel_wallet::api::Units;
 
-use super::{Pruned, pin_undoable_release, provider_from};
+use super::{
+    Pruned, archive, expect_vouched, expect_whole, pin, pin_undoable_release, provider_from,
+};
 use crate::bench::{Bench, LOAD, eventually, rpc};
 use crate::trader::Trader;
 
@@ -68,6 +70,36 @@ fn a_wallet_loses_what_the_dead_fork_paid_it_and_finds_what_the_new_one_does() {
     // The dead fork's payments went back to the mempool, so this block has them too.
     bench.mine(Order::extend(1, LOAD));
     assert_eq!(totals(), (Units(1_070), Units(1_001_700)));
+}
+
+#[test]
+fn a_node_mends_a_spare_release_whose_damage_it_finds_after_a_rollback() {
+    let mut bench = Bench::new(1);
+    let _provider = archive(&bench);
+    let shipped = pin_undoable_release(&mut bench, false, &[16, 12, 4]);
+    let sound = std::fs::read(&shipped).unwrap();
+    let config = Config { snapshot: Some(shipped), run_proofs: false, ..bench.config("trader") };
+    let start = || {
+        let hooks = Hooks { tap: Box::new(Pruned(12)), ..bench.hooks() };
+        let node = Node::start(config.clone(), hooks).unwrap();
+        bench.expect_current(&node);
+        node
+    };
+    let fork = || bench.mine(Order::reorganise(bench.tip().height - 14, Load::EMPTY, 0));
+    fork();
+    let node = start();
+    expect_vouched(&bench, "trader");
+    drop(node);
+
+    let (copy, mut damaged) = (config.folder.join(pin(&bench).file_name()), sound.clone());
+    damaged[100] ^= 1;
+    // The copy may be a link to the shipped file.
+    std::fs::remove_file(&copy).unwrap();
+    std::fs::write(&copy, damaged).unwrap();
+    let node = start();
+    fork();
+    bench.expect_current(&node);
+    expect_whole(&bench, "trader", &sound);
 }
 
 #[test]
