@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::Delta;
 
 use super::Store;
@@ -20,7 +20,8 @@ use crate::view::LedgerView;
 /// How the ledger's entries compare with those that the pinned release leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Comparison {
-    Same,
+    /// They are the same at this block, and so in every ledger of this origin that has it.
+    Same(BlockId),
     /// Either the release is false, or the earlier one from which the ledger descends.
     Different,
     /// A block is not at hand, or the disk has no room for the replay.
@@ -92,7 +93,7 @@ impl Store {
     ) -> Result<Comparison> {
         let (layers, height) = (self.layers(), release.span().height());
         if self.view().origin() == self.files.pin || Arc::ptr_eq(&layers[0], &release) {
-            return Ok(Comparison::Same);
+            return Ok(Comparison::Same(self.view().block()));
         }
         let below = layers.partition_point(|layer| layer.span().height() < height);
         let own = self.view_of(&layers[..=below])?;
@@ -104,9 +105,9 @@ impl Store {
             let Some(delta) = changes(&trial, &block)? else { return Ok(Comparison::Unknown) };
             trial.commit(&block.trimmed(0), delta)?;
         }
-        let own = own.survey()?;
+        let (block, own) = (own.block(), own.survey()?);
         let is_same = own.is_consistent && trial.view().survey()? == own;
-        Ok(if is_same { Comparison::Same } else { Comparison::Different })
+        Ok(if is_same { Comparison::Same(block) } else { Comparison::Different })
     }
 
     fn view_of(&self, layers: &[Arc<Layer>]) -> Result<LedgerView> {

@@ -178,13 +178,14 @@ fn logged_blocks_show_whether_a_ledger_matches_a_later_release() {
                 let delta = |block: &Chain| (*world.block(block.id()).delta).clone();
                 store.compare_with_release(|_, block| Ok(is_logged.then(|| delta(block)))).unwrap()
             };
-            assert_eq!(compare(&world, &mut world.open(&disk)), Some(Comparison::Same));
+            assert!(matches!(compare(&world, &mut world.open(&disk)), Some(Comparison::Same(_))));
 
             world.ship(main.ancestor(later).unwrap(), &disk);
             let mut store = world.open(&disk);
-            let needs_log = !store.snapshots().iter().any(|block| block.height == later);
+            let next = store.snapshots().into_iter().find(|block| block.height >= later).unwrap();
+            let needs_log = next.height != later;
             let expected = match is_false {
-                false => Comparison::Same,
+                false => Comparison::Same(next),
                 true if needs_log && !is_logged => Comparison::Unknown,
                 true => Comparison::Different,
             };
@@ -217,7 +218,7 @@ fn a_fault_while_a_ledger_gives_way_leaves_none_of_it_on_the_release() {
         disk.lose_power(cut);
         let mut store = world.open(&disk);
         match store.compare_with_release(|_, _| Ok(None)).unwrap() {
-            Some(Comparison::Same) => assert_eq!(store.chain().height(), 15, "cut at {cut}"),
+            Some(Comparison::Same(_)) => assert_eq!(store.chain().height(), 15, "cut at {cut}"),
             _ => assert!(!is_done, "cut at {cut}"),
         }
         if is_done {

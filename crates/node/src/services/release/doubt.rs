@@ -152,10 +152,10 @@ pub fn judge(
             tracing::warn!(%pin, ?comparison, "the ledger is not known to match the release snapshot, and starts from it anew");
             store.give_way_to_release()?;
         }
-        Some(Comparison::Same) if origin(store) != pin => {
-            Agreement::Matched(origin(store)).save(disk, pin, store.view().block())
+        Some(Comparison::Same(block)) if origin(store) != pin => {
+            Agreement::Matched(origin(store)).save(disk, pin, block)
         }
-        Some(Comparison::Same) | None => {}
+        Some(Comparison::Same(_)) | None => {}
     }
     Ok(noted(store))
 }

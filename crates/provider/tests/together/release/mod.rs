@@ -124,7 +124,13 @@ fn expect_vouched(bench: &Bench, node: &str) {
 }
 
 fn expect_own_snapshot(node: &Node) {
-    eventually(|| status(node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into()));
+    expect_snapshot_at(node, 100);
+}
+
+fn expect_snapshot_at(node: &Node, height: u32) {
+    eventually(|| {
+        status(node).storage.snapshot.filter(|it| it.height == height).ok_or("none".into())
+    });
 }
 
 /// A digest of the entries that the node confirms at the tip.

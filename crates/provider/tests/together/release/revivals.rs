@@ -8,8 +8,8 @@ use kestrel_node::{Config, Node};
 use kestrel_traffic::Load;
 
 use super::{
-    archive, confirmed_entries, expect_at_tip, expect_own_snapshot, expect_refusal, expect_vouched,
-    pin, pin_edited, pin_release, pin_release_at, remove_files,
+    archive, confirmed_entries, expect_at_tip, expect_own_snapshot, expect_refusal,
+    expect_snapshot_at, expect_vouched, pin, pin_edited, pin_release, pin_release_at, remove_files,
 };
 use crate::bench::{Bench, LOAD, call, eventually};
 
@@ -92,6 +92,33 @@ fn a_match_with_a_true_release_does_not_outlast_a_fork_below_it() {
     replace_tip(&bench);
     let truth = confirmed_entries(&bench, &provider);
     assert_eq!(confirmed_entries(&bench, &node), truth);
+}
+
+#[test]
+fn a_match_outlasts_a_fork_above_the_block_that_was_compared() {
+    let mut bench = Bench::with_history(1, 98, LOAD);
+    assert_eq!(bench.tip().height, 100, "ledgers are compared at a snapshot");
+    let _provider = archive(&bench);
+    let snapshot = pin_release(&mut bench, false);
+    let node = vouched_trader(&bench, snapshot);
+    expect_own_snapshot(&node);
+    bench.mine(Order::extend(100, Load::EMPTY));
+    expect_snapshot_at(&node, 200);
+    drop(node);
+
+    let snapshot = Some(pin_release_at(&mut bench, 90, false, &[]));
+    let config = Config { snapshot, run_proofs: false, ..bench.config("trader") };
+    let node = Node::start(config.clone(), bench.hooks()).unwrap();
+    bench.expect_current(&node);
+    replace_tip(&bench);
+    bench.expect_current(&node);
+    expect_snapshot_at(&node, 200);
+    drop(node);
+
+    remove_files(&bench, "trader", |name| name.ends_with(".log"));
+    let node = Node::start(config, bench.hooks()).unwrap();
+    assert_eq!(node.handle().storage().resumed.unwrap().block.height, 200);
+    bench.expect_current(&node);
 }
 
 #[test]
