@@ -11,3 +11,10 @@ A digest says nothing of entries that were spent before its block, but the node 
 Each vote and each match now names its block, in memory and in its note, and counts only for a ledger that has that block. Every reply tests this, so none slips out between the fork and the new vote.
 
 **The cost.** A fork that replaces the block of the vote keeps the node in `awaiting_providers` for one more vote. A restart gives no `last_verified` until its replay has reached that block.
+
+With 2,000,000 entries, 4 providers and 4 nodes, in one run on a busy machine, the median wait after a fork of the voted block went from 0.24 s to 2.3–2.6 s.
+With half the providers frozen, it went from 10.1 s to 11.3 s. The wait after a fork of a later block is unchanged.
+
+A vouched node that hears one honest provider and one liar goes into `ledger_mismatch` when the voted block forks, and replays from the genesis. That is the open bug [tied-digests-force-a-replay](tied-digests-force-a-replay.md).
+If the release is off the chain, each such fork repeats the replay. That replay compares digests at a recent block, so it too says nothing of the entries that a fork of that block brings back.
+To compare further down, the node would have to keep an older ledger of both its own and the replay's.
