@@ -6,7 +6,8 @@
 
 Another copy's keyed payment is unmined, and this copy has not been given its key. An order of this copy can take its coin at a higher fee, although other coins are free. Nothing is paid twice: the first key gets `wrong_state`, and is free again after a block.
 
-**Cause.** An order with no key does not ask for the lists in a wallet that does not know itself to be a copy, such as a disk image. Nor does a cancellation with no key in any wallet, and a cancellation prefers a final coin even if it is listed.
-A maker also picks the outputs for a fill or a stake without regard to the lists.
+**Cause.** An order with no key does not ask for the lists in a wallet that does not know itself to be a copy, such as a disk image or a laptop that has slept. The page's orders ask only once in a run. Nor does a cancellation with no key in any wallet, and a cancellation prefers a final coin even if it is listed.
+A maker also picks the outputs for a fill or a stake without regard to the lists, and so does `migrate`.
+A model that tested the fixes for keys showed two of these on real nodes: a woken laptop's payment replaced its copy's rent, and takers refused a restored wallet's bid, which did not read as paused.
 
 **What is left to try.** Every order could wait for a [round of the survey](running-copy-repeats-pooled-key.md), as a new key does. That has not been tried. Each would call every provider, and a slow one could delay a cancellation.

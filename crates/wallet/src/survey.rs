@@ -104,7 +104,9 @@ pub(crate) struct Survey {
     reports: BTreeMap<ProviderKey, Report>,
     /// How often the survey has begun anew since the start.
     pub round: u64,
-    /// When a new key next needs new lists.
+    /// Once a round has ended, whether a known copy's first key is yet to have its own.
+    owes_first_key: Option<bool>,
+    /// When a new key next needs new lists. It is zero until the first one comes.
     stale_at: Duration,
     /// What each provider listed in earlier rounds, since what leaves a mempool may yet be mined.
     earlier: BTreeMap<ProviderKey, Vec<Tagged>>,
@@ -140,9 +142,9 @@ impl Survey {
         matches!(self.stage, Stage::Needless | Stage::Done)
     }
 
-    /// Whether this is a known copy's first round, which has the most to find.
+    /// Whether this is a known copy's first round, or that of its first key. Those have the most to find.
     fn is_thorough(&self) -> bool {
-        self.is_copy && self.round == 0
+        self.owes_first_key.unwrap_or(self.is_copy)
     }
 
     fn lists(&self) -> impl Iterator<Item = &Vec<Tagged>> {
@@ -162,9 +164,6 @@ impl Wallet {
             return;
         }
         self.survey.stale_at = now + SURVEY_LIFE;
-        if !self.survey.is_done() {
-            return;
-        }
         for (provider, Report { mut inputs, .. }) in std::mem::take(&mut self.survey.reports) {
             let mut all = self.survey.earlier.remove(&provider).unwrap_or_default();
             let had = BTreeSet::from_iter(all.iter().map(|it| it.txid));
@@ -173,7 +172,11 @@ impl Wallet {
             let open = self.still_open(&all).take(MAX_LISTED_TAGS).collect();
             self.survey.earlier.insert(provider, open);
         }
-        self.survey.stage = Stage::Wanted(None);
+        // A wait that has begun does not start again, or a mute provider could keep it from ending.
+        self.survey.stage = Stage::Wanted(match self.survey.stage {
+            Stage::Wanted(Some(deadline)) => Some(deadline.max(now + SEARCH_GRACE)),
+            _ => None,
+        });
         self.survey.round += 1;
     }
 
@@ -309,6 +312,7 @@ impl Wallet {
             return Some(deadline);
         }
         self.survey.stage = Stage::Done;
+        self.survey.owes_first_key = Some(is_thorough && self.survey.stale_at.is_zero());
         if is_copy && self.listed_inputs().next().is_none() {
             self.record(Record::Copied(false));
         }

@@ -8,7 +8,8 @@ use crate::providers::{Line, Provider};
 use crate::repeats::{assert_used, check, dear_bill, keyed, mute, rent, spendable};
 use crate::replacing::at;
 use crate::steps::{deposit, stranger};
-use crate::trader::{COIN, market, sell, send};
+use crate::trader::{COIN, Trader, market, sell, send};
+use crate::world::World;
 
 const NAP: Duration = Duration::from_secs(10);
 
@@ -47,14 +48,8 @@ fn a_running_wallet_refuses_such_a_key_however_soon_it_comes() {
 fn a_first_key_does_not_go_by_the_lists_that_an_order_with_no_key_got() {
     let (mut world, mut payer, _) = market();
     let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
-    let shown = world.shown();
-    copy.observe(&world, &shown);
-    let mut awaits = || {
-        line.providers[0].heard_at = Some(line.now);
-        line.run((&world, &shown), &mut copy.wallet, Duration::from_secs(2), |_| {});
-        copy.wallet.awaits_lists(&shown, None)
-    };
-    assert_eq!([awaits(), awaits()], [true, false]);
+    preview(&world, &mut line, &mut copy);
+    assert!(!copy.wallet.awaits_lists(&world.shown(), None));
     payer.place(&mut world, rent());
     assert_used(check(&world, &mut line, &mut copy, &rent()));
 }
@@ -115,4 +110,35 @@ fn a_disk_images_payment_with_no_key_spares_the_coin_of_a_later_order() {
     image.place(&mut world, dear_bill());
     world.mine(1);
     assert_eq!(world.payments_to(&stranger(1).1), 1, "open bug unwaiting-order-replaces-lost-one");
+}
+
+/// Begins a copy's survey as a preview does, and lets it run for 15 s.
+fn preview(world: &World, line: &mut Line, copy: &mut Trader) {
+    let shown = world.shown();
+    copy.observe(world, &shown);
+    for seconds in [2, 15] {
+        let now = line.now;
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(now));
+        line.run((world, &shown), &mut copy.wallet, Duration::from_secs(seconds), |_| {});
+        assert!(copy.wallet.awaits_lists(&shown, None) || seconds == 15);
+    }
+}
+
+#[test]
+fn a_key_gets_new_lists_though_a_mute_provider_has_kept_the_first_round_open() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([mute(), Provider::honest()]));
+    preview(&world, &mut line, &mut copy);
+    payer.place(&mut world, rent());
+    assert_used(check(&world, &mut line, &mut copy, &rent()));
+}
+
+#[test]
+fn a_copys_first_key_waits_for_a_slow_provider_though_a_preview_came_first() {
+    let (mut world, mut payer, _) = market();
+    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+    preview(&world, &mut line, &mut copy);
+    payer.place(&mut world, rent());
+    line.providers[0].delay = Duration::from_secs(8);
+    assert_used(check(&world, &mut line, &mut copy, &rent()));
 }
