@@ -249,3 +249,16 @@ Each of these arguments leaves a part uncovered, which its file names. Those par
 | [A late `--archive`](bugs/late-archive-lacks-older-blocks.md) | No balance is at stake | Only the manual changed, and the node does not say what it lacks |
 
 The argument that a release's check of itself [breaks no tie](bugs/tied-digests-force-a-replay.md) holds.
+
+## From 1f94cfbf
+
+Models that wrote none of these changes read them.
+
+| Check | Verdict |
+|---|---|
+| `a_liar_holds_up_only_the_key_that_…` lets a backup's second key wait 6 s, where it allowed none | Looser, and rightly. The old test required [the bug](bugs/running-copy-repeats-pooled-key.md): lists from 45 s before had to do. A new third key may not wait |
+| `check` in `repeats.rs` renews the survey | As strict. So does the node |
+| The page's tests repeat an Enter or a tap that reached no enabled button | Slightly looser, and rightly. The assertions are the same, but a key press that the page sometimes swallowed would pass |
+| The test of a lost purchase is expected to fail | Right, since [its fix was undone](bugs/copy-calls-lost-purchase-placed.md) |
+| `together/keys.rs` | Stricter |
+| The votes in `vouch.rs` name a block; moved helpers of the release and market tests | As strict |

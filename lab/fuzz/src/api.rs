@@ -51,6 +51,8 @@ pub const HTTP: Target = Target {
 struct Server {
     router: Router,
     node: Node,
+    /// Keys begin with this, as the page's do. Any other would wait for providers, and there are none.
+    run: String,
     _folder: TempDir,
 }
 
@@ -102,28 +104,44 @@ impl Server {
                 router = Some(setup.take_router(TOKEN));
                 Ok(())
             });
-        let server = Self { node: node.unwrap(), router: router.unwrap(), _folder: folder };
+        let (node, router) = (node.unwrap(), router.unwrap());
+        let mut server = Self { node, router, run: String::new(), _folder: folder };
+        let session = server.reply(&request("GET /v1/session", ""), 4_096);
+        let session = session.trim_end_matches('\0').split_once("\r\n\r\n").unwrap().1;
+        server.run =
+            serde_json::from_str::<Value>(session).unwrap()["run"].as_str().unwrap().into();
         assert_eq!(server.answer(&post("/v1/wallet", json!({ "passphrase": "" }))), Some(200));
         server
     }
 
     /// The status of the first reply, if there is one.
     fn answer(&self, request: &[u8]) -> Option<u16> {
-        let after =
-            |end: &[u8]| Some(request.windows(end.len()).position(|it| it == end)? + end.len());
+        let request = match end_of(b"Idempotency-Key: ", request) {
+            Some(at) => [&request[..at], self.run.as_bytes(), &request[at..]].concat(),
+            None => request.to_vec(),
+        };
+        self.reply(&request, REPLY_BYTES).split(' ').nth(1)?.parse().ok()
+    }
+
+    /// The first so many bytes of the replies, padded with zeros.
+    fn reply(&self, request: &[u8], bytes: usize) -> String {
+        let after = |end: &[u8]| end_of(end, request);
         block_on(self.node.handle().wait_for(|view| view.is_synced()));
         let (first_line, rest) = request.split_at(after(b"\n").unwrap_or(0));
         let body_bytes = request.len() - after(b"\r\n\r\n").unwrap_or(request.len());
         let length = format!("Content-Length: {body_bytes}\r\n");
-        let (request, mut reply) =
-            ([first_line, length.as_bytes(), rest].concat(), [0; REPLY_BYTES]);
+        let (request, mut reply) = ([first_line, length.as_bytes(), rest].concat(), vec![0; bytes]);
 
         let stream = TokioIo::new(tokio::io::join(&request[..], io::Cursor::new(&mut reply[..])));
         let service = TowerToHyperService::new(self.router.clone());
         let served = http1::Builder::new().half_close(true).serve_connection(stream, service);
         let _ = block_on(served);
-        String::from_utf8_lossy(&reply).split(' ').nth(1)?.parse().ok()
+        String::from_utf8_lossy(&reply).into()
     }
+}
+
+fn end_of(part: &[u8], whole: &[u8]) -> Option<usize> {
+    Some(whole.windows(part.len()).position(|it| it == part)? + part.len())
 }
 
 fn request(line: &str, body: &str) -> Vec<u8> {
