@@ -4,6 +4,7 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 
 - Quotes ended unasked in three recorded loads. In one of them other copies of the wallet were trading, which ends quotes by design. The other two were not traced.
 - A second `take` of an offer that the wallet has bought previews a new purchase, and then gives the first one, whose fee may differ. Nothing more is paid.
+- In one run, a restored wallet's dropped order read `conflicted` when the lost file's bumped version of it was mined, and that version got an item of its own. Its owner might order again. A dropped offer gets no `paused` text.
 - After deep forks, two offers said that their cancellation was lost, for 1 s and 7 s.
 - In random walks with restores, four histories differed from their originals in a fee alone, probably that of a cancellation.
 - In 6 of 240 trials a maker that had just woken could not be reached, and the taker bought a dearer row within its limit.

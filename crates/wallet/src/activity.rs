@@ -50,6 +50,8 @@ pub(crate) struct Activity {
     /// It has read `cancelled` or `conflicted` with a transaction to its name.
     pub has_ended: bool,
     pub is_sweep: bool,
+    /// It splits a quote's stock. Nobody has ordered it, so no conflict makes the wallet give it up.
+    pub is_restock: bool,
     pub fallbacks: Vec<Fallback>,
     /// The quote that it fills, splits the stock of, or has taken over from an earlier item.
     pub quote: Option<u64>,
@@ -70,8 +72,8 @@ impl Activity {
         if matches!(state, State::Confirmed | State::Final) {
             self.is_live = self.is_live.and(Some(false));
         }
-        self.has_ended |=
-            matches!(state, State::Cancelled | State::Conflicted) && !self.txs.is_empty();
+        let ends = state == State::Cancelled || state == State::Conflicted && !self.is_restock;
+        self.has_ended |= ends && !self.txs.is_empty();
     }
 }
 

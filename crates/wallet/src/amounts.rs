@@ -108,6 +108,14 @@ impl<'a> Amounts<'a> {
         }
     }
 
+    /// The amount that its transaction's payload names for an output. Only a replay can confirm it.
+    pub fn claimed(&mut self, outpoint: &OutPoint) -> Option<Tokens> {
+        match self.claim(outpoint)? {
+            Claim::Amount(amount) => Some(amount),
+            Claim::Nothing | Claim::Remainder => None,
+        }
+    }
+
     /// What a replay or the ledger says of an output.
     fn recorded(&self, outpoint: &OutPoint) -> Option<Tokens> {
         let wallet = self.wallet;

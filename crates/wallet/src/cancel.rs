@@ -190,10 +190,12 @@ impl Wallet {
             _ if !any.is_empty() => any,
             _ => return Err(Error::WrongState(self.why_no_rival(txid))),
         };
-        // No replay has shown what a transaction from before a restore spends, but the ledger does.
+        // No replay has shown what a transaction from before a restore spends, but the ledger does. If a
+        // fork has removed its parent too, the check before signing replays that to test its claim.
         let mut amounts = Amounts::of(self);
         let spent = inputs.iter().filter_map(|(TxIn { previous_output: from, .. }, _)| {
-            self.entries.get(from).map(|entry| entry.amount).or_else(|| amounts.spent(txid, from))
+            let held = self.entries.get(from).map(|entry| entry.amount);
+            held.or_else(|| amounts.spent(txid, from)).or_else(|| amounts.claimed(from))
         });
         let tokens = spent.map(|amount| amount.0).sum();
         Ok(self.draft_to_self(inputs, tokens))

@@ -45,6 +45,10 @@ impl Wallet {
                 for (txid, known) in self.graph.pending() {
                     coins.extend(self.largest_coins(known.outpoints(txid)));
                 }
+                // A cancellation that replaces the opening frees its fee's coin if the opening wins.
+                for (_, known) in self.versions(offer, Role::Cancel) {
+                    coins.extend(self.largest_coins(known.spends()));
+                }
             }
             wanted.extend(coins.into_iter().map(|coin| vec![lot, coin]));
         }

@@ -11,7 +11,7 @@ use crate::graph::Graph;
 use crate::idempotency::Requests;
 use crate::keys::{Branch, DerivedKeys, KeyId, Keychain, owner};
 use crate::outbox::Outbox;
-use crate::postings::Postings;
+use crate::postings::{Part, Postings};
 use crate::record::{self, Birth, Record};
 use crate::search::{ProviderKey, Search, trail_of};
 use crate::survey::Survey;
@@ -282,7 +282,9 @@ impl Wallet {
                 self.postings.post(quote, settings, self.graph.txs.len());
             }
             Record::Attached { id, quote, part } => {
-                self.activities.edit(id)?.quote = Some(quote);
+                let item = self.activities.edit(id)?;
+                item.quote = Some(quote);
+                item.is_restock |= matches!(part, Part::Split);
                 self.postings.attach(quote, id, part)?;
             }
             Record::Staked(stake) => self.postings.stake = stake,

@@ -6,7 +6,7 @@ use kestrel_wallet::{Action, Order};
 
 use crate::orders::preview;
 use crate::steps::{assert_all_free, attempt, deposit, fork, stranger, wait};
-use crate::trader::{Trader, market, sell, send};
+use crate::trader::{TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
 /// Makes an order for the wallet that will be lost, given another trader.
@@ -138,4 +138,25 @@ fn a_second_cancellation_at_a_higher_rate_outbids_a_purchase_whose_fee_is_unknow
     attempt(&mut world, &mut found, Order { fee_rate: Some(50.0), ..Action::Cancel(id).into() });
     wait(&mut world, &mut found, 1);
     assert_eq!(found.state(id), State::Cancelled);
+}
+
+#[test]
+fn the_second_of_two_chained_transfers_can_be_cancelled_alone() {
+    let (mut world, mut lost, mut payee) = market();
+    let [first, second] = [(); 2].map(|()| {
+        let transfer = TRANSFER(&mut world, &mut payee);
+        lost.place(&mut world, transfer);
+        world.sent.last().unwrap().clone()
+    });
+    world.mine(1);
+    let mut found = lost.restored(&mut world, 0);
+    let id = found.items().iter().map(|it| it.id).max().unwrap();
+    fork(&mut world, &mut found, 1, Vec::new());
+    world.base.forget_pending();
+    world.send(first).unwrap();
+    attempt(&mut world, &mut found, Action::Cancel(id));
+    wait(&mut world, &mut found, 1);
+    assert_eq!(found.state(id), State::Cancelled);
+    assert!(world.send(second).is_err());
+    assert_eq!(found.balance(&world).tokens.total, (TOKENS - 40).into());
 }

@@ -7,6 +7,7 @@ use kestrel_wallet::{Action, Error, FeeLimit, Posting, Side, Stalled, Terms};
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::quotes::{post, share, swap};
 use crate::replacing::at;
+use crate::steps::{fork, shaky_deposit, wait};
 use crate::trader::{COIN, TOKENS, Trader, market, send};
 use crate::world::World;
 
@@ -410,4 +411,26 @@ fn of_the_versions_of_a_proposal_at_most_one_is_mined() {
             (1_000 + sign * 100, State::Confirmed)
         );
     }
+}
+
+#[test]
+fn a_split_of_the_stock_is_sent_again_once_a_fork_has_brought_its_deposit_back() {
+    let (mut world, mut maker, other) = market();
+    let to = maker.wallet.receive(false).coin_script;
+    let payer = Cheat::new(&other);
+    world.pay(&prevout(&world, payer.coin(&world)).script_pubkey, 30 * COIN, 0);
+    world.mine(1);
+    let rival = shaky_deposit(&mut world, &payer, &to, 20 * COIN);
+    let deposit = world.sent.last_chunk::<2>().unwrap().to_vec();
+    wait(&mut world, &mut maker, 1);
+    post(&mut maker, &world, Terms { side: Side::Buy, tokens: Tokens(800), price: 800_000 });
+    let [split] = &restock(&mut maker, &mut world)[..] else { panic!("no one split") };
+    fork(&mut world, &mut maker, 1, vec![rival]);
+    wait(&mut world, &mut maker, 1);
+    assert_eq!(maker.state(split.id), State::Conflicted);
+    fork(&mut world, &mut maker, 3, deposit);
+    world.base.forget_pending();
+    wait(&mut world, &mut maker, 2);
+    assert_eq!(maker.state(split.id), State::Confirmed);
+    assert_eq!(maker.balance(&world).coin.waiting, Units(0));
 }

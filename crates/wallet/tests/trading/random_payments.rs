@@ -385,6 +385,13 @@ fn a_bumped_payment_is_pending_once_its_parcel_has_brought_its_refused_ancestors
     pay(&[&paid[..], &dropped, &[(Deposit, 1), (FeeFloor, 30), (Bump, 45)]].concat(), true);
 }
 
+#[test]
+fn a_locked_wallet_ends_an_offer_with_the_coin_of_a_cancellation_that_lost_to_its_opening() {
+    use Move::*;
+    let paid = [(Pay, 182), (Cancel, 77), (Pay, 1), (FeeFloor, 22), (Deposit, 3)];
+    pay(&[&paid[..], &[(Sell, 196), (Cancel, 21), (MineAny, 63)]].concat(), false);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
