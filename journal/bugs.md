@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 31 open, 13 no fix possible, 14 not a bug, 386 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 31 open, 13 no fix possible, 14 not a bug, 387 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -248,6 +248,7 @@ The index of every known bug: 31 open, 13 no fix possible, 14 not a bug, 386 fix
 | killed-write-leaves-hidden-secret | fixed | [killed-write-leaves-hidden-secret.md](bugs/killed-write-leaves-hidden-secret.md) | `tests/market/seeds.rs::a_killed_backup_leaves_no_file`, `tests/launch/issue.rs::an_issue_that_is_killed_while_it_saves_the_words_leaves_no_file` |
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | large-parent-leaves-deposit-open | fixed | [large-parent-leaves-deposit-open.md](bugs/large-parent-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_deposit_ends_though_its_lost_ancestors_fill_more_than_one_answer`, `crates/wallet/tests/trading/ancestors.rs::liars_that_answer_first_with_confirmed_ancestors_do_not_keep_a_deposit_open`, `crates/wallet/tests/trading/ancestors.rs::a_provider_whose_call_for_ancestors_has_failed_is_asked_again_at_the_next_block` |
+| late-first-key-gets-short-wait | fixed | [late-first-key-gets-short-wait.md](bugs/late-first-key-gets-short-wait.md) | `crates/wallet/tests/trading/standby.rs::a_copys_first_key_has_its_whole_wait_though_it_comes_near_the_end_of_a_previews` |
 | late-remined-payment-announced-reorged | fixed | [late-remined-payment-announced-reorged.md](bugs/late-remined-payment-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_far_above_the_old_tip_is_not_announced_as_removed` |
 | late-restore-gives-a-sale-no-tokens | fixed | [late-restore-gives-a-sale-no-tokens.md](bugs/late-restore-gives-a-sale-no-tokens.md) | `crates/wallet/tests/trading/random.rs::a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens` |
 | later-release-leaves-providers-false | fixed | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release/corrections.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`, `crates/provider/tests/together/release/corrections.rs::a_true_release_corrects_a_node_before_its_providers`, `crates/provider/tests/together/release/corrections.rs::a_provider_keeps_its_true_entries_beside_a_false_release`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release` |

@@ -163,7 +163,7 @@ impl Wallet {
         if now < self.survey.stale_at {
             return;
         }
-        self.survey.stale_at = now + SURVEY_LIFE;
+        let is_first = std::mem::replace(&mut self.survey.stale_at, now + SURVEY_LIFE).is_zero();
         for (provider, Report { mut inputs, .. }) in std::mem::take(&mut self.survey.reports) {
             let mut all = self.survey.earlier.remove(&provider).unwrap_or_default();
             let had = BTreeSet::from_iter(all.iter().map(|it| it.txid));
@@ -172,9 +172,9 @@ impl Wallet {
             let open = self.still_open(&all).take(MAX_LISTED_TAGS).collect();
             self.survey.earlier.insert(provider, open);
         }
-        // A wait that has begun does not start again, or a mute provider could keep it from ending.
+        // Only the first key starts a wait again, or a mute provider could keep it from ending.
         self.survey.stage = Stage::Wanted(match self.survey.stage {
-            Stage::Wanted(Some(deadline)) => Some(deadline.max(now + SEARCH_GRACE)),
+            Stage::Wanted(Some(deadline)) if !is_first => Some(deadline.max(now + SEARCH_GRACE)),
             _ => None,
         });
         self.survey.round += 1;

@@ -142,3 +142,17 @@ fn a_copys_first_key_waits_for_a_slow_provider_though_a_preview_came_first() {
     line.providers[0].delay = Duration::from_secs(8);
     assert_used(check(&world, &mut line, &mut copy, &rent()));
 }
+
+#[test]
+fn a_copys_first_key_has_its_whole_wait_though_it_comes_near_the_end_of_a_previews() {
+    let (mut world, mut payer, _) = market();
+    let mut copy = payer.backed_up(&world);
+    let mut line = Line::to([Provider::honest(), Provider::hiding(), mute()]);
+    for _ in 0..2 {
+        preview(&world, &mut line, &mut copy);
+    }
+    line.now += NAP;
+    payer.place(&mut world, rent());
+    line.providers[0].delay = Duration::from_secs(8);
+    assert_used(check(&world, &mut line, &mut copy, &rent()));
+}
