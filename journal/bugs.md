@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 31 open, 13 no fix possible, 14 not a bug, 387 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 32 open, 13 no fix possible, 15 not a bug, 388 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -29,6 +29,7 @@ The index of every known bug: 31 open, 13 no fix possible, 14 not a bug, 387 fix
 | issuers-first-fill-has-no-tag | open | [issuers-first-fill-has-no-tag.md](bugs/issuers-first-fill-has-no-tag.md) | `crates/wallet/tests/trading/claims.rs::the_words_know_the_key_of_a_quote_that_sold_from_the_genesis_transaction` |
 | large-spend-leaves-offer-listed | open | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown` |
 | late-archive-lacks-older-blocks | open | [late-archive-lacks-older-blocks.md](bugs/late-archive-lacks-older-blocks.md) | `tests/operator/archives.rs::a_lite_node_that_becomes_an_archive_late_gets_the_older_blocks` |
+| lost-backers-outvote-the-one-heard | open | [lost-backers-outvote-the-one-heard.md](bugs/lost-backers-outvote-the-one-heard.md) | `lab/model/tests/model.rs::backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hears` |
 | outvoted-provider-misses-false-release | open | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote`, `crates/provider/tests/together/release/digests.rs::a_release_that_contradicts_itself_is_disputed_although_every_provider_shares_it` |
 | sleeping-makers-use-up-first-order | open | [sleeping-makers-use-up-first-order.md](bugs/sleeping-makers-use-up-first-order.md) | `crates/market/tests/market/trading/faults/silence.rs::a_first_order_gets_past_three_sleeping_makers` |
 | tied-digests-force-a-replay | open | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_makes_no_node_replay_the_history`, `crates/provider/tests/together/release/digests.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`, `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`, `crates/provider/tests/together/release/digests.rs::a_ledger_that_was_vouched_for_and_matches_the_next_release_needs_no_replay` |
@@ -55,6 +56,7 @@ The index of every known bug: 31 open, 13 no fix possible, 14 not a bug, 387 fix
 | evicted-payment-reads-pending | not a bug | [evicted-payment-reads-pending.md](bugs/evicted-payment-reads-pending.md) | none |
 | left-fork-snapshots | not a bug | [left-fork-snapshots.md](bugs/left-fork-snapshots.md) | `lab/scenario/tests/checker/promises.rs::a_snapshot_on_the_winning_fork_shows_that_a_node_has_left_the_other` |
 | max-peers-omits-providers | not a bug | [max-peers-omits-providers.md](bugs/max-peers-omits-providers.md) | none |
+| preview-then-pruning-bars-keys | not a bug | [preview-then-pruning-bars-keys.md](bugs/preview-then-pruning-bars-keys.md) | none |
 | quote-reads-cancelled-after-fork | not a bug | [quote-reads-cancelled-after-fork.md](bugs/quote-reads-cancelled-after-fork.md) | `crates/wallet/tests/trading/quotes.rs::a_fork_ends_no_quote_unless_it_brings_back_a_fill_that_uses_up_the_rest` |
 | refused-cancellation-unbalances-pending | not a bug | [refused-cancellation-unbalances-pending.md](bugs/refused-cancellation-unbalances-pending.md) | `crates/wallet/tests/trading/random_payments.rs::pending_fits_the_items_if_a_payment_of_a_removed_deposit_cannot_be_cancelled` |
 | refused-genesis-keeps-its-deposit | not a bug | [refused-genesis-keeps-its-deposit.md](bugs/refused-genesis-keeps-its-deposit.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
@@ -329,6 +331,7 @@ The index of every known bug: 31 open, 13 no fix possible, 14 not a bug, 387 fix
 | provider-outage-leaves-spent-offer-listed | fixed | [provider-outage-leaves-spent-offer-listed.md](bugs/provider-outage-leaves-spent-offer-listed.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_early_in_a_long_run_of_new_blocks_is_not_shown` |
 | providers-command-fails-on-old-node | fixed | [providers-command-fails-on-old-node.md](bugs/providers-command-fails-on-old-node.md) | `crates/node/src/api/providers.rs::an_entry_from_a_node_of_release_5b2e521_can_be_read` |
 | pruned-full-node-is-called-unreachable | fixed | [pruned-full-node-is-called-unreachable.md](bugs/pruned-full-node-is-called-unreachable.md) | `crates/provider/tests/together/following.rs::a_new_provider_beside_a_pruned_full_node_names_pruning` |
+| pruned-opening-drops-its-fee | fixed | [pruned-opening-drops-its-fee.md](bugs/pruned-opening-drops-its-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_cancelled_offer_gives_no_partial_fee_if_its_opening_lies_in_pruned_blocks` |
 | put-back-folder-fills-quote-again | fixed | [put-back-folder-fills-quote-again.md](bugs/put-back-folder-fills-quote-again.md) | `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign`, `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purchase` |
 | put-back-folder-forgets-a-key | fixed | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_whichever_version_of_its_live_swap_is_mined`, `crates/market/tests/market/trading/restarts.rs::a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_search` |
 | put-back-folder-forgets-a-later-fill | fixed | [put-back-folder-forgets-a-later-fill.md](bugs/put-back-folder-forgets-a-later-fill.md) | `crates/market/tests/market/trading/restarts.rs::an_older_folder_does_not_repeat_an_order_of_which_only_the_second_swap_went_through` |

@@ -262,3 +262,6 @@ Models that wrote none of these changes read them.
 | The test of a lost purchase is expected to fail | Right, since [its fix was undone](bugs/copy-calls-lost-purchase-placed.md) |
 | `together/keys.rs` | Stricter |
 | The votes in `vouch.rs` name a block; moved helpers of the release and market tests | As strict |
+| The API's fuzz target begins its keys with the node's run | The same assertions, and slightly narrower. Any other key now waits for providers, which that node lacks, so its seeds no longer reach that check |
+| A preview's survey in `standby.rs` has 17 s of modelled time, where it had 4 | As strict for what the test asserts |
+| `false_release.rs` asserts the block that was compared | Stricter |

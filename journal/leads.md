@@ -13,13 +13,14 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A wallet asks for the tags of at most 16,384 keys, which one from 5b2e521 can exceed.
 - A quote can't be repriced while its wallet is locked, and an unlock first lists the old price again.
 - A taker that was paused for 4 s during an order got `no_match` in 9 of 23 runs, with a note that it had not heard all of the book. It signed nothing.
-- In recorded loads, some dead deposits read `reorged` for 18 to 22 blocks before they read `conflicted`.
+- In recorded loads, some dead deposits read `reorged` for 18 to 22 blocks before they read `conflicted`. In two later loads, orders that rested on a replaced ancestor or a removed coinbase still read `pending`, `reorged` or `cancelling` eight tips on.
 - If a synced node hears no current provider for 30 s, a keyed repeat of `sell` or `take` is only tried, and could get a refusal in place of its item. A node that hears none was always unsynced first.
 - After a deep fork, four wallets made providers ask their full nodes for about 500 blocks a second. The cause was not traced. A wallet whose refused transaction has ancestors in no abandoned block has each provider walk that branch again at every tip, and a provider caches only 16 blocks.
 - A provider shows its full node only 6 blocks of a heavier branch. One whose full node has no peers therefore dissents from a deeper valid fork. That probably stalled 6 of 63 wakes with one sound provider of three.
 - For about 6 ms after a start, a preview used the fallback fee rate. A slow line may widen that.
 - After forks of 20 blocks, on a loaded machine, two busy makers took up to 5.9 s to give a balance or a history.
 - A node logs that its ledger is verified and current before providers have vouched for its release. An archive that is given a lower pin logs that it starts from it anew, and does not.
+- In one recorded load, 19 of 308 checks found a node with an honest provider in `awaiting_providers`. Those that were read came about 20 s into the load, three blocks behind.
 - In `conflict` the page can withdraw all quotes, but not a single one.
 - With an eightieth of a core, and a fiercer form of the test's QUIC flood, a provider did not get a connected node from the flood's own address through 122 blocks in 90 s, in 9 of 10 runs. In the tenth, only 9 handshakes ended. The node's connection stayed open in the log that was read. The flood's handshakes probably left the provider few turns for the bundles. It was not tried on separate processes.
 - Once, a demo that was stopped on a loaded machine reported that five nodes showed a block "which nobody mined", all in its last moments. Its checker may not have read that block yet, or the machine's clock may have jumped.

@@ -26,3 +26,5 @@ Both are fixed, and no random case ends early.
 About 1,250 further fresh runs, on builds that changed as faults were fixed, had 15 failures, and each is fixed. The last build but one failed 1 of about 280. No build has yet passed 600, so the seed stays free.
 
 About 1,900 more fresh runs, on seven builds, had 20 failures. Most came from one new fix, which is mended. The last build failed 3 of 255, on [one](late-restore-gives-a-sale-no-tokens.md) and [another](refused-cancellation-unbalances-pending.md) open bug.
+
+Three later builds failed [1 of 336](stale-refusal-hides-bumped-payment.md), [1 of 648](outrun-cancellation-leaves-no-fallback.md) and none of 272. Both faults are fixed. One earlier failure, in 79 runs, lost its seed before anyone had read it.

@@ -76,6 +76,9 @@ impl Wallet {
         // Another copy's cancellation shows before the search has come to it and linked it.
         let lacks_fee = matches!(state, State::Cancelling | State::Cancelled)
             && txid.is_some_and(|txid| self.graph.txs[&txid].activity.is_none());
+        // An opening in pruned blocks is neither mined nor expected once its offer has ended.
+        let is_hidden = |(txid, known)| self.may_lie_in_gap(txid) && !self.is_expected(known);
+        let lacks_fee = lacks_fee || self.version(activity, Role::Split).is_some_and(is_hidden);
         let legs = match (listing, deal, &activity.negotiation) {
             (Some((outpoint, offer)), ..) => self.sale_legs(outpoint, offer.as_ref()),
             (_, Some(txid), _) => self.deal_legs(txid),

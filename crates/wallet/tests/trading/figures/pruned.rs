@@ -1,12 +1,12 @@
 //! Blocks that some or all providers have pruned.
 
-use kestrel_wallet::Archive;
 use kestrel_wallet::api::{State, Units};
 use kestrel_wallet::query::Query;
+use kestrel_wallet::{Action, Archive};
 
 use super::{SECOND, failing, is_current, missed, pass};
 use crate::providers::{Line, Provider};
-use crate::trader::{market, send};
+use crate::trader::{market, sell, send};
 
 #[test]
 fn a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay() {
@@ -92,4 +92,21 @@ fn a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan() {
     let unknown = trader.balance(&world).coin.unknown;
     assert!(unknown.is_some());
     assert_eq!(trader.wallet.outputs(&world.shown()).unwrap().incomplete, unknown);
+}
+
+#[test]
+fn a_cancelled_offer_gives_no_partial_fee_if_its_opening_lies_in_pruned_blocks() {
+    let (mut world, mut trader, _) = market();
+    let id = trader.place(&mut world, sell(100, 9_000)).id;
+    let mut copy = trader.backed_up(&world);
+    world.mine(40);
+    trader.sync(&mut world);
+    trader.place(&mut world, Action::Cancel(id));
+    world.mine(1);
+    trader.sync(&mut world);
+    copy.skip(&world);
+    pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
+    let [truth, item] = [trader, copy].map(|it| it.wallet.activity(id).unwrap());
+    assert_eq!(item.state, State::Cancelled);
+    assert!(item.fee.is_none() || item.fee == truth.fee, "{:?} for {:?}", item.fee, truth.fee);
 }
