@@ -240,11 +240,8 @@ fn no_lead_makes_a_minoritys_invalid_branch_shown() {
 }
 
 #[test]
-#[should_panic(expected = "open bug lost-backers-outvote-the-one-heard")]
 fn backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hears() {
-    let failures = Trial::new("long-lead".parse().unwrap(), 9_600_450).run().0.concat();
-    let is_shown = failures.contains("on the invalid block");
-    assert!(!is_shown, "open bug lost-backers-outvote-the-one-heard: {failures}");
+    family("long-lead", [9_600_450].into_iter());
 }
 
 #[test]

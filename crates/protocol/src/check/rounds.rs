@@ -10,7 +10,7 @@ use super::roster::Roster;
 use super::round::{Decision, Round, Tally};
 use super::vote::voters;
 use super::watch::Watch;
-use crate::limits::{ANSWER_TAKES, ASK_DIRECTLY, HEARTBEAT, MAX_LAG};
+use crate::limits::{ANSWER_TAKES, ASK_DIRECTLY, HEARTBEAT, LATE_AFTER, MAX_LAG};
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
 use crate::{ProviderId, Standing};
@@ -57,12 +57,15 @@ pub(super) struct Progress {
 impl Open {
     fn has_answered(&self, now: Duration, watch: &Watch) -> bool {
         let has_spoken = watch.is_heard(now) && watch.heard >= Some(self.since);
+        let has_just_spoken =
+            watch.is_heard(now) && watch.heard >= Some(self.since.saturating_sub(LATE_AFTER));
         let has_proved = has_spoken && watch.unresolved_since.is_none();
         match &self.question {
             // A blamed provider may have been repaired, and be the only one to know the best chain.
             Question::Tip => has_proved || has_spoken && watch.blamed.is_some(),
             Question::Dissent(_) => has_proved,
-            Question::Block(block) if watch.is_heard(now) && watch.has_signed(*block) => true,
+            // A backer that spoke any earlier may have been lost with those that will miss the round.
+            Question::Block(block) if has_just_spoken && watch.has_signed(*block) => true,
             Question::Block(_) => has_proved || watch.is_absent() && !watch.is_away(now),
             Question::Silence => has_proved || watch.is_absent(),
         }
