@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
-pub const VERSION: u16 = 5;
+pub const VERSION: u16 = 6;
 /// The number of [`Message::Hello`] on the wire.
 const HELLO: u8 = 0;
 

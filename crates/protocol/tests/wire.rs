@@ -74,7 +74,12 @@ fn a_version_refusal_has_the_same_bytes_for_ever() {
 }
 
 #[test]
-fn a_hello_of_the_last_release_is_read_far_enough_to_refuse_it() {
+fn the_documented_version_is_the_one_spoken() {
+    assert!(include_str!("../../../docs/wire.md").contains(&format!("The version is {VERSION}.")));
+}
+
+#[test]
+fn a_hello_of_an_earlier_release_is_read_far_enough_to_refuse_it() {
     // Version 3, a network, roster 0, no nonce, joins, listens on port 7413, not needy, no provider.
     let old = [&[0, 3][..], &NETWORK, &[0, 0, 1, 2, 0xf5, 0x39, 0, 0]].concat();
     assert!(matches!(Message::decode(&old), Ok(Message::Hello(hello)) if hello.version == 3));
