@@ -5,8 +5,8 @@ use std::time::Duration;
 use bitcoin::consensus::encode::{deserialize, deserialize_hex};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use kestrel_chain::{BlockHash, BlockId, Header};
+use kestrel_messages::limits::FALLBACK_FEE_KVB;
 use kestrel_network::Network;
-use kestrel_wallet::limits::FALLBACK_FEE_KVB;
 use serde::Deserialize;
 use serde_json::{Value, json};
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bitcoin::{Transaction, Txid};
 use kestrel_chain::BlockId;
+use kestrel_messages::Tagged;
+use kestrel_messages::lookup::{Fingerprint, Prefixes};
+use kestrel_messages::query::Answer;
 use kestrel_node::blocking;
-use kestrel_wallet::Tagged;
-use kestrel_wallet::lookup::{Fingerprint, Prefixes};
-use kestrel_wallet::query::Answer;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::BlockId;
 use kestrel_market::WholeBlock;
+use kestrel_messages::filter::spend_fingerprint;
+use kestrel_messages::limits::{LOOKUP_BLOCKS, MAX_QUERY_OUTPUTS};
+use kestrel_messages::lookup::Lookup;
 use kestrel_node::{Handle, Market, Setup, blocking, machine_is_synced};
-use kestrel_wallet::filter::spend_fingerprint;
-use kestrel_wallet::limits::{LOOKUP_BLOCKS, MAX_QUERY_OUTPUTS};
-use kestrel_wallet::lookup::Lookup;
 use tokio::time::sleep;
 
 use crate::index::{Chain, Index};

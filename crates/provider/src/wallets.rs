@@ -5,17 +5,17 @@ use std::time::Instant;
 
 use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::{BlockHash, BlockId};
+use kestrel_messages::filter::{self, Indexed};
+use kestrel_messages::limits::{
+    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
+};
+use kestrel_messages::lookup::Lookup;
+use kestrel_messages::query::{self, Answer, Query};
+use kestrel_messages::{Ancestors, Annex, Digest, Excerpt};
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
 use kestrel_protocol::limits::HEARTBEAT;
 use kestrel_protocol::{Origin, Reason, Service};
-use kestrel_wallet::filter::{self, Indexed};
-use kestrel_wallet::limits::{
-    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
-};
-use kestrel_wallet::lookup::Lookup;
-use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::{Ancestors, Annex, Digest, Excerpt};
 use tokio::time::{timeout, timeout_at};
 
 use crate::cache::Cache;

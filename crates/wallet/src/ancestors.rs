@@ -8,67 +8,15 @@ use std::collections::BTreeSet;
 
 use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
+use kestrel_messages::fit_one_answer;
 
-use crate::filter::Indexed;
 use crate::graph::{Known, Parent};
-use crate::limits::{
-    FINAL_DEPTH, MAX_KEPT_ANCESTOR_BYTES, MAX_PARENT_BYTES, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN,
-    MAX_RELAYED_VBYTES, MAX_WANTED_ANCESTORS,
-};
+use crate::limits::{FINAL_DEPTH, MAX_KEPT_ANCESTOR_BYTES, MAX_WANTED_ANCESTORS};
 use crate::lineage::Lineage;
-use crate::query::{Answer, Query};
+use crate::query::Query;
 use crate::record::Record;
 use crate::search::shared_height;
 use crate::{Ledger, Wallet};
-
-/// A provider's walk down an abandoned branch.
-pub struct Ancestors {
-    wanted: BTreeSet<Txid>,
-    found: Vec<Vec<u8>>,
-    next: BlockId,
-    blocks_left: usize,
-}
-
-impl Ancestors {
-    pub fn new(wanted: &[Txid], block: BlockId) -> Self {
-        let (wanted, found) = (wanted.iter().copied().collect(), Vec::new());
-        Self { wanted, found, next: block, blocks_left: MAX_QUERY_BLOCKS }
-    }
-
-    /// The block to read next, unless the walk has come to the provider's own chain.
-    pub fn next_block(&self, is_on_chain: impl Fn(BlockId) -> bool) -> Option<BlockId> {
-        Some(self.next).filter(|&block| self.blocks_left > 0 && !is_on_chain(block))
-    }
-
-    /// A full answer ends the walk before this block, so that the next one begins with it.
-    pub fn read(&mut self, block: &Indexed) {
-        for tx in Vec::from_iter(block.transactions()).into_iter().rev() {
-            if !self.wanted.remove(&tx.txid()) || !fit_one_answer(&[tx.bytes().to_vec()]) {
-                continue;
-            }
-            self.found.push(tx.bytes().to_vec());
-            if !fit_one_answer(&self.found) {
-                self.found.pop();
-                self.blocks_left = 0;
-                return;
-            }
-            self.wanted.extend(tx.inputs().map(|input| input.outpoint.txid));
-        }
-        self.next = BlockId { height: self.next.height.saturating_sub(1), hash: block.parent() };
-        self.blocks_left = self.blocks_left.saturating_sub(1);
-    }
-
-    pub fn answer(self) -> Answer {
-        Answer::Ancestors { shown: self.found, next: self.next }
-    }
-}
-
-/// Any transaction that full nodes relay fits by itself.
-fn fit_one_answer(transactions: &[Vec<u8>]) -> bool {
-    let most = if transactions.len() == 1 { MAX_RELAYED_VBYTES as usize } else { MAX_PARENT_BYTES };
-    transactions.len() < MAX_RELAYED_CHAIN
-        && transactions.iter().map(Vec::len).sum::<usize>() <= most
-}
 
 /// An open transaction whose ancestors a fork may have replaced.
 pub(crate) struct Orphan {

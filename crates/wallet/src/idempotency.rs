@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::absolute::LockTime;
 use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn};
 use kestrel_ledger::{Payload, find_nonce};
+use kestrel_messages::tags::{LOCK_TIME_OFFSET, TAG_BITS, TAG_PREFIX};
+pub(crate) use kestrel_messages::tags::{is_tag, tag_in};
 use serde::Serialize;
 
 use crate::activity::Role;
@@ -24,12 +26,6 @@ use crate::{Action, Error, Ledger, Tagged, Wallet};
 /// A hash of a request.
 pub(crate) type Fingerprint = [u8; 16];
 
-/// A tag's top bits are `10`, so it sets no time lock (BIP68) and allows replacement (BIP125).
-const TAG_PREFIX: u32 = 0b10;
-const TAG_BITS: u32 = 30;
-/// A tag less this is a time between 1987 and January 2021, and so a lock time that has passed.
-const LOCK_TIME_OFFSET: u32 = 3 << 29;
-
 /// Gives one key's tags. They differ by the output that is spent, so nobody can copy one.
 struct Tagger([u8; 32]);
 
@@ -39,16 +35,6 @@ impl Tagger {
         let bits = u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
         Sequence(TAG_PREFIX << TAG_BITS | bits >> (u32::BITS - TAG_BITS))
     }
-}
-
-pub(crate) fn is_tag(sequence: Sequence) -> bool {
-    sequence.0 >> TAG_BITS == TAG_PREFIX
-}
-
-/// The tag that a lock time has the form of. It counts as the first input's.
-pub(crate) fn tag_in(lock_time: LockTime) -> Option<Sequence> {
-    let tag = lock_time.to_consensus_u32().checked_add(LOCK_TIME_OFFSET);
-    tag.map(Sequence).filter(|&it| is_tag(it))
 }
 
 #[derive(Default)]

@@ -3,6 +3,8 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+pub use kestrel_messages::limits::*;
+
 /// Blocks on top of a transaction that make it final.
 pub const FINAL_DEPTH: u32 = 6;
 
@@ -29,14 +31,8 @@ pub(crate) const KDF_PASSES: u32 = 3;
 pub(crate) const FEE_RATE_KVB: RangeInclusive<u64> = 1_000..=2_000_000;
 /// `sendrawtransaction` refuses a transaction whose own fee rate is above this, by default.
 pub(crate) const MAX_RELAYED_FEE_KVB: u64 = 10_000_000;
-/// Full nodes relay no larger transaction.
-pub(crate) const MAX_RELAYED_VBYTES: u64 = 100_000;
 /// That leaves this much for the proof in a recovery.
 pub(crate) const MAX_RELAYED_PROOF_BYTES: usize = 99_000;
-/// The most that providers' estimates can make the wallet pay, since all of them may lie.
-pub const MAX_ESTIMATE_KVB: u64 = 100_000;
-/// The rate while no provider has an estimate.
-pub const FALLBACK_FEE_KVB: u64 = 2_000;
 
 /// Of the inputs or the outputs of one transaction, how many get a cancellation signed ahead.
 pub(crate) const FALLBACK_COINS: usize = 4;
@@ -45,8 +41,6 @@ pub(crate) const FALLBACK_COINS: usize = 4;
 pub(crate) const MAX_INPUTS: usize = 700;
 /// Inputs that a maker may bring to a live swap. The taker pays the fee for them.
 pub const MAX_SHARE_INPUTS: usize = 12;
-/// The unconfirmed ancestors that one side of a swap may show the other.
-pub(crate) const MAX_PARENT_BYTES: usize = 32_000;
 /// The parents that one query for ancestors names.
 pub(crate) const MAX_WANTED_ANCESTORS: usize = 1_000;
 /// A wallet takes no more of one transaction's abandoned ancestors from a provider that has added
@@ -66,8 +60,6 @@ pub(crate) const BUDGET_SPLITS: u64 = 4;
 pub(crate) const BUDGET_SHARE: u64 = 20;
 /// Parts into which one order may split an output.
 pub const MAX_PARTS: u32 = 100;
-/// The longest OP_RETURN script that every full node relays.
-pub const MAX_PAYLOAD_BYTES: usize = 83;
 /// Live quotes that a wallet may have open, and how long each may last.
 pub const MAX_QUOTES: usize = 8;
 pub const QUOTE_SECONDS: RangeInclusive<u32> = 1..=86_400;
@@ -76,10 +68,6 @@ pub(crate) const CLOCK_STEP_SECONDS: u32 = 3_600;
 /// Unconfirmed transactions that may be joined by spending before their outputs wait for a block.
 /// It leaves room under [`MAX_RELAYED_CHAIN`] for a child that raises their fee, and for payees.
 pub(crate) const MAX_CLUSTER: usize = 20;
-/// Full nodes take a transaction with at most this many unconfirmed ancestors or descendants,
-/// itself included, and this many virtual bytes in them.
-pub(crate) const MAX_RELAYED_CHAIN: usize = 25;
-pub(crate) const MAX_RELAYED_CHAIN_VBYTES: u64 = 101_000;
 /// Those with a cluster mempool count all that are joined by spending, and take this many.
 pub(crate) const MAX_RELAYED_CLUSTER: usize = 64;
 /// Blocks on top of base coin that left Litecoin's MWEB extension, before it can be spent.
@@ -121,23 +109,10 @@ pub(crate) const UNHEARD_AFTER: Duration = Duration::from_secs(45);
 /// How long one provider's search waits for filters, or for proofs, that another's is fetching.
 pub(crate) const FILTER_TURN: Duration = Duration::from_secs(2);
 pub(crate) const PROOF_TURN: Duration = Duration::from_millis(500);
-/// Peers that are asked for a new block's filter before a provider is, and the time before each next.
-pub(crate) const RELAY_TRIES: u32 = 3;
-pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(250);
-/// How long a relay keeps a call for a filter that it lacks.
-pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
 /// How long a wallet whose ledger has a block waits for a provider's annex and the filter that it names,
 /// before it asks that provider itself. The rest of [`SEARCH_GRACE`] is the provider's, whatever relays do.
 pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
-/// A relay fetches filters for the annexes of this many of the newest blocks.
-pub(crate) const RELAYED_BLOCKS: u32 = 4;
-/// Filters that a relay keeps for others: about half an hour's.
-pub(crate) const RELAYED_FILTER_BYTES: usize = 512 << 10;
 
-/// The most blocks and prefixes in one lookup. A listing stops growing at this many hits.
-pub const LOOKUP_BLOCKS: u32 = 65_536;
-pub const MAX_PREFIXES: usize = 16_384;
-pub const MAX_HITS: usize = 8_192;
 /// Strangers' hits in a listing past this many delay the provider's next lookup, by a second for each as many.
 pub(crate) const FREE_DECOYS: usize = 2_000;
 /// Lookups' answers that are held for each provider while the ledger catches up: four years' worth.
@@ -155,22 +130,5 @@ pub(crate) const MAX_KEY_BYTES: usize = 200;
 /// For how long new keys go by the same lists of providers' mempools, so that a burst of orders
 /// calls each provider once.
 pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(10);
-/// Tags in one provider's answer. As many again are kept of its earlier ones, so a liar's made-up
-/// tags refuse one new key in 2^19.
-pub(crate) const MAX_LISTED_TAGS: usize = 1_024;
 /// Characters kept of a provider's reason for refusing a transaction.
 pub(crate) const MAX_REASON_CHARS: usize = 120;
-
-/// Blocks in one query for filters or their hashes, and in a digest.
-pub const MAX_QUERY_BLOCKS: usize = 16;
-/// Outputs in one query for whether they are unspent.
-pub const MAX_QUERY_OUTPUTS: usize = 64;
-/// Transactions in one submission: one and its unconfirmed ancestors.
-pub const MAX_PARCEL_TRANSACTIONS: usize = 25;
-/// A reply with filters stops growing at this size.
-pub const REPLY_BYTES: usize = 1_000_000;
-/// A reply with proofs stops growing at this size apart from the coinbase, or at the coinbase's if that is more.
-pub(crate) const PROOF_REPLY_BYTES: usize = 250_000;
-/// Replies that the proofs of one block can take. A block holds at most 17,000 transactions, which
-/// come to 9.2 MB with their branches.
-pub const MAX_PROOF_PAGES: usize = 40;

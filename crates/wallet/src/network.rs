@@ -52,11 +52,11 @@ impl Network {
         mark: u8,
         genesis_height: u32,
     ) -> Result<Self, Error> {
-        let (legacy, coin_type, dust) = match coin_prefix {
-            "bc" => ([0, 5, 5], 0, 330),
-            "ltc" => ([48, 50, 5], 2, 3_300),
-            "tltc" | "rltc" => ([111, 58, 196], 1, 3_300),
-            _ => ([111, 196, 196], 1, 330),
+        let (legacy, coin_type) = match coin_prefix {
+            "bc" => ([0, 5, 5], 0),
+            "ltc" => ([48, 50, 5], 2),
+            "tltc" | "rltc" => ([111, 58, 196], 1),
+            _ => ([111, 196, 196], 1),
         };
         let prefix = Hrp::parse(coin_prefix).ok().filter(|prefix| prefix.len() <= 16);
         let prefix = prefix.ok_or_else(|| {
@@ -68,7 +68,7 @@ impl Network {
             genesis_height,
             genesis_txid: None,
             coin_type,
-            dust,
+            dust: kestrel_messages::dust(coin_prefix),
             ring_keys: RING_KEYS,
             far_keys: FAR_KEYS,
             prefix,

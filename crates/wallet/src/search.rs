@@ -8,15 +8,13 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
+pub(crate) use crate::ProviderKey;
 use crate::coverage::{Coverage, Gap};
 use crate::filter::FilterHash;
 use crate::horizon::OldChain;
 use crate::limits::{FINAL_DEPTH, MAX_MATCHED_FILTERS, QUIET_SAVE_BLOCKS};
 use crate::lookup::Fingerprint;
 use crate::record::Record;
-
-/// Tells providers apart across restarts and rosters.
-pub type ProviderKey = [u8; 32];
 
 /// Where the wallet stands on the chain. It is saved, so its fields keep their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

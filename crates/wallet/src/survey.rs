@@ -9,66 +9,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bitcoin::{OutPoint, Script, Sequence, Transaction, Txid};
+use bitcoin::Txid;
 use kestrel_chain::BlockId;
-use serde::{Deserialize, Serialize};
 
 use crate::coverage::{Coverage, Gap};
 use crate::filter::{fingerprint, script_item};
-use crate::idempotency::{is_tag, tag_in};
+use crate::idempotency::is_tag;
 use crate::limits::{
     MAX_LISTED_TAGS, MAX_PREFIXES, MAX_RELAYED_CHAIN, SEARCH_GRACE, SURVEY_LIFE, UNHEARD_AFTER,
 };
-use crate::lookup::{Fingerprint, Prefixes};
+use crate::lookup::Prefixes;
 use crate::query::Query;
 use crate::record::Record;
 use crate::search::Witnesses;
-use crate::{Action, Error, Ledger, ProviderKey, Wallet};
-
-/// An input of a transaction in which some sequence number has the form of a tag, or of an unmined
-/// ancestor of one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tagged {
-    pub txid: Txid,
-    pub from: OutPoint,
-    pub sequence: Sequence,
-}
-
-impl Tagged {
-    pub fn is_in(tx: &Transaction) -> bool {
-        tx.input.iter().any(|it| is_tag(it.sequence))
-    }
-
-    /// The first comes twice if the lock time has a tag too.
-    pub fn inputs(txid: Txid, tx: &Transaction) -> impl Iterator<Item = Self> {
-        let second = tx.input.first().zip(tag_in(tx.lock_time));
-        let all = tx.input.iter().map(|it| (it, it.sequence)).chain(second);
-        all.map(move |(it, sequence)| Self { txid, from: it.previous_output, sequence })
-    }
-
-    /// What a wallet asks for to get the inputs that spend an output with this script.
-    pub fn owner(script: &Script) -> Option<Fingerprint> {
-        let key = script.is_p2tr().then(|| script.as_bytes().last_chunk())??;
-        Some(fingerprint(&script_item(false, key)))
-    }
-
-    /// A provider's answer from all such inputs in its mempool, each with its [owner](Self::owner).
-    pub fn select(
-        all: impl Iterator<Item = (Fingerprint, Self)>,
-        owners: &Prefixes,
-    ) -> Option<Vec<Self>> {
-        let ranges = owners.ranges()?;
-        let is_asked = |owner: &Fingerprint| {
-            let place = ranges.partition_point(|range| range.end() < owner);
-            ranges.get(place).is_some_and(|range| range.contains(owner))
-        };
-        let mut asked = Vec::from_iter(all.filter(|it| is_asked(&it.0)).map(|it| it.1));
-        // The tags themselves matter most.
-        asked.sort_by_key(|it| !is_tag(it.sequence));
-        asked.truncate(MAX_LISTED_TAGS);
-        Some(asked)
-    }
-}
+use crate::{Action, Error, Ledger, ProviderKey, Tagged, Wallet};
 
 /// A provider's tip, and what its mempool held just before.
 #[derive(Clone)]

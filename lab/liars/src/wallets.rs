@@ -1,16 +1,16 @@
 //! False answers to wallets.
 
 use bytes::Bytes;
+use kestrel_messages::limits::MAX_QUERY_BLOCKS;
+use kestrel_messages::query::{self, Answer, Query};
+use kestrel_messages::{Digest, Excerpt};
 use kestrel_protocol::Annex;
 use kestrel_scenario::Lie;
-use kestrel_wallet::limits::MAX_QUERY_BLOCKS;
-use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::{Digest, Excerpt};
 
 use crate::plot::Plot;
 
 fn empty_digest() -> Digest {
-    Digest(vec![kestrel_wallet::filter::hash(&[0]); MAX_QUERY_BLOCKS])
+    Digest(vec![kestrel_messages::filter::hash(&[0]); MAX_QUERY_BLOCKS])
 }
 
 /// The annex that a provider signs in place of its honest one.
@@ -28,7 +28,7 @@ pub fn answer(plot: &Plot, body: &[u8]) -> Option<Bytes> {
         Query::Unspent(_) if plot.tells(Lie::DropSwaps) => Answer::Unspent(false),
         // An empty filter is well formed, and hides every deposit.
         Query::Hashes(blocks) if plot.tells(Lie::Truncate) => {
-            let hashes = vec![kestrel_wallet::filter::hash(&[0]); blocks.len()];
+            let hashes = vec![kestrel_messages::filter::hash(&[0]); blocks.len()];
             Answer::Hashes { hashes, fee_rate: Some(u64::MAX) }
         }
         // It is a forgery unless the annex is that of a provider that tells the same lie.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::relay::{Action, Relaying};
+use kestrel_messages::query::{self, Answer, Query};
+use kestrel_messages::relay::{Action, Relaying};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;

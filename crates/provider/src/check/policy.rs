@@ -11,8 +11,8 @@ use bitcoin::script::PushBytesBuf;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid};
 use kestrel_chain::Pow;
+use kestrel_messages::limits::{MAX_ESTIMATE_KVB, MAX_PAYLOAD_BYTES};
 use kestrel_network::Network;
-use kestrel_wallet::limits::{MAX_ESTIMATE_KVB, MAX_PAYLOAD_BYTES};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -27,11 +27,7 @@ const SHORT_PUSH_BYTES: usize = 3;
 
 pub fn check(findings: &mut Findings, base: &BaseNode, network: &Network) {
     let mut warn = |message: String| findings.add("relay", Grade::Warning, message);
-    let wallets = kestrel_wallet::Network::new(network.id(), &network.coin_prefix, network.mark, 0);
-    let dust = match wallets {
-        Ok(wallets) => wallets.dust,
-        Err(error) => return warn(error.to_string()),
-    };
+    let dust = kestrel_messages::dust(&network.coin_prefix);
     let is_litecoin = network.chain.pow == Pow::Scrypt;
     match (Prober { base, dust, is_litecoin }).troubles() {
         Ok(troubles) => troubles.into_iter().for_each(warn),

@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use kestrel_chain::{BlockId, RawBlock};
+use kestrel_messages::filter::count_fingerprints;
+use kestrel_messages::lookup::Fingerprint;
 use kestrel_node::{Handle, Setup, blocking};
-use kestrel_wallet::filter::count_fingerprints;
-use kestrel_wallet::lookup::Fingerprint;
 use tokio::time::{sleep, timeout};
 
 use super::{Chain, Index};

@@ -8,12 +8,12 @@ use std::time::Instant;
 use bitcoin::BlockHash;
 use bitcoin::hashes::Hash;
 use kestrel_chain::{Params, RawBlock};
+use kestrel_messages::filter::{Indexed, count_fingerprints};
+use kestrel_messages::limits::LOOKUP_BLOCKS;
+use kestrel_messages::lookup::FINGERPRINT_BITS;
+use kestrel_messages::query;
 use kestrel_store::Folder;
 use kestrel_traffic::{History, Load, Phase, World};
-use kestrel_wallet::filter::{Indexed, count_fingerprints};
-use kestrel_wallet::limits::LOOKUP_BLOCKS;
-use kestrel_wallet::lookup::FINGERPRINT_BITS;
-use kestrel_wallet::query;
 use twox_hash::XxHash3_64;
 
 use super::*;

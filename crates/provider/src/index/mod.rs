@@ -19,8 +19,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use itertools::Itertools;
 use kestrel_chain::BlockId;
+use kestrel_messages::lookup::{Fingerprint, Listing, Lookup};
 use kestrel_store::{Disk, LedgerView};
-use kestrel_wallet::lookup::{Fingerprint, Listing, Lookup};
 use tokio::sync::watch;
 
 use self::segment::{Damaged, MergeError, Segment, Span};

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use itertools::{Itertools, process_results};
 use kestrel_chain::BlockId;
-use kestrel_wallet::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, MANY};
+use kestrel_messages::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, MANY};
 use twox_hash::XxHash3_64;
 
 const COUNT_BITS: u32 = 4;

@@ -1,7 +1,7 @@
 use bitcoin::BlockHash;
 use bitcoin::hashes::Hash;
+use kestrel_messages::lookup::{FINGERPRINT_BITS, Hit};
 use kestrel_store::MemoryDisk;
-use kestrel_wallet::lookup::{FINGERPRINT_BITS, Hit};
 use twox_hash::XxHash3_64;
 
 use super::*;

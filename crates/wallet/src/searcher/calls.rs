@@ -8,24 +8,7 @@ use kestrel_chain::BlockId;
 
 use super::{filters, pages};
 use crate::ProviderKey;
-use crate::query::{Answer, Query};
-
-#[derive(Clone, Debug)]
-pub struct Request {
-    /// For [`super::Searcher::answer`].
-    pub id: u64,
-    pub to: Recipient,
-    pub query: Query,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Recipient {
-    Provider(ProviderKey),
-    /// The node's own [`Relaying`](crate::relay::Relaying). Only the searcher asks it.
-    Swarm,
-    /// By the driver's number for the connection. Only `Relaying` asks one.
-    Relay(u64),
-}
+use crate::query::{Answer, Query, Recipient, Request};
 
 pub(super) enum Purpose {
     Filters(filters::Call),

@@ -30,9 +30,9 @@ use crate::limits::{
 };
 use crate::lookup::Lookup;
 use crate::query::{Answer, Query};
+pub use crate::query::{Recipient, Request};
 use crate::search::Witnesses;
 use crate::{Annex, Ledger, ProviderKey, Wallet};
-pub use calls::{Recipient, Request};
 
 /// What the driver knows of the node, at one instant.
 pub struct Situation {

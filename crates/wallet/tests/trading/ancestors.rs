@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bitcoin::OutPoint;
 use kestrel_chain::Tx;
+use kestrel_messages::{Ancestors, Archive};
 use kestrel_wallet::api::{RefusedPart, State, Units};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Action, Ancestors, Archive, Ledger, backup};
+use kestrel_wallet::{Action, Ledger, backup};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::providers::{Line, Provider, ROUND_TRIP};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::filter::FilterHash;
 use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
 use crate::proofs::Proofs;
-use crate::{Annex, Excerpt, Tagged};
+use crate::{Annex, Excerpt, ProviderKey, Tagged};
 
 const VERSION: u8 = 2;
 
@@ -82,6 +82,24 @@ pub enum Answer {
         tip: BlockId,
         tags: Vec<Tagged>,
     },
+}
+
+/// A query that a driver is to send.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The driver gives it back with the answer.
+    pub id: u64,
+    pub to: Recipient,
+    pub query: Query,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipient {
+    Provider(ProviderKey),
+    /// The node's own [`Relaying`](crate::relay::Relaying). Only the searcher asks it.
+    Swarm,
+    /// By the driver's number for the connection. Only `Relaying` asks one.
+    Relay(u64),
 }
 
 /// The bytes of a [`Query`] or an [`Answer`].

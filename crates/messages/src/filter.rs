@@ -26,9 +26,9 @@ const GOLOMB_M: u64 = 784_931;
 pub type FilterHash = [u8; 16];
 
 /// A class byte, then an outpoint or a padded script.
-pub(crate) type Item = [u8; 37];
+pub type Item = [u8; 37];
 
-pub(crate) fn spend_item(marked: bool, outpoint: &OutPoint) -> Item {
+pub fn spend_item(marked: bool, outpoint: &OutPoint) -> Item {
     let mut item = [marked.into(); 37];
     item[1..33].copy_from_slice(outpoint.txid.as_byte_array());
     item[33..].copy_from_slice(&outpoint.vout.to_le_bytes());
@@ -36,7 +36,7 @@ pub(crate) fn spend_item(marked: bool, outpoint: &OutPoint) -> Item {
 }
 
 /// The item of the taproot script for `key`.
-pub(crate) fn script_item(marked: bool, key: &[u8; 32]) -> Item {
+pub fn script_item(marked: bool, key: &[u8; 32]) -> Item {
     let mut item = [0; 37];
     item[..3].copy_from_slice(&[2 + u8::from(marked), 0x51, 32]);
     item[3..35].copy_from_slice(key);
@@ -51,7 +51,7 @@ fn items(tx: Tx<'_>, marked: bool) -> impl Iterator<Item = Item> {
 }
 
 /// It is the same in every block, and whether or not the item's transaction is marked.
-pub(crate) fn fingerprint(item: &Item) -> Fingerprint {
+pub fn fingerprint(item: &Item) -> Fingerprint {
     let is_script = (item[0] >> 1).into();
     siphash24::Hash::hash_to_u64_with_keys(is_script, 0, &item[1..]) >> (64 - FINGERPRINT_BITS)
 }
@@ -62,7 +62,7 @@ pub fn spend_fingerprint(outpoint: &OutPoint) -> Fingerprint {
 }
 
 /// In order, and each once.
-pub(crate) fn fingerprints(tx: Tx<'_>) -> Vec<Fingerprint> {
+pub fn fingerprints(tx: Tx<'_>) -> Vec<Fingerprint> {
     sorted(items(tx, false).map(|item| fingerprint(&item)).collect())
 }
 
@@ -93,7 +93,7 @@ pub fn hash(filter: &[u8]) -> FilterHash {
 ///
 /// The `bitcoin` crate's reader takes a bit at a time and says only whether any item matches, so
 /// this decodes the set itself, in one pass. A trader waits for it after every block.
-pub(crate) fn matches(
+pub fn matches(
     block: BlockHash,
     mut filter: &[u8],
     items: impl FnOnce() -> Vec<Item>,

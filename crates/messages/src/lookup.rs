@@ -118,7 +118,7 @@ impl Lookup {
     }
 
     /// Whether `listing` is an answer to this, and reaches height `goal` or is full.
-    pub(crate) fn is_met_by(&self, listing: &Listing, goal: u32) -> bool {
+    pub fn is_met_by(&self, listing: &Listing, goal: u32) -> bool {
         let heights = self.first..=listing.last.height;
         let is_full = listing.hits.len() > MAX_HITS && *heights.end() >= self.least_last();
         (self.first..=self.last).contains(heights.end())

@@ -16,8 +16,7 @@ use crate::limits::{
     MAX_QUERY_BLOCKS, RELAY_PATIENCE, RELAY_TRIES, RELAYED_BLOCKS, RELAYED_CALL_TIME,
     RELAYED_FILTER_BYTES,
 };
-use crate::query::{Answer, Query};
-use crate::searcher::{Recipient, Request};
+use crate::query::{Answer, Query, Recipient, Request};
 use crate::{Annex, Digest, Excerpt, ProviderKey};
 
 /// What the driver knows of the node, at one instant.

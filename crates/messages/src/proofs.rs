@@ -24,7 +24,7 @@ pub struct Inclusion {
 
 impl Inclusion {
     /// About what it takes to send.
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.tx.len() + 32 * self.branch.len()
     }
 }
@@ -51,7 +51,7 @@ impl Proofs {
         Some(SpendProof { height, position, spender, branch, coinbase, coinbase_branch })
     }
 
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.coinbase.iter().chain(&self.transactions).map(Inclusion::bytes).sum()
     }
 }

@@ -1,0 +1,28 @@
+//! What wallets ask of providers and relays, and how each answer is made and checked, with no I/O.
+
+mod ancestors;
+mod archive;
+mod digest;
+pub mod filter;
+pub mod limits;
+pub mod lookup;
+pub mod proofs;
+pub mod query;
+pub mod relay;
+pub mod tags;
+
+pub use ancestors::{Ancestors, fit_one_answer};
+pub use archive::Archive;
+pub use digest::{Annex, Digest, Excerpt};
+pub use tags::Tagged;
+
+/// Tells providers apart across restarts and rosters.
+pub type ProviderKey = [u8; 32];
+
+/// The least that full nodes relay in a taproot output, on the chain whose segwit addresses begin so.
+pub fn dust(coin_prefix: &str) -> u64 {
+    match coin_prefix {
+        "ltc" | "tltc" | "rltc" => 3_300,
+        _ => 330,
+    }
+}

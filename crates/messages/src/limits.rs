@@ -1,0 +1,49 @@
+//! The limits on which wallets, relays and providers must agree.
+
+use std::time::Duration;
+
+/// Full nodes relay no larger transaction.
+pub const MAX_RELAYED_VBYTES: u64 = 100_000;
+/// The most that providers' estimates can make the wallet pay, since all of them may lie.
+pub const MAX_ESTIMATE_KVB: u64 = 100_000;
+/// The rate while no provider has an estimate.
+pub const FALLBACK_FEE_KVB: u64 = 2_000;
+/// The unconfirmed ancestors that one side of a swap may show the other.
+pub const MAX_PARENT_BYTES: usize = 32_000;
+/// The longest OP_RETURN script that every full node relays.
+pub const MAX_PAYLOAD_BYTES: usize = 83;
+/// Full nodes take a transaction with at most this many unconfirmed ancestors or descendants,
+/// itself included, and this many virtual bytes in them.
+pub const MAX_RELAYED_CHAIN: usize = 25;
+pub const MAX_RELAYED_CHAIN_VBYTES: u64 = 101_000;
+
+/// Peers that are asked for a new block's filter before a provider is, and the time before each next.
+pub(crate) const RELAY_TRIES: u32 = 3;
+pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(250);
+/// How long a relay keeps a call for a filter that it lacks.
+pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
+/// A relay fetches filters for the annexes of this many of the newest blocks.
+pub(crate) const RELAYED_BLOCKS: u32 = 4;
+/// Filters that a relay keeps for others: about half an hour's.
+pub(crate) const RELAYED_FILTER_BYTES: usize = 512 << 10;
+
+/// The most blocks and prefixes in one lookup. A listing stops growing at this many hits.
+pub const LOOKUP_BLOCKS: u32 = 65_536;
+pub const MAX_PREFIXES: usize = 16_384;
+pub const MAX_HITS: usize = 8_192;
+/// Tags in one provider's answer. As many again are kept of its earlier ones, so a liar's made-up
+/// tags refuse one new key in 2^19.
+pub const MAX_LISTED_TAGS: usize = 1_024;
+/// Blocks in one query for filters or their hashes, and in a digest.
+pub const MAX_QUERY_BLOCKS: usize = 16;
+/// Outputs in one query for whether they are unspent.
+pub const MAX_QUERY_OUTPUTS: usize = 64;
+/// Transactions in one submission: one and its unconfirmed ancestors.
+pub const MAX_PARCEL_TRANSACTIONS: usize = 25;
+/// A reply with filters stops growing at this size.
+pub const REPLY_BYTES: usize = 1_000_000;
+/// A reply with proofs stops growing at this size apart from the coinbase, or at the coinbase's if that is more.
+pub(crate) const PROOF_REPLY_BYTES: usize = 250_000;
+/// Replies that the proofs of one block can take. A block holds at most 17,000 transactions, which
+/// come to 9.2 MB with their branches.
+pub const MAX_PROOF_PAGES: usize = 40;
