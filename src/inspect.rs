@@ -64,9 +64,9 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
         "{} is over {MAX_FILE_BYTES} bytes",
         path.display()
     );
-    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-    if text.iter().all(|byte| byte.is_ascii_hexdigit() || byte.is_ascii_whitespace()) {
-        let digits: Vec<u8> = text.iter().copied().filter(u8::is_ascii_hexdigit).collect();
+    let text = kestrel_os::text::decode_lossy(&bytes);
+    if text.bytes().all(|byte| byte.is_ascii_hexdigit() || byte.is_ascii_whitespace()) {
+        let digits: Vec<u8> = text.bytes().filter(u8::is_ascii_hexdigit).collect();
         bytes = hex::decode(digits)
             .with_context(|| format!("the hex in {} is cut short", path.display()))?;
     }

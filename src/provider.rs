@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use anyhow::{Context as _, bail, ensure};
 use kestrel_network::{PublicKey, SigningKey, generate_key, read_key, write_key};
 use kestrel_node::folder::{LockedFolder, is_in_use};
-use kestrel_node::{DEFAULT_PORT, Hooks, ProverCommand, machine_memory, stored_roster};
+use kestrel_node::{DEFAULT_PORT, Hooks, ProverCommand, stored_roster};
 use kestrel_provider::{BaseNode, Grade, Login, Rpc};
 use kestrel_store::Folder;
 use serde::Serialize;
@@ -142,12 +142,16 @@ fn start(settings: Settings, context: &Context) -> anyhow::Result<()> {
         (key(context)?, rpc(&settings.provider)?, settings.node_config(context)?);
     let memory_bytes = match settings.provider.prover_mb {
         Some(mb) => Some(mb.saturating_mul(1_000_000)).filter(|bytes| *bytes > 0),
-        None => kestrel_provider::usual_prover_memory(machine_memory()),
+        None => kestrel_provider::usual_prover_memory(kestrel_os::machine_memory()),
     };
     if let Some(memory_bytes) = memory_bytes.filter(|_| config.run_proofs) {
         let program = std::env::current_exe().context("cannot find this program's file")?;
         let arguments = vec!["provider".into(), "prove".into()];
         config.prover = Some(ProverCommand { program, arguments, memory_bytes });
+    } else if config.run_proofs && settings.provider.prover_mb.is_none() {
+        tracing::info!(
+            "leaving run proofs to providers with more memory; --prover-mb overrides that"
+        );
     }
     crate::node::serve(kestrel_provider::start(config, key, rpc, Hooks::default())?)
 }

@@ -177,7 +177,7 @@ impl Settings {
     /// Writes the settings that are present into the file, and leaves the rest of it as it is. The data
     /// folder keeps a network file that is named, so that one takes the place of any in the settings.
     pub fn save_in(mut self, path: &Path) -> anyhow::Result<()> {
-        let old = match std::fs::read_to_string(path) {
+        let old = match kestrel_os::text::read(path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
             text => Some(text.with_context(|| format!("cannot read {}", path.display()))?),
         };

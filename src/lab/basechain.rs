@@ -97,7 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn read_history(path: &std::path::Path) -> anyhow::Result<History> {
-    Ok(serde_json::from_slice(&std::fs::read(path)?)?)
+    Ok(serde_json::from_str(&kestrel_os::text::read(path)?)?)
 }
 
 fn small_history(clock_offset_s: i64) -> anyhow::Result<History> {

@@ -80,7 +80,7 @@ impl Folder {
     pub fn first_deposit(&self) -> anyhow::Result<Option<OutPoint>> {
         let path = self.0.join(DEPOSIT_FILE);
         let unreadable = || format!("cannot read {}", path.display());
-        match std::fs::read_to_string(&path) {
+        match kestrel_os::text::read(&path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
             text => {
                 text.with_context(unreadable)?.trim().parse().map(Some).with_context(unreadable)
@@ -95,7 +95,7 @@ impl Folder {
     pub fn seed(&self) -> anyhow::Result<Seed> {
         let path = self.words_file();
         let unreadable = || format!("cannot read the issuer's words in {}", path.display());
-        let words = std::fs::read_to_string(&path).with_context(unreadable)?;
+        let words = kestrel_os::text::read(&path).with_context(unreadable)?;
         Seed::from_words(&words, "").with_context(unreadable)
     }
 

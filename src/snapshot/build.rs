@@ -106,7 +106,7 @@ pub fn build(
     let undo =
         Some(out.with_file_name(Release::undo_file_name(name))).filter(|_| !earlier.is_empty());
     for file in undo.iter().map(PathBuf::as_path).chain([out]) {
-        kestrel_store::make_public(file)
+        kestrel_os::file::make_public(file)
             .with_context(|| format!("cannot make {} readable", file.display()))?;
     }
     if let Some((path, mut network)) = to_pin {

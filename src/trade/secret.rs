@@ -5,6 +5,7 @@ use std::io::{IsTerminal, Read, stdin};
 use std::path::Path;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
+use kestrel_os::text;
 use zeroize::Zeroizing;
 
 pub const PASSPHRASE_VARIABLE: &str = "KESTREL_PASSPHRASE";
@@ -65,29 +66,6 @@ pub fn words(
     }
 }
 
-/// Whether more has come from the terminal already, or comes faster than anyone types.
-#[cfg(unix)]
-pub fn is_pasting() -> bool {
-    use rustix::event::{PollFd, PollFlags, Timespec, poll};
-    use rustix::termios::{LocalModes, OptionalActions, tcgetattr, tcsetattr};
-
-    let terminal = stdin();
-    let Ok(usual) = tcgetattr(&terminal) else { return false };
-    // A last line with no line end shows only outside the terminal's line mode.
-    let mut by_byte = usual.clone();
-    by_byte.local_modes -= LocalModes::ICANON | LocalModes::ECHO;
-    let _ = tcsetattr(&terminal, OptionalActions::Now, &by_byte);
-    let pause = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
-    let ready = poll(&mut [PollFd::new(&terminal, PollFlags::IN)], Some(&pause));
-    let _ = tcsetattr(&terminal, OptionalActions::Now, &usual);
-    ready.is_ok_and(|count| count > 0)
-}
-
-#[cfg(not(unix))]
-pub fn is_pasting() -> bool {
-    false
-}
-
 /// How a new wallet's seed is kept.
 #[derive(clap::Args)]
 pub struct Protection {
@@ -123,15 +101,14 @@ pub fn read_text(path: &Path) -> anyhow::Result<Zeroizing<String>> {
         let (mut source, mut bytes) = (source.take(MAX_TEXT_BYTES + 1), Zeroizing::new(Vec::new()));
         source.read_to_end(&mut bytes)?;
         if source.limit() == 0 {
-            let start = bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid());
             ensure!(
-                kestrel_wallet::backup::is_one(start),
+                kestrel_wallet::backup::is_one(&text::decode_lossy(&bytes)),
                 "it is no backup, and is over the limit of {} MiB",
                 MAX_TEXT_BYTES >> 20
             );
             source.into_inner().read_to_end(&mut bytes)?;
         }
-        Ok(Zeroizing::new(String::from_utf8(std::mem::take(&mut *bytes))?))
+        Ok(Zeroizing::new(text::decode(&bytes)?.into_owned()))
     };
     read().with_context(|| format!("cannot read {}", path.display()))
 }
@@ -164,6 +141,19 @@ mod tests {
             let ask = |_: &str| Ok(rest.borrow_mut().next().unwrap().to_string().into());
             let read = words(ask, || rest.borrow().len() > 0).unwrap();
             assert_eq!(format!("{}\n", *read), lines.join("\n"));
+        }
+    }
+
+    #[test]
+    fn words_and_large_backups_are_read_as_powershell_saves_them() {
+        let backup =
+            kestrel_wallet::backup::encode(&[]).to_string() + &"\n".repeat(MAX_TEXT_BYTES as usize);
+        for text in ["legal winner\r\n", &backup] {
+            let (file, marked) =
+                (tempfile::NamedTempFile::new().unwrap(), format!("\u{feff}{text}"));
+            std::fs::write(&file, Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes)))
+                .unwrap();
+            assert!(*read_text(file.path()).unwrap() == text);
         }
     }
 }

@@ -173,7 +173,7 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
         || anyhow::Ok(present.as_ref().is_some_and(|it| it.restored) && is_unused(client)?);
     ensure!(present.is_none() || is_empty()?, Error::WalletExists);
     let text = match file {
-        None if stdin().is_terminal() => secret::words(secret::hidden, secret::is_pasting)?,
+        None if stdin().is_terminal() => secret::words(secret::hidden, kestrel_os::is_pasting)?,
         file => secret::read_text(&file.unwrap_or("-".into()))?,
     };
     let common =

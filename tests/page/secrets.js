@@ -153,7 +153,11 @@ export function secrets(world, browser) {
   it("refuses a passphrase for a backup that has none, and a search from past the tip", async () => {
     const owner = await world.join();
     await owner.call("/v1/wallet", { passphrase: "" });
-    const buffer = Buffer.from((await owner.call("/v1/wallet/backup")).backup);
+    // As `>` in PowerShell saves it.
+    const buffer = Buffer.from(
+      `\ufeff${(await owner.call("/v1/wallet/backup")).backup}`,
+      "utf16le",
+    );
     await owner.kill();
     await tab.press("From a backup");
     await tab.page

@@ -1,9 +1,10 @@
 //! Small versioned TOML files, which people copy, edit and send to each other.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use kestrel_os::file::{Readers, WriteError, write_whole};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -78,8 +79,8 @@ fn read_text(path: &Path, kind: &'static str) -> Result<String, FileError> {
     if bytes.len() as u64 > MAX_FILE_BYTES {
         return Err(FileError::invalid(path, kind, "it is far too long"));
     }
-    String::from_utf8(bytes)
-        .map_err(|_| FileError::invalid(path, kind, "it is not UTF-8 text; save it as UTF-8"))
+    let text = kestrel_os::text::decode(&bytes);
+    Ok(text.map_err(|cause| FileError::invalid(path, kind, cause))?.into_owned())
 }
 
 fn located(error: &toml::de::Error, text: &str, path: &Path, kind: &'static str) -> FileError {
@@ -96,114 +97,23 @@ fn located(error: &toml::de::Error, text: &str, path: &Path, kind: &'static str)
 
 /// Writes a file that only its owner can read. Its name appears once all its bytes are on disk.
 pub fn write_private(path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
-    write_through(0o600, path, text, replace, File::sync_all)
+    write(path, text, Readers::Owner, replace)
 }
 
 /// The same for a file that anyone may read.
 pub fn write_public(path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
-    write_through(0o644, path, text, replace, File::sync_all)
+    write(path, text, Readers::Anyone, replace)
 }
 
-fn write_through(
-    mode: u32,
-    path: &Path,
-    text: &str,
-    replace: bool,
-    sync: impl Fn(&File) -> io::Result<()>,
-) -> Result<(), FileError> {
-    let folder =
-        path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let fill = |mut draft: &File| draft.write_all(text.as_bytes()).and_then(|()| sync(draft));
-    let write = || -> io::Result<Option<File>> {
-        let linked =
-            if replace { None } else { create_from_unnamed_draft(mode, folder, path, fill)? };
-        if linked.is_none() {
-            let draft = named_draft(mode, folder)?;
-            fill(draft.as_file())?;
-            if replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;
-        }
-        Ok(linked)
-    };
-    let linked = write().map_err(|cause| match cause.kind() {
-        io::ErrorKind::AlreadyExists => FileError::Exists { path: path.to_owned() },
-        _ => FileError::Write { path: path.to_owned(), cause },
-    })?;
-    let confirm = || {
-        // The count of its links is a part of the file, which a sync of the folder need not cover.
-        linked.iter().try_for_each(&sync)?;
-        // Windows can't open a folder, and needs no such step.
-        if cfg!(unix) { sync(&File::open(folder)?) } else { Ok(()) }
-    };
-    confirm().map_err(|cause| FileError::Unconfirmed { path: path.to_owned(), cause })
-}
-
-/// A draft with no name ends with its process, so a kill leaves no second copy of a secret. None if
-/// the file system has no such drafts, or can't give one a name.
-#[cfg(target_os = "linux")]
-fn create_from_unnamed_draft(
-    mode: u32,
-    folder: &Path,
-    path: &Path,
-    fill: impl Fn(&File) -> io::Result<()>,
-) -> io::Result<Option<File>> {
-    use rustix::fs::{AtFlags, CWD, OFlags, linkat, open};
-    use std::os::fd::AsRawFd;
-
-    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
-    let Ok(draft) = open(folder, flags, mode.into()).map(File::from) else { return Ok(None) };
-    fill(&draft)?;
-    let source = format!("/proc/self/fd/{}", draft.as_raw_fd());
-    match linkat(CWD, source, CWD, path, AtFlags::SYMLINK_FOLLOW) {
-        Ok(()) => Ok(Some(draft)),
-        Err(error @ rustix::io::Errno::EXIST) => Err(error.into()),
-        Err(_) => Ok(None),
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn create_from_unnamed_draft(
-    _: u32,
-    _: &Path,
-    _: &Path,
-    _: impl Fn(&File) -> io::Result<()>,
-) -> io::Result<Option<File>> {
-    Ok(None)
-}
-
-/// A kill leaves this behind, so its name is one that a listing of the folder shows.
-#[cfg_attr(not(unix), expect(unused_variables, reason = "only Unix has modes"))]
-fn named_draft(mode: u32, folder: &Path) -> io::Result<tempfile::NamedTempFile> {
-    let draft = &mut tempfile::Builder::new();
-    #[cfg(unix)]
-    draft.permissions(std::os::unix::fs::PermissionsExt::from_mode(mode));
-    draft.prefix("kestrel-draft-").tempfile_in(folder)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-
-    #[test]
-    fn a_failed_sync_says_whether_the_file_is_there() {
-        for replace in [false, true] {
-            for failing in 1.. {
-                let (folder, syncs) = (tempfile::tempdir().unwrap(), Cell::new(0));
-                let path = folder.path().join("backup");
-                let sync = |_: &File| {
-                    syncs.set(syncs.get() + 1);
-                    if syncs.get() == failing { Err(io::Error::other("bad disk")) } else { Ok(()) }
-                };
-                let result = write_through(0o600, &path, "whole", replace, sync);
-                let text = std::fs::read_to_string(&path).ok();
-                match (result, text.as_deref()) {
-                    (Err(FileError::Write { .. }), None) if failing == 1 => {}
-                    (Err(FileError::Unconfirmed { .. }), Some("whole")) if failing > 1 => {}
-                    (Ok(()), Some("whole")) if syncs.get() < failing && failing > 1 => break,
-                    other => panic!("sync {failing} fails: {other:?}"),
-                }
+fn write(path: &Path, text: &str, readers: Readers, replace: bool) -> Result<(), FileError> {
+    write_whole(path, text.as_bytes(), readers, replace).map_err(|error| {
+        let path = path.to_owned();
+        match error {
+            WriteError::Unwritten(cause) if cause.kind() == io::ErrorKind::AlreadyExists => {
+                FileError::Exists { path }
             }
+            WriteError::Unwritten(cause) => FileError::Write { path, cause },
+            WriteError::Unconfirmed(cause) => FileError::Unconfirmed { path, cause },
         }
-    }
+    })
 }

@@ -6,10 +6,10 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use kestrel_network::Network;
+use kestrel_os::beacon::{self, Beacon};
 use kestrel_store::{Disk, Folder, replace_file};
 
 use crate::Error;
-use crate::beacon::{self, Beacon};
 use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
 
 pub const ADDRESS_FILE: &str = "api.address";

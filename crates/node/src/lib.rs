@@ -9,7 +9,6 @@
 //! The services reach the rest only through a [`Handle`], and every answer comes from one immutable [`View`].
 
 pub mod api;
-mod beacon;
 mod blocking;
 mod clock;
 mod config;
@@ -48,7 +47,7 @@ pub use market::Market;
 pub use net::udp::Udp;
 pub use net::visit::{visit, visit_over_quic};
 pub use node::Node;
-pub use platform::{allow_many_files, become_background_process, interrupted, machine_memory};
+pub use platform::{allow_many_files, interrupted};
 pub use services::release::audit::Audit;
 pub use services::release::{machine_is_synced, refuse_false_origin};
 pub use services::roster::stored_roster;

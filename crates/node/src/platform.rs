@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::net::{TcpStream, UdpSocket};
@@ -55,32 +56,46 @@ pub fn allow_many_files() -> Option<u64> {
     None
 }
 
-/// Resolves at Ctrl-C, or when a service manager asks the process to end. It needs a runtime, and
-/// hears the signals from this call on.
-#[cfg(unix)]
+/// Resolves at Ctrl-C, when the terminal closes, or when the system asks the process to end. It needs
+/// a runtime, and hears the signals from this call on.
 pub fn interrupted() -> impl Future<Output = ()> {
-    use tokio::signal::unix::{Signal, SignalKind, signal};
-    async fn next(signal: std::io::Result<Signal>) {
-        match signal {
-            Ok(mut signal) => _ = signal.recv().await,
-            Err(_) => std::future::pending().await,
-        }
-    }
-    let (ctrl_c, terminate) = (signal(SignalKind::interrupt()), signal(SignalKind::terminate()));
-    async move {
-        tokio::select! {
-            () = next(ctrl_c) => {}
-            () = next(terminate) => {}
-        }
-    }
+    let mut signals = stop_signals();
+    std::future::poll_fn(move |cx| match signals.iter_mut().any(|poll| poll(cx).is_ready()) {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    })
 }
 
-/// Resolves at Ctrl-C.
-#[cfg(not(unix))]
-pub async fn interrupted() {
-    if tokio::signal::ctrl_c().await.is_err() {
-        std::future::pending::<()>().await;
-    }
+type PollSignal = Box<dyn FnMut(&mut Context) -> Poll<Option<()>> + Send>;
+
+#[cfg(unix)]
+fn stop_signals() -> Vec<PollSignal> {
+    use tokio::signal::unix::{Signal, signal};
+    let signals = kestrel_os::stop_signals().into_iter();
+    signals.filter_map(|number| listen(signal(number.into()), Signal::poll_recv)).collect()
+}
+
+/// After any of the last three, Windows ends the process in about 5 s.
+#[cfg(windows)]
+fn stop_signals() -> Vec<PollSignal> {
+    use tokio::signal::windows::*;
+    let signals = [
+        listen(ctrl_c(), CtrlC::poll_recv),
+        listen(ctrl_break(), CtrlBreak::poll_recv),
+        listen(ctrl_close(), CtrlClose::poll_recv),
+        listen(ctrl_logoff(), CtrlLogoff::poll_recv),
+        listen(ctrl_shutdown(), CtrlShutdown::poll_recv),
+    ];
+    signals.into_iter().flatten().collect()
+}
+
+/// A signal that can't be heard keeps its usual effect.
+fn listen<S: Send + 'static>(
+    signal: std::io::Result<S>,
+    poll: fn(&mut S, &mut Context) -> Poll<Option<()>>,
+) -> Option<PollSignal> {
+    let mut signal = signal.ok()?;
+    Some(Box::new(move |cx| poll(&mut signal, cx)))
 }
 
 /// What to lock in order to claim a folder. A lock file would be shared by copies made with hard links.
@@ -91,7 +106,10 @@ pub fn lockable(folder: &Path) -> std::io::Result<File> {
 
 #[cfg(not(unix))]
 pub fn lockable(folder: &Path) -> std::io::Result<File> {
-    File::options().create(true).truncate(false).write(true).open(folder.join("lock"))
+    let path = folder.join("lock");
+    // A lock needs no right to write, which a read-only disk would refuse.
+    File::open(&path)
+        .or_else(|_| File::options().create(true).truncate(false).write(true).open(path))
 }
 
 /// The destination of the oldest datagram that an ICMP error is queued for, which it removes.
@@ -121,38 +139,4 @@ pub fn detect_dead_peer(stream: &TcpStream, after: Duration) -> std::io::Result<
     socket.set_tcp_keepalive(
         &socket2::TcpKeepalive::new().with_time(after / 2).with_interval(after / 6),
     )
-}
-
-/// The memory that this process can have: the machine's, or its control group's if that is less. It is 0
-/// where the system does not say.
-pub fn machine_memory() -> u64 {
-    let read = |path: &Path| std::fs::read_to_string(path).unwrap_or_default();
-    let total =
-        read("/proc/meminfo".as_ref()).split_whitespace().nth(1).and_then(|kb| kb.parse().ok());
-    let groups = read("/proc/self/cgroup".as_ref());
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let limit = |group: &Path| {
-        read(&Path::new("/sys/fs/cgroup").join(group).join("memory.max")).trim().parse().ok()
-    };
-    Path::new(group).ancestors().filter_map(limit).fold(total.unwrap_or(0u64) * 1024, u64::min)
-}
-
-/// Gives this process the lowest priority and a hard limit on memory, and makes it the first that Linux
-/// ends when memory runs out.
-pub fn become_background_process(memory_bytes: u64) -> std::io::Result<()> {
-    #[cfg(unix)]
-    {
-        use rustix::process::{Resource, Rlimit, getrlimit, setpriority_process, setrlimit};
-        const LOWEST_PRIORITY: i32 = 19;
-        setpriority_process(None, LOWEST_PRIORITY)?;
-        let limit =
-            getrlimit(Resource::Data).maximum.map_or(memory_bytes, |it| it.min(memory_bytes));
-        setrlimit(Resource::Data, Rlimit { current: Some(limit), maximum: Some(limit) })?;
-        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
-        // Other systems have no such file.
-        let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
-    }
-    #[cfg(not(unix))]
-    let _ = memory_bytes;
-    Ok(())
 }

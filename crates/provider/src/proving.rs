@@ -8,7 +8,7 @@ use std::process::Stdio;
 
 use bytes::Bytes;
 use kestrel_chain::{Bundle, Header, Run, Span};
-use kestrel_node::{Handle, ProverCommand, Setup, become_background_process, blocking};
+use kestrel_node::{Handle, ProverCommand, Setup, blocking};
 use kestrel_proof::RunProver;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -107,7 +107,7 @@ pub fn run_prover() -> io::Result<()> {
         let _ = io::stdin().read(&mut [0]);
         std::process::exit(1);
     });
-    become_background_process(memory_bytes)?;
+    kestrel_os::become_background_process(memory_bytes)?;
 
     let bundles = bundles.into_iter().map(|(header, wire)| Bundle::verify(&header, mark, wire));
     let bundles: Vec<_> = bundles.collect::<Result<_, _>>().map_err(io::Error::other)?;

@@ -245,7 +245,7 @@ impl Rpc {
     fn authorisation(&self) -> Result<String, RpcError> {
         let secret = match &self.login {
             Login::Password { user, password } => format!("{user}:{password}"),
-            Login::Cookie(path) => match std::fs::read_to_string(path) {
+            Login::Cookie(path) => match kestrel_os::text::read(path) {
                 Ok(cookie) => cookie.trim().to_owned(),
                 Err(cause) => return Err(RpcError::Cookie { path: path.clone(), cause }),
             },

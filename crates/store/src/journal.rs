@@ -85,7 +85,7 @@ impl Journal {
         outdated.into_iter().for_each(|it| discard(&*disk, &it.file_name(name)));
         let is_copy = marked.is_some_and(|it| it.is_copy(&*disk, name));
         let copied_at = match marked {
-            Some(marker) => disk.birth(&marker.file_name(name)).filter(|_| is_copy),
+            Some(marker) => marker.copied_at(&*disk, name).filter(|_| is_copy),
             // Earlier releases wrote no marker.
             None => segment::copied_at(&*disk, &segments),
         };

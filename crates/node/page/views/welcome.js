@@ -133,6 +133,20 @@ export function wordsForm(task, replace = false) {
   );
 }
 
+/**
+ * Unlike `file.text()`, this honours a byte-order mark, and so reads what PowerShell saves.
+ * @param {File} file
+ * @returns {Promise<string>}
+ */
+function readText(file) {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(/** @type {string} */ (reader.result));
+    reader.onerror = () => reject(new Error(`${file.name} can't be read.`));
+    reader.readAsText(file);
+  });
+}
+
 /** @param {Task} task */
 function fileForm(task) {
   const submit = async (
@@ -145,7 +159,7 @@ function fileForm(task) {
         `That file is over ${BACKUP_MIB} MiB, which is too large for this page. Use "kestrel wallet restore FILE".`,
       );
     }
-    await restore({ backup: await file.text(), passphrase: secret });
+    await restore({ backup: await readText(file), passphrase: secret });
   };
   return form(
     "file",

@@ -1,11 +1,12 @@
 //! A real folder.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
+use kestrel_os::file::{self, Readers};
 
 use super::{Appender, Disk, FileInfo, map_file};
 
@@ -33,12 +34,7 @@ fn create_durably(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_durably(parent)?;
     fs::create_dir_all(path)?;
-    platform::sync_folder(parent)
-}
-
-/// Lets everyone read a file that a [`Folder`] wrote.
-pub fn make_public(file: &Path) -> io::Result<()> {
-    platform::make_public(file)
+    file::sync_folder(parent)
 }
 
 impl Disk for Folder {
@@ -62,16 +58,15 @@ impl Disk for Folder {
 
     fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
         let path = self.path.join(name);
-        let mut options = OpenOptions::new();
-        platform::make_private(options.write(true).create_new(true));
-        let file = match options.open(&path) {
+        let create = || file::create_new(&path, Readers::Owner);
+        let file = match create() {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                fs::remove_file(&path)?;
-                options.open(&path)
+                file::remove(&path)?;
+                create()
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 create_durably(&self.path)?;
-                options.open(&path)
+                create()
             }
             other => other,
         };
@@ -93,21 +88,25 @@ impl Disk for Folder {
         Some(made.duration_since(UNIX_EPOCH).ok()?.as_nanos())
     }
 
+    fn id(&self, name: &str) -> Option<u64> {
+        file::id(&self.path.join(name))
+    }
+
     fn last_write(&self, name: &str) -> Option<u128> {
         let written = fs::metadata(self.path.join(name)).ok()?.modified().ok()?;
         Some(written.duration_since(UNIX_EPOCH).ok()?.as_nanos())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        file::rename(&self.path.join(from), &self.path.join(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        file::remove(&self.path.join(name))
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        platform::sync_folder(&self.path)
+        file::sync_folder(&self.path)
     }
 }
 
@@ -122,42 +121,6 @@ impl Appender for File {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.sync_all()
-    }
-}
-
-#[cfg(unix)]
-mod platform {
-    use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-
-    use super::*;
-
-    pub fn sync_folder(path: &Path) -> io::Result<()> {
-        File::open(path)?.sync_all()
-    }
-
-    pub fn make_private(options: &mut OpenOptions) {
-        options.mode(0o600);
-    }
-
-    pub fn make_public(file: &Path) -> io::Result<()> {
-        fs::set_permissions(file, fs::Permissions::from_mode(0o644))
-    }
-}
-
-/// The standard library can't sync a folder on Windows, where a file inherits the access list
-/// of the user's profile.
-#[cfg(not(unix))]
-mod platform {
-    use super::*;
-
-    pub fn sync_folder(_: &Path) -> io::Result<()> {
-        Ok(())
-    }
-
-    pub fn make_private(_: &mut OpenOptions) {}
-
-    pub fn make_public(_: &Path) -> io::Result<()> {
-        Ok(())
+        file::sync(self)
     }
 }

@@ -57,8 +57,8 @@ pub fn restart_on_unreadable_page() -> io::Result<bool> {
     Ok(*WARY)
 }
 
-/// Makes such a page end the program instead, once it has had `SIGTERM` or `SIGINT`, since a restart
-/// would forget the signal. Call it only after handling both, for they then end nothing by themselves.
+/// Makes such a page end the program instead, once it has had a signal to stop, since a restart
+/// would forget the signal. Call it only after handling those, for they then end nothing by themselves.
 pub fn forgo_restart_after_stop_signal() -> io::Result<()> {
     #[cfg(unix)]
     restart::note_stop_signals()?;
@@ -78,8 +78,6 @@ mod restart {
     /// Keeps a device that fails only now and then from making the program spin.
     const REPEAT_PAUSE_S: u32 = 1;
 
-    const STOP_SIGNALS: [c_int; 2] = [libc::SIGTERM, libc::SIGINT];
-
     static TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 
     /// The arguments of `execve`, made beforehand because a signal handler may not allocate.
@@ -88,6 +86,7 @@ mod restart {
         arguments: Strings,
         environment: Strings,
         pause_s: u32,
+        stop_signals: Vec<c_int>,
     }
 
     static EXEC: OnceLock<Exec> = OnceLock::new();
@@ -114,6 +113,7 @@ mod restart {
             arguments: Strings::new(env::args_os())?,
             environment: Strings::new(variables.map(|(k, v)| [k, v].join("=".as_ref())))?,
             pause_s: if *WARY { REPEAT_PAUSE_S } else { 0 },
+            stop_signals: kestrel_os::stop_signals(),
         };
         EXEC.get_or_init(|| exec);
         // SAFETY: zeros are a valid `sigaction`, and the handler makes only calls that handlers may.
@@ -128,7 +128,7 @@ mod restart {
     }
 
     pub fn note_stop_signals() -> io::Result<()> {
-        for signal in STOP_SIGNALS {
+        for signal in kestrel_os::stop_signals() {
             // SAFETY: a signal handler may store to an atomic.
             unsafe { signal_hook_registry::register(signal, || TOLD_TO_STOP.store(true, SeqCst)) }?;
         }
@@ -138,10 +138,12 @@ mod restart {
     extern "C" fn on_bus_error(_: c_int) {
         // SAFETY: the strings and the lists end in nulls, and live for ever.
         unsafe {
-            if let Some(Exec { program, arguments, environment, pause_s }) = EXEC.get() {
+            if let Some(Exec { program, arguments, environment, pause_s, stop_signals }) =
+                EXEC.get()
+            {
                 libc::sleep(*pause_s);
                 // A signal that comes after the look at the flag must end the process by itself.
-                for signal in STOP_SIGNALS {
+                for &signal in stop_signals {
                     libc::signal(signal, libc::SIG_DFL);
                 }
                 if TOLD_TO_STOP.load(SeqCst) {

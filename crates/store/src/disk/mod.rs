@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 
-pub use folder::{Folder, make_public};
+pub use folder::Folder;
 pub use map::{
     expect_random_reads, forgo_restart_after_stop_signal, map_file, restart_on_unreadable_page,
 };
@@ -32,12 +32,18 @@ pub trait Disk: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
-    /// When the file was made, in Unix nanoseconds, if the file system tells. A rename keeps that.
+    /// When the file was made, in Unix nanoseconds, if the file system tells. A rename keeps that,
+    /// and on Windows and macOS a copy may.
     fn birth(&self, _name: &str) -> Option<u128> {
         None
     }
 
-    /// When the file was last written, in the same way. A copy may keep that.
+    /// A number that a rename keeps and a copy does not, where the time of birth is not enough.
+    fn id(&self, _name: &str) -> Option<u64> {
+        None
+    }
+
+    /// When the file was last written, in Unix nanoseconds. A copy may keep that.
     fn last_write(&self, _name: &str) -> Option<u128> {
         None
     }

@@ -1,10 +1,11 @@
-//! An empty file whose name says which batch was acknowledged last, and when the file was made.
+//! An empty file whose name says which batch was acknowledged last, and which file it is.
 //!
 //! It shows a loss that leaves both copies well formed. A name needs no room, is not shared with a
 //! hard-linked clone, and stays when an older copy is put back over the folder. A copy of the file
-//! is younger than its name says, which shows a folder that has gone back as a whole.
+//! is younger than its name says, or has another id, which shows a folder that has gone back as a whole.
 
 use std::io;
+use std::time::UNIX_EPOCH;
 
 use super::batch::BatchId;
 use crate::disk::Disk;
@@ -14,6 +15,8 @@ pub(super) struct Marker {
     pub last: BatchId,
     /// None if the file system does not tell.
     birth: Option<u128>,
+    /// Only beside a birth. Earlier releases named none, and their markers go by the birth alone.
+    id: Option<u64>,
 }
 
 fn prefix(journal: &str) -> String {
@@ -23,23 +26,35 @@ fn prefix(journal: &str) -> String {
 impl Marker {
     pub fn file_name(self, journal: &str) -> String {
         let birth = self.birth.map(|birth| format!("-{birth}")).unwrap_or_default();
-        format!("{}{}-{:016x}{birth}", prefix(journal), self.last.number, self.last.sum)
+        let id = self.id.map(|id| format!("-{id}")).unwrap_or_default();
+        format!("{}{}-{:016x}{birth}{id}", prefix(journal), self.last.number, self.last.sum)
     }
 
     /// Copying folders over each other leaves several.
     pub fn list(disk: &dyn Disk, journal: &str) -> io::Result<Vec<Self>> {
         let parse = |file: &str| {
-            let mut parts = file.strip_prefix(&prefix(journal))?.splitn(3, '-');
+            let mut parts = file.strip_prefix(&prefix(journal))?.splitn(4, '-');
             let (number, sum) = (parts.next()?, parts.next()?);
             let (number, sum) = (number.parse().ok()?, u64::from_str_radix(sum, 16).ok()?);
             let birth = parts.next().map(str::parse).transpose().ok()?;
-            Some(Self { last: BatchId { number, sum }, birth })
+            let id = parts.next().map(str::parse).transpose().ok()?;
+            Some(Self { last: BatchId { number, sum }, birth, id })
         };
         Ok(disk.list()?.iter().filter_map(|file| parse(&file.name)).collect())
     }
 
     pub fn is_copy(self, disk: &dyn Disk, journal: &str) -> bool {
-        self.birth.is_some_and(|named| disk.birth(&self.file_name(journal)) != Some(named))
+        let name = self.file_name(journal);
+        self.birth.is_some_and(|named| disk.birth(&name) != Some(named))
+            || self.id.is_some_and(|named| disk.id(&name) != Some(named))
+    }
+
+    /// When this copy was made, in Unix nanoseconds. One that has kept its original's time of birth
+    /// counts as made now, since two copies of one folder must not give the same time.
+    pub fn copied_at(self, disk: &dyn Disk, journal: &str) -> Option<u128> {
+        let birth = disk.birth(&self.file_name(journal))?;
+        let is_its_own = self.birth.is_none_or(|named| birth > named);
+        if is_its_own { Some(birth) } else { Some(UNIX_EPOCH.elapsed().ok()?.as_nanos()) }
     }
 
     /// Makes a marker name `last`, in place of the `earlier` one.
@@ -51,7 +66,8 @@ impl Marker {
     ) -> io::Result<Self> {
         let rename = |from: Self| {
             let from = from.file_name(journal);
-            let marker = Self { last, birth: disk.birth(&from) };
+            let birth = disk.birth(&from);
+            let marker = Self { last, birth, id: birth.and_then(|_| disk.id(&from)) };
             let to = marker.file_name(journal);
             if from == to { Ok(marker) } else { disk.rename(&from, &to).map(|()| marker) }
         };
@@ -60,8 +76,73 @@ impl Marker {
             Some(renamed) => return renamed,
             None => {}
         }
-        let fresh = Self { last, birth: None };
+        let fresh = Self { last, birth: None, id: None };
         disk.create(&fresh.file_name(journal))?;
         rename(fresh)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::disk::{Appender, FileInfo, Folder, MemoryDisk};
+
+    const LAST: BatchId = BatchId { number: 1, sum: 2 };
+
+    /// Every file has this id, and one time of birth in every copy.
+    struct WithId(MemoryDisk, u64);
+
+    impl Disk for WithId {
+        fn birth(&self, _: &str) -> Option<u128> { Some(3) }
+        fn id(&self, _: &str) -> Option<u64> { Some(self.1) }
+        fn list(&self) -> io::Result<Vec<FileInfo>> { self.0.list() }
+        fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> { self.0.create(name) }
+        fn map(&self, name: &str) -> io::Result<Bytes> { self.0.map(name) }
+        fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> { self.0.read_at(name, offset, buffer) }
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> { self.0.rename(from, to) }
+        fn remove(&self, name: &str) -> io::Result<()> { self.0.remove(name) }
+        fn sync_names(&self) -> io::Result<()> { self.0.sync_names() }
+    }
+
+    fn found(disk: &dyn Disk) -> Marker {
+        Marker::list(disk, "wallet").unwrap()[0]
+    }
+
+    fn is_copy(disk: &dyn Disk) -> bool {
+        found(disk).is_copy(disk, "wallet")
+    }
+
+    #[test]
+    fn a_marker_with_no_id_stays_an_original_and_gains_one_that_tells_its_copies() {
+        let original = WithId(MemoryDisk::new(), 10);
+        // As release a42652a4 named it.
+        original.create("wallet-last-1-0000000000000002-3").unwrap();
+        assert!(!is_copy(&original));
+
+        Marker::advance(&original, "wallet", Some(found(&original)), LAST).unwrap();
+        let (copy, now) = (WithId(original.0.fork(), 11), UNIX_EPOCH.elapsed().unwrap());
+        assert_eq!((is_copy(&original), is_copy(&copy)), (false, true));
+        assert!(found(&copy).copied_at(&copy, "wallet") >= Some(now.as_nanos()));
+    }
+
+    #[test]
+    fn a_real_copy_with_every_time_that_can_be_kept_is_told_from_a_moved_folder() {
+        let root = tempfile::tempdir().unwrap();
+        let [first, moved, copy] = ["first", "moved", "copy"].map(|name| root.path().join(name));
+        let folder = |path| Folder::open(path).unwrap();
+        let name = Marker::advance(&folder(&first), "wallet", None, LAST).unwrap().file_name("wallet");
+        // File systems read a coarse clock.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        let original = first.join(&name).metadata().unwrap();
+        let times = std::fs::FileTimes::new().set_modified(original.modified().unwrap());
+        #[cfg(windows)]
+        let times = std::os::windows::fs::FileTimesExt::set_created(times, original.created().unwrap());
+        #[cfg(target_os = "macos")]
+        let times = std::os::macos::fs::FileTimesExt::set_created(times, original.created().unwrap());
+        std::fs::File::create(folder(&copy).path().join(name)).unwrap().set_times(times).unwrap();
+        std::fs::rename(&first, &moved).unwrap();
+        assert_eq!((is_copy(&folder(&moved)), is_copy(&folder(&copy))), (false, true));
     }
 }

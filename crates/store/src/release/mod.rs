@@ -72,7 +72,8 @@ impl Pin {
         // A damaged file is taken for its good pieces, but another release has none.
         let bytes = crate::map_file(shipped)?;
         let opened =
-            Release::from_bytes(&shipped.display().to_string(), bytes.clone(), Some(*self));
+            Release::from_bytes(&shipped.display().to_string(), bytes.clone(), Some(*self))
+                .map(drop);
         if let Err(error @ Error::WrongPin { .. }) = opened {
             return Err(io::Error::other(error));
         }
@@ -80,6 +81,8 @@ impl Pin {
         let copy = || {
             let mut file = folder.create(&draft)?;
             file.append(&bytes)?;
+            // The target may be a hard link to the shipped file, and Windows replaces no mapped file.
+            drop(bytes);
             publish(folder, file, &draft, &name)
         };
         copy().inspect_err(|_| discard(folder, &draft))

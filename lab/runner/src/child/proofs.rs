@@ -43,7 +43,7 @@ impl Prover for CachingProver<'_> {
 /// machine's memory allow.
 pub fn prove_all(mark: u8, spans: &[Vec<Bundle>], folder: &Path) -> Result<Vec<Bytes>> {
     fs::create_dir_all(folder)?;
-    let fitting = kestrel_node::machine_memory() * 3 / 4 / RunProver::LARGEST.memory_bytes();
+    let fitting = kestrel_os::machine_memory() * 3 / 4 / RunProver::LARGEST.memory_bytes();
     let threads = (fitting as usize).clamp(1, rayon::current_num_threads());
     let prove = |bundles: &Vec<Bundle>| {
         let encode =

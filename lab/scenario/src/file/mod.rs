@@ -2,7 +2,7 @@
 
 mod schema;
 
-use std::{fs, io, ops::Range, path::Path};
+use std::{io, ops::Range, path::Path};
 
 use serde::de::DeserializeOwned;
 use toml::{
@@ -48,7 +48,7 @@ impl From<toml::de::Error> for Mistake {
 impl Timeline {
     /// Reads a scenario file and expands it. The file's stem names the scenario.
     pub fn load(path: &Path, options: Options) -> Result<Timeline, ScenarioError> {
-        let text = fs::read_to_string(path)
+        let text = kestrel_os::text::read(path)
             .map_err(|source| ScenarioError::Read { path: path.display().to_string(), source })?;
         Timeline::parse(&path.file_stem().unwrap_or_default().to_string_lossy(), &text, options)
     }

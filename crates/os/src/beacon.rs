@@ -58,8 +58,45 @@ mod system {
     }
 }
 
-/// Other systems have no names for sockets outside the file system.
-#[cfg(not(any(target_os = "linux", target_os = "android")))]
+/// The line lies in named memory, which the processes of one login session can find.
+#[cfg(windows)]
+mod system {
+    use std::io::{self, Write};
+    use std::os::windows::io::OwnedHandle;
+    use std::path::Path;
+
+    use crate::win32::{self, Security, Wide};
+
+    const MAX_LINE_BYTES: usize = 256;
+
+    pub struct Beacon {
+        _memory: OwnedHandle,
+    }
+
+    /// It is the same by any path to the folder.
+    fn name(folder: &Path) -> io::Result<Wide> {
+        let folder = winapi_util::file::information(crate::system::open(folder, 0)?)?;
+        let (volume, index) = (folder.volume_serial_number(), folder.file_index());
+        Ok(Wide::new(format!(r"Local\kestrel-{volume}-{index}")))
+    }
+
+    pub fn light(folder: &Path, line: String) -> io::Result<Beacon> {
+        let (user, mut bytes) = (win32::user()?, [0; MAX_LINE_BYTES]);
+        bytes.as_mut_slice().write_all(line.as_bytes())?;
+        let private = Security::parse(&format!("O:{user}D:P(A;;GA;;;{user})"))?;
+        Ok(Beacon { _memory: private.share(&name(folder)?, bytes)? })
+    }
+
+    /// Any user can take the name, so only memory that this user owns is believed.
+    pub fn ask(folder: &Path) -> Option<String> {
+        let (owner, bytes) = win32::read_shared::<MAX_LINE_BYTES>(&name(folder).ok()?).ok()?;
+        let line = str::from_utf8(&bytes).ok()?.trim_end_matches('\0');
+        (owner == win32::user().ok()?).then(|| line.to_owned())
+    }
+}
+
+/// macOS has no names for sockets outside the file system.
+#[cfg(not(any(target_os = "linux", target_os = "android", windows)))]
 mod system {
     use std::io;
     use std::path::Path;
@@ -72,5 +109,20 @@ mod system {
 
     pub fn ask(_: &Path) -> Option<String> {
         None
+    }
+}
+
+#[cfg(all(test, any(target_os = "linux", windows)))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_beacon_answers_by_any_path_to_its_folder_until_it_is_dropped() {
+        let [folder, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let beacon = light(folder.path(), "127.0.0.1:7412".into()).unwrap();
+        let roundabout = other.path().join("..").join(folder.path().file_name().unwrap());
+        assert_eq!((ask(&roundabout), ask(other.path())), (Some("127.0.0.1:7412".into()), None));
+        drop(beacon);
+        assert_eq!(ask(folder.path()), None);
     }
 }

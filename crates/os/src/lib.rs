@@ -1,0 +1,21 @@
+//! Files, processes and terminals that behave alike on Linux, macOS and Windows.
+//!
+//! `unix.rs` and `windows.rs` have the same functions. Unsafe code is in `win32.rs`, but for two calls in `unix.rs`.
+
+pub mod beacon;
+pub mod file;
+pub mod text;
+mod whole;
+#[cfg(windows)]
+mod win32;
+
+#[cfg_attr(unix, path = "unix.rs")]
+#[cfg_attr(windows, path = "windows.rs")]
+mod system;
+
+#[cfg(unix)]
+pub use system::stop_signals;
+pub use system::{Awake, become_background_process, is_pasting, is_stderr_a_file, machine_memory};
+
+/// The lines of a paste follow each other sooner than this, and typed ones don't.
+const PASTE_GAP: std::time::Duration = std::time::Duration::from_millis(300);
