@@ -130,5 +130,6 @@ fn main() -> ExitCode {
         #[cfg(feature = "lab")]
         Command::Lab(command) => lab::run(command, &context),
     };
+    cli::log::flush();
     result.map_or_else(|error| context.report(&error), |()| ExitCode::SUCCESS)
 }
