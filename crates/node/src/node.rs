@@ -64,7 +64,7 @@ impl Node {
             (api.as_ref().map(|it| it.address), listener.as_ref().map(|it| it.address));
         let (mapper, mapping) = match (hooks.transport.gateway(), listen) {
             (Gateway::System, Some(listen)) if config.wants_mapping(listen) => {
-                Mapper::new(listen, udp.as_ref()).unzip()
+                Mapper::new(listen, udp.as_ref(), &folder.token()?).unzip()
             }
             (Gateway::Forwards(port), Some(_)) => (None, Some(Mapping::fixed(port))),
             _ => (None, None),
@@ -133,7 +133,8 @@ impl Node {
         self.listen
     }
 
-    /// Does as [`Node::stop`] at Ctrl-C or SIGTERM. Handling signals is the program's choice, not the library's.
+    /// Does as [`Node::stop`] at Ctrl-C, SIGTERM or a closed terminal.
+    /// Handling signals is the program's choice, not the library's.
     pub fn stop_on_signal(self) -> Self {
         let market = self.market.clone();
         let interrupted = {

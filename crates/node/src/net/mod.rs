@@ -43,16 +43,17 @@ pub struct Bound {
 }
 
 pub fn bind(whom: &'static str, address: SocketAddr) -> Result<Bound, Error> {
-    let bind = || {
-        let socket = unbound(address, Type::STREAM)?;
-        // It lets a restarted node have its port back. On Windows it would let anyone take the port.
-        socket.set_reuse_address(cfg!(unix))?;
-        socket.bind(&address.into())?;
-        socket.listen(LISTEN_BACKLOG)?;
-        let socket = std::net::TcpListener::from(socket);
-        Ok(Bound { address: socket.local_addr()?, socket })
-    };
-    bind().map_err(|cause| Error::Listen { whom, address, cause })
+    bind_tcp_at(address).map_err(|cause| Error::Listen { whom, address, cause })
+}
+
+fn bind_tcp_at(address: SocketAddr) -> io::Result<Bound> {
+    let socket = unbound(address, Type::STREAM)?;
+    // It lets a restarted node have its port back. On Windows it would let anyone take the port.
+    socket.set_reuse_address(cfg!(unix))?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    let socket = std::net::TcpListener::from(socket);
+    Ok(Bound { address: socket.local_addr()?, socket })
 }
 
 /// An IPv6 socket serves IPv4 as well.
@@ -65,28 +66,34 @@ fn unbound(address: SocketAddr, kind: Type) -> io::Result<Socket> {
     Ok(socket)
 }
 
-/// The address, and then what will do in its place: IPv4 alone, and any free port.
-fn substitutes(address: SocketAddr) -> impl Iterator<Item = SocketAddr> {
-    let without_ipv6 =
-        (address.ip() == Ipv6Addr::UNSPECIFIED).then_some(Ipv4Addr::UNSPECIFIED.into());
-    let ips = [Some(address.ip()), without_ipv6].into_iter().flatten();
-    [address.port(), 0]
-        .into_iter()
-        .flat_map(move |port| ips.clone().map(move |ip| (ip, port).into()))
+/// Binds the address, or what will do in its place: IPv4 alone, and any free port.
+fn bind_near<T>(wanted: SocketAddr, bind: impl Fn(SocketAddr) -> io::Result<T>) -> Option<T> {
+    [wanted.port(), 0].into_iter().find_map(|port| match bind((wanted.ip(), port).into()) {
+        // macOS would let IPv4 alone have a port that is in use, and take its holder's callers.
+        Err(error)
+            if wanted.ip() == Ipv6Addr::UNSPECIFIED && error.kind() != io::ErrorKind::AddrInUse =>
+        {
+            bind((Ipv4Addr::UNSPECIFIED, port).into()).ok()
+        }
+        bound => bound.ok(),
+    })
 }
 
-/// For other nodes: at `address`, or as near to it as the system allows.
-pub fn bind_if_able(address: SocketAddr) -> Option<Bound> {
-    substitutes(address).find_map(|address| {
-        bind("other nodes", address).inspect_err(|error| tracing::info!("{error}")).ok()
+/// For other nodes: at `wanted`, or as near to it as the system allows.
+pub fn bind_if_able(wanted: SocketAddr) -> Option<Bound> {
+    bind_near(wanted, |address| {
+        let bound = bind_tcp_at(address);
+        bound.inspect_err(|error| {
+            tracing::info!("cannot listen for other nodes at {address}: {error}")
+        })
     })
 }
 
 /// The same for QUIC. On another port than the listener's it still dials, and callers use TCP.
 pub fn bind_udp(wanted: SocketAddr) -> Option<UdpSocket> {
-    substitutes(wanted).find_map(|address| {
+    bind_near(wanted, |address| {
         let bound = bind_udp_at(address);
-        bound.inspect_err(|error| tracing::info!("cannot use UDP at {address}: {error}")).ok()
+        bound.inspect_err(|error| tracing::info!("cannot use UDP at {address}: {error}"))
     })
 }
 
@@ -151,5 +158,16 @@ mod tests {
         let udp = listener.bind_udp_beside(any).unwrap();
         assert_eq!(udp.local_addr().unwrap(), listener.address);
         assert_eq!(listener.socket.local_addr().unwrap(), listener.address);
+    }
+
+    #[test]
+    fn ipv4_alone_stands_in_for_a_missing_ipv6_and_not_for_a_port_in_use() {
+        let wanted: SocketAddr = "[::]:7413".parse().unwrap();
+        let after = |refusal: io::ErrorKind| {
+            let bind = |address| if address == wanted { Err(refusal.into()) } else { Ok(address) };
+            bind_near(wanted, bind).unwrap().to_string()
+        };
+        assert_eq!(after(io::ErrorKind::Unsupported), "0.0.0.0:7413");
+        assert_eq!(after(io::ErrorKind::AddrInUse), "[::]:0");
     }
 }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::task::{Context, Poll, ready};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use socket2::SockRef;
+use socket2::{SockRef, Socket};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
@@ -114,20 +114,41 @@ impl Datagrams for Udp {
     fn punch(&mut self, to: SocketAddr) -> io::Result<()> {
         // The last punch has drawn an ICMP error, which would fail this one.
         self.has_bounced();
-        let socket = SockRef::from(&self.socket);
-        let (usual, set_hops): (_, fn(&socket2::Socket, u32) -> _) = match to {
-            SocketAddr::V4(_) => (socket.ttl_v4()?, socket2::Socket::set_ttl_v4),
-            SocketAddr::V6(_) => (socket.unicast_hops_v6()?, socket2::Socket::set_unicast_hops_v6),
-        };
+        let limits: &[_] = if self.is_ipv6 { &[IPV4_HOPS, IPV6_HOPS] } else { &[IPV4_HOPS] };
+        let (socket, to) = (SockRef::from(&self.socket), self.destination(to).into());
         // Nothing else can send in between, since this holds the only reference to the socket.
-        set_hops(&socket, PUNCH_HOPS)?;
-        let sent = socket.send_to(&[0], &self.destination(to).into());
-        set_hops(&socket, usual).and(sent.map(drop))
+        with_punch_hops(&socket, limits, || socket.send_to(&[0], &to).map(drop))
     }
 
     fn take_bounce(&mut self) -> Option<SocketAddr> {
         self.bounces.pop()
     }
+}
+
+/// How to read and to set one of a socket's hop limits.
+type HopLimit = (fn(&Socket) -> io::Result<u32>, fn(&Socket, u32) -> io::Result<()>);
+
+const IPV4_HOPS: HopLimit = (Socket::ttl_v4, Socket::set_ttl_v4);
+const IPV6_HOPS: HopLimit = (Socket::unicast_hops_v6, Socket::set_unicast_hops_v6);
+
+/// Lowers each of the `limits` that the system allows, for the time of `send`. From an IPv6 socket to
+/// an IPv4 peer Linux goes by the IPv4 limit, while macOS refuses that one and goes by the other.
+fn with_punch_hops<T>(
+    socket: &Socket,
+    limits: &[HopLimit],
+    send: impl FnOnce() -> io::Result<T>,
+) -> io::Result<T> {
+    let lower = |&(get, set): &HopLimit| {
+        let usual = get(socket).ok()?;
+        set(socket, PUNCH_HOPS).ok().map(|()| (set, usual))
+    };
+    let lowered = Vec::from_iter(limits.iter().filter_map(lower));
+    if lowered.is_empty() {
+        return Err(io::Error::other("the system lets no hop limit be set"));
+    }
+    let sent = send();
+    // Backwards, since a system may keep one value for both.
+    lowered.into_iter().rev().try_for_each(|(set, usual)| set(socket, usual)).and(sent)
 }
 
 #[cfg(test)]
@@ -138,6 +159,17 @@ mod tests {
 
     fn bind() -> Udp {
         Udp::new(std::net::UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_punch_needs_only_one_of_the_hop_limits() {
+        const REFUSED: HopLimit = (|_| Ok(64), |_, _| Err(io::ErrorKind::InvalidInput.into()));
+        let socket = Socket::from(std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        let usual = socket.ttl_v4().unwrap();
+        let hops = |limits: &[_]| with_punch_hops(&socket, limits, || socket.ttl_v4()).ok();
+        assert_eq!(hops(&[REFUSED, IPV4_HOPS]), Some(PUNCH_HOPS));
+        assert_eq!(hops(&[IPV4_HOPS, IPV4_HOPS]), Some(PUNCH_HOPS));
+        assert_eq!((hops(&[REFUSED]), socket.ttl_v4().unwrap()), (None, usual));
     }
 
     #[tokio::test]

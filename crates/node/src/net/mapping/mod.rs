@@ -6,6 +6,8 @@
 
 mod pinhole;
 mod router;
+#[cfg(test)]
+mod tests;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroU16;
@@ -61,12 +63,30 @@ impl Mapping {
 pub struct Mapper {
     inside: NonZeroU16,
     protocols: &'static [Protocol],
+    nonces: Nonces,
     joined: Arc<Notify>,
     port: watch::Sender<Option<u16>>,
     ipv6: watch::Receiver<Option<Ipv6Addr>>,
     lan: Option<Lan>,
     /// One for each protocol, all with the same outside port, once the router has agreed.
     forwards: Vec<Forward>,
+}
+
+/// A router that speaks PCP changes a mapping only for whoever knows its nonce, so a node must have
+/// the same one after a crash.
+#[derive(Clone, Copy)]
+struct Nonces([u8; 32]);
+
+impl Nonces {
+    fn new(secret: &str) -> Self {
+        Self(blake3::derive_key("Kestrel PCP nonces", secret.as_bytes()))
+    }
+
+    /// It differs with the node's address, so that it does not name a laptop across networks.
+    fn at(self, own: IpAddr) -> [u8; 12] {
+        let hash = blake3::keyed_hash(&self.0, own.to_string().as_bytes());
+        *hash.as_bytes().first_chunk().expect("a hash is longer")
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,7 +107,8 @@ impl Lan {
 
 impl Mapper {
     /// UDP is mapped only if the node has that port too, or it could open another program's.
-    pub fn new(tcp: SocketAddr, udp: Option<&UdpSocket>) -> Option<(Self, Mapping)> {
+    /// The `secret` must be the same at each start.
+    pub fn new(tcp: SocketAddr, udp: Option<&UdpSocket>, secret: &str) -> Option<(Self, Mapping)> {
         let protocols: &[_] = if udp.and_then(|udp| udp.local_addr().ok()) == Some(tcp) {
             &[Protocol::Tcp, Protocol::Udp]
         } else {
@@ -101,16 +122,12 @@ impl Mapper {
             ipv6: tcp.is_ipv6().then_some(told),
             port: forwarded,
         };
-        Some((
-            Self { inside, protocols, joined, port, ipv6, lan: None, forwards: Vec::new() },
-            mapping,
-        ))
+        let (nonces, forwards) = (Nonces::new(secret), Vec::new());
+        Some((Self { inside, protocols, nonces, joined, port, ipv6, lan: None, forwards }, mapping))
     }
 
     pub async fn run(mut self, stopping: impl Future<Output = ()>) {
-        let Some(mut pinhole) = Pinhole::new(self.inside, self.protocols, self.ipv6.clone()) else {
-            return;
-        };
+        let mut pinhole = Pinhole::new(self.inside, self.protocols, self.nonces, self.ipv6.clone());
         tokio::select! {
             _ = async { tokio::join!(self.keep_up(), pinhole.keep_up()) } => {}
             () = stopping => {}
@@ -144,7 +161,7 @@ impl Mapper {
             return;
         }
         self.release().await;
-        if self.ask(&Method::Pcp, lan).await.is_err()
+        if self.ask(&Method::Pcp(self.nonces.at(lan.own.into())), lan).await.is_err()
             && self.ask(&Method::NatPmp, lan).await.is_err()
             && let Some(upnp) = Method::find_upnp(lan).await
         {
@@ -152,11 +169,18 @@ impl Mapper {
         }
     }
 
+    /// Forgets each forward whose port another host has by now, as after a sleep. UPnP releases a
+    /// port whoever holds it.
     async fn renew(&mut self) -> Result<(), Refusal> {
-        for forward in &mut self.forwards {
-            forward.renew().await?;
+        let mut outcome = Ok(());
+        for index in (0..self.forwards.len()).rev() {
+            let renewed = self.forwards[index].renew().await;
+            if matches!(renewed, Err(Refusal::PortTaken)) {
+                self.forwards.remove(index);
+            }
+            outcome = outcome.and(renewed);
         }
-        self.check_complete()
+        outcome.and_then(|()| self.check_complete())
     }
 
     /// Others dial one port number over both transports, so a router that gives two has not helped.

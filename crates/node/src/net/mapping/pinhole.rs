@@ -12,8 +12,8 @@ use tokio::net::UdpSocket;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::renewal;
 use super::router::Protocol;
+use super::{Nonces, renewal};
 use crate::limits::{MAPPING_LIFETIME, ROUTER_RETRIES, ROUTER_TIMEOUT};
 
 /// The length of a MAP request, and of its reply.
@@ -24,8 +24,7 @@ pub struct Pinhole {
     protocols: &'static [Protocol],
     /// The address at which providers see this node.
     own: watch::Receiver<Option<Ipv6Addr>>,
-    /// The router changes a pinhole only for whoever knows this.
-    nonce: [u8; 12],
+    nonces: Nonces,
     /// That address, and a socket from it to the router that has been asked.
     asked: Option<(Ipv6Addr, UdpSocket)>,
 }
@@ -44,9 +43,10 @@ impl Pinhole {
     pub fn new(
         port: NonZeroU16,
         protocols: &'static [Protocol],
+        nonces: Nonces,
         own: watch::Receiver<Option<Ipv6Addr>>,
-    ) -> Option<Self> {
-        Some(Self { port, protocols, own, nonce: crate::platform::random().ok()?, asked: None })
+    ) -> Self {
+        Self { port, protocols, own, nonces, asked: None }
     }
 
     /// Providers' calls show whether the pinhole works, so nobody needs to hear the outcome.
@@ -79,9 +79,10 @@ impl Pinhole {
     async fn exchange(&self, protocol: Protocol, seconds: u32) -> Option<u32> {
         let (own, socket) = self.asked.as_ref()?;
         let number = if matches!(protocol, Protocol::Tcp) { 6 } else { 17 };
+        let nonce = self.nonces.at((*own).into());
         let (own, port) = (own.octets(), self.port.get().to_be_bytes());
         let header = [&[2, 1, 0, 0][..], &seconds.to_be_bytes(), &own].concat();
-        let subject = [&self.nonce[..], &[number, 0, 0, 0], &port].concat();
+        let subject = [&nonce[..], &[number, 0, 0, 0], &port].concat();
         let request = [&header[..], &subject, &port, &own].concat();
         let mut reply = [0; 2 * MAP_BYTES];
         for tries in 0..=ROUTER_RETRIES {

@@ -34,7 +34,8 @@ fn other(error: impl ToString) -> Refusal {
 }
 
 pub enum Method {
-    Pcp,
+    /// With the node's nonce.
+    Pcp([u8; 12]),
     NatPmp,
     Upnp(Box<Gateway<Tokio>>),
 }
@@ -85,9 +86,11 @@ impl Method {
         };
         let gateway = lan.gateway.into();
         match self {
-            Self::Pcp => {
+            Self::Pcp(nonce) => {
+                let nonce =
+                    std::array::from_fn(|word| u32::from_be_bytes(nonce.as_chunks().0[word]));
                 let request = pcp::BaseMapRequest::new(gateway, lan.own.into(), leased, inside);
-                let granted = pcp::port_mapping(request, None, None, options).await;
+                let granted = pcp::port_mapping(request, Some(nonce), None, options).await;
                 granted.map(Forward::Leased).map_err(other)
             }
             Self::NatPmp => {
@@ -143,49 +146,5 @@ impl Forward {
             Self::Leased(mapping) => drop(mapping.clone().try_drop().await),
             Self::Upnp(it) => drop(it.gateway.remove_port(it.protocol, it.outside).await),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use axum::http::StatusCode;
-
-    use super::*;
-
-    /// Grants only mappings that never end.
-    async fn permanent_only(request: String) -> (StatusCode, String) {
-        let refusal = "<Fault><detail><UPnPError><errorCode>725</errorCode>\
-            <errorDescription>Permanent</errorDescription></UPnPError></detail></Fault>";
-        let (status, body) = match request.contains("<NewLeaseDuration>0<") {
-            true => (StatusCode::OK, "<AddPortMappingResponse/>"),
-            false => (StatusCode::INTERNAL_SERVER_ERROR, refusal),
-        };
-        (status, format!("<Envelope><Body>{body}</Body></Envelope>"))
-    }
-
-    #[tokio::test]
-    async fn no_port_is_taken_that_would_outlive_a_crash_for_good() {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let addr = listener.local_addr().unwrap();
-        tokio::spawn(async {
-            axum::serve(listener, axum::Router::new().fallback(permanent_only)).await
-        });
-        let gateway = Box::new(Gateway {
-            addr,
-            root_url: "/".into(),
-            control_url: "/".into(),
-            control_schema_url: "/".into(),
-            control_schema: [("AddPortMapping".into(), vec!["NewLeaseDuration".into()])].into(),
-            service_type: "urn:schemas-upnp-org:service:WANIPConnection:1".into(),
-            provider: Tokio,
-        });
-        let forward = UpnpForward {
-            gateway,
-            protocol: PortMappingProtocol::TCP,
-            inside: addr,
-            outside: 7413,
-        };
-        let refusal = forward.add().await.unwrap_err().to_string();
-        assert!(refusal.contains("permanent"), "{refusal}");
     }
 }
