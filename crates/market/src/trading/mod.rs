@@ -151,8 +151,8 @@ impl Trading {
         self.agenda.awaits_book
     }
 
-    /// Whether a turn is due when a peer comes or goes.
-    pub fn awaits_peers(&self) -> bool {
+    /// Whether it serves live quotes. A turn is then due whenever a peer comes or goes.
+    pub fn has_quotes(&self) -> bool {
         self.publisher.has_quotes()
     }
 

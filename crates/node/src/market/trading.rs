@@ -8,6 +8,7 @@ use bytes::Bytes;
 use kestrel_market::api::{Order, Traded};
 use kestrel_market::limits::SWAP_TIME;
 use kestrel_market::{Effect, OrderError, Situation, Trading};
+use kestrel_os::Awake;
 use kestrel_protocol::{Callee, PeerId, Service, Target};
 use kestrel_wallet::Side;
 use tokio::sync::{mpsc, oneshot};
@@ -87,12 +88,14 @@ pub(super) async fn run(
         Driver { market: market.clone(), trading, orders, callers, waiters, last_caller: 0 };
     let (mut left_out, mut least_fee_rate) =
         (market.0.left_out.subscribe(), purse.least_fee_rate());
+    let mut awake = None;
     progress.mark_changed();
     loop {
-        let (deadline, awaits_book, awaits_peers) = {
+        let (deadline, awaits_book, has_quotes) = {
             let trading = lock(&driver.trading);
-            (trading.deadline(), trading.awaits_book(), trading.awaits_peers())
+            (trading.deadline(), trading.awaits_book(), trading.has_quotes())
         };
+        awake = has_quotes.then(|| awake.unwrap_or_else(stay_awake));
         let pause = deadline.map(|due| due.saturating_sub(handle.clock().elapsed()));
         tokio::select! {
             Some(input) = inputs.recv() => {
@@ -107,7 +110,7 @@ pub(super) async fn run(
             _ = unlocked.changed() => {}
             _ = left_out.changed() => {}
             _ = least_fee_rate.changed() => {}
-            _ = peers.changed(), if awaits_peers => {}
+            _ = peers.changed(), if has_quotes => {}
             _ = standing.changed(), if awaits_book => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
         }
@@ -120,6 +123,16 @@ pub(super) async fn run(
             .collect();
         driver.turn(dialled).await;
     }
+}
+
+/// A laptop may go to sleep as soon as its screen is off, and its quotes would then go unserved.
+fn stay_awake() -> Option<Awake> {
+    let request = Awake::request("Kestrel is serving live quotes");
+    request
+        .inspect_err(
+            |error| tracing::warn!(%error, "cannot keep the computer awake for live quotes"),
+        )
+        .ok()
 }
 
 impl Driver {

@@ -211,7 +211,7 @@ impl Marketplace {
             }
             _ => {}
         }
-        self.has_news |= self.trading.awaits_peers();
+        self.has_news |= self.trading.has_quotes();
     }
 
     /// The elapsed time at which to [`poll`](Marketplace::poll).
