@@ -110,6 +110,11 @@ fn mapping() {
             let grants = || home.responder_log().matches(&format!("forward udp {udp}")).count();
             eventually(|| (grants() > 1).then_some(()).ok_or("it has not renewed"));
         }
+        if speaks == Speaks::Pcp {
+            drop(node);
+            node = home.start_node("");
+            home.await_reach("mapped");
+        }
         node.signal("TERM");
         assert!(node.0.wait().unwrap().success());
         assert_eq!(home.forwarded(), [], "{speaks:?}");

@@ -11,7 +11,7 @@ use kestrel_liars::Liar;
 use kestrel_node::{Hooks, Node};
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
 use kestrel_scenario::{Lie, Lying};
-use kestrel_store::{Appender, Disk, FileInfo, MemoryDisk};
+use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, MemoryDisk};
 use kestrel_traffic::{Load, Payment};
 use kestrel_wallet::api::Units;
 use kestrel_wallet::query::Query;
@@ -323,6 +323,10 @@ fn the_wallet_is_guarded_and_moves_by_backup() {
 struct SlowWallet(MemoryDisk, Arc<RwLock<()>>);
 
 impl Disk for SlowWallet {
+    fn origin(&self, name: &str) -> FileOrigin {
+        self.0.origin(name)
+    }
+
     fn map(&self, name: &str) -> io::Result<Bytes> {
         drop(name.starts_with("wallet").then(|| self.1.read()));
         self.0.map(name)

@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use kestrel_os::file::{self, Readers};
 
-use super::{Appender, Disk, FileInfo, map_file};
+use super::{Appender, Disk, FileInfo, FileOrigin, map_file};
 
 /// A folder on the real file system. Its files are readable by their owner alone.
 #[derive(Clone, Debug)]
@@ -83,18 +83,12 @@ impl Disk for Folder {
         file.read_exact(buffer)
     }
 
-    fn birth(&self, name: &str) -> Option<u128> {
-        let made = fs::metadata(self.path.join(name)).ok()?.created().ok()?;
-        Some(made.duration_since(UNIX_EPOCH).ok()?.as_nanos())
-    }
-
-    fn id(&self, name: &str) -> Option<u64> {
-        file::id(&self.path.join(name))
-    }
-
-    fn last_write(&self, name: &str) -> Option<u128> {
-        let written = fs::metadata(self.path.join(name)).ok()?.modified().ok()?;
-        Some(written.duration_since(UNIX_EPOCH).ok()?.as_nanos())
+    fn origin(&self, name: &str) -> FileOrigin {
+        let path = self.path.join(name);
+        let Ok(metadata) = fs::metadata(&path) else { return FileOrigin::default() };
+        let [birth, last_write] = [metadata.created(), metadata.modified()]
+            .map(|time| Some(time.ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos()));
+        FileOrigin { birth, last_write, id: file::id(&path) }
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

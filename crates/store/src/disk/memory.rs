@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Appender, Disk, FileInfo, unreadable};
+use super::{Appender, Disk, FileInfo, FileOrigin, unreadable};
 use crate::lock;
 
 /// The unit in which unsynced bytes go missing from the middle of a file.
@@ -221,6 +221,10 @@ impl Contents {
 }
 
 impl Disk for MemoryDisk {
+    fn origin(&self, _: &str) -> FileOrigin {
+        FileOrigin::default()
+    }
+
     fn list(&self) -> io::Result<Vec<FileInfo>> {
         let state = self.called()?;
         let info =

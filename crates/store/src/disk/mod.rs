@@ -32,21 +32,7 @@ pub trait Disk: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
-    /// When the file was made, in Unix nanoseconds, if the file system tells. A rename keeps that,
-    /// and on Windows and macOS a copy may.
-    fn birth(&self, _name: &str) -> Option<u128> {
-        None
-    }
-
-    /// A number that a rename keeps and a copy does not, where the time of birth is not enough.
-    fn id(&self, _name: &str) -> Option<u64> {
-        None
-    }
-
-    /// When the file was last written, in Unix nanoseconds. A copy may keep that.
-    fn last_write(&self, _name: &str) -> Option<u128> {
-        None
-    }
+    fn origin(&self, name: &str) -> FileOrigin;
 
     /// Renames atomically, replacing any file called `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
@@ -73,6 +59,17 @@ pub trait Appender: Send + Sync {
 pub struct FileInfo {
     pub name: String,
     pub bytes: u64,
+}
+
+/// What tells a file from a copy of it, as far as the file system says. A rename keeps all of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FileOrigin {
+    /// When the file was made, in Unix nanoseconds. On Windows and macOS a copy may keep that.
+    pub birth: Option<u128>,
+    /// When it was last written, in the same way. Any copy may keep that.
+    pub last_write: Option<u128>,
+    /// No copy keeps this. It is given only where the birth is not enough.
+    pub id: Option<u64>,
 }
 
 fn unreadable(cause: io::Error) -> io::Error {

@@ -8,7 +8,7 @@ use std::io;
 use std::time::UNIX_EPOCH;
 
 use super::batch::BatchId;
-use crate::disk::Disk;
+use crate::disk::{Disk, FileOrigin};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Marker {
@@ -44,15 +44,15 @@ impl Marker {
     }
 
     pub fn is_copy(self, disk: &dyn Disk, journal: &str) -> bool {
-        let name = self.file_name(journal);
-        self.birth.is_some_and(|named| disk.birth(&name) != Some(named))
-            || self.id.is_some_and(|named| disk.id(&name) != Some(named))
+        let FileOrigin { birth, id, .. } = disk.origin(&self.file_name(journal));
+        self.birth.is_some_and(|named| birth != Some(named))
+            || self.id.is_some_and(|named| id != Some(named))
     }
 
     /// When this copy was made, in Unix nanoseconds. One that has kept its original's time of birth
     /// counts as made now, since two copies of one folder must not give the same time.
     pub fn copied_at(self, disk: &dyn Disk, journal: &str) -> Option<u128> {
-        let birth = disk.birth(&self.file_name(journal))?;
+        let birth = disk.origin(&self.file_name(journal)).birth?;
         let is_its_own = self.birth.is_none_or(|named| birth > named);
         if is_its_own { Some(birth) } else { Some(UNIX_EPOCH.elapsed().ok()?.as_nanos()) }
     }
@@ -66,8 +66,8 @@ impl Marker {
     ) -> io::Result<Self> {
         let rename = |from: Self| {
             let from = from.file_name(journal);
-            let birth = disk.birth(&from);
-            let marker = Self { last, birth, id: birth.and_then(|_| disk.id(&from)) };
+            let FileOrigin { birth, id, .. } = disk.origin(&from);
+            let marker = Self { last, birth, id: birth.and(id) };
             let to = marker.file_name(journal);
             if from == to { Ok(marker) } else { disk.rename(&from, &to).map(|()| marker) }
         };
@@ -95,15 +95,30 @@ mod tests {
     struct WithId(MemoryDisk, u64);
 
     impl Disk for WithId {
-        fn birth(&self, _: &str) -> Option<u128> { Some(3) }
-        fn id(&self, _: &str) -> Option<u64> { Some(self.1) }
-        fn list(&self) -> io::Result<Vec<FileInfo>> { self.0.list() }
-        fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> { self.0.create(name) }
-        fn map(&self, name: &str) -> io::Result<Bytes> { self.0.map(name) }
-        fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> { self.0.read_at(name, offset, buffer) }
-        fn rename(&self, from: &str, to: &str) -> io::Result<()> { self.0.rename(from, to) }
-        fn remove(&self, name: &str) -> io::Result<()> { self.0.remove(name) }
-        fn sync_names(&self) -> io::Result<()> { self.0.sync_names() }
+        fn origin(&self, _: &str) -> FileOrigin {
+            FileOrigin { birth: Some(3), last_write: None, id: Some(self.1) }
+        }
+        fn list(&self) -> io::Result<Vec<FileInfo>> {
+            self.0.list()
+        }
+        fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
+            self.0.create(name)
+        }
+        fn map(&self, name: &str) -> io::Result<Bytes> {
+            self.0.map(name)
+        }
+        fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+            self.0.read_at(name, offset, buffer)
+        }
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.rename(from, to)
+        }
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.0.remove(name)
+        }
+        fn sync_names(&self) -> io::Result<()> {
+            self.0.sync_names()
+        }
     }
 
     fn found(disk: &dyn Disk) -> Marker {
@@ -132,15 +147,18 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let [first, moved, copy] = ["first", "moved", "copy"].map(|name| root.path().join(name));
         let folder = |path| Folder::open(path).unwrap();
-        let name = Marker::advance(&folder(&first), "wallet", None, LAST).unwrap().file_name("wallet");
+        let name =
+            Marker::advance(&folder(&first), "wallet", None, LAST).unwrap().file_name("wallet");
         // File systems read a coarse clock.
         std::thread::sleep(std::time::Duration::from_millis(50));
         let original = first.join(&name).metadata().unwrap();
         let times = std::fs::FileTimes::new().set_modified(original.modified().unwrap());
         #[cfg(windows)]
-        let times = std::os::windows::fs::FileTimesExt::set_created(times, original.created().unwrap());
+        let times =
+            std::os::windows::fs::FileTimesExt::set_created(times, original.created().unwrap());
         #[cfg(target_os = "macos")]
-        let times = std::os::macos::fs::FileTimesExt::set_created(times, original.created().unwrap());
+        let times =
+            std::os::macos::fs::FileTimesExt::set_created(times, original.created().unwrap());
         std::fs::File::create(folder(&copy).path().join(name)).unwrap().set_times(times).unwrap();
         std::fs::rename(&first, &moved).unwrap();
         assert_eq!((is_copy(&folder(&moved)), is_copy(&folder(&copy))), (false, true));

@@ -61,7 +61,8 @@ pub(super) fn read_all(disk: &dyn Disk, journal: &str) -> Result<Vec<Segment>> {
 pub(super) fn copied_at(disk: &dyn Disk, segments: &[Segment]) -> Option<u128> {
     let files = segments.iter().flat_map(|segment| &segment.files);
     let births = files.map(|file| {
-        let (birth, written) = (disk.birth(&file.name)?, disk.last_write(&file.name)?);
+        let origin = disk.origin(&file.name);
+        let (birth, written) = (origin.birth?, origin.last_write?);
         (written <= birth + COPYING_TAKES.as_nanos()).then_some(birth)
     });
     births.collect::<Option<Vec<_>>>()?.into_iter().max()

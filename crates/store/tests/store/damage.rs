@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use kestrel_chain::Chain;
 use kestrel_ledger::View;
-use kestrel_store::{Appender, Disk, Error, FileInfo, Folder, Limits, MemoryDisk};
+use kestrel_store::{Appender, Disk, Error, FileInfo, FileOrigin, Folder, Limits, MemoryDisk};
 use kestrel_store::{Store, replace_file};
 
 use crate::world::{SMALL, World, heights, names};
@@ -209,6 +209,10 @@ fn revalidation_finds_damage_that_no_read_has_touched() {
 struct Misreading(MemoryDisk, Mutex<Option<usize>>);
 
 impl Disk for Misreading {
+    fn origin(&self, name: &str) -> FileOrigin {
+        self.0.origin(name)
+    }
+
     fn list(&self) -> io::Result<Vec<FileInfo>> {
         self.0.list()
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use kestrel_store::{Appender, Disk, FileInfo, Folder};
+use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, Folder};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -107,6 +107,10 @@ impl FaultyDisk {
 }
 
 impl Disk for FaultyDisk {
+    fn origin(&self, name: &str) -> FileOrigin {
+        self.folder.origin(name)
+    }
+
     fn list(&self) -> io::Result<Vec<FileInfo>> {
         self.folder.list()
     }
@@ -254,5 +258,14 @@ mod tests {
         assert!(disk.create("other").is_err());
         disk.set_full(false);
         file.append(b"x").unwrap();
+    }
+
+    #[test]
+    fn a_journal_that_the_product_wrote_is_no_copy_on_the_labs_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |disk: Arc<dyn Disk>| kestrel_store::Journal::open(disk, "wallet").unwrap().0;
+        open(Arc::new(Folder::open(folder.path()).unwrap())).append(b"record").unwrap();
+        let disk = FaultyDisk::open(folder.path(), false, |_| ()).unwrap();
+        assert!(!open(Arc::new(disk)).was_put_back());
     }
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, RwLock};
 use bytes::Bytes;
 use kestrel_basechain::Order;
 use kestrel_node::{Config, Hooks};
-use kestrel_store::{Appender, Disk, FileInfo, Folder};
+use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, Folder};
 
 use super::pin_undoable_release;
 use crate::bench::{Bench, LOAD, eventually, rpc};
@@ -21,6 +21,10 @@ struct SlowSteps {
 }
 
 impl Disk for SlowSteps {
+    fn origin(&self, name: &str) -> FileOrigin {
+        self.folder.origin(name)
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
         self.begun.fetch_add(name.starts_with("undo-").into(), SeqCst);
         self.folder.create(name)
