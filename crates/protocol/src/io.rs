@@ -78,6 +78,23 @@ pub enum Target {
     Source,
 }
 
+/// Why a connection ended, or a dial failed, as far as the socket can tell.
+///
+/// The node's own router or firewall can forge a refusal or a reset, so neither proves by itself that
+/// the other host was reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseReason {
+    /// The dial was answered with a refusal.
+    Refused,
+    /// Nothing came in time.
+    TimedOut,
+    /// The other end hung up, or broke the protocol.
+    Reset,
+    /// The fault may lie with this computer or its network: the line went down, there was no route, or a
+    /// name did not resolve. It says nothing about the other host.
+    Local,
+}
+
 #[derive(Clone, Debug)]
 pub enum Input {
     /// A dial succeeded, TLS included. A failed one gives `Closed`.
@@ -99,6 +116,7 @@ pub enum Input {
     /// The connection ended, or its bytes did not decode. Not needed after `Output::Close`.
     Closed {
         peer: PeerId,
+        reason: CloseReason,
     },
     Received {
         peer: PeerId,

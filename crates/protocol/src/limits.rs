@@ -85,6 +85,8 @@ pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
 /// A provider that has not answered a round in this time has no vote until it is heard again.
 /// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);
+/// A round begins again at most this often for a failure of the node's own line, since a peer can feign one.
+pub(crate) const ROUND_RESTARTS: u8 = 3;
 /// For the nonces that it gets, a provider asks its full node for the tip this often at once...
 pub(crate) const TIP_CHECK_BURST: u32 = 16;
 /// ...and once more in each of these.

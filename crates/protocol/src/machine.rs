@@ -194,7 +194,7 @@ impl Machine {
             Input::Connected { peer } => self.on_connected(peer),
             Input::Accepted { peer, from } => self.on_accepted(peer, from),
             Input::Secured { peer, link } => self.on_secured(peer, link),
-            Input::Closed { peer } => self.forget_peer(peer),
+            Input::Closed { peer, reason } => self.forget_peer(peer, reason),
             Input::Received { peer, message } => self.on_message(peer, message),
             Input::Flushed { peer } => self.uploads.on_flushed(peer),
             Input::Done(done) => self.on_done(done),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_chain::Reader;
 use kestrel_ledger::{LedgerHash, Proven};
 use kestrel_network::SigningKey;
-use kestrel_protocol::{Target as Who, *};
+use kestrel_protocol::{CloseReason, Target as Who, *};
 use kestrel_worker::Worker;
 
 use crate::Target;
@@ -191,7 +191,7 @@ impl Node {
             }
             (step::CLOSE..step::WAKE, Some(peer)) => {
                 self.peers.retain(|&(open, _)| open != peer);
-                self.give(Input::Closed { peer });
+                self.give(Input::Closed { peer, reason: CloseReason::Reset });
             }
             (step::WAKE.., _) => {
                 self.elapsed += Duration::from_secs(1 << low);

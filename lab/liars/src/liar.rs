@@ -262,7 +262,7 @@ impl Tap for Liar {
             {
                 self.post.open(*peer);
             }
-            Input::Closed { peer } => self.post.close(*peer),
+            Input::Closed { peer, .. } => self.post.close(*peer),
             Input::Flushed { peer } if self.post.flushed(*peer) == Some(Waiter::Liar) => return,
             Input::Done(done) => self.watch(done),
             &Input::Command(Command::Answer { peer, call, body: Some(ref body) }) => {

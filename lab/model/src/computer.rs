@@ -3,7 +3,7 @@
 use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_market::Listing;
-use kestrel_protocol::{Config, HistoryPolicy, Input, Machine, Role};
+use kestrel_protocol::{CloseReason, Config, HistoryPolicy, Input, Machine, Role};
 use kestrel_scenario::{Host, HostEvent, Lie, Lying, Move, Seen};
 use kestrel_traders::Statement;
 use kestrel_wallet::Offer;
@@ -324,8 +324,10 @@ impl Computer {
             } else {
                 Vec::new()
             };
-            let backlog =
-                broken.into_iter().map(|peer| Work::Input(Input::Closed { peer })).collect();
+            let backlog = broken
+                .into_iter()
+                .map(|peer| Work::Input(Input::Closed { peer, reason: CloseReason::Local }))
+                .collect();
             self.frozen = Some(Box::new(Frozen { since: context.now, asleep, backlog }));
         }
     }

@@ -245,11 +245,13 @@ fn backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hea
 }
 
 #[test]
-#[should_panic(expected = "open bug own-outage-reads-as-refusal")]
 fn a_node_whose_own_line_drops_its_calls_still_waits_for_providers_that_were_absent() {
-    let failures = Trial::new("silenced".parse().unwrap(), 9_601_125).run().0.concat();
-    let is_shown = failures.contains("on the invalid block");
-    assert!(!is_shown, "open bug own-outage-reads-as-refusal: {failures}");
+    family("silenced", [9_601_125].into_iter());
+}
+
+#[test]
+fn a_node_whose_own_line_drops_its_calls_makes_them_again() {
+    family("long-lead", [412_714_355].into_iter());
 }
 
 #[test]

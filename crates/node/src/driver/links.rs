@@ -2,13 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use kestrel_network::Roster;
-use kestrel_protocol::{Input, Message, Origin, PeerId, Target};
+use kestrel_protocol::{CloseReason, Input, Message, Origin, PeerId, Target};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, spawn_local, yield_now};
@@ -24,7 +25,7 @@ use crate::SourceLink;
 use crate::limits::{CAUSES_PER_TURN, HANDSHAKE_TIMEOUT, PULSE};
 use crate::net::dial::{Over, Route};
 use crate::net::tls::Keys;
-use crate::net::{self, Secured};
+use crate::net::{self, Secured, close};
 
 enum Link {
     /// A caller that has sent nothing yet. The machine does not know of it.
@@ -215,16 +216,20 @@ impl Links {
         }
     }
 
-    /// Ends a connection at once, and tells the machine unless that had closed it.
     fn lose(&self, peer: PeerId, cause: &io::Error) {
+        self.end(peer, close::of_connection(cause), cause);
+    }
+
+    /// Ends a connection at once, and tells the machine unless that had closed it.
+    fn end(&self, peer: PeerId, reason: CloseReason, cause: impl Display) {
         let is_known = |link: Link| match link {
             Link::Silent(_) => false,
             Link::Socket(socket) => socket.is_open(),
             Link::Opening(_) | Link::Source(_) => true,
         };
         if self.remove(peer).is_some_and(is_known) {
-            tracing::debug!(peer = peer.0, %cause, "connection ended");
-            self.engine.input(Input::Closed { peer });
+            tracing::debug!(peer = peer.0, ?reason, %cause, "connection ended");
+            self.engine.input(Input::Closed { peer, reason });
         }
     }
 
@@ -246,7 +251,7 @@ impl Links {
             return self.dial_source(peer);
         }
         let Some(route) = self.route(target) else {
-            return self.engine.input(Input::Closed { peer });
+            return self.engine.input(Input::Closed { peer, reason: CloseReason::Local });
         };
         let links = self.clone();
         let task = spawn_local(async move {
@@ -260,8 +265,8 @@ impl Links {
                 }
                 Err(error) => {
                     links.driver.handle.0.metrics.failed_dials.inc();
-                    links
-                        .lose(peer, &io::Error::other(format!("cannot reach {target:?}: {error}")));
+                    let cause = format!("cannot reach {target:?}: {error}");
+                    links.end(peer, close::of_dial(&error), cause);
                 }
             }
         });

@@ -14,9 +14,9 @@ use kestrel_network::{Endpoint, is_public};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::Secured;
 use super::quic::Quic;
 use super::tls::{self, Keys};
+use super::{Secured, close};
 use crate::Transport;
 use crate::limits::{ADDRESS_HEAD_START, DIAL_TIMEOUT, QUIC_HEAD_START, TCP_ONLY_ADDRESSES};
 
@@ -128,7 +128,7 @@ async fn first_success<T, F: Future<Output = io::Result<T>>>(
         };
         match outcome {
             Ok(Some(Ok(success))) => return Ok(success),
-            Ok(Some(Err(error))) => failure = error,
+            Ok(Some(Err(error))) => failure = close::most_telling(failure, error),
             Ok(None) => return Err(failure),
             Err(_) => {}
         }
@@ -176,6 +176,7 @@ async fn resolve(endpoint: &Endpoint) -> io::Result<Vec<SocketAddr>> {
 #[cfg(test)]
 mod tests {
     use io::ErrorKind::{ConnectionRefused, ConnectionReset, TimedOut};
+    use kestrel_protocol::CloseReason;
     use kestrel_protocol::Transport::{Quic, Tcp};
     use tokio::time::{Instant, sleep};
 
@@ -205,6 +206,48 @@ mod tests {
             let outcome = race(after(quic.0, quic.1), QUIC_HEAD_START, after(tcp.0, tcp.1)).await;
             let took = began.elapsed().as_millis() as u64;
             assert_eq!((took, outcome.map_err(|error| error.kind())), wanted);
+        }
+    }
+
+    /// Real sockets on a network that has no IPv6.
+    struct Ipv4Only;
+
+    impl Transport for Ipv4Only {
+        fn dial(&self, address: SocketAddr) -> crate::Dialling {
+            match address {
+                SocketAddr::V4(_) => crate::Tcp.dial(address),
+                SocketAddr::V6(_) => {
+                    Box::pin(async { Err(io::ErrorKind::NetworkUnreachable.into()) })
+                }
+            }
+        }
+
+        fn accepted(&self, socket: tokio::net::TcpStream) -> io::Result<crate::Stream> {
+            crate::Tcp.accepted(socket)
+        }
+    }
+
+    #[tokio::test]
+    async fn dials_tell_a_refusal_from_a_hang_up_and_from_a_missing_route() {
+        let bind = || std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        // A bound socket that does not listen refuses, and no other test can take its port.
+        let unserved = tokio::net::TcpSocket::new_v4().unwrap();
+        unserved.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (closed, listener) = (unserved.local_addr().unwrap(), bind());
+        let rude = listener.local_addr().unwrap();
+        std::thread::spawn(move || drop(listener.accept()));
+        let unroutable = SocketAddr::from((std::net::Ipv6Addr::LOCALHOST, closed.port()));
+        for (addresses, reason) in [
+            (vec![closed], CloseReason::Refused),
+            (vec![rude], CloseReason::Reset),
+            (vec![unroutable], CloseReason::Local),
+            (vec![closed, unroutable], CloseReason::Refused),
+            (vec![], CloseReason::Local),
+        ] {
+            let endpoints = addresses.iter().map(|&address| address.into()).collect();
+            let route = Route { endpoints, keys: Keys::default(), over: Over::Tcp, private: true };
+            let error = Dialler::new(Arc::new(Ipv4Only), None).dial(&route).await.err().unwrap();
+            assert_eq!(close::of_dial(&error), reason, "{error}");
         }
     }
 

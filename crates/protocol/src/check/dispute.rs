@@ -130,6 +130,10 @@ impl Dispute {
         matches!(self.stage, Stage::Rechecking(awaited) if awaited == block)
     }
 
+    pub fn on_cut_off(&mut self, now: Duration) {
+        self.round.on_cut_off(now);
+    }
+
     /// The whole dispute has a round's deadline, which no answer extends. `last_signed` is when the
     /// newest statement of any provider was signed.
     pub fn wait(
@@ -151,10 +155,10 @@ impl Dispute {
             last_signed,
         };
         match self.round.decide(now, tally) {
-            Decision::Continue { round, ask, until } => {
+            Decision::Continue { round, calls, until } => {
                 self.round = round;
                 alarm.set(until);
-                Wait::Open { needs_sign_of_life: !ask.is_empty() && !round.is_closing() }
+                Wait::Open { needs_sign_of_life: !calls.ask.is_empty() && !round.is_closing() }
             }
             Decision::End { .. } => Wait::Forfeited,
         }

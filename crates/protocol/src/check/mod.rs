@@ -50,8 +50,8 @@ use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
 use crate::{
-    Blame, Evidence, Heights, Now, PastBlock, PastHashes, ProviderId, Reason, Records, Resume,
-    Rules, Statement,
+    Blame, CloseReason, Evidence, Heights, Now, PastBlock, PastHashes, ProviderId, Reason, Records,
+    Resume, Rules, Statement,
 };
 
 /// What a review reads of the node's other parts.
@@ -75,6 +75,8 @@ pub(crate) enum CheckEvent {
     Resolved(ProviderId),
     /// This provider should be sent a new nonce.
     Ask(ProviderId),
+    /// The node should dial a host that is known to be up.
+    TestLine,
     Blamed(Box<Blame>),
     ConflictCounted(Box<ConflictRecord>),
     CalledRecent(RecentBlock),
@@ -210,8 +212,29 @@ impl CrossCheck {
     }
 
     /// A connection to this provider ended before it had answered the nonce of `asked_at`.
-    pub fn on_visit_failed(&mut self, now: Duration, provider: ProviderId, asked_at: Duration) {
-        self.rounds.on_visit_failed(now, provider, asked_at);
+    pub fn on_visit_failed(
+        &mut self,
+        now: Duration,
+        provider: ProviderId,
+        asked_at: Duration,
+        reason: CloseReason,
+    ) {
+        for round in self.rounds.open_mut() {
+            round.on_visit_failed(now, provider, asked_at, reason);
+        }
+        self.alarm.ring();
+    }
+
+    /// The dial for a [`CheckEvent::TestLine`], which began at `began`, has made its connection.
+    pub fn on_line_worked(&mut self, began: Duration) {
+        self.rounds.open_mut().for_each(|round| round.on_line_worked(began));
+        self.alarm.ring();
+    }
+
+    /// The node's own line has failed.
+    pub fn on_cut_off(&mut self, now: Duration) {
+        self.rounds.open_mut().for_each(|round| round.on_cut_off(now));
+        self.proofs.on_cut_off(now);
         self.alarm.ring();
     }
 
@@ -367,7 +390,8 @@ impl CrossCheck {
             let (wanted, alarm) = (wanted.cloned(), &mut self.alarm);
             let progress =
                 self.rounds.advance(now, alarm, &mut self.roster, &choice, wanted.as_ref());
-            self.events.extend(progress.ask.iter().map(CheckEvent::Ask));
+            self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));
+            self.events.extend(progress.calls.tests_line.then_some(CheckEvent::TestLine));
             if !progress.has_ended {
                 break (choice, wanted);
             }

@@ -201,6 +201,12 @@ impl ProofGuard {
         }
     }
 
+    /// The node's own line has failed, so the deadlines of the open disputes begin again.
+    pub(super) fn on_cut_off(&mut self, now: Duration) {
+        let disputes = self.parties.values_mut().flat_map(|party| &mut party.dispute);
+        disputes.for_each(|dispute| dispute.on_cut_off(now));
+    }
+
     /// Closes the open disputes with no outcome.
     fn adjourn(&mut self) {
         self.hearing_since = None;

@@ -1,17 +1,18 @@
 //! One round: the node asks the providers that are missing, and then decides without the rest.
 //!
-//! A round ends when all have answered, when most of the roster agree and the others' visits have
-//! failed, and otherwise at its deadline. Each provider answers once, so nothing that it sends later can hold
-//! the round open. The deadline counts only if some provider was heard after the others were
-//! asked, because otherwise the silence may be the node's own. It doubles if most of the roster
-//! show signs that the minority which answered is stale. A provider that missed an earlier deadline,
-//! and now refuses the call outright, is not waited for.
+//! A round ends when all have answered, and otherwise at its deadline. Each provider answers once, so
+//! nothing that it sends later can hold the round open. The deadline doubles if most of the roster
+//! show signs that the minority which answered is stale.
+//!
+//! The node's own outage must cost no provider its say. So the deadline counts only if some provider was
+//! heard after the others were asked, and a round in which the line fails begins again. And a round ends
+//! early on a provider's refusal only if that is repeated while the line is shown to work.
 
 use std::time::Duration;
 
 use super::provider_set::ProviderSet;
-use crate::ProviderId;
-use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE};
+use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE, ROUND_RESTARTS, SLOW_DIAL};
+use crate::{CloseReason, ProviderId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
@@ -19,6 +20,8 @@ enum Stage {
     Listening,
     /// The missing providers were sent a nonce at this time.
     Asked(Duration),
+    /// The node's own line failed at this time. The round begins again once a provider is heard.
+    CutOff(Duration),
     /// A provider has been heard since, so the node is not cut off.
     Closing,
     /// Those whose visits still hang were asked once more, because a dial that went into a brief
@@ -32,11 +35,30 @@ pub(super) struct Round {
     stage: Stage,
     /// The providers that have yet to answer.
     missing: ProviderSet,
-    /// The providers whose visit ended with no answer.
-    failed: ProviderSet,
-    /// When nonces last went to every missing provider, and whose visits have been refused since.
+    /// When nonces last went to every missing provider.
     called_at: Option<Duration>,
+    /// The providers whose visit has had all its time, and got no answer.
+    timed_out: ProviderSet,
+    /// The providers whose visit has ended sooner than that, through their fault or the node's.
+    failed: ProviderSet,
+    retry: Option<Retry>,
+    restarts: u8,
+}
+
+/// A second call to the providers whose visits failed, with a test of the node's own line beside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Retry {
+    at: Duration,
+    line_works: bool,
     refused: ProviderSet,
+}
+
+/// Whom the node is to dial.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Calls {
+    /// The providers that get a nonce.
+    pub ask: ProviderSet,
+    pub tests_line: bool,
 }
 
 /// What the providers have said so far.
@@ -58,8 +80,8 @@ pub(super) struct Tally {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Decision {
-    /// The round goes on. The node sends `ask` a nonce, and looks again by `until`.
-    Continue { round: Round, ask: ProviderSet, until: Duration },
+    /// The round goes on. The node makes the calls, and looks again by `until`.
+    Continue { round: Round, calls: Calls, until: Duration },
     /// The round is over, and these providers missed its deadline.
     End { absent: ProviderSet },
 }
@@ -67,8 +89,9 @@ pub(super) enum Decision {
 impl Round {
     /// A round that gives relays the first chance.
     pub fn listening(now: Duration, missing: ProviderSet) -> Self {
-        let (failed, called_at, refused) = Default::default();
-        Self { opened: now, stage: Stage::Listening, missing, failed, called_at, refused }
+        let (called_at, timed_out, failed, retry, restarts) = Default::default();
+        let stage = Stage::Listening;
+        Self { opened: now, stage, missing, called_at, timed_out, failed, retry, restarts }
     }
 
     /// A round whose nonces have just been sent.
@@ -101,25 +124,85 @@ impl Round {
     }
 
     /// A visit that began at `began` has ended with no answer.
-    pub fn on_visit_failed(&mut self, now: Duration, provider: ProviderId, began: Duration) {
+    pub fn on_visit_failed(
+        &mut self,
+        now: Duration,
+        provider: ProviderId,
+        began: Duration,
+        reason: CloseReason,
+    ) {
         // An older visit was lost in the very sleep or outage that the round is about.
-        if began >= self.opened {
-            self.failed.insert(provider);
+        if began < self.opened || matches!(self.stage, Stage::CutOff(_)) {
+            return;
         }
-        if self.called_at.is_some_and(|at| began >= at) && now < began + LATE_AFTER {
-            self.refused.insert(provider);
+        let retry =
+            self.retry.as_mut().filter(|retry| began >= retry.at && now < retry.at + LATE_AFTER);
+        match (reason, retry) {
+            (CloseReason::TimedOut, _) => self.timed_out.insert(provider),
+            (CloseReason::Refused | CloseReason::Reset, Some(retry)) => {
+                retry.refused.insert(provider)
+            }
+            _ => self.failed.insert(provider),
         }
     }
 
+    /// A test of the line that began at `began` has made its connection.
+    pub fn on_line_worked(&mut self, began: Duration) {
+        if let Some(retry) = &mut self.retry {
+            retry.line_works |= (retry.at..retry.at + SLOW_DIAL).contains(&began);
+        }
+    }
+
+    /// The node's own line has failed, so no visit so far says anything about its provider.
+    pub fn on_cut_off(&mut self, now: Duration) {
+        (self.timed_out, self.failed) = Default::default();
+        self.retry.iter_mut().for_each(|retry| retry.line_works = false);
+        if self.restarts < ROUND_RESTARTS {
+            self.stage = Stage::CutOff(now);
+        }
+    }
+
+    fn begin_again(&mut self, now: Duration) -> ProviderSet {
+        let restarts = self.restarts + u8::from(matches!(self.stage, Stage::CutOff(_)));
+        *self = Self { stage: Stage::Closing, restarts, ..Self::listening(now, self.missing) };
+        self.call(now)
+    }
+
     fn call(&mut self, now: Duration) -> ProviderSet {
-        (self.called_at, self.refused) = (Some(now), ProviderSet::default());
+        (self.called_at, self.failed, self.retry) = (Some(now), ProviderSet::default(), None);
         self.missing
+    }
+
+    /// Finds out whose fault it is, once the visit to every awaited provider has failed. They are called a
+    /// second time only if their refusal would end the round, since they may be shedding a crowd.
+    fn examine_failures(&mut self, now: Duration, tally: Tally) -> Calls {
+        let awaited = self.awaited();
+        if self.retry.is_some() || awaited.is_empty() || !awaited.without(self.failed).is_empty() {
+            return Calls::default();
+        }
+        if tally.answered.is_empty() && self.unanswered_since().is_some() {
+            self.on_cut_off(now);
+            return Calls::default();
+        }
+        self.retry = Some(Retry { at: now, line_works: false, refused: ProviderSet::default() });
+        let would_end = tally.most_agree || self.missing.without(tally.absent).is_empty();
+        Calls { ask: if would_end { awaited } else { ProviderSet::default() }, tests_line: true }
+    }
+
+    /// The providers that are known to turn this node away.
+    fn refused(&self) -> ProviderSet {
+        self.retry.filter(|retry| retry.line_works).map(|retry| retry.refused).unwrap_or_default()
+    }
+
+    /// The missing providers that another visit might still reach.
+    fn awaited(&self) -> ProviderSet {
+        self.missing.without(self.timed_out).without(self.refused())
     }
 
     fn stage_ends(&self, tally: Tally) -> Duration {
         match self.stage {
             Stage::Listening => self.opened + LATE_AFTER,
-            Stage::Asked(_) => Duration::MAX,
+            Stage::Asked(_) | Stage::CutOff(_) => Duration::MAX,
             // This is late enough for an outage to have ended, and early enough for an answer to count.
             Stage::Closing => self.opened + ROUND_DEADLINE - ANSWER_TAKES,
             Stage::LastCall if tally.looks_stale => self.opened + 2 * ROUND_DEADLINE,
@@ -145,26 +228,27 @@ impl Round {
                 self.stage = Stage::Closing;
                 // The node was probably cut off when it asked, so the round begins only now.
                 if now > at + ROUND_DEADLINE / 2 {
-                    (self.opened, self.failed, ask) = (now, ProviderSet::default(), self.call(now));
+                    ask = self.begin_again(now);
                 }
             }
+            Stage::CutOff(at) if tally.last_signed >= Some(at) => ask = self.begin_again(now),
             Stage::Closing if is_due => {
-                (self.stage, ask) = (Stage::LastCall, self.missing.without(self.failed));
+                (self.stage, ask) = (Stage::LastCall, self.awaited());
             }
             _ => {}
         }
 
         let stage_ends = self.stage_ends(tally);
-        if self.missing.is_empty()
-            || tally.most_agree && self.missing.without(self.failed).is_empty()
-        {
+        if self.missing.is_empty() || tally.most_agree && self.awaited().is_empty() {
             Decision::End { absent: ProviderSet::default() }
         } else if self.stage == Stage::LastCall && now >= stage_ends
-            || present.is_empty() && self.missing.without(self.refused).is_empty()
+            || present.is_empty() && self.missing.without(self.refused()).is_empty()
         {
             Decision::End { absent: self.missing }
         } else {
-            Decision::Continue { round: self, ask, until: stage_ends }
+            let calls = self.examine_failures(now, tally);
+            let calls = Calls { ask: ask.with(calls.ask), ..calls };
+            Decision::Continue { round: self, calls, until: stage_ends }
         }
     }
 }

@@ -7,7 +7,7 @@ use kestrel_chain::{BlockId, Chain};
 use super::choice::{Choice, Poll};
 use super::provider_set::ProviderSet;
 use super::roster::Roster;
-use super::round::{Decision, Round, Tally};
+use super::round::{Calls, Decision, Round, Tally};
 use super::vote::voters;
 use super::watch::Watch;
 use crate::limits::{ANSWER_TAKES, ASK_DIRECTLY, HEARTBEAT, LATE_AFTER, MAX_LAG};
@@ -50,7 +50,7 @@ pub(super) struct Rounds {
 
 #[derive(Default)]
 pub(super) struct Progress {
-    pub ask: ProviderSet,
+    pub calls: Calls,
     pub has_ended: bool,
 }
 
@@ -145,8 +145,8 @@ impl Rounds {
         asked.is_some_and(|at| !alarm.reached(now, at + ANSWER_TAKES))
     }
 
-    pub fn on_visit_failed(&mut self, now: Duration, provider: ProviderId, began: Duration) {
-        self.open.iter_mut().for_each(|open| open.round.on_visit_failed(now, provider, began));
+    pub fn open_mut(&mut self) -> impl Iterator<Item = &mut Round> {
+        self.open.iter_mut().map(|open| &mut open.round)
     }
 
     /// The node must find out again where the chain stands.
@@ -184,7 +184,7 @@ impl Rounds {
         let mut progress = Progress::default();
         for (place, open) in self.open.iter_mut().enumerate() {
             match open.decide(now, roster, &choice.target) {
-                Decision::Continue { round, ask, until } => {
+                Decision::Continue { round, calls, until } => {
                     // At a start the node learns of blocks only from the first answers.
                     if round.is_calling(now)
                         || open.question == Question::Tip && round.is_young(now)
@@ -193,7 +193,8 @@ impl Rounds {
                     }
                     open.round = round;
                     alarm.set(until);
-                    progress.ask = progress.ask.with(ask);
+                    progress.calls.ask = progress.calls.ask.with(calls.ask);
+                    progress.calls.tests_line |= calls.tests_line;
                 }
                 Decision::End { absent } => {
                     self.end(place, roster, absent);

@@ -15,8 +15,8 @@ use crate::limits::{
     VISIT_LINGER,
 };
 use crate::{
-    Event, Evidence, Feed, Hello, Link, Machine, Message, Origin, Output, PeerId, ProviderId,
-    Reach, Target,
+    CloseReason, Event, Evidence, Feed, Hello, Link, Machine, Message, Origin, Output, PeerId,
+    ProviderId, Reach, Target,
 };
 
 impl Machine {
@@ -152,7 +152,7 @@ impl Machine {
     }
 
     /// Dials, and says `hello` once connected.
-    fn dial(&mut self, target: Target, errand: Errand, hello: Option<Hello>) -> PeerId {
+    pub(super) fn dial(&mut self, target: Target, errand: Errand, hello: Option<Hello>) -> PeerId {
         let id = self.peers.next_dial();
         let (kind, address) = match target {
             Target::Provider(_) => (Kind::Provider, None),
@@ -192,6 +192,9 @@ impl Machine {
 
     pub(crate) fn on_connected(&mut self, id: PeerId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        if peer.errand == Errand::LineTest {
+            return self.on_line_test_connected(id);
+        }
         let Some(mut hello) = peer.hello.take() else {
             peer.phase = Phase::Member;
             return self.enlist(id);
@@ -260,7 +263,7 @@ impl Machine {
             if peer.is_greeted() && (peer.is_busy() || owes || is_asked) {
                 self.peers.review_at(id, now + SLOW_DIAL);
             } else {
-                self.close(id);
+                self.close_for(id, CloseReason::TimedOut);
             }
         }
         let holds = |id, height| {
@@ -271,16 +274,21 @@ impl Machine {
     }
 
     pub(crate) fn close(&mut self, id: PeerId) {
+        self.close_for(id, CloseReason::Reset);
+    }
+
+    fn close_for(&mut self, id: PeerId, reason: CloseReason) {
         if self.peers.contains(&id) {
             self.out.queue.push_back(Output::Close { peer: id });
-            self.forget_peer(id);
+            self.forget_peer(id, reason);
         }
     }
 
+    /// Closes connections that a change at this node's own end has ended.
     pub(crate) fn close_where(&mut self, is_ended: impl Fn(&Peer) -> bool) {
         let ended = self.peers.iter().filter(|(_, peer)| is_ended(peer));
         for id in ended.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.close(id);
+            self.close_for(id, CloseReason::Local);
         }
     }
 
@@ -313,7 +321,7 @@ impl Machine {
         }
     }
 
-    pub(crate) fn forget_peer(&mut self, id: PeerId) {
+    pub(crate) fn forget_peer(&mut self, id: PeerId, reason: CloseReason) {
         let Some(peer) = self.peers.remove(&id) else { return };
         self.visitors.forget(id);
         self.host.iter_mut().for_each(|members| members.forget(id));
@@ -333,9 +341,7 @@ impl Machine {
         } else if peer.dialled.is_some() {
             self.alarms.review.ring();
             self.dialler.on_closed(id, &peer);
-        }
-        if let Some((provider, (_, asked_at))) = peer.provider().zip(peer.nonce) {
-            self.check.on_visit_failed(self.out.now, provider, asked_at);
+            self.report_close(&peer, reason);
         }
         self.headers.on_closed(&peer.headers);
         if peer.supplies() {

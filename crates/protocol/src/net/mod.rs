@@ -18,6 +18,7 @@ pub(crate) mod gossip;
 pub(crate) mod greeting;
 pub(crate) mod history_item;
 pub(crate) mod introducer;
+mod line_test;
 pub(crate) mod nonces;
 pub(crate) mod peer;
 pub(crate) mod peers;

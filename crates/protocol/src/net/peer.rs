@@ -53,6 +53,8 @@ pub(crate) enum Errand {
     Lookup(Need),
     /// A provider finds out whether a node can be reached.
     Probe,
+    /// The node finds out whether it can still make a connection.
+    LineTest,
 }
 
 impl Errand {

@@ -58,6 +58,7 @@ impl Machine {
                     self.take_annex(provider);
                 }
                 CheckEvent::Ask(provider) => self.dialler.ask(provider),
+                CheckEvent::TestLine => self.test_line(),
                 CheckEvent::Blamed(blame) => {
                     let provider = blame.provider;
                     self.out.event(Event::Blamed(blame));

@@ -65,6 +65,8 @@ pub struct Bench {
     pub corrupt: bool,
     pub clock_error_s: i64,
     pub heartbeat: Duration,
+    /// The node's own network ends every dial at once, in this way.
+    pub outage: Option<CloseReason>,
     pub ledger: ProvenLedger,
     /// The statuses that named a block at which the node's ledger was false.
     pub false_statuses: usize,
@@ -97,6 +99,7 @@ impl Bench {
             corrupt: false,
             clock_error_s: 0,
             heartbeat: limits::HEARTBEAT,
+            outage: None,
             ledger: ProvenLedger::default(),
             false_statuses: 0,
             past_hashes_asked: 0,
@@ -145,7 +148,16 @@ impl Bench {
     /// Ends the provider's connections.
     pub fn hang_up(&mut self, provider: ProviderId) {
         let ended = self.links.extract_if(.., |_, other| *other == provider);
-        self.inputs.extend(ended.map(|(peer, _)| Input::Closed { peer }));
+        self.inputs
+            .extend(ended.map(|(peer, _)| Input::Closed { peer, reason: CloseReason::Reset }));
+        self.settle();
+    }
+
+    /// The node's line drops for an instant, which ends every connection and every dial.
+    pub fn drop_line(&mut self) {
+        let dials = self.dials.drain(..).map(|(_, peer, _)| peer);
+        let ended = std::mem::take(&mut self.links).into_keys().chain(dials);
+        self.inputs.extend(ended.map(|peer| Input::Closed { peer, reason: CloseReason::Local }));
         self.settle();
     }
 
@@ -312,11 +324,14 @@ impl Bench {
     }
 
     fn carry_out(&mut self, output: Output) {
+        if let (&Output::Dial { peer, .. }, Some(reason)) = (&output, self.outage) {
+            return self.inputs.push_back(Input::Closed { peer, reason });
+        }
         match output {
             Output::Dial { peer, target: Target::Provider(provider) } => {
                 let script = &self.providers[usize::from(provider)];
                 if script.refuses {
-                    self.inputs.push_back(Input::Closed { peer });
+                    self.inputs.push_back(Input::Closed { peer, reason: CloseReason::Refused });
                 } else if !script.mute {
                     self.dials.push((self.now + script.dial_takes, peer, provider));
                 }

@@ -109,7 +109,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                     inputs.push_back(if is_first {
                         Input::Connected { peer }
                     } else {
-                        Input::Closed { peer }
+                        Input::Closed { peer, reason: CloseReason::Reset }
                     });
                 }
                 Output::Send { peer, message: Message::Hello(hello), .. } => {

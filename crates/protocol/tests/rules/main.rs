@@ -9,6 +9,7 @@ mod deep_forks;
 mod disputes;
 mod dissent;
 mod joining;
+mod outages;
 mod proven;
 mod provider;
 mod reach;

@@ -213,7 +213,7 @@ impl Provider {
             Output::Close { peer } => self.closed.push(peer),
             Output::Send { peer, message: Message::GetBundle { .. }, .. } if self.fails_once => {
                 self.fails_once = false;
-                self.inputs.push_back(Input::Closed { peer });
+                self.inputs.push_back(Input::Closed { peer, reason: CloseReason::Reset });
             }
             Output::Send { peer, message: Message::Ping { .. }, .. }
                 if Some(peer) == self.source =>

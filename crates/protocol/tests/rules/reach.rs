@@ -168,7 +168,7 @@ fn a_provider_refers_others_only_to_a_node_that_answered_its_call() {
     }
     let referrals = |rig: &mut Rig| rig.call(address(3, 1), hello(true, None)).unwrap().referrals;
     assert_eq!(referrals(&mut provider), []);
-    provider.give(Input::Closed { peer: provider.dials[0].0 });
+    provider.give(Input::Closed { peer: provider.dials[0].0, reason: CloseReason::Reset });
     provider.admit(Target::Probe(address(2, PORT)), &[]);
     assert_eq!(referrals(&mut provider), [address(2, PORT)]);
 }

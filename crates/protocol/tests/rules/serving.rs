@@ -237,7 +237,7 @@ fn a_member_that_joins_after_a_block_does_not_keep_it_new() {
     let mut provider = Provider::rationing();
     let members = provider.fill();
     provider.wait(4);
-    provider.give(Input::Closed { peer: members[0] });
+    provider.give(Input::Closed { peer: members[0], reason: CloseReason::Reset });
     let late = provider.visit(Hello { join: true, ..Hello::default() });
     assert!(provider.serves(late, provider.pull("a2")));
     provider.wait(2);

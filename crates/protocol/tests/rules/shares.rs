@@ -195,7 +195,7 @@ fn an_address_with_thousands_of_ports_gets_the_referrals_of_one_relay() {
         let peer = PeerId::accepted(callers);
         provider.give(Input::Accepted { peer, from: address });
         provider.hear(peer, hello(dialable(address.port())));
-        provider.give(Input::Closed { peer });
+        provider.give(Input::Closed { peer, reason: CloseReason::Reset });
         provider.pass(Duration::from_millis(4));
     }
     let mut referrals = Vec::new();
@@ -220,7 +220,7 @@ fn greetings_take_two_thirds_of_the_uplink_and_a_flood_of_them_sheds_only_its_ow
         let (peer, admission) =
             provider.call(if is_modest { MODEST } else { GREEDY }, Hello::default());
         greeted[usize::from(is_modest)] += usize::from(admission.is_some());
-        provider.give(Input::Closed { peer });
+        provider.give(Input::Closed { peer, reason: CloseReason::Reset });
     }
     // Four seconds of 1 MiB, at 1,200 bytes each.
     assert!((1_800..=2_050).contains(&greeted[0]) && greeted[1] == 400, "{greeted:?}");

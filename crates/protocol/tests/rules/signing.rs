@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Command, Hello, Input, Message, Reason};
+use kestrel_protocol::{CloseReason, Command, Hello, Input, Message, Reason};
 
 use crate::provider::{MEMBER, Provider, brief};
 
@@ -71,7 +71,7 @@ fn a_heavier_branch_is_shown_to_the_full_node_again_at_growing_intervals() {
 fn a_provider_without_its_full_node_signs_nothing() {
     let mut provider = Provider::held_up();
     provider.is_hung = true;
-    provider.give(Input::Closed { peer: provider.source.unwrap() });
+    provider.give(Input::Closed { peer: provider.source.unwrap(), reason: CloseReason::Reset });
     provider.wait(20);
     assert_eq!((provider.ask(), &provider.told[..]), (None, &[][..]));
 }

@@ -80,7 +80,7 @@ impl Tap for Silent {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
         match &input {
             Input::Accepted { peer, .. } => self.0.lock().unwrap().insert(*peer, Instant::now()),
-            Input::Received { peer, .. } | Input::Closed { peer } => {
+            Input::Received { peer, .. } | Input::Closed { peer, .. } => {
                 self.0.lock().unwrap().remove(peer)
             }
             _ => None,

@@ -3,7 +3,7 @@
 use kestrel_chain::BlockId;
 use kestrel_protocol::limits::SOURCE_POLL;
 use kestrel_protocol::{
-    Annex, Command, Event, Input, Job, Message, Output, RollbackCause, Service, Target,
+    Annex, CloseReason, Command, Event, Input, Job, Message, Output, RollbackCause, Service, Target,
 };
 use kestrel_scenario::{Host, RpcCall, RpcFailure, Seen};
 use kestrel_wallet::query::{self, Answer, Query};
@@ -223,7 +223,7 @@ impl Process {
             }
             (Some(_), _) => {
                 self.source = None;
-                Input::Closed { peer }
+                Input::Closed { peer, reason: CloseReason::Reset }
             }
         };
         host.sockets.later(at, Work::Input(input), context);

@@ -9,7 +9,9 @@ mod wire;
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{self as protocol, Input, Message, NodeKey, PeerId, Target, Transport};
+use kestrel_protocol::{
+    self as protocol, CloseReason, Input, Message, NodeKey, PeerId, Target, Transport,
+};
 use kestrel_scenario::flow::Control;
 use litemap::LiteMap;
 
@@ -193,7 +195,7 @@ impl Sockets {
         self.links.get_mut(&peer).into_iter().for_each(|link| *link = Link::Broken);
         self.wire.abort(peer);
         self.reset(other, delay, true, context);
-        let own = Packet::Reset { to: self.end(peer, other.transport, context) };
+        let own = Packet::Reset { to: self.end(peer, other.transport, context), is_heard: false };
         self.later(context.now + other.dead_after(), Work::Packet(own), context);
     }
 
@@ -236,7 +238,7 @@ impl Sockets {
     fn reset(&mut self, other: End, delay: Nanos, silently: bool, context: &mut Context) {
         let is_heard = !silently && reaches(other.host, context);
         let delay = if is_heard { delay } else { delay + other.dead_after() };
-        self.wire.transmit(other.host, delay, Packet::Reset { to: other }, context);
+        self.wire.transmit(other.host, delay, Packet::Reset { to: other, is_heard }, context);
     }
 
     /// What the kernel does with a packet when no process is there for it.
@@ -259,7 +261,7 @@ impl Sockets {
         };
         let link = match &packet {
             Packet::Open { .. } => None,
-            Packet::Opened { to, .. } | Packet::Data { to, .. } | Packet::Reset { to } => {
+            Packet::Opened { to, .. } | Packet::Data { to, .. } | Packet::Reset { to, .. } => {
                 self.links.get_mut(&to.peer).filter(|_| to.run == run)
             }
         };
@@ -280,7 +282,7 @@ impl Sockets {
                 self.open(peer, from, true, context);
                 if is_impostor {
                     self.close(peer, context);
-                    return [None, Some(Input::Closed { peer })];
+                    return [None, Some(Input::Closed { peer, reason: CloseReason::Reset })];
                 }
                 self.has_connected = true;
                 [secured(peer, from, address_of(from.host), key), Input::Connected { peer }]
@@ -299,10 +301,15 @@ impl Sockets {
                 });
                 [news, Some(Input::Received { peer: to.peer, message })]
             }
-            (Packet::Reset { to }, Some(_)) => {
+            (Packet::Reset { to, is_heard }, Some(link)) => {
+                let reason = match link {
+                    _ if !is_heard => CloseReason::TimedOut,
+                    Link::Dialling(_) => CloseReason::Refused,
+                    Link::Open { .. } | Link::Broken => CloseReason::Reset,
+                };
                 self.links.remove(&to.peer);
                 self.wire.abort(to.peer);
-                [None, Some(Input::Closed { peer: to.peer })]
+                [None, Some(Input::Closed { peer: to.peer, reason })]
             }
             (Packet::Data { .. } | Packet::Reset { .. }, _) => [None, None],
         }

@@ -48,6 +48,8 @@ pub enum Packet {
     },
     Reset {
         to: End,
+        /// If not, it stands for the receiver's own time-out.
+        is_heard: bool,
     },
 }
 
@@ -68,7 +70,7 @@ impl Packet {
     pub(super) fn peer(&self) -> Option<PeerId> {
         match self {
             Packet::Open { .. } => None,
-            Packet::Opened { to, .. } | Packet::Data { to, .. } | Packet::Reset { to } => {
+            Packet::Opened { to, .. } | Packet::Data { to, .. } | Packet::Reset { to, .. } => {
                 Some(to.peer)
             }
         }

@@ -95,7 +95,11 @@ impl Wire {
     /// Ends a connection once what is queued on it has gone. False if packets have no such queues.
     pub(super) fn close(&mut self, peer: PeerId, to: End, delay: Nanos, now: Nanos) -> bool {
         let Some(shares) = &mut self.shares else { return false };
-        shares.up.close(now, peer, Outgoing { to, delay, packet: Packet::Reset { to } });
+        shares.up.close(
+            now,
+            peer,
+            Outgoing { to, delay, packet: Packet::Reset { to, is_heard: true } },
+        );
         shares.down.retain_of(peer, |packet| !matches!(packet, Packet::Data { .. }));
         true
     }

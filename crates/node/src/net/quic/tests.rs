@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use kestrel_protocol::CloseReason;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
@@ -15,6 +16,7 @@ use crate::limits::{
     HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, KEEP_ALIVE, SMALL_FRAME_BYTES, UNPROVEN_CALLERS, UNSENT_BYTES,
     VISITOR_WINDOW,
 };
+use crate::net::close;
 use crate::net::tls::tests::{check_keys, identity};
 
 const DELAY: Duration = Duration::from_millis(40);
@@ -277,7 +279,7 @@ fn a_caller_that_is_shed_learns_so_in_one_round_trip() {
         let (caller, mut callee, began) = (net.host(1), net.host(2), Instant::now());
         callee.callers.close();
         let error = caller.quic.dial(callee.address, &Keys::default()).await.err().unwrap();
-        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+        assert_eq!(close::of_dial(&error), CloseReason::Refused);
         assert!(began.elapsed() < 3 * DELAY && callee.bytes_sent() < 100);
     });
 }
@@ -294,7 +296,7 @@ fn an_idle_connection_keeps_its_routers_open_and_ends_when_the_peer_vanishes() {
         }
         callee.turns.abort();
         let ended = timeout(KEEP_ALIVE + IDLE_TIMEOUT + DELAY, near.read_u8()).await.unwrap();
-        assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert_eq!(close::of_connection(&ended.unwrap_err()), CloseReason::TimedOut);
     });
 }
 

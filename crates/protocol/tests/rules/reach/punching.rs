@@ -214,7 +214,7 @@ fn the_caller_is_told_where_to_dial_only_once_the_relay_has_opened_its_router() 
         assert_eq!(introducer.take(&answer), [caller]);
     }
     introducer.hear(caller, Message::GetIntroduction);
-    introducer.give(Input::Closed { peer: relay });
+    introducer.give(Input::Closed { peer: relay, reason: CloseReason::Reset });
     assert_eq!(introducer.take(&Message::Introduction(None)), [caller]);
 }
 
@@ -337,7 +337,9 @@ fn a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it(
     let mut others = (10..).map(host);
     node.introduce_all(&mut others);
     node.dials.clear();
-    dialable.iter().for_each(|&peer| drop(node.give(Input::Closed { peer })));
+    dialable
+        .iter()
+        .for_each(|&peer| drop(node.give(Input::Closed { peer, reason: CloseReason::Reset })));
     // Answers the next dial for a dialable relay, and says whether the node claimed to be in need.
     let mut referred = (100..).map(host);
     let mut next_dial = |node: &mut Rig, admission| {
@@ -468,7 +470,7 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
         // While it was short of relays, it may have begun another visit to the provider.
         for (peer, target) in std::mem::take(&mut node.dials) {
             if target == Target::Provider(0) && peer != first {
-                node.give(Input::Closed { peer });
+                node.give(Input::Closed { peer, reason: CloseReason::Reset });
             }
         }
 

@@ -1,0 +1,44 @@
+//! What the error that ends a connection says about who ended it.
+
+use std::io::{Error, ErrorKind};
+
+use kestrel_protocol::CloseReason;
+
+/// Why a dial failed. An error that no callee is known to cause counts as the node's own: "unreachable"
+/// may come from any router, and the resolver's errors have no kind.
+pub fn of_dial(error: &Error) -> CloseReason {
+    match error.kind() {
+        ErrorKind::ConnectionRefused => CloseReason::Refused,
+        ErrorKind::TimedOut => CloseReason::TimedOut,
+        ErrorKind::ConnectionReset
+        | ErrorKind::BrokenPipe
+        | ErrorKind::UnexpectedEof
+        | ErrorKind::InvalidData => CloseReason::Reset,
+        _ => CloseReason::Local,
+    }
+}
+
+/// Why a connection ended after it was made.
+pub fn of_connection(error: &Error) -> CloseReason {
+    match error.kind() {
+        // TCP reports an unreachable host only once it has given up waiting.
+        ErrorKind::TimedOut | ErrorKind::HostUnreachable => CloseReason::TimedOut,
+        ErrorKind::NetworkDown
+        | ErrorKind::NetworkUnreachable
+        | ErrorKind::AddrNotAvailable
+        | ErrorKind::ConnectionAborted
+        | ErrorKind::PermissionDenied => CloseReason::Local,
+        _ => CloseReason::Reset,
+    }
+}
+
+/// The error that speaks for a host with several addresses. One that is silent may be the live one, and
+/// one that this network can't reach says nothing.
+pub fn most_telling(first: Error, second: Error) -> Error {
+    std::cmp::max_by_key(first, second, |error| match of_dial(error) {
+        CloseReason::Local => 0,
+        CloseReason::Refused => 1,
+        CloseReason::Reset => 2,
+        CloseReason::TimedOut => 3,
+    })
+}

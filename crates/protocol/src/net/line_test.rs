@@ -1,0 +1,44 @@
+//! Tells the node's own outage from that of the providers, by dialling a host that is known to be up.
+//!
+//! An open connection would prove less, since a firewall can pass it and still refuse every new one.
+
+use rand::seq::IteratorRandom;
+
+use super::peer::{Errand, Peer, Phase};
+use crate::{CloseReason, Machine, PeerId, Standing, Target};
+
+impl Machine {
+    /// The whole fleet may do this at the same block, so a provider is dialled only for want of a relay.
+    pub(crate) fn test_line(&mut self) {
+        let members = self.peers.chosen().filter(|(_, peer)| peer.is_member());
+        let relays = members
+            .filter_map(|(_, peer)| peer.dialled)
+            .filter(|target| matches!(target, Target::Relay(_)));
+        let heard = self.check.roster.iter().filter(|(_, watch)| {
+            watch.is_heard(self.out.now) && watch.standing != Standing::Silent
+        });
+        let providers = Vec::from_iter(heard.map(|(provider, _)| Target::Provider(provider)));
+        let rng = &mut self.out.rng;
+        match relays.choose(rng).or_else(|| providers.into_iter().choose(rng)) {
+            Some(host) => _ = self.dial(host, Errand::LineTest, None),
+            None => self.check.on_cut_off(self.out.now),
+        }
+    }
+
+    pub(super) fn on_line_test_connected(&mut self, id: PeerId) {
+        self.check.on_line_worked(self.peers[&id].since);
+        self.close(id);
+    }
+
+    /// Tells the cross-check what the end of a connection that this node dialled means.
+    pub(super) fn report_close(&mut self, peer: &Peer, reason: CloseReason) {
+        if let Some((provider, (_, asked_at))) = peer.provider().zip(peer.nonce) {
+            self.check.on_visit_failed(self.out.now, provider, asked_at, reason);
+        }
+        // Any other dial may be to an address that this node's network can never reach.
+        let was_in_reach = peer.phase != Phase::Dialling || peer.errand == Errand::LineTest;
+        if reason == CloseReason::Local && was_in_reach && !peer.is_source() {
+            self.check.on_cut_off(self.out.now);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! The node's own outage costs no provider its say, however it shows.
+
+use std::time::Duration;
+
+use kestrel_protocol::CloseReason::{self, Local, Refused, Reset};
+use kestrel_protocol::limits::HEARTBEAT;
+use kestrel_protocol::{Input, Reason, Standing};
+
+use crate::bench::Bench;
+
+/// How a dead line, a firewall and a captive portal end a dial.
+const OUTAGES: [CloseReason; 3] = [Local, Refused, Reset];
+
+#[track_caller]
+fn assert_never_shows(bench: &mut Bench, block: &str, seconds: u64) {
+    for second in 0..seconds {
+        assert_ne!(bench.shows(), Ok(block), "after {second} s");
+        bench.wait(1);
+    }
+}
+
+#[test]
+fn an_outage_is_not_taken_for_the_refusal_of_absent_providers_that_have_returned() {
+    for outage in OUTAGES {
+        let mut bench = Bench::synced(5);
+        bench.heartbeat = HEARTBEAT / 2;
+        bench.change(2..5, |script| script.mute = true);
+        bench.wait(100);
+        bench.change(2..5, |script| (script.mute, script.is_unrelayed) = (false, true));
+        bench.outage = Some(outage);
+        bench.reach(0..2, "a2");
+        assert_never_shows(&mut bench, "a2", 2);
+        bench.outage = None;
+        assert_never_shows(&mut bench, "a2", 20);
+        assert_eq!(bench.standing(2), Standing::Current, "{outage:?}");
+    }
+}
+
+#[test]
+fn a_start_before_the_network_is_up_does_not_let_a_stale_majority_end_the_round() {
+    for outage in OUTAGES {
+        for seconds in 0..8 {
+            let mut bench = Bench::new(5);
+            let honest = &mut bench.providers[0];
+            (honest.tip, honest.dial_takes) = ("a9".into(), Duration::from_secs(7));
+            bench.outage = Some(outage);
+            bench.wait(seconds);
+            bench.outage = None;
+            assert_never_shows(&mut bench, "a1", 60);
+            assert_eq!(bench.shows(), Ok("a9"), "{outage:?} for {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_slow_provider_has_a_whole_round_after_the_line_drops_or_the_node_moves() {
+    let breaks: [fn(&mut Bench); 2] = [Bench::drop_line, |bench| bench.give(Input::Moved)];
+    for break_line in breaks {
+        for seconds in 0..9 {
+            let mut bench = Bench::synced(3);
+            bench.heartbeat = HEARTBEAT / 2;
+            bench.change(1..3, |script| {
+                (script.is_unrelayed, script.dial_takes) = (true, Duration::from_secs(6));
+            });
+            bench.reach(0..1, "a2");
+            bench.wait(seconds);
+            break_line(&mut bench);
+            assert_never_shows(&mut bench, "a2", 25);
+            assert_eq!(bench.standing(1), Standing::Current);
+        }
+    }
+}
+
+#[test]
+fn a_provider_that_refused_once_is_awaited_if_it_takes_the_next_call() {
+    let mut bench = Bench::new(3);
+    bench.providers[1..].iter_mut().for_each(|stale| stale.dial_takes = Duration::from_secs(1));
+    let honest = &mut bench.providers[0];
+    (honest.tip, honest.refuses, honest.dial_takes) = ("a9".into(), true, Duration::from_secs(4));
+    bench.wait(0);
+    bench.providers[0].refuses = false;
+    assert_never_shows(&mut bench, "a1", 30);
+    assert_eq!(bench.shows(), Ok("a9"));
+}
+
+#[test]
+fn a_line_that_keeps_dropping_holds_a_round_for_a_bounded_time() {
+    let mut bench = Bench::new(3);
+    bench.providers[2].mute = true;
+    for _ in 0..4 {
+        bench.wait(5);
+        assert_eq!(bench.shows(), Err(Reason::Starting));
+        bench.give(Input::Moved);
+    }
+    bench.wait(5);
+    assert_eq!(bench.shows(), Ok("a1"));
+}

@@ -1,0 +1,35 @@
+# Whose outage is it?
+
+Two random runs confirmed an invalid block ([one](bugs/own-outage-reads-as-refusal.md), [two](bugs/dropped-calls-are-not-repeated.md)). In both, a sleep of about a second closed the node's dials, and the round held that against the providers.
+A round used a failed visit in three ways: to end a start early, to end a block round early, and to skip the last call. All three were wrong when the fault was the node's own.
+
+We expected the second run to lead to the overlapping rounds, and so to a rebuild of the vote. It had one round and a right count, so the vote was left as it is.
+
+## What counts as a refusal
+
+| Option | Verdict |
+|---|---|
+| Give each close a reason, and count only refusals | Needed, and not enough. A router or firewall that rejects a dial gives the same error as a provider's closed port |
+| Count a refusal while some connection stays open | A connection takes 15 s or more to be found dead, and a firewall passes old connections while it refuses new ones |
+| Count it once a statement that was signed later has come | The same firewall passes the statement, and the node waits up to 5 s for one |
+| Never end a round early | Every wake takes 10 s while one volunteer is down |
+| Call again, with a dial to a live provider beside it | Sound, but while most providers are down, 200,000 nodes would dial the few that are left at every block |
+| **The same, with a dial to one of the node's own relays** | Chosen. Only a node with no relay dials a provider |
+
+To be fooled now, the node's network must refuse one dial twice, and pass another at the same instant as the second. A firewall that blocks one provider's address does that, and that provider is then truly out of reach.
+
+The first version called every failed provider again, and began the round again whenever it found no host for the test. The test of a provider that sheds its callers then counted 10 visits in 35 s, against a limit of 5.
+Now the second call goes out only when a refusal would end the round.
+
+## What it costs
+
+These follow from the rules, and were not timed.
+
+- A start beside a provider that refuses takes one more dial: a round trip, and QUIC's head start of 250 ms.
+- A provider that is "unreachable", or whose name does not resolve, now costs a start the whole 10 s, as one that hangs does. After a wake, IPv6 and the resolver can come up later than IPv4, so a test over IPv4 proves nothing about them.
+  A provider with only an IPv6 address therefore slows every start on a network that has none.
+- A hostile relay can refuse the test, and the round then runs to its deadline.
+
+## What remains
+
+A line that drops packets silently gives no reason at all. If it fails after some provider has been heard in the round, and stays down until the deadline, the missing providers are absent, as if they had hung.
