@@ -2,6 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
+use kestrel_protocol::Now;
+
 /// The node's two sources of time.
 pub trait Clock: Send + Sync + 'static {
     /// Time since some fixed instant. It never goes back, and it runs while the machine sleeps.
@@ -9,6 +11,10 @@ pub trait Clock: Send + Sync + 'static {
 
     /// Time since 1970 as the machine believes it. It may be wrong, and it may jump.
     fn wall(&self) -> Duration;
+}
+
+pub(crate) fn now(clock: &dyn Clock) -> Now {
+    Now { elapsed: clock.elapsed(), unix: clock.wall() }
 }
 
 /// The operating system's clocks.

@@ -1,15 +1,14 @@
 //! The one published view, and the lease that keeps it from outliving a sleep.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
-use kestrel_protocol::{Reason, State, Status};
+use kestrel_protocol::{Now, Reason, State, Status};
 use kestrel_store::{LedgerView, Pin};
 use tokio::sync::watch;
 
-use crate::Clock;
+use crate::clock::{Clock, now};
 use crate::limits::LEASE;
 
 /// The node at one instant. Take a new one for each reply: it does not age.
@@ -62,11 +61,22 @@ impl Ledgers {
     }
 }
 
+/// A view confirms nothing once the driver has not run for [`LEASE`], by either clock.
+#[derive(Clone, Copy, Default)]
+struct Lease {
+    renewed_at: Option<Now>,
+}
+
+impl Lease {
+    fn left(self, now: Now) -> Duration {
+        self.renewed_at.map_or(Duration::ZERO, |at| LEASE.saturating_sub(now.gap_since(at)))
+    }
+}
+
 /// The driver writes here, and everyone else reads.
 pub(crate) struct Board {
     latest: watch::Sender<(Status, LedgerView)>,
-    /// The elapsed time, in microseconds, at which the driver must have run again.
-    lease_end: AtomicU64,
+    lease: Mutex<Lease>,
     held: Mutex<Hold>,
 }
 
@@ -74,7 +84,7 @@ impl Board {
     pub fn new(ledger: LedgerView) -> Self {
         Self {
             latest: watch::Sender::new((starting(&ledger), ledger)),
-            lease_end: AtomicU64::new(0),
+            lease: Mutex::default(),
             held: Mutex::default(),
         }
     }
@@ -110,10 +120,10 @@ impl Board {
         self.latest.send_modify(|(status, ledger)| *status = starting(ledger));
     }
 
-    /// Call it only once every status up to `now` is published.
-    pub fn renew(&self, now: Duration, clock: &dyn Clock) {
-        let old_end = self.lease_end.swap((now + LEASE).as_micros() as u64, Ordering::AcqRel);
-        if clock.elapsed() >= Duration::from_micros(old_end) {
+    /// Call it only once every status up to `at` is published.
+    pub fn renew(&self, at: Now, clock: &dyn Clock) {
+        let old = std::mem::replace(&mut *self.lease(), Lease { renewed_at: Some(at) });
+        if old.left(now(clock)).is_zero() {
             // Someone may have seen the old lease run out, and be waiting for a change.
             self.latest.send_modify(|_| {});
         }
@@ -152,11 +162,15 @@ impl Board {
     fn read_with(&self, clock: &dyn Clock, doubt: impl Fn(&LedgerView) -> Option<Reason>) -> View {
         // In this order, a renewed lease is never paired with a status from before the sleep,
         // and a sleep between two of the steps is seen. So is a slow read of a header for `doubt`.
-        let lease_end = self.lease_end();
+        let lease = *self.lease();
         let (status, ledger) = self.latest.borrow().clone();
         let doubt = doubt(&ledger);
-        let now = clock.elapsed();
-        let reason = if now >= lease_end { Reason::Starting } else { status.reason_at(now) };
+        let now = now(clock);
+        let reason = if lease.left(now).is_zero() {
+            Reason::Starting
+        } else {
+            status.reason_at(now.elapsed)
+        };
         let reason = doubt.filter(|_| reason.state() == State::Synced).unwrap_or(reason);
         View { reason, ledger, target: status.target }
     }
@@ -169,9 +183,9 @@ impl Board {
         clock: &dyn Clock,
         read: impl FnOnce(&LedgerView) -> T,
     ) -> (View, T) {
-        let began = clock.elapsed();
+        let began = now(clock);
         let result = read(&view.ledger);
-        if view.is_synced() && clock.elapsed() >= began + LEASE {
+        if view.is_synced() && now(clock).gap_since(began) >= LEASE {
             let now = self.read(clock);
             let moved_on = now.is_synced() && now.block() != view.block();
             view.reason = if moved_on { Reason::CatchingUp } else { now.reason };
@@ -182,7 +196,7 @@ impl Board {
     /// Wakes those who wait whenever the lease has run out, which a stalled driver cannot do itself.
     pub async fn watch_lease(&self, clock: &dyn Clock) {
         loop {
-            let left = self.lease_end().saturating_sub(clock.elapsed());
+            let left = self.lease().left(now(clock));
             if left.is_zero() {
                 self.latest.send_modify(|_| {});
             }
@@ -190,8 +204,8 @@ impl Board {
         }
     }
 
-    fn lease_end(&self) -> Duration {
-        Duration::from_micros(self.lease_end.load(Ordering::Acquire))
+    fn lease(&self) -> MutexGuard<'_, Lease> {
+        self.lease.lock().expect("nothing panics under this lock")
     }
 
     /// The first view that `accept` takes. It is asked again whenever the view may have changed.
@@ -220,6 +234,8 @@ fn starting(ledger: &LedgerView) -> Status {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering};
+
     use kestrel_store::{MemoryDisk, Store};
     use tokio::time::{Instant, sleep, timeout};
 
@@ -247,7 +263,7 @@ mod tests {
             Status { reason: Reason::Current, valid_until: Duration::MAX, ..starting(&ledger) };
         let (board, clock) = (Board::new(ledger), Paused(Instant::now(), AtomicU64::new(0)));
         board.publish(status, |_| None);
-        board.renew(clock.elapsed(), &clock);
+        board.renew(now(&clock), &clock);
         (board, clock)
     }
 
@@ -262,7 +278,7 @@ mod tests {
         });
         for _ in 0..10 {
             sleep(PULSE).await;
-            board.renew(clock.elapsed(), clock);
+            board.renew(now(clock), clock);
         }
         assert_eq!(timeout(100 * LEASE, poll).await.unwrap().unwrap(), 10 * PULSE + LEASE);
     }
@@ -275,7 +291,7 @@ mod tests {
             let (view, ()) = board.read_within_lease(board.read(&clock), &clock, |_| {
                 clock.1.store(seconds, Ordering::Relaxed);
                 if renewed {
-                    board.renew(clock.elapsed(), &clock);
+                    board.renew(now(&clock), &clock);
                 }
             });
             assert_eq!(view.is_synced(), confirmed, "{seconds} s, renewed: {renewed}");

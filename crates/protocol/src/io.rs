@@ -20,6 +20,14 @@ pub struct Now {
     pub unix: Duration,
 }
 
+impl Now {
+    /// The most time that may have passed since `earlier`. A paused virtual machine loses elapsed time, and
+    /// only its wall clock shows the gap. A clock that was set forward looks the same.
+    pub fn gap_since(self, earlier: Now) -> Duration {
+        self.elapsed.saturating_sub(earlier.elapsed).max(self.unix.saturating_sub(earlier.unix))
+    }
+}
+
 /// Names one connection, and is never used again. The machine numbers the ones that it dials.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub u64);

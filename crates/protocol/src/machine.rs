@@ -187,8 +187,8 @@ impl Machine {
 
     /// Takes one input. Give all that are ready, then call [`Machine::poll`] until it returns `None`.
     pub fn handle(&mut self, now: Now, input: Input) {
-        let gap = now.elapsed.saturating_sub(self.out.now);
-        (self.out.now, self.out.unix) = (self.out.now + gap, now.unix);
+        let gap = now.gap_since(self.out.time());
+        (self.out.now, self.out.unix) = (self.out.now.max(now.elapsed), now.unix);
         self.out.lateness.on_input(self.out.now);
         match input {
             Input::Connected { peer } => self.on_connected(peer),

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use kestrel_protocol::{Frontier, Input, Machine, NoTap, Now, Output, ProviderReport, Stats, Tap};
 
+use crate::Handle;
+use crate::clock::now;
 use crate::limits::LEASE;
-use crate::{Clock, Handle};
 
 pub struct Engine {
     handle: Handle,
@@ -19,10 +20,6 @@ pub struct Engine {
     now: Cell<Now>,
     woke: Cell<bool>,
     stir: Waker,
-}
-
-pub fn now(clock: &dyn Clock) -> Now {
-    Now { elapsed: clock.elapsed(), unix: clock.wall() }
 }
 
 impl Engine {
@@ -53,7 +50,7 @@ impl Engine {
 
     fn read_clock(&self) {
         let before = self.now.replace(now(self.handle.clock()));
-        let gap = self.elapsed().saturating_sub(before.elapsed);
+        let gap = self.now.get().gap_since(before);
         if gap >= LEASE {
             tracing::info!(seconds = gap.as_secs(), "woke from sleep or a pause");
             self.woke.set(true);
@@ -77,6 +74,10 @@ impl Engine {
     }
 
     /// When the clock was last read.
+    pub fn now(&self) -> Now {
+        self.now.get()
+    }
+
     pub fn elapsed(&self) -> Duration {
         self.now.get().elapsed
     }

@@ -18,7 +18,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until};
 
 use super::bells::Bells;
-use super::engine::{self, Engine};
+use super::engine::Engine;
 use super::jobs::{Jobs, Ledger, Observers};
 use super::links::Links;
 use super::ports::Ports;
@@ -28,7 +28,7 @@ use crate::handle::Request;
 use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
 use crate::platform::random;
 use crate::services::{blame, recent_block};
-use crate::{Call, Error, Mail, Peer, Report};
+use crate::{Call, Error, Mail, Peer, Report, clock};
 
 pub enum End {
     Stop,
@@ -85,7 +85,7 @@ impl Session {
             },
         };
         let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;
-        let now = engine::now(handle.clock());
+        let now = clock::now(handle.clock());
         let machine = Machine::new(config, resume, Arc::new(DirectVerifier), now);
         let bells = Rc::new(Bells::new());
         let engine = Rc::new(Engine::new(handle, machine, tap, now, bells.add(Cause::Input)));
@@ -199,7 +199,7 @@ impl Session {
             tracing::info!("this computer has joined another network");
             self.engine.input(Input::Moved);
         }
-        handle.board().renew(elapsed, handle.clock());
+        handle.board().renew(self.engine.now(), handle.clock());
         self.links.flush();
     }
 

@@ -52,22 +52,34 @@ fn a_program_that_waits_for_the_next_view_can_learn_that_the_node_has_stopped() 
     assert!(stops_within(10_000));
 }
 
-/// A clock that can be made to jump, as after a laptop's sleep.
+/// Two clocks that can each be made to jump, by some seconds.
 #[derive(Default)]
-struct Sleepy(AtomicU64);
+struct Sleepy {
+    elapsed: AtomicU64,
+    wall: AtomicU64,
+}
 
 impl Clock for Sleepy {
     fn elapsed(&self) -> Duration {
-        SystemClock.elapsed() + Duration::from_secs(self.0.load(Ordering::SeqCst))
+        SystemClock.elapsed() + Duration::from_secs(self.elapsed.load(Ordering::SeqCst))
     }
 
     fn wall(&self) -> Duration {
-        SystemClock.wall()
+        SystemClock.wall() + Duration::from_secs(self.wall.load(Ordering::SeqCst))
     }
 }
 
 #[test]
 fn nothing_is_confirmed_after_a_sleep_until_a_provider_is_heard_again() {
+    expect_a_wake_at_a_jump_of(|clock| &clock.elapsed);
+}
+
+#[test]
+fn a_paused_virtual_machine_has_slept_though_only_its_wall_clock_shows_it() {
+    expect_a_wake_at_a_jump_of(|clock| &clock.wall);
+}
+
+fn expect_a_wake_at_a_jump_of(hand: fn(&Sleepy) -> &AtomicU64) {
     let bench = Bench::new(1);
     let (provider, clock) = (bench.provider(0), Arc::new(Sleepy::default()));
     let node = Node::start(bench.config("trader"), Hooks { clock: clock.clone(), ..bench.hooks() })
@@ -76,11 +88,14 @@ fn nothing_is_confirmed_after_a_sleep_until_a_provider_is_heard_again() {
 
     bench.stop(provider);
     // Shorter than a provider's statement lasts, so only the lease can catch it.
-    clock.0.store(10, Ordering::SeqCst);
+    hand(&clock).store(10, Ordering::SeqCst);
     assert_eq!(node.handle().view().state(), State::Unsynced);
     let (code, body) = call(&node, &bench.balances_path(), &[]);
     assert_eq!((code, body.get("balances")), (503, None));
     assert_eq!(body["last_verified"]["block"]["hash"], bench.tip().hash.to_string());
+    // By now the driver has renewed the lease, so the machine must have been told too.
+    std::thread::sleep(kestrel_node::LEASE);
+    assert_eq!(node.handle().view().state(), State::Unsynced);
 
     bench.mine(Order::extend(3, LOAD));
     let _provider = bench.provider(0);
