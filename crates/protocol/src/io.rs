@@ -60,8 +60,8 @@ pub struct Link {
     pub transport: Transport,
     /// The address at which the other end completed the handshake.
     pub address: SocketAddr,
-    /// The key that the other end proved to hold. A node shows its own to lite nodes, whichever of
-    /// the two dialled, and never when it dials a provider.
+    /// The key that the other end proved to hold. Every node shows its own, except a lite node
+    /// that dials a provider.
     pub key: Option<NodeKey>,
 }
 

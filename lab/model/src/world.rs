@@ -171,6 +171,10 @@ impl World {
         (id as usize) < self.keys.len()
     }
 
+    pub fn provider_key(&self, id: HostId) -> Option<NodeKey> {
+        self.is_provider(id).then(|| NodeKey(self.keys[id as usize].verifying_key().to_bytes()))
+    }
+
     /// The key that a lite node makes at its start.
     pub fn node_key(&self, id: HostId, run: u32) -> Option<NodeKey> {
         (!self.is_provider(id)).then(|| NodeKey(self.draw("node key", id, run)))

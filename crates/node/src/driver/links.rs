@@ -284,7 +284,9 @@ impl Links {
                 // The provider may have moved since the session began.
                 let (listed, newest) = (self.roster.get(id)?, self.driver.handle.newest_roster());
                 let endpoints = newest.find(&listed.key).unwrap_or(listed).addresses.clone();
-                let keys = Keys { pin: Some(listed.key.0.to_bytes()), own: None };
+                let is_provider = self.driver.handle.config().provider_key.is_some();
+                let own = is_provider.then(|| self.ports.identity.clone());
+                let keys = Keys { pin: Some(listed.key.0.to_bytes()), own };
                 return Some(Route { endpoints, keys, over: Over::Either, private });
             }
         };

@@ -15,8 +15,8 @@ use crate::limits::{
     PUNCHED_RELAYS, RESCUE_RELAYS, VISIT_LINGER,
 };
 use crate::{
-    Admission, Event, Feed, Hello, Machine, Message, Origin, PeerId, Reach, Shares, Target,
-    Transport, VERSION, Welcome,
+    Admission, Event, Feed, Hello, Machine, Message, NodeKey, Origin, PeerId, Reach, Shares,
+    Target, Transport, VERSION, Welcome,
 };
 
 impl Machine {
@@ -91,9 +91,13 @@ impl Machine {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.other_roster = hello.roster_number != self.rules.roster_number;
         peer.asked_to_join = hello.join;
-        match hello.provider {
-            Some(_) => peer.kind = Kind::Provider,
-            None => peer.take_profile(hello.profile),
+        // Providers keep places for each other, so the claim needs a key. Its number may be of another roster.
+        let is_listed = |key: NodeKey| self.rules.roster.iter().any(|own| *own.as_bytes() == key.0);
+        if hello.provider.is_some() && (self.signer.is_none() || peer.key().is_some_and(is_listed))
+        {
+            peer.kind = Kind::Provider;
+        } else {
+            peer.take_profile(hello.profile);
         }
         let (kind, is_dialable) = (peer.kind, peer.reach.is_dialable());
         let listens_at = hello.profile.port.map(|port| SocketAddr::new(seen.ip(), port));
@@ -133,7 +137,7 @@ impl Machine {
 
     fn admit(&mut self, id: PeerId, from: SocketAddr, needy: Option<u8>) -> Admission {
         let peer = &self.peers[&id];
-        // A provider has too many connections to search, and honest callers show it no key.
+        // A provider has too many connections to search, and lite nodes show it no key.
         let twin =
             peer.key().filter(|_| self.signer.is_none()).and_then(|key| self.peers.linked_to(key));
         let is_avoided = self.signer.is_none()

@@ -237,7 +237,6 @@ fn visitors_that_fill_a_relay_make_way_for_others_and_push_out_only_their_own() 
 }
 
 #[test]
-#[should_panic(expected = "open bug callers-claim-providers-places")]
 fn a_caller_that_only_names_a_provider_gets_no_place_over_the_cap() {
     let mut provider = Host::provider(&Blocks::new());
     let mut admitted = |networks: std::ops::Range<u8>, named| {
@@ -249,7 +248,18 @@ fn a_caller_that_only_names_a_provider_gets_no_place_over_the_cap() {
         provider.machine.stats().inbound_peers
     };
     assert_eq!(admitted(20..50, None), 16);
-    assert_eq!(admitted(50..80, Some(1)), 16, "open bug callers-claim-providers-places");
+    assert_eq!(admitted(50..80, Some(1)), 16);
+    // The first key is not in the roster.
+    for (number, members) in [(60, 16), (1, 17)] {
+        let (peer, address) = (PeerId::accepted(1_000 + u64::from(number)), (MODEST, 1).into());
+        let key = Some(NodeKey(key(number).verifying_key().to_bytes()));
+        provider.give(Input::Accepted { peer, from: address });
+        provider
+            .give(Input::Secured { peer, link: Link { transport: Transport::Tcp, address, key } });
+        let message = hello(Hello { provider: Some(1), ..joining() });
+        provider.give(Input::Received { peer, message });
+        assert_eq!(provider.machine.stats().inbound_peers, members);
+    }
 }
 
 #[test]

@@ -295,8 +295,10 @@ impl Sockets {
             // The end of a caller's handshake comes with its first message.
             (Packet::Data { to, message, .. }, Some(Link::Open { other, is_secured, .. })) => {
                 let news = (!std::mem::replace(is_secured, true)).then(|| {
-                    let key = world.node_key(other.host, other.run);
-                    let key = key.filter(|_| !world.is_provider(context.id));
+                    let key = match world.is_provider(context.id) {
+                        true => world.provider_key(other.host),
+                        false => world.node_key(other.host, other.run),
+                    };
                     secured(to.peer, *other, outside_address(*other, context.id, world), key)
                 });
                 [news, Some(Input::Received { peer: to.peer, message })]
