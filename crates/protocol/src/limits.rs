@@ -143,7 +143,7 @@ pub(crate) const AUDITED_BLOCKS: usize = 16;
 pub(crate) const WAITING_CLAIMS: usize = 8;
 /// A provider's full node has this long to follow a heavier branch by itself.
 pub(crate) const DOUBT_AFTER: Duration = secs(1);
-/// It is then shown at most this many blocks of that branch.
+/// It is then shown that branch, up to a lead of this many blocks.
 pub(crate) const DOUBTED_BLOCKS: usize = 2 * DECISIVE_LEAD as usize;
 /// A provider dissents from a heavier branch that its full node has not followed in this time.
 pub const DISSENT_AFTER: Duration = secs(10);

@@ -236,7 +236,12 @@ impl Machine {
     }
 
     pub fn providers(&self) -> Vec<ProviderReport> {
-        self.check.roster.report(self.out.now, &self.target)
+        let mut reports = self.check.roster.report(self.out.now, &self.target);
+        if let Some(signer) = &self.signer {
+            let pace = self.check.roster.pace_of(self.out.now, &self.target);
+            signer.report_itself(self.out.now, pace, &mut reports[usize::from(signer.id)]);
+        }
+        reports
     }
 
     pub fn frontier(&self) -> Frontier {

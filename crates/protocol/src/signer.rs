@@ -20,11 +20,11 @@ use crate::net::annexes::OwnAnnex;
 use crate::outbox::Outbox;
 use crate::sync::headers::PeerHeaders;
 use crate::sync::replay::{Replay, Rewind};
-use crate::sync::tree::{Tree, blocks_after, distance};
+use crate::sync::tree::{Tree, blocks_after, distance, lead};
 use crate::timing::Alarm;
 use crate::{
-    Claim, Event, NetworkId, Nonce, PastHashes, PeerId, ProviderId, Reason, RollbackCause,
-    SignedPast, Statement,
+    Claim, Event, NetworkId, Nonce, PastHashes, PeerId, ProviderId, ProviderReport, Reason,
+    RollbackCause, SignedPast, Standing, Statement,
 };
 
 /// A heavier branch that the full node has not followed.
@@ -132,6 +132,16 @@ impl Signer {
 
     pub fn sign_past(&self, network: &NetworkId, past: PastHashes) -> SignedPast {
         past.sign(network, &self.key)
+    }
+
+    /// A provider sends itself no nonce, so the cross-check never hears it, and must not count it among
+    /// the providers that audit its replay. While it signs, its standing is its `pace`.
+    pub fn report_itself(&self, now: Duration, pace: Standing, report: &mut ProviderReport) {
+        let is_signing = self.word.is_some() && !self.woke;
+        report.standing = if is_signing { pace } else { Standing::Silent };
+        report.is_current = report.standing == Standing::Current;
+        report.up_to_date = report.is_current;
+        report.heard_ms_ago = self.last.as_ref().map(|(_, at)| (now - *at).as_millis() as u64);
     }
 
     pub fn poll_statement(&mut self) -> Option<Arc<Statement>> {
@@ -289,7 +299,9 @@ impl Signer {
                 let on_branch = |tip: &Chain| tip.contains(first);
                 let signers =
                     cx.check.roster.iter().filter(|(_, watch)| watch.tip.iter().any(on_branch));
-                let blocks = blocks_after(branch, fork, DOUBTED_BLOCKS);
+                // The full node judges none of the blocks until they outweigh its own chain.
+                let level = branch.height() - lead(branch, own, branch.height() - fork);
+                let blocks = blocks_after(branch, fork, (level - fork) as usize + DOUBTED_BLOCKS);
                 cx.out.event(Event::Doubt {
                     blocks: blocks.into_iter().cloned().collect(),
                     signers: signers.map(|(provider, _)| provider).collect(),

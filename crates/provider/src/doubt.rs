@@ -9,7 +9,6 @@ use kestrel_node::{Handle, Mail, Mailbox, Setup, blocking};
 use kestrel_protocol::{Callee, Event, ProviderId, Service};
 use tokio::task::JoinSet;
 
-use crate::limits::SERVED_BLOCK_DEPTH;
 use crate::{BaseNode, RpcError, Submitted};
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
@@ -34,11 +33,11 @@ async fn serve_blocks(mut mailbox: Mailbox, base: BaseNode, mark: u8) {
     while let Some(mail) = mailbox.recv().await {
         let Mail::Call(call) = mail else { continue };
         let (Ok(hash), node) = (BlockHash::from_slice(&call.body), base.clone()) else { continue };
-        let recent = move || {
-            node.confirmations(hash).ok()?.filter(|depth| *depth <= SERVED_BLOCK_DEPTH)?;
+        let followed = move || {
+            node.confirmations(hash).ok()??;
             node.raw_block(hash).ok().filter(|raw| is_exact_copy(raw, hash, mark))
         };
-        if let Some(raw) = blocking(recent).await {
+        if let Some(raw) = blocking(followed).await {
             call.answer(raw.into());
         }
     }
@@ -57,11 +56,11 @@ impl Judge {
             if self.is_followed(block).await? {
                 continue;
             }
-            match self.fetch_and_submit(block, signers).await? {
-                Some((raw, Submitted::Taken)) => taken.push((block, raw)),
-                Some((_, Submitted::Invalid(reason))) => {
+            match self.show(block, signers).await? {
+                Some(Submitted::Taken) => taken.push(block),
+                Some(Submitted::Invalid(reason)) => {
                     // The fault may be an ancestor's, which the loop below finds first.
-                    if !self.reject_first_invalid(taken).await? {
+                    if !self.reject_first_invalid(&taken, signers).await? {
                         self.dissent(block, &reason).await;
                     }
                     return Ok(());
@@ -69,14 +68,18 @@ impl Judge {
                 _ => break,
             }
         }
-        self.reject_first_invalid(taken).await.map(drop)
+        self.reject_first_invalid(&taken, signers).await.map(drop)
     }
 
     /// A full node runs a block's scripts only once its branch leads, so one that it took may have failed since.
-    async fn reject_first_invalid(&self, taken: Vec<(BlockId, Bytes)>) -> Result<bool, RpcError> {
-        for (block, raw) in taken {
+    async fn reject_first_invalid(
+        &self,
+        taken: &[BlockId],
+        signers: &[ProviderId],
+    ) -> Result<bool, RpcError> {
+        for &block in taken {
             if !self.is_followed(block).await?
-                && let Submitted::Invalid(reason) = self.submit(raw).await?
+                && let Some(Submitted::Invalid(reason)) = self.show(block, signers).await?
             {
                 self.dissent(block, &reason).await;
                 return Ok(true);
@@ -85,12 +88,26 @@ impl Judge {
         Ok(false)
     }
 
+    /// The full node's verdict on a block. It keeps the blocks that it has taken, so a long branch is fetched
+    /// only once, however many tries it takes.
+    async fn show(
+        &self,
+        block: BlockId,
+        signers: &[ProviderId],
+    ) -> Result<Option<Submitted>, RpcError> {
+        let node = self.base.clone();
+        match blocking(move || node.raw_block(block.hash)).await {
+            Ok(raw) => self.submit(raw.into()).await.map(Some),
+            Err(_) => self.fetch_and_submit(block, signers).await,
+        }
+    }
+
     /// Asks all signers at once, because some may stall or send an altered copy on purpose.
     async fn fetch_and_submit(
         &self,
         block: BlockId,
         signers: &[ProviderId],
-    ) -> Result<Option<(Bytes, Submitted)>, RpcError> {
+    ) -> Result<Option<Submitted>, RpcError> {
         let mut copies = JoinSet::new();
         for &signer in signers {
             let (handle, hash) =
@@ -105,11 +122,11 @@ impl Judge {
             if !blocking(move || is_exact_copy(&copy, block.hash, mark)).await {
                 continue;
             }
-            match self.submit(raw.clone()).await? {
+            match self.submit(raw).await? {
                 Submitted::Undecided(reason) => {
                     tracing::debug!(height = block.height, reason, "a copy was not taken")
                 }
-                verdict => return Ok(Some((raw, verdict))),
+                verdict => return Ok(Some(verdict)),
             }
         }
         Ok(None)

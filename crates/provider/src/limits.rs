@@ -16,8 +16,6 @@ pub const MAX_REPLY_BYTES: u64 = 64 << 20;
 
 /// Blocks fetched at once. With the long poll, this fills the four RPC threads that older full nodes have.
 pub const PARALLEL_FETCHES: usize = 3;
-/// Other providers get whole blocks only this close to the tip.
-pub const SERVED_BLOCK_DEPTH: i64 = 100;
 
 /// Bitcoin Core 0.21.1, the first release that enforces taproot on the main chain.
 pub const OLDEST_VERSION: u32 = 210_100;

@@ -10,8 +10,8 @@ use super::choice::Choice;
 use super::growth::Growth;
 use super::provider_set::ProviderSet;
 use super::watch::Watch;
-use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, PAROLE, SILENCE};
-use crate::sync::tree::Tree;
+use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, PAROLE, SILENCE};
+use crate::sync::tree::{Tree, lead};
 use crate::timing::Alarm;
 use crate::{
     Blame, ConflictRecord, Evidence, Now, ProviderId, ProviderReport, Records, Standing, Statement,
@@ -79,6 +79,13 @@ impl Roster {
     pub fn credible_tips(&self, now: Duration) -> impl Iterator<Item = &Chain> {
         let credible = self.watches.iter().filter(move |watch| watch.is_credible(now));
         credible.filter_map(|watch| watch.tip.as_ref())
+    }
+
+    /// How a provider's own tip keeps up with those that most of the credible others have proved.
+    pub fn pace_of(&self, now: Duration, own: &Chain) -> Standing {
+        let ahead = self.credible_tips(now).filter(|tip| lead(tip, own, MAX_LAG + 1) > MAX_LAG);
+        let is_outrun = 2 * ahead.count() > self.credible_tips(now).count();
+        if is_outrun { Standing::Behind } else { Standing::Current }
     }
 
     pub(super) fn those(&self, fits: impl Fn(&Watch) -> bool) -> ProviderSet {

@@ -19,7 +19,7 @@ pub const SLICES: u16 = 40;
 pub type Brief = (String, bool, Vec<String>);
 
 pub struct Provider {
-    machine: Machine,
+    pub machine: Machine,
     pub blocks: Blocks,
     pub now: Duration,
     /// The full node's tip, which it repeats as time passes unless it hangs.
@@ -51,6 +51,8 @@ pub struct Provider {
     pub reads: usize,
     /// How often it has asked for a heavier branch to be shown to its full node.
     pub doubts: usize,
+    /// The heights of the blocks that it last asked to have shown.
+    pub doubted: Vec<u32>,
     /// The length of each.
     pub slice_bytes: usize,
     /// What its log of runs holds, the jobs that are left to the test, and what it has asked of its prover.
@@ -95,6 +97,7 @@ impl Provider {
             closed: Vec::new(),
             reads: 0,
             doubts: 0,
+            doubted: Vec::new(),
             slice_bytes: 4,
             logged: Arc::default(),
             jobs: Vec::new(),
@@ -208,7 +211,10 @@ impl Provider {
                 self.inputs.push_back(Input::Connected { peer });
             }
             Output::Dial { peer, .. } => self.inputs.push_back(Input::Connected { peer }),
-            Output::Event(Event::Doubt { .. }) => self.doubts += 1,
+            Output::Event(Event::Doubt { blocks, .. }) => {
+                self.doubts += 1;
+                self.doubted = blocks.iter().map(|block| block.height()).collect();
+            }
             Output::Status(status) => self.reason = status.reason,
             Output::Close { peer } => self.closed.push(peer),
             Output::Send { peer, message: Message::GetBundle { .. }, .. } if self.fails_once => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{CloseReason, Command, Hello, Input, Message, Reason};
+use kestrel_protocol::{CloseReason, Command, Hello, Input, Message, Reason, Standing};
 
 use crate::provider::{MEMBER, Provider, brief};
 
@@ -65,6 +65,30 @@ fn a_heavier_branch_is_shown_to_the_full_node_again_at_growing_intervals() {
     provider.full_node_reaches("a2");
     provider.wait(60);
     assert_eq!(provider.doubts, 5);
+}
+
+#[test]
+fn a_full_node_is_shown_enough_of_a_deep_fork_to_follow_it() {
+    for (length, last_shown) in [(20, 21), (100, 32)] {
+        let mut provider = Provider::new();
+        provider.full_node_reaches("a20");
+        provider.blocks.fork("b", "a1", length);
+        provider.announce(MEMBER, &format!("b{}", 1 + length));
+        provider.wait(2);
+        assert_eq!(provider.doubted, Vec::from_iter(2..=last_shown));
+    }
+}
+
+#[test]
+fn a_provider_lists_itself_as_current_while_it_signs() {
+    let mut provider = Provider::one_of(3);
+    provider.wait(60);
+    let own = &provider.machine.providers()[0];
+    assert_eq!(own.standing, Standing::Current);
+    assert!(own.heard_ms_ago.is_some_and(|ms| ms <= 5_000));
+    provider.is_hung = true;
+    provider.wait(10);
+    assert_eq!(provider.machine.providers()[0].standing, Standing::Silent);
 }
 
 #[test]
