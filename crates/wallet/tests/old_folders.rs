@@ -1,4 +1,4 @@
-//! Wallet files that releases 5b2e521 and 7457b59 wrote, as nodes on Litecoin's regtest chain.
+//! Wallet files that earlier releases wrote, as nodes on Litecoin's regtest chain.
 //!
 //! `shown.json` has the words, and the history that each folder had shown. `killed` was stopped by
 //! SIGKILL in its second run. `put-back` had an older copy copied over it, `hard-linked` was cloned
@@ -27,8 +27,8 @@ fn load(folder: &Path, empty_files: &Value) -> MemoryDisk {
     disk
 }
 
-fn opens_whole_and_saves(name: &str) {
-    for release in ["5b2e521", "7457b59"] {
+fn opens_whole_and_saves(name: &str, releases: &[&str]) {
+    for &release in releases {
         let root =
             Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/folders").join(release);
         let shown: Value =
@@ -68,20 +68,20 @@ fn opens_whole_and_saves(name: &str) {
 
 #[test]
 fn the_folder_of_a_killed_node_opens_whole() {
-    opens_whole_and_saves("killed");
+    opens_whole_and_saves("killed", &["5b2e521", "7457b59", "a42652a4"]);
 }
 
 #[test]
 fn a_folder_that_was_put_back_over_itself_opens_whole() {
-    opens_whole_and_saves("put-back");
+    opens_whole_and_saves("put-back", &["5b2e521", "7457b59"]);
 }
 
 #[test]
 fn a_hard_linked_clone_opens_whole() {
-    opens_whole_and_saves("hard-linked");
+    opens_whole_and_saves("hard-linked", &["5b2e521", "7457b59"]);
 }
 
 #[test]
 fn a_folder_that_has_filled_its_disk_with_failed_writes_opens_whole() {
-    opens_whole_and_saves("full-disk");
+    opens_whole_and_saves("full-disk", &["5b2e521", "7457b59"]);
 }

@@ -18,6 +18,7 @@ mod figures;
 mod guesses;
 mod images;
 mod large_blocks;
+mod last_release;
 mod late;
 mod lookups;
 mod lost_cancellations;
