@@ -9,12 +9,16 @@ pub mod lookup;
 pub mod proofs;
 pub mod query;
 pub mod relay;
+mod submitter;
 pub mod tags;
+mod verdict;
 
 pub use ancestors::{Ancestors, fit_one_answer};
 pub use archive::Archive;
 pub use digest::{Annex, Digest, Excerpt};
+pub use submitter::{Call, Submitter};
 pub use tags::Tagged;
+pub use verdict::{Cause, Refusal, Verdict};
 
 /// Tells providers apart across restarts and rosters.
 pub type ProviderKey = [u8; 32];

@@ -27,6 +27,14 @@ pub(crate) const RELAYED_BLOCKS: u32 = 4;
 /// Filters that a relay keeps for others: about half an hour's.
 pub(crate) const RELAYED_FILTER_BYTES: usize = 512 << 10;
 
+/// Transactions on their way to one provider at once, out of the 16 calls that it lets a peer have open.
+pub(crate) const SUBMISSIONS_AT_ONCE: usize = 8;
+/// The pause before each further try to hand a provider a transaction.
+pub(crate) const SUBMIT_PAUSES: [Duration; 3] =
+    [Duration::from_millis(500), Duration::from_secs(3), Duration::from_secs(10)];
+/// How long a refusal by the first providers to answer waits for the others.
+pub(crate) const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
+
 /// The most blocks and prefixes in one lookup. A listing stops growing at this many hits.
 pub const LOOKUP_BLOCKS: u32 = 65_536;
 pub const MAX_PREFIXES: usize = 16_384;

@@ -50,7 +50,7 @@ pub enum Query {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Accepted,
-    Rejected(String),
+    Rejected(crate::Refusal),
     /// The fee rate is in base units for 1,000 virtual bytes.
     Hashes {
         hashes: Vec<FilterHash>,

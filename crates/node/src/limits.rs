@@ -146,13 +146,6 @@ pub const STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// The time to pass a new roster on, before the change to it ends every connection.
 pub const ROSTER_HANDOVER: Duration = Duration::from_secs(2);
 
-/// Transactions on their way to one provider at once, out of the 16 calls that it lets a peer have open.
-pub const SUBMISSIONS_AT_ONCE: usize = 8;
-/// The pause before each try to hand a provider a transaction.
-pub const SUBMIT_PAUSES: [Duration; 4] =
-    [Duration::ZERO, Duration::from_millis(500), Duration::from_secs(3), Duration::from_secs(10)];
-/// How long a refusal by the first providers to answer waits for the others.
-pub const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
 /// How long an order waits for a search that an absence has left far behind.
 pub const ORDER_SEARCH_WAIT: Duration = Duration::from_secs(20);
 /// How long a call for the wallet's balance or history waits for the search to reach the newest block.

@@ -207,7 +207,7 @@ impl Caller {
             }
             Err(error) if error.is_already_mined() => Some(Answer::Accepted),
             Err(RpcError::Refused { message, .. }) if self.can_judge() => {
-                Some(Answer::Rejected(message))
+                Some(Answer::Rejected(message.as_str().into()))
             }
             Err(_) => None,
         }

@@ -81,7 +81,7 @@ impl Wallet {
         for fill in fills.filter_map(|&id| self.activities.get(id).ok()) {
             let tokens = fill.negotiation.as_ref().map_or(Tokens::ZERO, |it| it.terms.tokens);
             let swap = fill.txs.iter().filter(|(_, role)| *role == Role::Deal).map(|it| it.0);
-            let is_refused = |txid| self.outbox.refusal(txid).is_some();
+            let is_refused = |txid| self.verdicts.refusal(txid).is_some();
             let has_failed = match fill.state {
                 Some(State::Conflicted | State::Cancelling | State::Cancelled) => true,
                 Some(State::Pending | State::Reorged) => {

@@ -98,6 +98,9 @@ impl Wallet {
         let in_gap = txid.filter(|&txid| self.may_lie_in_gap(txid));
         let in_gap =
             in_gap.map(|_| "it may have been mined in blocks that the providers have pruned");
+        let unsent = txid.filter(|&txid| self.verdicts.is_unanswered(txid) && block.is_none());
+        let unsent =
+            unsent.map(|_| "no provider has answered for it yet; the node keeps sending it");
         Ok(api::Activity {
             id,
             kind: activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send),
@@ -120,12 +123,13 @@ impl Wallet {
             expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),
             rejected: txid
                 .filter(|txid| is_current && self.graph.open.contains(txid))
-                .and_then(|txid| self.outbox.refusal(txid).map(String::from)),
+                .and_then(|txid| Some(self.verdicts.refusal(txid)?.reason.clone())),
             refusal,
             paused: self
                 .pause_of(id)
                 .or(self.pause_of_cancellation(activity))
                 .or(in_gap)
+                .or(unsent)
                 .filter(|_| is_current)
                 .map(String::from),
             quote: activity.quote,

@@ -63,6 +63,7 @@ mod survey;
 mod swap;
 mod terms;
 pub mod typed;
+mod verdicts;
 mod voucher;
 mod wallet;
 mod withheld;

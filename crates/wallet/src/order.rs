@@ -326,7 +326,7 @@ impl Wallet {
         self.record(Record::Linked { id, txid, role });
         // It may supersede what other items rest on.
         self.unsettle_open();
-        self.outbox.push(txid);
+        self.send(txid);
         txid
     }
 

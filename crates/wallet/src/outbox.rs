@@ -1,68 +1,16 @@
 //! Transactions on their way to the providers, and the providers' verdicts on them.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use bitcoin::{OutPoint, Transaction, Txid};
+use kestrel_messages::Verdict;
 
 use crate::Wallet;
 use crate::activity::{Activity, Role};
 use crate::api::{Refused, RefusedPart};
 use crate::graph::is_complete;
-use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_REASON_CHARS};
+use crate::limits::MAX_PARCEL_TRANSACTIONS;
 use crate::lineage::Lineage;
 use crate::pending::{ancestry, progeny, txid_of};
 use crate::query::Query;
-use crate::record::Record;
-
-#[derive(Default)]
-pub(crate) struct Outbox {
-    queue: VecDeque<Txid>,
-    /// Why most providers refused each of these when it was last sent, or None if they took it.
-    verdicts: BTreeMap<Txid, Option<String>>,
-    /// The verdicts in the wallet's file.
-    saved: BTreeMap<Txid, Option<String>>,
-}
-
-/// How full nodes refuse a transaction because they hold its rival.
-const RIVAL_REASONS: [&str; 2] = ["txn-mempool-conflict", "insufficient fee"];
-
-/// All that the wallet takes from a verdict: None if it is no refusal, and else whether it names a rival.
-fn gist(verdict: &Option<String>) -> Option<bool> {
-    verdict.as_ref().map(|reason| RIVAL_REASONS.iter().any(|it| reason.contains(it)))
-}
-
-impl Outbox {
-    pub fn push(&mut self, txid: Txid) {
-        self.queue.push_back(txid);
-    }
-
-    pub fn refusal(&self, txid: Txid) -> Option<&str> {
-        self.verdicts.get(&txid)?.as_deref()
-    }
-
-    pub fn is_accepted(&self, txid: Txid) -> bool {
-        self.verdicts.get(&txid) == Some(&None)
-    }
-
-    pub fn is_refused_for_rival(&self, txid: Txid) -> bool {
-        self.verdicts.get(&txid).and_then(gist) == Some(true)
-    }
-
-    /// Says whether the verdict's gist has changed.
-    fn note(&mut self, txid: Txid, refusal: Option<&str>) -> bool {
-        let plain = |reason: &str| {
-            let plain = reason.chars().filter(|c| c.is_ascii_graphic() || *c == ' ');
-            plain.take(MAX_REASON_CHARS).collect()
-        };
-        let verdict = refusal.map(plain);
-        gist(&verdict) != gist(&self.verdicts.insert(txid, verdict).flatten())
-    }
-
-    pub fn load(&mut self, txid: Txid, refusal: Option<String>) {
-        self.saved.insert(txid, refusal.clone());
-        self.verdicts.insert(txid, refusal);
-    }
-}
 
 /// A transaction, after its unconfirmed ancestors and whatever clears its way. A provider may have
 /// missed or dropped those, and parcels overtake each other.
@@ -83,7 +31,7 @@ impl Wallet {
     /// can leave a transaction in the world that the wallet does not know.
     pub fn poll_send(&mut self) -> Option<Parcel> {
         while self.unsaved.is_empty() {
-            let txid = self.outbox.queue.pop_front()?;
+            let txid = self.outbox.pop_front()?;
             if self.graph.open.contains(&txid)
                 && self.graph.txs[&txid].is_complete()
                 && !self.is_withdrawn(txid)
@@ -116,46 +64,54 @@ impl Wallet {
 
     /// Saves the verdicts on what is no longer sent, since no start would learn them again.
     pub(crate) fn save_verdicts(&mut self) {
-        let Outbox { verdicts, saved, .. } = &self.outbox;
-        let new = verdicts.iter().filter(|&(txid, verdict)| {
-            self.graph.open.contains(txid)
-                && saved.get(txid).is_none_or(|its| gist(its) != gist(verdict))
-                && self.is_withdrawn(*txid)
-        });
-        let judged = new.map(|(&txid, refusal)| Record::Judged { txid, refusal: refusal.clone() });
-        judged.collect::<Vec<_>>().into_iter().for_each(|record| self.record(record));
+        let withdrawn =
+            self.graph.open.iter().filter(|txid| {
+                self.verdicts.unsaved(**txid).is_some() && self.is_withdrawn(**txid)
+            });
+        let records = Vec::from_iter(withdrawn.filter_map(|txid| self.verdicts.unsaved(*txid)));
+        records.into_iter().for_each(|record| self.record(record));
     }
 
     /// Queues every pending transaction again. Opening the wallet and each new block do this.
     pub fn resend(&mut self) {
-        self.outbox.queue = self.graph.pending().into_iter().map(|(txid, _)| txid).collect();
-        let Outbox { verdicts, saved, .. } = &mut self.outbox;
-        verdicts.retain(|txid, _| self.graph.open.contains(txid) || saved.contains_key(txid));
+        self.outbox = self.graph.pending().into_iter().map(|(txid, _)| txid).collect();
+        self.verdicts.retain(|txid| self.graph.open.contains(txid));
     }
 
-    /// Notes why most providers refuse a parcel, or that they don't. That may be a lie, so it only
-    /// chooses among an item's versions, and ends none.
-    pub fn submitted(&mut self, txid: Txid, refusal: Option<&str>) {
-        let refusal = refusal.filter(|_| !self.may_lie_in_gap(txid));
-        if refusal.is_none() {
+    /// Queues a transaction. It leaves after the next save, if it is still wanted then.
+    pub(crate) fn send(&mut self, txid: Txid) {
+        if !self.outbox.contains(&txid) {
+            self.outbox.push_back(txid);
+        }
+    }
+
+    /// Notes what has come of a parcel.
+    pub fn submitted(&mut self, txid: Txid, verdict: impl Into<Verdict>) {
+        let verdict = match verdict.into() {
+            _ if !self.graph.open.contains(&txid) => return,
+            Verdict::Refused(_) if self.may_lie_in_gap(txid) => Verdict::Accepted,
+            verdict => verdict,
+        };
+        let (graph, is_news) = (&self.graph, self.verdicts.note(txid, verdict.clone()));
+        let again = match verdict {
+            Verdict::Unanswered => vec![txid],
             // The parcel has brought its ancestors too, so refusals of those are out of date.
-            for ancestor in ancestry(&self.graph, [txid]).into_iter().filter(|&it| it != txid) {
-                if self.outbox.refusal(ancestor).is_some() && !self.outbox.queue.contains(&ancestor)
-                {
-                    self.outbox.push(ancestor);
-                }
+            Verdict::Accepted => {
+                let ancestors = ancestry(graph, [txid]).into_iter();
+                ancestors.filter(|&ancestor| self.verdicts.is_refused(ancestor)).collect()
             }
+            // What it was to replace may be wanted again.
+            Verdict::Refused(_) if is_news => {
+                let known = &graph.txs[&txid];
+                let older = graph.rivals(known).filter(|rival| rival.order < known.order);
+                progeny(graph, older.map(|rival| txid_of(graph, rival)))
+            }
+            Verdict::Refused(_) => Vec::new(),
+        };
+        again.into_iter().for_each(|txid| self.send(txid));
+        if is_news {
+            self.restate_unsettled();
         }
-        if !self.outbox.note(txid, refusal) || !self.graph.open.contains(&txid) {
-            return;
-        }
-        if refusal.is_some() {
-            let known = &self.graph.txs[&txid];
-            let older = self.graph.rivals(known).filter(|rival| rival.order < known.order);
-            let older = older.map(|rival| txid_of(&self.graph, rival));
-            self.outbox.queue.extend(progeny(&self.graph, older));
-        }
-        self.restate_unsettled();
     }
 
     /// What providers refuse of an item whose state `decisive` decides, and the transaction to show
@@ -169,8 +125,8 @@ impl Wallet {
         let role = activity.txs.iter().find(|(txid, _)| Some(*txid) == decisive && is_open(txid));
         let Some(&(txid, role)) = role else { return (decisive, None) };
         let newest = activity.txs.iter().rfind(|(txid, its)| *its == role && is_open(txid));
-        let (of, reason) = match (self.outbox.refusal(txid), role) {
-            (None, _) => (RefusedPart::Bump, newest.and_then(|it| self.outbox.refusal(it.0))),
+        let (of, reason) = match (self.verdicts.refusal(txid), role) {
+            (None, _) => (RefusedPart::Bump, newest.and_then(|it| self.verdicts.refusal(it.0))),
             (reason, Role::Cancel) => (RefusedPart::Cancellation, reason),
             (reason, _) => (RefusedPart::Order, reason),
         };
@@ -178,6 +134,6 @@ impl Wallet {
             .version(activity, Role::Deal)
             .filter(|(_, deal)| of == RefusedPart::Cancellation && !self.is_refused(deal));
         let shown = uncancelled.map_or(txid, |(deal, _)| deal);
-        (Some(shown), reason.map(|reason| Refused { of, reason: reason.into() }))
+        (Some(shown), reason.map(|reason| Refused { of, reason: reason.reason.clone() }))
     }
 }

@@ -48,7 +48,7 @@ impl Wallet {
     }
 
     pub(crate) fn is_refused(&self, known: &Known) -> bool {
-        self.outbox.refusal(txid_of(&self.graph, known)).is_some()
+        self.verdicts.refusal(txid_of(&self.graph, known)).is_some()
     }
 
     /// Whether the trader's last word on an item is to cancel it. A payment or a swap that has been
@@ -79,7 +79,7 @@ impl Wallet {
     /// one that rests on it, at whatever remove.
     fn is_borne_out(&self, txid: Txid) -> bool {
         let mut descendants = progeny(&self.graph, self.graph.children(txid)).into_iter();
-        descendants.any(|it| self.outbox.is_accepted(it) && !self.is_withdrawn(it))
+        descendants.any(|it| self.verdicts.is_accepted(it) && !self.is_withdrawn(it))
     }
 
     /// Whether a later word has gone against this very transaction. A higher fee that providers
@@ -152,12 +152,12 @@ impl Wallet {
         // A mempool that holds a rival which spends the deposit holds the deposit too.
         let has_lost_to_sibling = |child: Txid| {
             let mut rivals = self.graph.rivals(&self.graph.txs[&child]).peekable();
-            self.outbox.is_refused_for_rival(child)
+            self.verdicts.cause(child) == Some(kestrel_messages::Cause::Conflict)
                 && rivals.peek().is_some()
                 && rivals.all(|it| it.spends().any(|from| from.txid == txid))
         };
         self.graph.txs[&txid].made.is_none()
-            && children.any(|it| self.outbox.refusal(it).is_some() && !has_lost_to_sibling(it))
+            && children.any(|it| self.verdicts.refusal(it).is_some() && !has_lost_to_sibling(it))
             && !self.is_borne_out(txid)
     }
 

@@ -201,6 +201,11 @@ pub(crate) enum Record {
     Returned,
     /// Some blocks of the chain that the node had when it made the seed, the newest first.
     MadeOn(Vec<BlockId>),
+    /// Providers' last verdict on a transaction that is no longer sent, and so gets no other.
+    Answered {
+        txid: Txid,
+        refusal: Option<kestrel_messages::Refusal>,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -101,7 +101,7 @@ impl Wallet {
         // moment, so the quote stays listed meanwhile and the taker waits.
         stock.retain(|it| {
             !reserved.outputs.contains(&it.outpoint)
-                && (it.confirmed || self.outbox.is_accepted(it.outpoint.txid))
+                && (it.confirmed || self.verdicts.is_accepted(it.outpoint.txid))
         });
         // Each share that is out will lengthen its chain, and the maker stands by them all.
         let promised: Vec<_> =

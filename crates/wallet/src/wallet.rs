@@ -1,6 +1,8 @@
 //! The wallet's state, and the one path by which it changes: a record is applied, then saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+
+use bitcoin::Txid;
 
 use crate::activity::{Activities, Activity};
 use crate::api::{Addresses, Change, Info};
@@ -10,11 +12,11 @@ use crate::entries::Entries;
 use crate::graph::Graph;
 use crate::idempotency::Requests;
 use crate::keys::{Branch, DerivedKeys, KeyId, Keychain, owner};
-use crate::outbox::Outbox;
 use crate::postings::{Part, Postings};
 use crate::record::{self, Birth, Record};
 use crate::search::{ProviderKey, Search, trail_of};
 use crate::survey::Survey;
+use crate::verdicts::Verdicts;
 use crate::withheld::Withheld;
 use crate::{Error, Ledger, Network, Signer, Vault};
 
@@ -40,7 +42,9 @@ pub struct Wallet {
     pub(crate) requests: Requests,
     pub(crate) survey: Survey,
     pub(crate) withheld: Withheld,
-    pub(crate) outbox: Outbox,
+    pub(crate) verdicts: Verdicts,
+    /// What is to be sent once all is saved.
+    pub(crate) outbox: VecDeque<Txid>,
     pub(crate) search: Search,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
     pub(crate) reviewed: Option<(u64, Option<u32>)>,
@@ -184,7 +188,8 @@ impl Wallet {
             withheld: Withheld::default(),
             entries: Entries::default(),
             fee_rates: BTreeMap::new(),
-            outbox: Outbox::default(),
+            verdicts: Verdicts::default(),
+            outbox: VecDeque::new(),
             unsaved: Vec::new(),
         }
     }
@@ -296,7 +301,10 @@ impl Wallet {
             Record::Proven { block, outpoint, proof } => {
                 self.graph.keep_coin_proof(block, outpoint, proof)
             }
-            Record::Judged { txid, refusal } => self.outbox.load(txid, refusal),
+            Record::Judged { txid, refusal } => {
+                self.verdicts.load(txid, refusal.as_deref().map(Into::into))
+            }
+            Record::Answered { txid, refusal } => self.verdicts.load(txid, refusal),
             Record::SignedAhead { id, fallback } => {
                 self.activities.edit(id)?.fallbacks.push(*fallback)
             }

@@ -19,7 +19,7 @@ use kestrel_worker::wallet::{Shown, WalletFile};
 
 use crate::catalogue::Catalogue;
 use crate::computer::{Context, Note};
-use crate::market::{Bot, Carriers, Submissions};
+use crate::market::{Bot, Carriers};
 use crate::oracle::hash_of;
 use crate::world::{EPOCH, SECOND, World};
 
@@ -86,8 +86,8 @@ pub struct Trader {
     wanted: VecDeque<Offer>,
     offered: usize,
     pub bot: Bot,
-    /// For a node that has no market service.
-    pub submissions: Submissions,
+    /// Numbers the submissions of a node that has no market service.
+    pub last_call: u64,
 }
 
 impl Trader {

@@ -107,7 +107,9 @@ impl Director<'_> {
                     Some(Ok(())) => (Some(Answer::Accepted), raw.pop()),
                     Some(Err(Reject::AlreadyMined)) => (Some(Answer::Accepted), None),
                     refused => (
-                        refused.and_then(Result::err).map(|it| Answer::Rejected(it.to_string())),
+                        refused
+                            .and_then(Result::err)
+                            .map(|it| Answer::Rejected(it.to_string().as_str().into())),
                         None,
                     ),
                 }

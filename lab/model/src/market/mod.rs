@@ -3,7 +3,6 @@
 
 mod bot;
 mod shopper;
-mod submissions;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +15,7 @@ use kestrel_market::{
     Book, Effect, Gossip, Listing, OrderError, Output, Situation, Stamps, Switchboard, Switched,
     Trading,
 };
+use kestrel_messages::{Call, Submitter};
 use kestrel_protocol::{Callee, Command, Event, Now, PeerId, ProviderId, Service, Target};
 use kestrel_scenario::{Cheat, Timeline};
 use kestrel_wallet::query::{Answer, Query};
@@ -24,7 +24,6 @@ use kestrel_worker::wallet::{Shown, WalletFile};
 
 pub use self::bot::{Bot, Sent};
 pub use self::shopper::Shopper;
-pub use self::submissions::Submissions;
 use crate::computer::Context;
 use crate::engine::Nanos;
 use crate::world::{MS, World};
@@ -112,7 +111,8 @@ pub struct Marketplace {
     switchboard: Switchboard,
     stamps: Stamps,
     trading: Trading,
-    submissions: Submissions,
+    submitter: Submitter,
+    providers: usize,
     is_relay: bool,
     /// Each lasting peer, where it was dialled, and whether it relays.
     peers: BTreeMap<PeerId, (Option<Target>, bool)>,
@@ -136,7 +136,8 @@ impl Marketplace {
             switchboard: Switchboard::default(),
             stamps: Stamps::default(),
             trading: Trading::new(seed),
-            submissions: Submissions::default(),
+            submitter: Submitter::default(),
+            providers: world.keys.len(),
             is_relay: is_provider,
             peers: BTreeMap::new(),
             callers: BTreeMap::new(),
@@ -165,7 +166,13 @@ impl Marketplace {
     }
 
     /// Takes an event that is for the market alone, and gives any other back.
-    pub fn on_event(&mut self, event: Event, carriers: Carriers) -> Option<Event> {
+    pub fn on_event(
+        &mut self,
+        event: Event,
+        carriers: Carriers,
+        is_current: impl FnOnce(ProviderId) -> bool,
+        now: Duration,
+    ) -> Option<Event> {
         let mut rest = None;
         match event {
             Event::Relaying(_) | Event::PeerUp { .. } | Event::PeerDown { .. } => {
@@ -189,7 +196,9 @@ impl Marketplace {
                 match call & PART_BITS {
                     SWITCHED_CALL => self.switchboard.answered(number, body),
                     TRADING_CALL => self.trading.answered(number, body),
-                    SUBMITTED_CALL => self.has_news |= self.submissions.answered(number, body),
+                    SUBMITTED_CALL => {
+                        self.submitter.answered(number, body.as_deref(), is_current, now)
+                    }
                     _ => return Some(event),
                 }
             }
@@ -216,18 +225,29 @@ impl Marketplace {
 
     /// The elapsed time at which to [`poll`](Marketplace::poll).
     pub fn deadline(&self) -> Duration {
-        self.due.min(self.turn_due())
+        self.due.min(self.turn_due()).min(self.submitter.deadline().unwrap_or(Duration::MAX))
     }
 
     fn turn_due(&self) -> Duration {
-        let deadlines = self.trading.deadline().into_iter().chain(self.submissions.deadline());
-        if self.has_news { Duration::ZERO } else { deadlines.min().unwrap_or(Duration::MAX) }
+        let is_due = self.has_news || self.submitter.has_verdicts();
+        if is_due { Duration::ZERO } else { self.trading.deadline().unwrap_or(Duration::MAX) }
     }
 
     /// Sends transactions that the wallet has released outside a turn.
-    pub fn submit(&mut self, parcels: Vec<Parcel>) {
-        self.submissions.add(parcels, self.silent_until);
+    pub fn submit(&mut self, parcels: Vec<Parcel>, now: Duration) {
+        self.send(parcels, now);
         self.stir();
+    }
+
+    fn send(&mut self, parcels: Vec<Parcel>, now: Duration) {
+        for parcel in parcels {
+            self.submitter.add(
+                parcel.txid,
+                &parcel.query(),
+                self.providers,
+                now.max(self.silent_until),
+            );
+        }
     }
 
     /// `target` is the height that the node is catching up to.
@@ -240,7 +260,6 @@ impl Marketplace {
         let mut commands = Commands::new();
         self.spread(ledger, now.elapsed, &mut commands);
         self.switch(ledger, now.elapsed, context.world.is_provider(context.id), &mut commands);
-        let providers = context.world.keys.len() as ProviderId;
         if self.turn_due() <= now.elapsed {
             let dialled = self.peers.iter().filter_map(|(&peer, about)| Some((peer, about.0?)));
             let roster =
@@ -249,8 +268,10 @@ impl Marketplace {
                 Situation { now, target, roster, dialled: dialled.collect(), locks_at: None };
             self.turn(ledger, &situation, client, context, &mut commands);
         }
-        let submitted = self.submissions.poll(now.elapsed, providers, SUBMITTED_CALL);
-        commands.extend(submitted.into_iter().map(|command| (SAVE_TIME, command)));
+        for Call { id, provider, body } in self.submitter.poll(now.elapsed) {
+            let (call, to) = (id | SUBMITTED_CALL, Callee::Provider(provider));
+            commands.push((SAVE_TIME, Command::Ask { call, to, service: Service::Wallet, body }));
+        }
         commands
     }
 
@@ -336,19 +357,22 @@ impl Marketplace {
         commands: &mut Commands,
     ) {
         self.has_news = false;
+        let verdicts = self.submitter.take_verdicts();
         let (now, mut parcels, mut has_written) = (situation.now, Vec::new(), false);
         let Some((file, client)) = client else {
             let effects = self.trading.commit(Err(kestrel_wallet::Error::NoWallet));
             return drop(self.carry_out(effects, 0, commands));
         };
-        let Self { gossip, trading, submissions, was_synced, .. } = self;
+        let Self { gossip, trading, was_synced, .. } = self;
         let work = |wallet: &mut Wallet| {
             let before = wallet.last_event();
             // What was sent before a sleep or an outage may have reached nobody.
             if !std::mem::replace(was_synced, ledger.is_synced()) && ledger.is_synced() {
                 wallet.resend();
             }
-            submissions.tell(wallet);
+            for (txid, verdict) in verdicts {
+                wallet.submitted(txid, verdict);
+            }
             client.act(Desk { wallet, ledger, gossip, trading, now }, context);
             trading.turn(wallet, ledger, gossip, situation);
             has_written = wallet.last_event() > before;
@@ -365,7 +389,7 @@ impl Marketplace {
             }
             _ => {}
         }
-        self.submissions.add(parcels, self.silent_until);
+        self.send(parcels, now.elapsed);
         let ended =
             self.carry_out(effects, if has_written { SAVE_TIME } else { TURN_TIME }, commands);
         client.conclude(is_saved, ended, context);

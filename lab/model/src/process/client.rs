@@ -1,6 +1,6 @@
 //! What a process shows to those who use it and measure it.
 
-use kestrel_protocol::{Input, Now, ProviderId, State};
+use kestrel_protocol::{Callee, Command, Input, Now, ProviderId, Service, State};
 use kestrel_scenario::{self as scenario, Hash, Host, Reply, Seen};
 use kestrel_worker::wallet::Shown;
 
@@ -28,11 +28,21 @@ impl Process {
         let is_synced = || synced;
         let ledger = Shown::new(view, context.world.coin.genesis_height, &is_synced);
         let parcels = trader.run(errand, node, &mut own.wallet, &ledger, context);
+        let mut calls = Vec::new();
         match &mut self.market {
-            Some(market) => market.submit(parcels),
-            None => trader.submissions.add(parcels, elapsed),
+            Some(market) => market.submit(parcels, elapsed),
+            // In a world with no market, providers accept everything, so nobody reads their answers.
+            None => {
+                for parcel in parcels {
+                    let body = bytes::Bytes::from(kestrel_messages::query::encode(&parcel.query()));
+                    for to in (0..context.world.keys.len() as ProviderId).map(Callee::Provider) {
+                        trader.last_call += 1;
+                        let (call, body) = (trader.last_call, body.clone());
+                        calls.push(Command::Ask { call, to, service: Service::Wallet, body });
+                    }
+                }
+            }
         }
-        let calls = trader.submissions.poll(elapsed, context.world.keys.len() as ProviderId, 0);
         self.repair_if(ledger.is_damaged(), host, context);
         calls.into_iter().for_each(|call| self.handle(Input::Command(call), host, context));
     }

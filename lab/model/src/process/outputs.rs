@@ -96,7 +96,12 @@ impl Process {
             }
             Output::Event(event) => {
                 let event = match &mut self.market {
-                    Some(market) => market.on_event(event, world.carriers),
+                    Some(market) => {
+                        let is_current =
+                            |provider| self.machine.providers()[usize::from(provider)].is_current;
+                        let now = host.now(self.started, context.now).elapsed;
+                        market.on_event(event, world.carriers, is_current, now)
+                    }
                     None => Some(event),
                 };
                 let Some(event) = event else { return };

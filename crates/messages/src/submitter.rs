@@ -1,0 +1,252 @@
+//! Sends each transaction to every provider, so that one honest one is enough, and counts the answers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bitcoin::Txid;
+use bytes::Bytes;
+
+use crate::limits::{REFUSAL_PATIENCE, SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES};
+use crate::query::{self, Answer, Query};
+use crate::{Refusal, Verdict};
+
+/// A query to send. The driver reports its end to [`Submitter::answered`], also if it fails.
+#[derive(Debug)]
+pub struct Call {
+    pub id: u64,
+    /// A place in the roster.
+    pub provider: u8,
+    pub body: Bytes,
+}
+
+#[derive(Default)]
+pub struct Submitter {
+    /// Oldest first, so that parents go before their children.
+    deliveries: Vec<Delivery>,
+    calls: BTreeMap<u64, (Txid, u8)>,
+    last_call: u64,
+    verdicts: Vec<(Txid, Verdict)>,
+}
+
+/// One transaction on its way to all providers.
+struct Delivery {
+    txid: Txid,
+    body: Bytes,
+    /// For each provider, how far it has come and how many tries have failed.
+    attempts: Vec<(Attempt, usize)>,
+    /// A lie is quicker than the truth, so until then a refusal waits for answers that could overturn it.
+    patient_until: Option<Duration>,
+    told: Option<Verdict>,
+}
+
+#[derive(Clone, PartialEq)]
+enum Attempt {
+    Paused {
+        until: Duration,
+    },
+    /// The provider has too many calls open. It holds up no other provider.
+    Queued,
+    Asked,
+    Accepted,
+    Refused(Refusal),
+    Failed,
+}
+
+impl Submitter {
+    /// Sends `query` from the elapsed time `start` on. A provider that has yet to answer for the same
+    /// transaction gets no repeat.
+    pub fn add(&mut self, txid: Txid, query: &Query, providers: usize, start: Duration) {
+        let mut attempts = vec![(Attempt::Paused { until: start }, 0); providers];
+        for (_, provider) in self.calls.values().filter(|(asked, _)| *asked == txid) {
+            if let Some((attempt, _)) = attempts.get_mut(usize::from(*provider)) {
+                *attempt = Attempt::Asked;
+            }
+        }
+        let (body, patient_until) = (query::encode(query).into(), Some(start + REFUSAL_PATIENCE));
+        let delivery = Delivery { txid, body, attempts, patient_until, told: None };
+        match self.deliveries.iter_mut().find(|earlier| earlier.txid == txid) {
+            Some(earlier) => *earlier = delivery,
+            None => self.deliveries.push(delivery),
+        }
+    }
+
+    /// A provider that lacks the newest blocks refuses all that spends from them, so a refusal
+    /// counts only from one that `is_current`.
+    pub fn answered(
+        &mut self,
+        call: u64,
+        body: Option<&[u8]>,
+        is_current: impl FnOnce(u8) -> bool,
+        now: Duration,
+    ) {
+        let Some((txid, provider)) = self.calls.remove(&call) else { return };
+        let delivery = self.deliveries.iter_mut().find(|delivery| delivery.txid == txid);
+        let attempt = delivery.and_then(|found| found.attempts.get_mut(usize::from(provider)));
+        let Some((attempt, failures)) = attempt else { return };
+        *attempt = match body.and_then(query::decode) {
+            Some(Answer::Accepted) => Attempt::Accepted,
+            Some(Answer::Rejected(refusal)) if is_current(provider) => Attempt::Refused(refusal),
+            _ => {
+                *failures += 1;
+                let pause = SUBMIT_PAUSES.get(*failures - 1);
+                pause.map_or(Attempt::Failed, |&pause| Attempt::Paused { until: now + pause })
+            }
+        };
+    }
+
+    /// Gives the calls that are due, and counts the answers so far.
+    pub fn poll(&mut self, now: Duration) -> Vec<Call> {
+        let (mut calls, mut open) = (Vec::new(), [0; 1 << u8::BITS]);
+        self.calls.values().for_each(|&(_, provider)| open[usize::from(provider)] += 1);
+        for delivery in &mut self.deliveries {
+            for (provider, (attempt, _)) in (0..=u8::MAX).zip(&mut delivery.attempts) {
+                if matches!(*attempt, Attempt::Paused { until } if until <= now) {
+                    *attempt = Attempt::Queued;
+                }
+                let open = &mut open[usize::from(provider)];
+                if *attempt == Attempt::Queued && *open < SUBMISSIONS_AT_ONCE {
+                    (*attempt, *open) = (Attempt::Asked, *open + 1);
+                    self.last_call += 1;
+                    self.calls.insert(self.last_call, (delivery.txid, provider));
+                    calls.push(Call { id: self.last_call, provider, body: delivery.body.clone() });
+                }
+            }
+            delivery.patient_until.take_if(|until| *until <= now);
+            let verdict = delivery.verdict();
+            if let Some(verdict) = verdict.filter(|new| Some(new) != delivery.told.as_ref()) {
+                self.verdicts.push((delivery.txid, delivery.told.insert(verdict).clone()));
+            }
+        }
+        self.deliveries.retain(|delivery| delivery.awaited() > 0);
+        calls
+    }
+
+    /// The elapsed time at which to poll again, if no call ends sooner.
+    pub fn deadline(&self) -> Option<Duration> {
+        let attempts = self.deliveries.iter().flat_map(|delivery| &delivery.attempts);
+        let pauses = attempts.filter_map(|(attempt, _)| match attempt {
+            Attempt::Paused { until } => Some(*until),
+            _ => None,
+        });
+        pauses.chain(self.deliveries.iter().filter_map(|delivery| delivery.patient_until)).min()
+    }
+
+    pub fn has_verdicts(&self) -> bool {
+        !self.verdicts.is_empty()
+    }
+
+    /// What the wallet has yet to be told. There is a verdict whenever the balance of the answers tips.
+    pub fn take_verdicts(&mut self) -> Vec<(Txid, Verdict)> {
+        std::mem::take(&mut self.verdicts)
+    }
+}
+
+impl Delivery {
+    fn count(&self, counts: impl Fn(&Attempt) -> bool) -> usize {
+        self.attempts.iter().filter(|(attempt, _)| counts(attempt)).count()
+    }
+
+    fn awaited(&self) -> usize {
+        self.count(|next| matches!(next, Attempt::Paused { .. } | Attempt::Queued | Attempt::Asked))
+    }
+
+    fn verdict(&self) -> Option<Verdict> {
+        let refusals = Vec::from_iter(self.attempts.iter().filter_map(|attempt| match attempt {
+            (Attempt::Refused(refusal), _) => Some(refusal),
+            _ => None,
+        }));
+        let accepted = self.count(|attempt| *attempt == Attempt::Accepted);
+        if refusals.len() <= accepted {
+            let unanswered = (self.awaited() == 0).then_some(Verdict::Unanswered);
+            return if accepted > 0 { Some(Verdict::Accepted) } else { unanswered };
+        }
+        // The wallet draws conclusions from the cause, so one liar must not choose it.
+        let commonest = refusals.iter().max_by_key(|refusal| {
+            let alike = refusals.iter().filter(|other| other.cause == refusal.cause);
+            (alike.clone().count(), alike.filter(|other| other.reason == refusal.reason).count())
+        })?;
+        let is_clear = self.patient_until.is_none() || refusals.len() > accepted + self.awaited();
+        is_clear.then(|| Verdict::Refused((*commonest).clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+
+    use super::*;
+
+    const START: Duration = Duration::ZERO;
+
+    fn txid(number: u8) -> Txid {
+        Txid::from_byte_array([number; 32])
+    }
+
+    fn sending(providers: usize) -> (Submitter, Vec<Call>) {
+        let mut submitter = Submitter::default();
+        submitter.add(txid(0), &Query::Submit(Vec::new()), providers, START);
+        let calls = submitter.poll(START);
+        (submitter, calls)
+    }
+
+    fn reply(submitter: &mut Submitter, call: &Call, error: Option<&str>, is_current: bool) {
+        let answer = error.map_or(Answer::Accepted, |error| Answer::Rejected(error.into()));
+        submitter.answered(call.id, Some(&query::encode(&answer)), |_| is_current, START);
+    }
+
+    fn told(submitter: &mut Submitter, now: Duration) -> Vec<Verdict> {
+        submitter.poll(now);
+        submitter.take_verdicts().into_iter().map(|(_, verdict)| verdict).collect()
+    }
+
+    #[test]
+    fn most_providers_choose_the_cause_though_their_words_differ() {
+        let (mut submitter, calls) = sending(5);
+        let errors = ["lie", "mempool full", "mempool min fee not met", "TRUC-violation", "lie"];
+        for (call, error) in calls.iter().zip(errors) {
+            reply(&mut submitter, call, Some(error), true);
+        }
+        assert_eq!(told(&mut submitter, START), [Some("TRUC-violation").into()]);
+    }
+
+    #[test]
+    fn a_quick_refusal_waits_for_the_others_and_is_overturned_by_them() {
+        let (mut submitter, calls) = sending(3);
+        reply(&mut submitter, &calls[0], Some("lie"), true);
+        assert_eq!(told(&mut submitter, START), []);
+        assert_eq!(submitter.deadline(), Some(REFUSAL_PATIENCE));
+        assert_eq!(told(&mut submitter, REFUSAL_PATIENCE), [Some("lie").into()]);
+        reply(&mut submitter, &calls[1], None, true);
+        assert_eq!(told(&mut submitter, REFUSAL_PATIENCE), [Verdict::Accepted]);
+    }
+
+    #[test]
+    fn silence_and_a_stale_providers_refusals_leave_a_transaction_unanswered() {
+        let (mut submitter, mut calls) = sending(2);
+        for _ in 0..=SUBMIT_PAUSES.len() {
+            assert!(!submitter.has_verdicts());
+            reply(&mut submitter, &calls[0], Some("missing inputs"), false);
+            submitter.answered(calls[1].id, None, |_| true, START);
+            assert!(submitter.poll(START).is_empty());
+            calls = submitter.poll(Duration::from_secs(60));
+        }
+        assert_eq!(told(&mut submitter, START), [Verdict::Unanswered]);
+        assert_eq!(submitter.deadline(), None);
+    }
+
+    #[test]
+    fn a_silent_provider_holds_up_nobody_and_gets_no_repeats() {
+        let (mut submitter, mut asked) = (Submitter::default(), [0; 2]);
+        for number in [0, 0, 0].into_iter().chain(1..20) {
+            submitter.add(txid(number), &Query::Submit(Vec::new()), 2, START);
+            for call in submitter.poll(START) {
+                asked[usize::from(call.provider)] += 1;
+                if call.provider == 1 {
+                    reply(&mut submitter, &call, None, true);
+                }
+            }
+            assert_eq!(asked[0], SUBMISSIONS_AT_ONCE.min(usize::from(number) + 1));
+        }
+        assert_eq!(asked[1], 22);
+    }
+}
