@@ -78,7 +78,7 @@ fn describe(Balance { block, tokens, coin, outside_ring, not_counted, .. }: &Bal
         None => format!("Base coin: unknown. {}", coin.unknown.as_deref().unwrap_or_default()),
     };
     let migration = (*outside_ring > 0).then(|| {
-        format!("{outside_ring} outputs are on keys that a restore may miss; `kestrel wallet migrate` moves them.\n")
+        format!("{outside_ring} outputs are on addresses outside the wallet's range; `kestrel wallet migrate` moves them.\n")
     });
     format!(
         "{} at {}\n{token_parts}{coin_total}\n{coin_parts}{}{}",

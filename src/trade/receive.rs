@@ -1,6 +1,7 @@
 //! `kestrel receive`: addresses to be paid at.
 
-use kestrel_wallet::api::{Addresses, Receive};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use kestrel_wallet::api::{AddressKind, Addresses, Receive};
 
 use crate::cli::Context;
 
@@ -9,11 +10,31 @@ pub struct Args {
     /// Give new addresses even if the last ones are still unpaid
     #[arg(long)]
     fresh: bool,
+    /// Renew only this address, so that the other kind is not used up
+    #[arg(long, requires = "fresh", ignore_case = true, value_parser = kind_parser())]
+    only: Option<AddressKind>,
 }
 
-pub fn run(Args { fresh }: Args, context: &Context) -> anyhow::Result<()> {
-    let addresses: Addresses = context.client()?.post("/v1/wallet/receive", &Receive { fresh })?;
+fn kind_parser() -> impl TypedValueParser<Value = AddressKind> {
+    let names = [clap::builder::PossibleValue::new("token").alias("kst"), "coin".into()];
+    PossibleValuesParser::new(names).map(|name| match name.eq_ignore_ascii_case("coin") {
+        true => AddressKind::Coin,
+        false => AddressKind::Token,
+    })
+}
+
+pub fn run(Args { fresh, only }: Args, context: &Context) -> anyhow::Result<()> {
+    let request = Receive { fresh, only };
+    let addresses: Addresses = context.client()?.post("/v1/wallet/receive", &request)?;
     context.show(&addresses, |to| {
-        format!("KST        {}\nbase coin  {}", to.token_address, to.coin_address)
+        let mut text = format!("KST        {}\nbase coin  {}", to.token_address, to.coin_address);
+        let kinds = [(AddressKind::Token, to.token_reused), (AddressKind::Coin, to.coin_reused)];
+        for (kind, _) in kinds.into_iter().filter(|&(_, is_reused)| is_reused) {
+            text += &format!(
+                "\nThe wallet has used all its {} addresses, so this one has been paid before.",
+                kind.name()
+            );
+        }
+        text
     })
 }

@@ -1,4 +1,4 @@
-//! A wallet that release 5b2e521 took past the ring of keys.
+//! A wallet that is paid far outside its ring of keys.
 
 use bitcoin::ScriptBuf;
 use bitcoin::bip32::{ChildNumber, Xpub};
@@ -10,7 +10,7 @@ use crate::floor::Floor;
 
 fn far_script(descriptor: &str) -> ScriptBuf {
     let (secp, far) = (Secp256k1::new(), ChildNumber::Normal { index: 9_000 });
-    let branch: Xpub = descriptor.split(['(', '/']).nth(1).unwrap().parse().unwrap();
+    let branch: Xpub = descriptor.rsplit([']', '/']).nth(1).unwrap().parse().unwrap();
     ScriptBuf::new_p2tr(&secp, branch.ckd_pub(&secp, far).unwrap().to_x_only_pub(), None)
 }
 
@@ -28,7 +28,9 @@ fn the_words_find_what_is_on_far_keys_and_one_command_moves_it_into_the_ring() {
 
     std::fs::write(restored.folder().join("words.txt"), created.words.as_str()).unwrap();
     restored.run::<Info>("wallet restore words.txt --no-passphrase");
-    assert_eq!(restored.holdings(), (70, 90_546));
+    assert_eq!([restored.holdings(), ringed.holdings()], [(0, 0); 2]);
+    let uncounted = restored.run::<Balance>("balance").uncounted;
+    assert_eq!((uncounted.tokens, uncounted.coin), (Units(70), Units(90_546)));
     assert!(restored.text("balance").unwrap().contains("`kestrel wallet migrate`"));
     let preview: Preview = restored.run("wallet migrate --dry-run");
     let item: Activity = restored.run("wallet migrate --yes");

@@ -81,6 +81,8 @@ interface Balance {
 interface Addresses {
   token_address: string;
   coin_address: string;
+  token_reused: boolean;
+  coin_reused: boolean;
 }
 
 interface Advice {

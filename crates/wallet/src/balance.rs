@@ -10,6 +10,7 @@ use crate::coins::{Coins, Line};
 use crate::coverage::Coverage;
 use crate::graph::Coin;
 use crate::pending::ancestry;
+use crate::reach::Reach;
 use crate::{Error, Ledger, Wallet};
 
 impl Wallet {
@@ -41,7 +42,8 @@ impl Wallet {
 
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
         let coverage = self.current(ledger)?;
-        if self.may_lack_keys() {
+        let reach = Reach::of(self);
+        if reach.awaits_search() {
             return Err(Error::Rescanning(self.scanned()));
         }
         let block = ledger.block();
@@ -60,8 +62,8 @@ impl Wallet {
         let free = [Line::Spendable, Line::Contested];
         // While the total is unknown, only the wallet's own transactions are pending.
         let found = match unknown {
-            None => self.coin_at(searched.height),
-            Some(_) => Units(self.coin_at(block.height).0 + self.moved_unseen()),
+            None => self.coin_at(&reach, searched.height),
+            Some(_) => Units(self.coin_at(&reach, block.height).0 + self.moved_unseen()),
         };
         let coin = CoinBalance {
             block: searched,
@@ -75,7 +77,8 @@ impl Wallet {
             maturing: lines.of(&[Line::Maturing]),
             unheard_providers: self.search.unheard_providers(searched.height),
         };
-        let (lines, total) = (coins.tokens(), sum(self.entries.values().map(|it| it.amount.0)));
+        let counted = self.entries.iter().filter(|(outpoint, _)| reach.counts(outpoint));
+        let (lines, total) = (coins.tokens(), sum(counted.map(|(_, entry)| entry.amount.0)));
         let tokens = TokenBalance {
             total,
             pending: Units(lines.all().0 - total.0),
@@ -88,14 +91,8 @@ impl Wallet {
         };
         let (outside_ring, counted_from) =
             (self.outside_ring().count() as u32, self.network.genesis_height);
-        let not_counted = coverage.first.map(|_| {
-            format!(
-                "Not counted: base coin that these words received before block {counted_from}, and \
-                 anything that release 5b2e521 left after over 10,000 unused keys \
-                 (`kestrel wallet rescan --more-keys` looks further)."
-            )
-        });
-        Ok(Balance { block, tokens, coin, outside_ring, counted_from, not_counted })
+        let (uncounted, not_counted) = (reach.uncounted(), reach.caveat());
+        Ok(Balance { block, tokens, coin, outside_ring, uncounted, counted_from, not_counted })
     }
 
     /// The transactions above `height` that bring the wallet base coin, and all that descend from
@@ -151,16 +148,17 @@ impl Wallet {
 
     /// The confirmed base coin after the block at `height`. Later blocks are only partly known
     /// until they are searched, so their transactions are left out.
-    fn coin_at(&self, height: u32) -> Units {
+    fn coin_at(&self, reach: &Reach, height: u32) -> Units {
         let counts = |mined| mined <= height && self.search.covers(mined);
-        let unspent = self.graph.coins.values().filter(|coin| counts(coin.height));
+        let unspent =
+            self.graph.coins.iter().filter(|(at, coin)| counts(coin.height) && reach.counts(at));
         let later = self.graph.placed_above(height).flat_map(|(_, contents)| &contents.txids);
         let spent_later = later.flat_map(|txid| self.graph.txs[txid].spends()).filter_map(|from| {
-            self.own_key(&from)?;
+            self.own_key(&from).filter(|_| reach.counts(&from))?;
             self.graph.txs.get(&from.txid)?.block.filter(|block| counts(block.height))?;
             Some(self.graph.output(&from)?.value.to_sat())
         });
-        sum(unspent.map(|coin| coin.value).chain(spent_later))
+        sum(unspent.map(|(_, coin)| coin.value).chain(spent_later))
     }
 }
 

@@ -11,6 +11,7 @@ use crate::graph::{Coin, is_pegout};
 use crate::keys::{Branch, KeyId};
 use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS};
 use crate::pending::{Footing, Unmined};
+use crate::reach::Reach;
 use crate::{Side, Wallet};
 
 /// An output that an order may use.
@@ -86,6 +87,8 @@ impl Line {
 #[derive(Default)]
 pub(crate) struct Coins {
     outputs: Vec<(Spendable, Line)>,
+    /// Outputs that are in no line, since they are out of [reach](crate::reach), and are free to be moved.
+    uncounted: Vec<Spendable>,
     tokens: Sums,
     coin: Sums,
 }
@@ -122,6 +125,7 @@ impl Coins {
         let (spent, mut held) =
             (inputs(|tx| tx.footing > Footing::Losing), inputs(|tx| tx.holds_inputs));
         held.extend(wallet.withheld_outputs());
+        let reach = Reach::of(wallet);
         let is_searching = coverage.is_far_behind();
         let or_claimed = |outpoint: &OutPoint, key: Option<KeyId>, line| match key {
             Some(KeyId { branch: Branch::Offer, .. }) | None if wallet.is_offered(outpoint) => {
@@ -153,10 +157,10 @@ impl Coins {
                 is_promised: is_promised(&outpoint),
             };
             let line = if is_ripe { Line::Spendable } else { Line::Maturing };
-            coins.add(output, or_claimed(&outpoint, Some(output.key), line), is_counted);
+            coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), is_counted);
         }
         for (outpoint, entry, coin) in joined(&wallet.entries, &wallet.graph.coins) {
-            if coin.is_none() && !spent.contains(outpoint) {
+            if coin.is_none() && !spent.contains(outpoint) && reach.counts(outpoint) {
                 // An entry whose output is not spent waits for the search to find its transaction.
                 let line = match wallet.is_detached(outpoint) {
                     true => Line::Detached,
@@ -195,13 +199,16 @@ impl Coins {
                     chain: cluster,
                     is_promised: is_promised(&outpoint),
                 };
-                coins.add(output, or_claimed(&outpoint, Some(output.key), line), true);
+                coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), true);
             }
         }
         coins
     }
 
-    fn add(&mut self, output: Spendable, line: Line, is_counted: bool) {
+    fn add(&mut self, reach: &Reach, output: Spendable, line: Line, is_counted: bool) {
+        if !reach.counts(&output.outpoint) {
+            return self.uncounted.extend((line == Line::Spendable).then_some(output));
+        }
         self.tokens.add(line, output.tokens);
         if is_counted {
             self.coin.add(if output.is_plain() { line } else { Line::WithTokens }, output.value);
@@ -224,6 +231,12 @@ impl Coins {
     /// What nobody else can take away again.
     pub fn for_payment(&self) -> Funds {
         self.funds(&[Line::Spendable])
+    }
+
+    /// The same with the outputs that no balance counts.
+    pub fn for_migration(mut self) -> Funds {
+        self.outputs.extend(self.uncounted.iter().map(|&output| (output, Line::Spendable)));
+        self.for_payment()
     }
 
     /// What an order may spend if it fails whole with its parent.

@@ -1,11 +1,16 @@
 //! Output descriptors, with which other software can watch the wallet.
 
-use bitcoin::bip32::Xpub;
+use bitcoin::bip32::{KeySource, Xpub};
 use miniscript::descriptor::checksum::Engine;
 
-/// The taproot keys under `branch`.
-pub(crate) fn taproot(branch: &Xpub) -> String {
-    with_checksum(&format!("tr({branch}/*)"))
+/// The taproot keys under `branch`. A signer finds its private key by the `origin`.
+pub(crate) fn taproot(origin: Option<KeySource>, branch: &Xpub) -> String {
+    let origin = origin.map_or_else(String::new, |(master, path)| {
+        // Hardened steps end in `h`, which needs no quoting in a shell.
+        let steps: String = path.into_iter().map(|step| format!("/{step:#}")).collect();
+        format!("[{master}{steps}]")
+    });
+    with_checksum(&format!("tr({origin}{branch}/*)"))
 }
 
 /// Bitcoin Core imports no descriptor without its checksum.

@@ -1,7 +1,7 @@
 //! Why the wallet refuses.
 
 use crate::Asset;
-use crate::api::Units;
+use crate::api::{AddressKind, Units};
 
 /// Base units, as people count them.
 pub(crate) fn coin(units: u64) -> String {
@@ -57,6 +57,11 @@ pub enum Error {
     Changed(String),
     #[error("refused to sign: {0}")]
     Unsafe(String),
+    #[error(
+        "all {count} of the wallet's {} addresses have been handed out and are still unpaid; share one between payers, or use a second wallet",
+        .kind.name()
+    )]
+    NoFreshAddress { kind: AddressKind, count: u32 },
     #[error("the history has no item {0}")]
     NotFound(u64),
     #[error("{0}")]
@@ -99,6 +104,7 @@ impl Error {
             Self::TooManyInputs => "too_many_inputs",
             Self::Changed(_) => "changed",
             Self::Unsafe(_) => "unsafe",
+            Self::NoFreshAddress { .. } => "no_fresh_address",
             Self::NotFound(_) => "not_found",
             Self::WrongState(_) => "wrong_state",
             Self::KeyReused => "key_reused",

@@ -124,7 +124,7 @@ impl Wallet {
         }
     }
 
-    /// Follows release 5b2e521 further past the ring, if the keys that were `watched` no longer reach.
+    /// Follows payments further past the ring, if the keys that were `watched` no longer reach.
     pub(crate) fn widen(&mut self, watched: Extent) {
         if self.keys.watched_extent() != watched {
             self.search.forget_matches_above(0);
@@ -329,6 +329,10 @@ impl Wallet {
                 let held = ledger.entries_of(&owner);
                 paid.extend(held.first().map(|_| key));
                 entries.extend(held);
+            }
+            if paid.iter().any(|&key| !watched.covers(key)) {
+                // The search may have passed the transaction that made such an entry.
+                self.rescan_all();
             }
             paid.into_iter().for_each(|key| self.keys.mark_used(key));
             self.entries.replace(ledger.block(), entries);

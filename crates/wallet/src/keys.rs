@@ -1,8 +1,8 @@
 //! Taproot key branches. Watching needs only public keys, so a locked wallet still follows the chain.
 //!
-//! Each branch is a fixed ring of keys, which every copy of a wallet knows whole. So no copy depends
-//! on a search to learn which outputs are its own. Release 5b2e521 had no ring, so a wallet whose
-//! seed it may have used also knows *far keys*: a long run past the last key that it has seen paid.
+//! Each branch hands out a fixed ring of keys, which every copy of a wallet knows whole. The first
+//! release and other software may go on past the ring, so a wallet that has been paid there, or that
+//! can't tell, also knows *far keys*. [`Reach`](crate::reach) says which outputs on those count.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -11,7 +11,7 @@ use bitcoin::NetworkKind;
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpriv, Xpub};
 use bitcoin::key::{Keypair, TapTweak};
 use bitcoin::secp256k1::{All, Secp256k1};
-use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, WitnessProgram, WitnessVersion};
+use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, Txid, WitnessProgram, WitnessVersion};
 use kestrel_ledger::{Entry, Owner, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -134,29 +134,44 @@ pub(crate) struct Keychain {
     pub fingerprint: Option<Fingerprint>,
     branches: [Keys; 5],
     owners: Arc<Table<OutputKey, KeyId>>,
-    /// How many far keys each branch has. They are looked for in the ledger and in transactions, but
-    /// not in filters, where each would add false matches. None if the seed began with a ring.
-    far: Option<u32>,
+    /// How many far keys each branch has, if it has any. They are looked for in the ledger and in
+    /// transactions, but not in filters, where each would add false matches.
+    far: u32,
+    /// The seed may have been used past the ring before this wallet followed it.
+    has_unknown_past: bool,
+    /// The first release made this wallet, and searched only a lookahead past the last key paid.
+    pub is_ring_unsearched: bool,
 }
 
 impl Keychain {
-    pub fn new(public: [Xpub; 5], ring: u32) -> Self {
+    pub fn new(public: [Xpub; 5], ring: u32, far: u32) -> Self {
         let keys = |_| Keys { derived: Arc::default(), ring: Ring::new(ring), top: 0 };
         Self {
             public,
             fingerprint: None,
             branches: Branch::ALL.map(keys),
             owners: Arc::default(),
-            far: None,
+            far,
+            has_unknown_past: false,
+            is_ring_unsearched: false,
         }
     }
 
-    pub fn keep_far_keys(&mut self, count: u32) {
-        self.far = Some(count);
+    pub fn keep_far_keys(&mut self) {
+        self.has_unknown_past = true;
     }
 
-    pub fn has_far_keys(&self) -> bool {
-        self.far.is_some()
+    fn has_far_keys(&self) -> bool {
+        self.has_unknown_past || self.has_left_ring()
+    }
+
+    pub fn ring(&self, branch: Branch) -> &Ring {
+        &self.branches[branch as usize].ring
+    }
+
+    /// How many keys past the highest paid one every copy watches.
+    pub fn lookahead(&self) -> u32 {
+        LOOKAHEAD.min(self.ring(Branch::Coin).size())
     }
 
     pub fn owner(&self, script: &Script) -> Option<KeyId> {
@@ -181,13 +196,15 @@ impl Keychain {
         key.index < self.branches[key.branch as usize].ring.size()
     }
 
-    /// Whether release 5b2e521 is known to have gone past the ring with this seed.
+    /// Whether a key outside the rings is known to have been used.
     pub fn has_left_ring(&self) -> bool {
         self.branches.iter().any(|keys| keys.top > keys.ring.size())
     }
 
     fn watched_in(&self, keys: &Keys) -> u32 {
-        keys.ring.size().max(self.far.map_or(0, |_| keys.top + LOOKAHEAD))
+        let (size, lookahead) = (keys.ring.size(), self.lookahead());
+        // Each step costs a search a round trip, so the ring's last keys share one.
+        if keys.top + lookahead <= size { size } else { keys.top.max(size) + lookahead }
     }
 
     /// How many keys of each branch are looked for in filters.
@@ -198,6 +215,19 @@ impl Keychain {
     /// The keys to look for in filters.
     pub fn watched(&self) -> impl Iterator<Item = &OutputKey> {
         self.branches.iter().flat_map(|it| it.derived.iter().take(self.watched_in(it) as usize))
+    }
+
+    /// The keys to search for. A restore or a rescan adds the far keys that receive base coin, since
+    /// other software may have handed out any of them, and the ledger does not show base coin.
+    pub fn searched(&self, is_rescanning: bool) -> impl Iterator<Item = &OutputKey> {
+        let keys = &self.branches[Branch::Coin as usize];
+        let far = keys.derived.iter().skip(self.watched_in(keys) as usize);
+        self.watched().chain(far.take_while(move |_| is_rescanning))
+    }
+
+    /// Whether some keys that are to be watched have not even been derived.
+    pub fn lacks_watched_keys(&self) -> bool {
+        self.branches.iter().any(|keys| keys.derived.len() < self.watched_in(keys) as usize)
     }
 
     pub fn extent(&self) -> Extent {
@@ -219,19 +249,9 @@ impl Keychain {
         KeyId { branch, index: self.branches[branch as usize].ring.next() }
     }
 
-    /// The key after all that have been handed out, however many of those are unpaid.
-    pub fn fresh(&self, branch: Branch) -> KeyId {
-        KeyId { branch, index: self.branches[branch as usize].ring.fresh() }
-    }
-
     /// The key to hand out after `nth` others.
     pub fn upcoming(&self, branch: Branch, nth: u64) -> KeyId {
         KeyId { branch, index: self.branches[branch as usize].ring.upcoming(nth) }
-    }
-
-    /// The newest key handed out if nothing has paid it yet, and otherwise the next.
-    pub fn unpaid(&self, branch: Branch) -> KeyId {
-        KeyId { branch, index: self.branches[branch as usize].ring.unpaid() }
     }
 
     pub fn is_issued(&self, key: KeyId) -> bool {
@@ -255,10 +275,18 @@ impl Keychain {
         Some(())
     }
 
-    /// Notes a transaction that has just been found in a block.
-    pub fn mark_paid(&mut self, transaction: &Transaction) {
+    /// None for a key outside the ring.
+    pub fn hand_out(&mut self, key: KeyId) -> Option<()> {
+        self.is_in_ring(key).then(|| self.branches[key.branch as usize].ring.hand_out(key.index))
+    }
+
+    /// Notes a transaction that has just been found in a block. `first` is its id, unless it has
+    /// been on the chain before.
+    pub fn mark_paid(&mut self, transaction: &Transaction, first: Option<Txid>) {
         for key in self.paid_by(transaction).collect::<SmallVec<[_; 4]>>() {
-            self.branches[key.branch as usize].ring.mark_paid(key.index);
+            let ring = &mut self.branches[key.branch as usize].ring;
+            ring.mark_paid(key.index);
+            first.into_iter().for_each(|txid| ring.note_payment(key.index, txid));
             self.mark_used(key);
         }
     }
@@ -274,8 +302,14 @@ impl Keychain {
     /// deriving them again would delay every start.
     pub fn missing(&self, branch: Branch) -> Vec<OutputKey> {
         let keys = &self.branches[branch as usize];
-        let wanted = self.watched_in(keys) + self.far.unwrap_or(0);
-        let wanted = wanted.next_multiple_of(keys.ring.size());
+        let (size, watched) = (keys.ring.size(), self.watched_in(keys));
+        let wanted = if self.has_far_keys() {
+            (watched + self.far).next_multiple_of(size)
+        } else if keys.derived.len() < watched as usize {
+            size + self.lookahead()
+        } else {
+            0
+        };
         self.further(branch, wanted.saturating_sub(keys.derived.len() as u32))
     }
 
@@ -335,8 +369,12 @@ impl Keychain {
     }
 
     /// Output descriptors for the branches, with which other software can watch the wallet.
-    pub fn descriptors(&self) -> Vec<String> {
-        self.public.iter().map(crate::descriptor::taproot).collect()
+    pub fn descriptors(&self, coin_type: u32) -> Vec<String> {
+        let descriptor = |branch: Branch| {
+            let origin = self.fingerprint.map(|master| (master, branch.path(coin_type)));
+            crate::descriptor::taproot(origin, &self.public[branch as usize])
+        };
+        Branch::ALL.map(descriptor).into()
     }
 }
 
@@ -355,7 +393,8 @@ mod tests {
     use super::*;
 
     fn keychain() -> Keychain {
-        let mut keychain = Keychain::new(Signer::new(&Seed::from_entropy([0; 16]), 0).public(), 50);
+        let mut keychain =
+            Keychain::new(Signer::new(&Seed::from_entropy([0; 16]), 0).public(), 50, 0);
         for branch in Branch::ALL {
             keychain.extend(branch, &keychain.missing(branch));
         }

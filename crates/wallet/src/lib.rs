@@ -6,6 +6,7 @@
 //! anyone. Only then does [`Wallet::poll_send`] release a transaction.
 
 mod activity;
+mod addresses;
 mod adopt;
 mod amount;
 mod amounts;
@@ -47,6 +48,7 @@ mod plan;
 mod postings;
 mod prospects;
 mod quote;
+mod reach;
 mod record;
 mod rehearsal;
 mod replace;

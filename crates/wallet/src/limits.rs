@@ -15,9 +15,9 @@ pub(crate) const GAP: u32 = 20;
 /// Keys in each chain's ring. Every copy of a wallet must agree on it, so it can never shrink or grow.
 /// `journal/key-ring.md` has the measurements behind it.
 pub(crate) const RING_KEYS: u32 = 500;
-/// Release 5b2e521 had no ring. Filters are read for this many keys past the last that it used.
+/// Keys that count past the highest one paid, also outside the ring. It can never change either.
 pub(crate) const LOOKAHEAD: u32 = 2 * GAP;
-/// A wallet that that release may have used knows this many more as its own, as that release did.
+/// A wallet that may have been paid outside its rings knows this many more keys on each chain.
 pub(crate) const FAR_KEYS: u32 = 10_000;
 /// The far keys that one rescan may add to each chain. The wallet is busy while it derives them.
 pub(crate) const MAX_MORE_KEYS: u32 = 50_000;

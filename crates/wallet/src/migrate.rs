@@ -1,30 +1,17 @@
-//! Moving what release 5b2e521 left on keys outside the rings into them. Until that is done, a
-//! restore finds it only through the far keys.
+//! Finding what lies on keys outside the rings, and moving it into them.
 
 use bitcoin::OutPoint;
 
-use crate::coins::Spendable;
+use crate::coins::{Coins, Spendable};
 use crate::draft::{Fee, INPUT_VBYTES};
 use crate::limits::{MAX_INPUTS, MAX_MORE_KEYS};
 use crate::plan::Plan;
 use crate::{Error, Wallet};
 
 impl Wallet {
-    /// Whether the search of a restore may yet lead to keys beyond the far ones. Only then does the
-    /// token balance depend on it.
-    pub(crate) fn may_lack_keys(&self) -> bool {
-        let coverage = self.coverage();
-        coverage.is_rescanning && coverage.first.is_some() && self.keys.has_left_ring()
-    }
-
-    /// Adds `count` far keys to each chain, for an owner whose old wallet left a longer run unused
-    /// than a restore looks past. Follow it with a rescan.
+    /// Adds `count` keys to each chain, for an owner who was paid further out than the wallet looks.
+    /// Follow it with a rescan.
     pub fn look_further(&mut self, count: u32) -> Result<(), Error> {
-        if !self.keys.has_far_keys() {
-            return Err(Error::WrongState(
-                "this wallet has only ever used its rings of keys".into(),
-            ));
-        }
         if count > MAX_MORE_KEYS {
             return Err(Error::BadRequest(format!("add at most {MAX_MORE_KEYS} keys at a time")));
         }
@@ -51,10 +38,11 @@ impl Wallet {
 
     /// A payment to the wallet itself, from as many such outputs as fit in one transaction.
     pub(crate) fn plan_migrate(&self, fee: Fee) -> Result<Plan, Error> {
-        let funds = self.funds();
+        let funds = Coins::of(self).for_migration();
         let is_outside = |output: &Spendable| !self.keys.is_in_ring(output.key);
         let mut tokens: Vec<_> = funds.tokens.into_iter().filter(is_outside).collect();
-        let (mut coins, inside): (Vec<_>, Vec<_>) = funds.coin.into_iter().partition(is_outside);
+        let mut coins: Vec<_> = funds.coin.into_iter().filter(is_outside).collect();
+        let inside = self.funds().coin.into_iter().filter(|coin| !is_outside(coin)).collect();
         coins.retain(|coin| coin.value > fee.of(INPUT_VBYTES));
         tokens.truncate(MAX_INPUTS);
         coins.truncate(MAX_INPUTS / 2);

@@ -35,7 +35,7 @@ pub enum Action {
     Reattach,
     Cancel(u64),
     Bump(u64),
-    /// Moves what release 5b2e521 left outside the rings of keys into them.
+    /// Moves what lies outside the rings of keys into them.
     Migrate,
     /// Divides the named output, or else the largest, into nearly equal parts.
     Split {

@@ -206,6 +206,10 @@ pub(crate) enum Record {
         txid: Txid,
         refusal: Option<kestrel_messages::Refusal>,
     },
+    /// The owner was given this key's address. Keys that it skips are still unpaid.
+    HandedOut(KeyId),
+    /// The blocks that an earlier release searched for too few keys are searched again.
+    RingSearched,
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

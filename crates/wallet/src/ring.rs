@@ -1,20 +1,26 @@
 //! The order in which one chain's keys are handed out: from the first to the last, and round again.
 
+use std::collections::BTreeMap;
+
+use bitcoin::Txid;
+
 use crate::limits::GAP;
 
-/// A place is a count of keys since the wallet was made, so place `n` is key `n % size`. Nothing but
-/// privacy depends on the places, since every copy of a wallet looks up the whole ring.
+/// A place is a count of keys since the wallet was made, so place `n` is key `n % size`. No
+/// balance depends on the places, since every copy of a wallet looks up the whole ring.
 pub(crate) struct Ring {
     size: u32,
     /// One past the last place that a block has paid.
     paid: u64,
     /// One past the last place that was handed out.
     issued: u64,
+    /// The newest payment to each key that has had one since it was last handed out.
+    payments: BTreeMap<u32, Txid>,
 }
 
 impl Ring {
     pub fn new(size: u32) -> Self {
-        Self { size, paid: 0, issued: 0 }
+        Self { size, paid: 0, issued: 0, payments: BTreeMap::new() }
     }
 
     pub fn size(&self) -> u32 {
@@ -27,9 +33,21 @@ impl Ring {
         self.upcoming(0)
     }
 
-    /// The key after all that have been handed out, for an owner who needs one that nobody has.
-    pub fn fresh(&self) -> u32 {
-        self.index(self.issued.max(self.paid))
+    /// The next key on which no payer is awaited: one that has never been handed out, or one that a
+    /// transaction on the chain has paid since.
+    pub fn free(&self, is_on_chain: impl Fn(&Txid) -> bool) -> Option<u32> {
+        let (first, size) = (self.issued.max(self.paid), u64::from(self.size));
+        let is_free = |&place: &u64| {
+            place < size || self.payments.get(&self.index(place)).is_some_and(&is_on_chain)
+        };
+        (first..first + size).find(is_free).map(|place| self.index(place))
+    }
+
+    /// Moves on to the next place of a [free](Self::free) key.
+    pub fn hand_out(&mut self, index: u32) {
+        let (first, size) = (self.issued.max(self.paid), u64::from(self.size));
+        self.issued = first + (u64::from(index) + size - first % size) % size + 1;
+        self.payments.remove(&index);
     }
 
     /// The key to hand out after `nth` others.
@@ -37,9 +55,19 @@ impl Ring {
         self.index((self.issued.max(self.paid) + nth).min(self.paid + u64::from(GAP) - 1))
     }
 
-    /// The newest key handed out if nothing has paid it yet, and otherwise the next.
-    pub fn unpaid(&self) -> u32 {
-        self.index(self.issued.saturating_sub(1).max(self.paid))
+    /// The key that was handed out last, by this copy or, as payments show, by another.
+    pub fn newest(&self) -> u32 {
+        self.index(self.issued.max(self.paid).saturating_sub(1))
+    }
+
+    /// Whether the [newest](Self::newest) key is still unpaid.
+    pub fn awaits_payment(&self) -> bool {
+        self.issued > self.paid && !self.payments.contains_key(&self.newest())
+    }
+
+    /// Whether the [newest](Self::newest) key has been used before.
+    pub fn has_come_round(&self) -> bool {
+        self.issued > u64::from(self.size) || !self.awaits_payment()
     }
 
     pub fn is_issued(&self, index: u32) -> bool {
@@ -48,6 +76,14 @@ impl Ring {
 
     pub fn mark_issued(&mut self, index: u32) {
         self.issued = self.past(self.issued.max(self.paid), index).unwrap_or(self.issued);
+        self.payments.remove(&index);
+    }
+
+    /// Call it when a payment is first mined. Mining it again says nothing of a later payer.
+    pub fn note_payment(&mut self, index: u32, txid: Txid) {
+        if index < self.size {
+            self.payments.insert(index, txid);
+        }
     }
 
     /// Call it once for each payment, in roughly the order of the chain.
@@ -88,7 +124,7 @@ mod tests {
         for place in 0..350 {
             assert_eq!((ring.next(), ring.is_issued(place % 100)), (place % 100, false));
             ring.mark_issued(place % 100);
-            assert_eq!((ring.unpaid(), ring.is_issued(place % 100)), (place % 100, true));
+            assert_eq!((ring.newest(), ring.is_issued(place % 100)), (place % 100, true));
             ring.mark_paid(place % 100);
             ring.mark_paid(place.saturating_sub(30) % 100);
         }
@@ -105,15 +141,20 @@ mod tests {
     }
 
     #[test]
-    fn fresh_keys_repeat_only_after_a_lap_and_change_once_paid() {
-        let mut ring = Ring::new(100);
-        for place in 0..250 {
-            assert_eq!(ring.fresh(), place % 100);
-            ring.mark_issued(ring.fresh());
-            if place % 40 == 39 {
-                ring.mark_paid(place % 100);
-                assert_eq!(ring.unpaid(), (place + 1) % 100);
-            }
+    fn after_a_lap_only_paid_keys_are_free_and_each_only_once() {
+        let (mut ring, txid) = (Ring::new(100), bitcoin::hashes::Hash::all_zeros());
+        for place in 0..100 {
+            assert_eq!(ring.free(|_| true), Some(place));
+            ring.hand_out(place);
+            assert!(ring.awaits_payment() && !ring.has_come_round());
+        }
+        for index in [70, 3, 3, 99, 4] {
+            assert_eq!(ring.free(|_| true), None);
+            ring.mark_paid(index);
+            ring.note_payment(index, txid);
+            assert_eq!([ring.free(|_| false), ring.free(|_| true)], [None, Some(index)]);
+            ring.hand_out(index);
+            assert!(ring.newest() == index && ring.awaits_payment() && ring.has_come_round());
         }
     }
 
@@ -124,6 +165,6 @@ mod tests {
             ring.mark_issued(index);
             ring.mark_paid(index);
         }
-        assert_eq!((ring.next(), ring.unpaid()), (0, 0));
+        assert_eq!(ring.next(), 0);
     }
 }

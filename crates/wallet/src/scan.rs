@@ -6,6 +6,7 @@ use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
 
 use crate::filter::{self, FilterHash, fingerprint, script_item, spend_item};
+use crate::keys::OutputKey;
 use crate::limits::{
     FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, MAX_QUERY_BLOCKS, MAX_SIGNING_LAG_BLOCKS,
     MAX_STAKE_PROOF_BYTES,
@@ -32,11 +33,21 @@ impl Wallet {
         self.entries.distrust_seen();
     }
 
-    /// Mends a file in which an earlier release counted blocks as searched that were not.
+    /// Mends a file in which an earlier release counted blocks as searched that were not, or not for
+    /// all the keys that count.
     pub(crate) fn search_skipped_blocks(&mut self) {
         if let Some(height) = self.search.unsearched_by_old_release() {
             self.rescan(height);
         }
+        if self.keys.is_ring_unsearched || self.keys.lacks_watched_keys() {
+            self.record(Record::RingSearched);
+            self.rescan_all();
+        }
+    }
+
+    /// Searches every block that can hold something of the wallet's again.
+    pub(crate) fn rescan_all(&mut self) {
+        self.rescan(self.search.start(self.network.genesis_height) + 1);
     }
 
     pub(crate) fn enrol(&mut self, roster: Vec<ProviderKey>) {
@@ -106,11 +117,15 @@ impl Wallet {
         Some(())
     }
 
+    fn searched_keys(&self) -> impl Iterator<Item = &OutputKey> {
+        self.keys.searched(self.search.rescanning_from().is_some())
+    }
+
     fn watched(&self, block: BlockId) -> Vec<filter::Item> {
         let read = self.entries.has_read(block);
         let mut items = Vec::new();
         for &marked in if read { &[false][..] } else { &[false, true] } {
-            items.extend(self.keys.watched().map(|key| script_item(marked, key)));
+            items.extend(self.searched_keys().map(|key| script_item(marked, key)));
             items.extend(self.graph.coins.keys().map(|outpoint| spend_item(marked, outpoint)));
         }
         // A rival for another party's input may be in a block that was read before there was a swap.
@@ -128,7 +143,7 @@ impl Wallet {
         let open = open.filter(|(_, known)| is_placed || known.made.is_some() || known.was_mined);
         let needed = open.flat_map(|(txid, known)| known.needs(txid)).map(|(from, _)| from);
         let outpoints = coins.map(|(outpoint, _)| *outpoint).chain(needed);
-        let scripts = self.keys.watched().map(|key| script_item(false, key));
+        let scripts = self.searched_keys().map(|key| script_item(false, key));
         let items = scripts.chain(outpoints.map(|outpoint| spend_item(false, &outpoint)));
         items.map(|item| fingerprint(&item)).collect()
     }

@@ -169,12 +169,17 @@ impl Search {
         self.enrolled = providers;
     }
 
+    /// No block up to this height can hold anything for the wallet.
+    pub fn start(&self, genesis: u32) -> u32 {
+        let born = self.born.unwrap_or(0).saturating_sub(FINAL_DEPTH).max(genesis);
+        self.position.first.map_or(born, |first| first.saturating_sub(1))
+    }
+
     /// Starts each provider that has joined the roster at the wallet's first block, since the others
     /// may all have hidden something. Gives the record to save if the roster has changed.
     pub fn enrol(&mut self, mut providers: Vec<ProviderKey>, genesis: u32) -> Option<Record> {
         providers.sort_unstable();
-        let born = self.born.unwrap_or(0).saturating_sub(FINAL_DEPTH).max(genesis);
-        let start = self.position.first.map_or(born, |first| first.saturating_sub(1));
+        let start = self.start(genesis);
         let is_new = |key: &&_| !self.enrolled.is_empty() && !self.enrolled.contains(key);
         for key in providers.iter().filter(is_new) {
             self.position.cursors.insert(*key, start.min(self.position.front));

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use bitcoin::Txid;
 
 use crate::activity::{Activities, Activity};
-use crate::api::{Addresses, Change, Info};
+use crate::api::{Change, Info};
 use crate::coverage::Gap;
 use crate::custody::Custody;
 use crate::entries::Entries;
 use crate::graph::Graph;
 use crate::idempotency::Requests;
-use crate::keys::{Branch, DerivedKeys, KeyId, Keychain, owner};
+use crate::keys::{DerivedKeys, KeyId, Keychain};
 use crate::postings::{Part, Postings};
 use crate::record::{self, Birth, Record};
 use crate::search::{ProviderKey, Search, trail_of};
@@ -104,6 +104,8 @@ impl Wallet {
             return Err(Error::BadFile("it belongs to another network".into()));
         }
         let mut wallet = Self::born(network, &birth);
+        wallet.keys.is_ring_unsearched =
+            !records.as_slice().iter().any(|record| matches!(record, Record::Ringed));
         for records in [Ok(records.collect())]
             .into_iter()
             .chain(rest.iter().map(|write| record::decode(write)))
@@ -176,7 +178,7 @@ impl Wallet {
         Self {
             network,
             custody: Custody::new(birth.vault.clone()),
-            keys: Keychain::new(birth.public, network.ring_keys),
+            keys: Keychain::new(birth.public, network.ring_keys, network.far_keys),
             graph: Graph::default(),
             activities: Activities::default(),
             postings: Postings::default(),
@@ -232,6 +234,8 @@ impl Wallet {
             Record::Extended => self.custody.note_extension(),
             Record::Renumbered { base } => self.activities.renumber(base)?,
             Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
+            Record::HandedOut(key) => self.keys.hand_out(key)?,
+            Record::RingSearched => self.keys.is_ring_unsearched = false,
             Record::Issued(key) => self.keys.mark_issued(key)?,
             Record::Transaction { tx, made } => {
                 let fits = made.as_ref().is_none_or(|made| made.prevouts.len() == tx.input.len());
@@ -243,7 +247,8 @@ impl Wallet {
             }
             Record::Doubted { txid } => self.graph.txs.get_mut(&txid)?.moved = None,
             Record::Mined { block, time, txid, proof } => {
-                self.keys.mark_paid(&self.graph.txs.get(&txid)?.tx);
+                let known = self.graph.txs.get(&txid)?;
+                self.keys.mark_paid(&known.tx, (!known.was_mined).then_some(txid));
                 self.note_unreplayed(txid);
                 self.graph.note_mined(block, time, txid, proof);
             }
@@ -255,7 +260,7 @@ impl Wallet {
             Record::Held(change) => self.entries.load(change),
             Record::Dated { id, time } => self.activities.edit(id)?.filled_at = Some(time),
             Record::Missed(_) => {}
-            Record::ReachedFar => self.keys.keep_far_keys(self.network.far_keys),
+            Record::ReachedFar => self.keys.keep_far_keys(),
             Record::Ringed => self.is_ringed = true,
             Record::Opened { kind, time, to } => {
                 self.activities.open(Activity::new(kind, time, to))
@@ -337,21 +342,6 @@ impl Wallet {
         }
     }
 
-    /// Addresses to be paid at. They stay the same until they are paid, unless `fresh`.
-    pub fn receive(&mut self, fresh: bool) -> Addresses {
-        let [token_script, coin_script] = [Branch::Token, Branch::Coin].map(|branch| {
-            let key = if fresh { self.keys.fresh(branch) } else { self.keys.unpaid(branch) };
-            self.issue(key);
-            self.keys.script(key)
-        });
-        Addresses {
-            token_address: owner(&token_script).to_string(),
-            coin_address: self.network.coin_address(&coin_script),
-            token_script,
-            coin_script,
-        }
-    }
-
     pub fn network(&self) -> &Network {
         &self.network
     }
@@ -406,7 +396,8 @@ impl Wallet {
             rescanning_from: self.search.rescanning_from(),
             gaps: self.gaps(),
             fee_rate: self.fee_estimate() as f64 / 1000.0,
-            descriptors: self.keys.descriptors(),
+            descriptors: self.keys.descriptors(self.network.coin_type),
+            descriptor_range: [0, self.network.ring_keys - 1],
         }
     }
 }

@@ -43,11 +43,11 @@ pub struct Accounts {
 }
 
 impl Accounts {
-    /// Adds a wallet by its `tr(XPUB/*)` descriptors, before any block pays it.
+    /// Adds a wallet by its `tr([ORIGIN]XPUB/*)` descriptors, before any block pays it.
     pub fn enrol(&mut self, wallet: u32, descriptors: &[String]) -> Result<(), Error> {
         for descriptor in descriptors {
             let key = descriptor.strip_prefix("tr(").and_then(|rest| rest.split_once("/*)"));
-            let key = key.and_then(|(key, _)| key.parse().ok());
+            let key = key.and_then(|(key, _)| key.rsplit(']').next()?.parse().ok());
             let key = key.ok_or_else(|| Error::Descriptor(descriptor.clone()))?;
             self.chains.push(KeyChain { wallet, key, derived: 0, used: 0 });
         }

@@ -11,7 +11,7 @@ import { condition } from "./frame.js";
 const DETACHED =
   "Other software spent a token output as plain coin. The tokens are still yours, and can be reattached 100 blocks later.";
 const OUTSIDE_RING =
-  "An older release left some of your funds on addresses that a restore from the words could miss. One payment to yourself moves them, for a fee.";
+  "Some of your funds are on addresses outside this wallet’s range. One payment to yourself moves them, for a fee.";
 
 export function balance() {
   const held = confirmedBalance();

@@ -112,7 +112,7 @@ async fn reattach(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {
     desk.place(Action::Reattach, body).await
 }
 
-/// Moves what release 5b2e521 left on keys outside the wallet's rings into them.
+/// Moves what lies on keys outside the wallet's rings into them.
 #[utoipa::path(post, path = "/v1/wallet/migrate", tag = "wallet", request_body = Options, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
 async fn migrate(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {

@@ -27,6 +27,7 @@ impl From<Error> for ApiError {
             WalletExists | WrongState(_) | Changed(_) | KeyReused | KeyUsedElsewhere(_) => {
                 StatusCode::CONFLICT
             }
+            NoFreshAddress { .. } => StatusCode::CONFLICT,
             EventsExpired => StatusCode::GONE,
             OfferUnknown
             | InsufficientTokens { .. }

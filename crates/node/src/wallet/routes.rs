@@ -32,11 +32,8 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
 /// Gives addresses for tokens and for base coin.
 #[utoipa::path(post, path = "/v1/wallet/receive", tag = "wallet", request_body = Receive, security(("token" = [])),
     responses((status = OK, body = Addresses), Refusal))]
-async fn receive(
-    State(purse): State<Purse>,
-    Body(Receive { fresh }): Body<Receive>,
-) -> Reply<Addresses> {
-    purse.reply(move |wallet, _| Ok(wallet.receive(fresh))).await
+async fn receive(State(purse): State<Purse>, Body(request): Body<Receive>) -> Reply<Addresses> {
+    purse.reply(move |wallet, _| wallet.addresses(request)).await
 }
 
 /// The wallet's holdings, each with its block. Refused unless the node is synced.

@@ -14,15 +14,25 @@ pub struct Balance {
     pub block: BlockId,
     pub tokens: TokenBalance,
     pub coin: CoinBalance,
-    /// Outputs that release 5b2e521 left on keys outside the wallet's rings. `migrate` moves them in.
+    /// Outputs on keys outside the wallet's rings. `migrate` moves them in.
     #[serde(default)]
     pub outside_ring: u32,
+    #[serde(default)]
+    pub uncounted: Uncounted,
     /// The token's first block. Base coin that the wallet's keys got before it is not counted.
     #[serde(default)]
     pub counted_from: u32,
-    /// What the totals may leave out, since a restore from words can't find it.
+    /// What the totals leave out, as a sentence for the owner.
     #[serde(default)]
     pub not_counted: Option<String>,
+}
+
+/// What this copy of the wallet has found so far outside its rings that other copies may not. It is in
+/// no total and no line until `migrate` has moved it in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Uncounted {
+    pub tokens: Units,
+    pub coin: Units,
 }
 
 /// `total` + `pending` = `spendable` + `waiting` + `offered` + `detached` + `maturing`.

@@ -97,7 +97,7 @@ pub struct Lock {
 pub struct Rescan {
     /// The first block to search. The default is the token's genesis.
     pub from_height: Option<u32>,
-    /// How many more keys to try on each chain, for words that release 5b2e521 used. At most 50,000.
+    /// How many more keys to try on each chain, for payments outside `descriptor_range`. At most 50,000.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub more_keys: Option<u32>,
 }
@@ -133,6 +133,9 @@ pub struct Info {
     pub fee_rate: f64,
     /// Watch-only descriptors: coin, coin change, tokens, token change and offers.
     pub descriptors: Vec<String>,
+    /// The first and the last index of each descriptor that the wallet uses. Hand out no others.
+    #[serde(default)]
+    pub descriptor_range: [u32; 2],
 }
 
 #[derive(Default, Serialize, Deserialize, ToSchema)]
@@ -141,6 +144,25 @@ pub struct Receive {
     /// Give new addresses even if the last ones are still unpaid.
     #[serde(default)]
     pub fresh: bool,
+    /// Renew only this address, so that the other kind is not used up by addresses that nobody pays.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub only: Option<AddressKind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AddressKind {
+    Token,
+    Coin,
+}
+
+impl AddressKind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Token => "KST",
+            Self::Coin => "base-coin",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -151,4 +173,10 @@ pub struct Addresses {
     pub token_script: ScriptBuf,
     #[schema(value_type = String)]
     pub coin_script: ScriptBuf,
+    /// The ring has come round: an earlier payer has had this token address, and has paid it.
+    #[serde(default)]
+    pub token_reused: bool,
+    /// The same for the base-coin address.
+    #[serde(default)]
+    pub coin_reused: bool,
 }

@@ -1,5 +1,6 @@
 //! Wallets against a simulated full node, which checks every script, lock and fee that they produce.
 
+mod addresses;
 mod ancestors;
 mod annexes;
 mod cancelling;
@@ -32,6 +33,7 @@ mod quotes;
 mod random;
 mod random_market;
 mod random_payments;
+mod reach;
 mod refused_swaps;
 mod repeats;
 mod replacing;

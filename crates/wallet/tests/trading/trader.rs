@@ -453,14 +453,7 @@ impl Trader {
     fn derive_scripts(&self) -> BTreeSet<ScriptBuf> {
         let secp = Secp256k1::verification_only();
         let branch = |descriptor: String| {
-            let xpub: Xpub = descriptor
-                .strip_prefix("tr(")
-                .unwrap()
-                .split_once("/*)#")
-                .unwrap()
-                .0
-                .parse()
-                .unwrap();
+            let xpub: Xpub = descriptor.rsplit(['(', ']', '/']).nth(1).unwrap().parse().unwrap();
             let key = move |secp: &Secp256k1<_>, index| {
                 xpub.ckd_pub(secp, ChildNumber::Normal { index }).unwrap()
             };

@@ -56,7 +56,9 @@ fn upgraded(world: &World, name: &str) -> Trader {
 }
 
 #[track_caller]
-fn assert_shows(trader: &mut Trader, world: &World, old: &Shown) {
+fn assert_shows(trader: &mut Trader, world: &mut World, old: &Shown) {
+    // The upgrade searches again for the whole ring, and gives no base-coin total meanwhile.
+    trader.sync(world);
     let balance = trader.balance(world);
     assert_eq!((balance.tokens.total, balance.coin.total), (old.tokens, Some(old.coin)));
     assert_eq!(trader.items().len(), old.items.len());
@@ -89,12 +91,15 @@ fn journals_and_backups_open_whole_and_go_on_trading() {
         let (mut world, fixture) = replay(chain);
         let (mut trader, old) = (upgraded(&world, name), &fixture.wallets[name]);
         let mut from_backup = trader.backed_up(&world);
-        assert_shows(&mut trader, &world, old);
+        assert_eq!(trader.balance(&world).tokens.total, old.tokens);
+        assert_eq!(trader.items().len(), old.items.len());
+        assert_shows(&mut trader, &mut world, old);
         trader.save();
         trader.restart(&world);
-        assert_shows(&mut trader, &world, old);
+        assert_eq!(trader.balance(&world).coin.total, Some(old.coin));
+        assert_shows(&mut trader, &mut world, old);
         from_backup.sync(&mut world);
-        assert_shows(&mut from_backup, &world, old);
+        assert_shows(&mut from_backup, &mut world, old);
 
         let to = Trader::new(&mut world, 2).wallet.receive(false).token_address;
         trader.place(&mut world, send(&to, 3));
@@ -157,13 +162,14 @@ fn the_copy_that_showed_no_tokens_is_mended_by_the_upgrade_alone() {
 }
 
 #[test]
-fn an_old_folder_and_the_words_have_tokens_from_past_the_ring_without_a_search() {
+fn an_old_folder_and_the_words_give_no_total_until_the_search_has_followed_them_past_the_ring() {
     let (mut world, fixture) = replay("heavy");
     world.network.far_keys = Network::new([0; 32], "bcrt", MARK, 1).unwrap().far_keys;
     let old = &fixture.wallets["heavy"];
     let mut early = upgraded(&world, "heavy-early");
-    assert_eq!(early.balance(&world).tokens.total, old.tokens);
+    assert!(matches!(early.wallet.balance(&world.shown()), Err(Error::Rescanning(_))));
     early.sync(&mut world);
+    assert_eq!(early.balance(&world).tokens.total, old.tokens);
     assert_eq!(early.balance(&world).coin.total, Some(old.coin));
 
     let mut late = early.restored_unsynced(&world, fixture.tip.height);
@@ -187,6 +193,7 @@ fn a_restore_follows_the_old_release_past_its_far_keys() {
 fn a_migration_costs_what_it_previews_and_leaves_nothing_that_needs_far_keys() {
     let (mut world, fixture) = replay("heavy");
     let (mut trader, old) = (upgraded(&world, "heavy"), &fixture.wallets["heavy"]);
+    trader.sync(&mut world);
     let outside = trader.balance(&world).outside_ring;
     assert!(outside > 0);
     let dry_run = Order { dry_run: true, ..Action::Migrate.into() };
@@ -230,10 +237,15 @@ fn restored_short_of_its_tokens() -> (World, Trader) {
 }
 
 #[test]
-#[should_panic(expected = "open bug K8")]
-fn a_restore_finds_tokens_after_any_run_of_unused_keys() {
-    let (world, mut found) = restored_short_of_its_tokens();
-    assert_eq!(found.balance(&world).tokens.total, Units(70), "open bug K8");
+fn an_upgrade_searches_the_wallets_whole_life_again_once() {
+    let (mut world, fixture) = replay("veteran");
+    let mut trader = upgraded(&world, "veteran");
+    let from = trader.wallet.info().rescanning_from.unwrap();
+    trader.sync(&mut world);
+    let heights = trader.items().into_iter().filter_map(|item| Some(item.block?.height));
+    assert!(from <= heights.min().unwrap() && from < fixture.tip.height);
+    trader.restart(&world);
+    assert_eq!(trader.wallet.info().rescanning_from, None);
 }
 
 #[test]
@@ -244,11 +256,14 @@ fn rescans_with_more_keys_reach_tokens_after_any_run_of_unused_keys() {
         found.wallet.rescan(0);
         found.sync(&mut world);
         found.restart(&world);
-        assert_eq!(found.balance(&world).tokens.total, Units(tokens));
+        assert_eq!(found.balance(&world).uncounted.tokens, Units(tokens));
     }
+    world.pay(&found.wallet.receive(false).coin_script, 50_000, 0);
+    world.mine(1);
+    found.sync(&mut world);
+    found.place(&mut world, Action::Migrate);
+    world.mine(1);
     found.sync(&mut world);
     assert_eq!(found.balance(&world).tokens.spendable, Units(70));
     assert!(matches!(found.wallet.look_further(u32::MAX), Err(Error::BadRequest(_))));
-    let refusal = Trader::new(&mut world, 2).wallet.look_further(1);
-    assert!(matches!(refusal, Err(Error::WrongState(_))));
 }

@@ -159,7 +159,8 @@ fn holdings(
     let mut holdings = Holdings::default();
     for descriptor in descriptors {
         let xpub = descriptor.strip_prefix("tr(").and_then(|rest| rest.split_once("/*)"));
-        let xpub: Xpub = xpub.context("a descriptor of another kind")?.0.parse()?;
+        let xpub = xpub.and_then(|(key, _)| key.rsplit(']').next());
+        let xpub: Xpub = xpub.context("a descriptor of another kind")?.parse()?;
         let (mut index, mut end) = (0, GAP);
         while index < end {
             let key = xpub.ckd_pub(secp, ChildNumber::Normal { index })?.to_x_only_pub();

@@ -1,0 +1,111 @@
+//! Which outputs the balances count. The answer depends only on the seed and the chain, so every
+//! copy of a wallet gives the same one, whatever further keys it happens to know.
+//!
+//! An output counts if its key is within its branch's *reach* at the output's block. The reach is the
+//! ring, or a lookahead past the highest key that a counted output has paid, whichever is further.
+//! Every copy watches at least that far. Later blocks never change whether an output counts, so no
+//! copy has to search again when the reach grows.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
+
+use crate::api::{Uncounted, Units};
+use crate::keys::KeyId;
+use crate::{Asset, Wallet};
+
+pub(crate) struct Reach<'a> {
+    wallet: &'a Wallet,
+    /// For each branch, the heights at which its reach grew, with the new reach. They take a pass
+    /// over the history, which only an output outside the rings needs.
+    steps: OnceCell<[Vec<(u32, u32)>; 5]>,
+}
+
+impl<'a> Reach<'a> {
+    pub fn of(wallet: &'a Wallet) -> Self {
+        Self { wallet, steps: OnceCell::new() }
+    }
+
+    /// Whether one of the wallet's outputs counts. If no provider has the old blocks, nothing can
+    /// show an output to be out of reach.
+    pub fn counts(&self, output: &OutPoint) -> bool {
+        let Some(key) = self.key_outside_ring(output) else { return true };
+        let height = self.height(output).unwrap_or(u32::MAX);
+        let steps = &self.steps.get_or_init(|| self.trace())[key.branch as usize];
+        let earlier = &steps[..steps.partition_point(|&(grown_at, _)| grown_at <= height)];
+        earlier.last().is_some_and(|&(_, reach)| key.index < reach)
+            || self.wallet.search.lost_below().is_some()
+    }
+
+    /// Whether the search may yet change which entries count. That takes a wallet that has been paid
+    /// outside its rings: no other's token balance depends on the search.
+    pub fn awaits_search(&self) -> bool {
+        let (wallet, coverage) = (self.wallet, self.wallet.coverage());
+        let is_decided = |entry| match self.height(entry) {
+            _ if self.key_outside_ring(entry).is_none() => true,
+            Some(height) => {
+                self.counts(entry) || height <= coverage.whole && !coverage.is_rescanning
+            }
+            None => wallet.search.lost_below().is_some(),
+        };
+        let is_restoring = coverage.is_rescanning && coverage.first.is_some();
+        wallet.keys.has_left_ring() && (is_restoring || !wallet.entries.keys().all(is_decided))
+    }
+
+    /// What this copy has found on keys that are out of reach.
+    pub fn uncounted(&self) -> Uncounted {
+        let entries = self.wallet.entries.iter().filter(|(entry, _)| !self.counts(entry));
+        let coins = self.wallet.graph.coins.iter().filter(|(coin, _)| !self.counts(coin));
+        Uncounted {
+            tokens: Units(entries.map(|(_, entry)| i128::from(entry.amount.0)).sum()),
+            coin: Units(coins.map(|(_, coin)| i128::from(coin.value)).sum()),
+        }
+    }
+
+    /// What the totals leave out, in words.
+    pub fn caveat(&self) -> Option<String> {
+        let (Uncounted { tokens, coin }, wallet) = (self.uncounted(), self.wallet);
+        let found = (tokens.0 + coin.0 > 0).then(|| {
+            format!(
+                "{} and {} on addresses outside the wallet's range, until they are moved in",
+                tokens.named(Asset::TOKEN),
+                coin.named(Asset::COIN)
+            )
+        });
+        let genesis = wallet.network.genesis_height;
+        let older = (wallet.coverage().first)
+            .map(|_| format!("base coin that these words received before block {genesis}"));
+        let parts = Vec::from_iter(found.into_iter().chain(older));
+        (!parts.is_empty()).then(|| format!("Not counted: {}.", parts.join("; ")))
+    }
+
+    fn key_outside_ring(&self, output: &OutPoint) -> Option<KeyId> {
+        let keys = &self.wallet.keys;
+        keys.has_left_ring().then_some(())?;
+        self.wallet.own_key(output).filter(|&key| !keys.is_in_ring(key))
+    }
+
+    fn height(&self, output: &OutPoint) -> Option<u32> {
+        Some(self.wallet.graph.txs.get(&output.txid)?.block?.height)
+    }
+
+    fn trace(&self) -> [Vec<(u32, u32)>; 5] {
+        let Wallet { graph, keys, network, .. } = self.wallet;
+        let mut steps = <[Vec<_>; 5]>::default();
+        for block in graph.placed_between(0, u32::MAX) {
+            let txids = graph.blocks[&block].txids.iter();
+            // In rising order, since a reorganisation can put a long run of payments into one block.
+            for key in BTreeSet::from_iter(txids.flat_map(|txid| keys.paid_by(&graph.txs[txid].tx)))
+            {
+                let steps = &mut steps[key.branch as usize];
+                let reach = steps.last().map_or(network.ring_keys, |&(_, reach)| reach);
+                let further = key.index + 1 + keys.lookahead();
+                if key.index < reach && further > reach {
+                    steps.push((block.height, further));
+                }
+            }
+        }
+        steps
+    }
+}

@@ -1,0 +1,85 @@
+//! A shop that gives each customer a fresh address.
+
+use std::collections::BTreeSet;
+
+use kestrel_wallet::Error;
+use kestrel_wallet::api::{AddressKind, Addresses, Receive};
+
+use crate::trader::Trader;
+use crate::world::World;
+
+fn fresh(shop: &mut Trader, only: Option<AddressKind>) -> Result<Addresses, Error> {
+    let addresses = shop.wallet.addresses(Receive { fresh: true, only });
+    shop.save();
+    addresses
+}
+
+/// A shop that has handed out its whole ring.
+fn exhausted() -> (World, Trader, Vec<Addresses>) {
+    let mut world = World::new();
+    let mut shop = Trader::new(&mut world, 1);
+    let given = Vec::from_iter((0..200).map_while(|_| fresh(&mut shop, None).ok()));
+    (world, shop, given)
+}
+
+#[track_caller]
+fn assert_none_left(shop: &mut Trader, only: Option<AddressKind>) {
+    assert!(matches!(fresh(shop, only), Err(Error::NoFreshAddress { .. })));
+}
+
+#[test]
+fn an_address_comes_again_only_once_it_is_paid_and_the_reply_says_so() {
+    let ((mut world, mut shop, given), token) = (exhausted(), Some(AddressKind::Token));
+    let distinct = BTreeSet::from_iter(given.iter().map(|to| &to.token_address));
+    assert_eq!([given.len(), distinct.len()], [world.network.ring_keys as usize; 2]);
+    assert!(given.iter().all(|to| !to.token_reused && !to.coin_reused));
+    assert_eq!(shop.wallet.addresses(Receive::default()).ok().as_ref(), given.last());
+
+    for paid in [37, 2, 37] {
+        world.pay(&given[paid].token_script, 546, 5);
+        world.mine(1);
+        shop.sync(&mut world);
+        // The base-coin addresses are all unpaid, and that refusal uses up no token address.
+        assert_none_left(&mut shop, None);
+        let again = fresh(&mut shop, token).unwrap();
+        assert_eq!(again.token_address, given[paid].token_address);
+        assert!(again.token_reused && !again.coin_reused);
+        shop.restart(&world);
+        assert_eq!(shop.wallet.addresses(Receive::default()), Ok(again));
+        assert_none_left(&mut shop, token);
+    }
+}
+
+#[test]
+fn a_payment_frees_an_address_only_while_it_is_mined_and_only_once() {
+    let ((mut world, mut shop, given), coin) = (exhausted(), Some(AddressKind::Coin));
+    world.pay(&given[7].coin_script, 5_000, 0);
+    for is_taken in [false, true] {
+        world.mine(1);
+        shop.sync(&mut world);
+        if is_taken {
+            assert_eq!(fresh(&mut shop, coin).unwrap().coin_address, given[7].coin_address);
+        }
+        world.reorganise(1, Vec::new());
+        shop.sync(&mut world);
+        assert_none_left(&mut shop, coin);
+    }
+    world.mine(1);
+    shop.wallet.rescan(0);
+    shop.sync(&mut world);
+    assert_eq!(shop.balance(&world).coin.total.unwrap().0, 5_000);
+    assert_none_left(&mut shop, coin);
+}
+
+#[test]
+fn a_restore_takes_the_keys_before_the_last_paid_one_for_handed_out() {
+    let ((mut world, shop, given), coin) = (exhausted(), Some(AddressKind::Coin));
+    let last = given.last().unwrap();
+    world.pay(&last.coin_script, 5_000, 0);
+    world.mine(1);
+    let mut found = shop.restored_unsynced(&world, 0);
+    assert!(matches!(fresh(&mut found, coin), Err(Error::Rescanning(_))));
+    found.sync(&mut world);
+    assert_eq!(fresh(&mut found, coin).unwrap().coin_address, last.coin_address);
+    assert_none_left(&mut found, coin);
+}

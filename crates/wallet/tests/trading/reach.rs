@@ -1,0 +1,167 @@
+//! Payments to any index of a wallet's descriptors, and what each kind of copy then counts.
+
+use bitcoin::ScriptBuf;
+use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
+use bitcoin::secp256k1::Secp256k1;
+use kestrel_wallet::api::{Uncounted, Units};
+use kestrel_wallet::{Action, Error};
+use miniscript::{Descriptor, DescriptorPublicKey};
+
+use crate::trader::{COIN, TOKENS, Trader, market};
+use crate::world::World;
+
+const COIN_CHAIN: usize = 0;
+const TOKEN_CHAIN: usize = 2;
+
+/// The script at `index` of one of the exported descriptors, as other software derives it.
+pub fn script_at(trader: &Trader, chain: usize, index: u32) -> ScriptBuf {
+    let descriptor: Descriptor<DescriptorPublicKey> =
+        trader.wallet.info().descriptors[chain].parse().unwrap();
+    descriptor.at_derivation_index(index).unwrap().script_pubkey()
+}
+
+fn totals(trader: &mut Trader, world: &mut World) -> (i128, i128) {
+    trader.sync(world);
+    let balance = trader.balance(world);
+    assert_eq!(balance.coin.block, balance.block);
+    assert_eq!((balance.tokens.pending, balance.coin.pending), (Units(0), Units(0)));
+    (balance.tokens.total.0, balance.coin.total.unwrap().0)
+}
+
+/// The totals of the `running` wallet, which every other kind of copy must give too.
+#[track_caller]
+fn agreed(running: &mut Trader, old: &Trader, world: &mut World) -> (i128, i128) {
+    let expected = totals(running, world);
+    let (mut skipping, mut rescanned) = (old.copied(world), running.copied(world));
+    skipping.skip(world);
+    rescanned.wallet.look_further(300).unwrap();
+    rescanned.wallet.rescan(0);
+    for (name, mut copy) in [
+        ("words", running.restored_unsynced(world, 0)),
+        ("backup", running.backed_up(world)),
+        ("old backup", old.backed_up(world)),
+        ("old folder", old.copied(world)),
+        ("old folder that skips", skipping),
+        ("rescanned", rescanned),
+    ] {
+        assert_eq!(totals(&mut copy, world), expected, "{name}");
+        copy.restart(world);
+        assert_eq!(totals(&mut copy, world), expected, "{name}, restarted");
+    }
+    expected
+}
+
+#[test]
+fn descriptors_name_the_master_key_their_paths_and_their_range() {
+    let (world, trader, _) = market();
+    let (secp, info) = (Secp256k1::new(), trader.wallet.info());
+    let master = Xpriv::new_master(bitcoin::NetworkKind::Test, &*trader.seed().bytes()).unwrap();
+    let paths = ["0h/0", "0h/1", "4936532h/0", "4936532h/1", "4936532h/2"];
+    for (descriptor, path) in info.descriptors.iter().zip(paths) {
+        let path = format!("86h/1h/{path}");
+        let branch = master.derive_priv(&secp, &path.parse::<DerivationPath>().unwrap()).unwrap();
+        let (origin, key) = (master.fingerprint(&secp), Xpub::from_priv(&secp, &branch));
+        assert!(descriptor.starts_with(&format!("tr([{origin}/{path}]{key}/*)#")), "{descriptor}");
+    }
+    assert_eq!(info.descriptor_range, [0, world.network.ring_keys - 1]);
+}
+
+#[test]
+fn what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in() {
+    let (mut world, mut made, _) = market();
+    let (old, ring) = (made.copied(&world), world.network.ring_keys);
+    world.pay(&script_at(&made, TOKEN_CHAIN, ring), 546, 1_234);
+    world.pay(&script_at(&made, COIN_CHAIN, ring + 45), 70_000, 0);
+    world.mine(20);
+    let (tokens, coin) = agreed(&mut made, &old, &mut world);
+    assert!(tokens == TOKENS.into() && coin < (COIN + 1_000).into());
+
+    let mut found = made.restored(&mut world, 0);
+    let balance = found.balance(&world);
+    assert_eq!(balance.uncounted, Uncounted { tokens: Units(1_234), coin: Units(70_546) });
+    assert!(balance.not_counted.unwrap().contains("outside the wallet's range"));
+    let fee = found.place(&mut world, Action::Migrate).fee.unwrap().0;
+    world.mine(1);
+    let moved = (tokens + 1_234, coin + 70_546 - fee);
+    assert_eq!([agreed(&mut made, &old, &mut world), totals(&mut found, &mut world)], [moved; 2]);
+}
+
+#[test]
+fn payments_that_run_on_past_the_ring_count_in_every_copy() {
+    let (mut world, mut made, _) = market();
+    let (old, (tokens, coin)) = (made.copied(&world), totals(&mut made, &mut world));
+    for index in (1..=8).map(|step| 40 * step) {
+        world.pay(&script_at(&made, TOKEN_CHAIN, index), 546, 1);
+        world.pay(&script_at(&made, COIN_CHAIN, index), 1_000, 0);
+        world.mine(3);
+    }
+    assert_eq!(agreed(&mut made, &old, &mut world), (tokens + 8, coin + 8 * 1_546));
+}
+
+#[test]
+fn no_token_total_is_given_before_the_search_has_shown_whether_an_entry_is_in_reach() {
+    let (mut world, mut made, _) = market();
+    // Only the search finds this payment, which brings the next one within reach.
+    world.pay(&script_at(&made, TOKEN_CHAIN, 45), 1_000, 0);
+    world.pay(&script_at(&made, TOKEN_CHAIN, 70), 546, 5);
+    world.mine(1);
+    made.skip(&world);
+    assert!(matches!(made.wallet.balance(&world.shown()), Err(Error::Rescanning(_))));
+    assert_eq!(totals(&mut made, &mut world).0, i128::from(TOKENS) + 5);
+}
+
+#[test]
+#[should_panic(expected = "open bug total-before-search-misses-far-tokens")]
+fn a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring() {
+    let (mut world, mut made, _) = market();
+    for (index, tokens) in [(40, 0), (80, 0), (120, 5)] {
+        world.pay(&script_at(&made, TOKEN_CHAIN, index), 1_000, tokens);
+    }
+    world.mine(1);
+    made.skip(&world);
+    let early = made.wallet.balance(&world.shown()).ok().map(|balance| balance.tokens.total.0);
+    let (searched, _) = totals(&mut made, &mut world);
+    assert_eq!(searched, i128::from(TOKENS) + 5);
+    let is_right = early.is_none_or(|early| early == searched);
+    assert!(is_right, "open bug total-before-search-misses-far-tokens");
+}
+
+#[test]
+fn copies_agree_after_random_payments_to_any_index_and_forks() {
+    for seed in 0..40u32 {
+        let mut stream = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
+        let mut draw = |bound: u32| {
+            let mut bytes = [0; 4];
+            stream.fill(&mut bytes);
+            u32::from_le_bytes(bytes) % bound
+        };
+        println!("seed {seed}");
+        let (mut world, mut made, _) = market();
+        let (old, mut highest) = (made.copied(&world), [0; 5]);
+        for _ in 0..12 {
+            for _ in 0..=draw(3) {
+                let chain =
+                    [COIN_CHAIN, COIN_CHAIN, TOKEN_CHAIN, TOKEN_CHAIN, 1, 3][draw(6) as usize];
+                let index = if draw(4) == 0 { draw(200) } else { highest[chain] + draw(50) };
+                highest[chain] = index;
+                let tokens = if chain < TOKEN_CHAIN || draw(4) == 0 { 0 } else { 1 + draw(99) };
+                world.pay(
+                    &script_at(&made, chain, index),
+                    (1_000 + draw(999)).into(),
+                    tokens.into(),
+                );
+            }
+            world.mine(1);
+            if draw(2) == 0 {
+                made.sync(&mut world);
+            }
+            match draw(5) {
+                0 => world.reorganise(1, Vec::new()),
+                1 => world.mine(8),
+                _ => {}
+            }
+        }
+        world.mine(1);
+        agreed(&mut made, &old, &mut world);
+    }
+}
