@@ -43,13 +43,13 @@ pub enum Command {
     Rescan {
         #[command(flatten)]
         search: SearchArgs,
-        /// Try this many more keys on each chain, for words that release 5b2e521 used
+        /// Try this many more keys on each chain, for payments outside the wallet's range
         #[arg(long, value_name = "COUNT")]
         more_keys: Option<u32>,
     },
     /// Try the same words with another BIP39 passphrase, after a restore that found nothing
     Extension(SearchArgs),
-    /// Move what an older release left on keys outside the wallet's rings into them
+    /// Move what lies on keys outside the wallet's rings into them
     Migrate(Consent),
     /// Show the lock, the search's progress and any gaps
     Info,
@@ -219,7 +219,9 @@ fn write_backup(file: &Path, client: &Client, context: &Context) -> anyhow::Resu
         false => "Its seed is not encrypted: whoever reads it can spend.",
     };
     kestrel_network::write_private(file, &backup, false).context("the backup failed")?;
-    context.show(&json!({ "file": file }), |_| format!("Wrote {}. {note}", file.display()))
+    context.show(&json!({ "file": file.to_string_lossy() }), |_| {
+        format!("Wrote {}. {note}", file.display())
+    })
 }
 
 /// The node's wallet, to save typing secrets for a call that can only be refused. Any other trouble

@@ -4,12 +4,14 @@ use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use kestrel_ledger::{trim_paste, unpaste};
 
 use crate::record::{self, Record};
-use crate::{Error, Vault};
+use crate::{Error, Seed, Vault};
 
 const TITLE: &str = "Kestrel wallet backup, version 1.";
 const LINE_BYTES: usize = 57;
 /// How many characters are decoded at a time. It is a multiple of four.
 const BATCH_CHARS: usize = 1 << 16;
+/// No longer text is tried as a seed's words.
+const WORDS_BYTES: usize = 4_096;
 
 pub fn encode(writes: &[Vec<u8>]) -> String {
     pieces(writes.iter()).collect()
@@ -85,7 +87,7 @@ fn bytes_of(text: &str) -> Result<Vec<u8>, Error> {
     let mut lines = lines(text);
     let mut undecoded = head(&mut lines)
         .strip_prefix(&unpaste(TITLE))
-        .ok_or_else(|| Error::BadFile("it is not a backup that this version can read".into()))?
+        .ok_or_else(|| not_a_backup(text))?
         .as_bytes()
         .to_vec();
     let mut bytes = Vec::new();
@@ -101,6 +103,13 @@ fn bytes_of(text: &str) -> Result<Vec<u8>, Error> {
 fn writes_in(bytes: &[u8]) -> Result<Vec<&[u8]>, Error> {
     let whole = bytes.split_last_chunk::<32>().filter(|(body, sum)| blake3::hash(body) == **sum);
     whole.and_then(|(body, _)| postcard::from_bytes(body).ok()).ok_or_else(damaged)
+}
+
+fn not_a_backup(text: &str) -> Error {
+    Error::BadFile(match text.len() <= WORDS_BYTES && Seed::from_words(text, "any").is_ok() {
+        true => "it holds a seed's words; choose \"From seed words\" on the page, or give them to the API as `words`",
+        false => "it is not a backup that this version can read",
+    }.into())
 }
 
 fn damaged() -> Error {

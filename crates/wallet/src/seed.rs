@@ -35,6 +35,10 @@ impl Seed {
     /// Reads words as people keep them: in any case, numbered or not, with any separators, cut to
     /// four letters as on metal backups, and among labels and notes. It refuses rather than guess.
     pub fn from_words(text: &str, extension: &str) -> Result<Self, Error> {
+        if crate::backup::is_one(text) {
+            let cause = "it is a backup; choose \"From a backup\" on the page, or give it to the API as `backup`";
+            return Err(Error::BadSeed(cause.into()));
+        }
         let text = Zeroizing::new(text.nfkd().collect::<String>().to_lowercase());
         let entropy = words::read(&text).map_err(Error::BadSeed)?.to_entropy().into();
         if extension.is_empty() && words::asks_for_extension(&text) {

@@ -1,7 +1,7 @@
 //! The right words give their own wallet or a refusal, however they are laid out, and never another.
 
 use bip39::Mnemonic;
-use kestrel_wallet::Seed;
+use kestrel_wallet::{Seed, backup};
 
 const SEEDS: u32 = 2_000;
 const LENGTHS: [usize; 5] = [12, 15, 18, 21, 24];
@@ -100,6 +100,36 @@ fn words_on_one_line_or_in_one_column_are_read() {
 }
 
 #[test]
+fn a_title_on_the_same_line_and_a_closing_note_are_passed_over() {
+    let layouts: [(&str, Layout); 11] = [
+        ("a setting", |w| format!("seed = {}", w.join(" "))),
+        ("a variable", |w| format!("export MNEMONIC=\"{}\"\n", w.join(" "))),
+        ("a setting above", |w| format!("seed =\n{}", w.join(" "))),
+        ("a dash", |w| format!("Blue book 2024 - {}", w.join(" "))),
+        ("dashes", |w| w.join(" - ")),
+        ("a title", |w| format!("My Kestrel test wallet {}", w.join(" "))),
+        ("a title from the list", |w| format!("Seed phrase {}", w.join(" "))),
+        ("a note", |w| format!("{}\nold laptop\n", w.join(" "))),
+        ("a dated note", |w| format!("{}\r\n\r\nWritten 3 May 2024", w.join(" "))),
+        ("a note after numbers", |w| format!("{}\nKeep offline!", dotted(w).join("\n"))),
+        ("both", |w| format!("Recovery phrase {}\nkeep secret", w.join(" "))),
+    ];
+    for (name, layout) in layouts {
+        // Words of the list in a title or a note can make a second seed with the true ones.
+        assert!(refused(name, layout) <= if name == "both" { 0.08 } else { 0.0 }, "{name}");
+    }
+}
+
+#[test]
+fn a_refusal_names_a_note_that_may_be_words_and_points_to_the_other_kind_of_restore() {
+    let cause = |text: &str| Seed::from_words(text, "").err().unwrap().to_string();
+    let words = seeds(12).next().unwrap();
+    assert!(cause(&format!("{words}\nkeep this offline")).contains("last line may be a note"));
+    assert!(cause(&backup::encode(&[vec![1]])).contains("From a backup"));
+    assert!(backup::decode(&words).unwrap_err().to_string().contains("From seed words"));
+}
+
+#[test]
 fn rows_are_read_unless_a_second_reading_is_a_seed_too() {
     let layouts: [(&str, Layout); 6] = [
         ("rows of 2", |w| across(w, 2)),
@@ -120,7 +150,13 @@ fn rows_are_read_unless_a_second_reading_is_a_seed_too() {
 fn a_layout_that_misleads_never_gives_another_wallet() {
     const OTHER: &str =
         "legal winner thank year wave sausage worth useful legal winner thank yellow";
-    let layouts: [(&str, Layout); 17] = [
+    let layouts: [(&str, Layout); 21] = [
+        ("a slip in the third word", |w| format!("{}xx {}", w[..3].join(" "), w[3..].join(" "))),
+        ("a slip in a short last row", |w| across(w, 12).trim_end().to_owned() + "xx"),
+        ("dashes between rows", |w| {
+            Vec::from_iter(w.chunks(3).map(|row| row.join(" "))).join(" - ")
+        }),
+        ("words before a dash", |w| format!("{} - {}", w[..6].join(" "), w[6..].join(" "))),
         ("two columns", |w| down(w, 2)),
         ("three columns", |w| down(w, 3)),
         ("four columns", |w| down(w, 4)),

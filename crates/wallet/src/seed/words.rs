@@ -1,8 +1,8 @@
 //! A seed's words, read as people keep them.
 //!
-//! A wrong reading passes the checksum for up to 1 seed in 16, and gives another wallet. So the
-//! layout alone decides how a text is read. The checksum only ever refuses: a reading that fails
-//! it, and a text with a second likely reading that passes it too.
+//! A wrong reading passes the checksum for up to 1 seed in 16, and gives another wallet. So only the
+//! layout can make a part of the text a title or a note. A text is refused unless exactly one of the
+//! readings that its layout allows passes the checksum.
 
 use std::ops::Range;
 
@@ -16,6 +16,9 @@ pub(super) const ADVICE: [&str; 3] = [
     "They are NOT ENOUGH: this wallet also needs its BIP39 extension.",
 ];
 
+const TWO_WAYS: &str = "it can be read two ways";
+const MAYBE_A_TITLE: &str = "some of its words may be a title or a note";
+
 const FEWEST_WORDS: usize = 12;
 const MOST_WORDS: usize = 24;
 /// The lengths of seeds differ by this many words, so fewer stray ones can't go unnoticed.
@@ -26,6 +29,12 @@ const TITLE_WORDS: [&str; 18] = [
     "account", "coin", "copy", "key", "list", "main", "master", "note", "number", "old", "order",
     "paper", "phrase", "private", "secret", "seed", "token", "word",
 ];
+
+/// Words of titles that are not in the list, and are no slips of words that are.
+const OTHER_TITLE_WORDS: [&str; 9] =
+    ["backup", "bip", "kestrel", "kst", "mnemonic", "my", "recovery", "wallet", "words"];
+/// What ends a label, if a whole seed follows on its line. A colon ends one anywhere.
+const LABEL_ENDS: [&str; 4] = ["=", " - ", "\u{2013}", "\u{2014}"];
 
 type Word = &'static str;
 
@@ -46,6 +55,54 @@ struct Row {
 
 /// `text` is in lower case. The error is the cause, and repeats none of the words.
 pub(super) fn read(text: &str) -> Result<Mnemonic, String> {
+    let cause = match read_whole(text) {
+        Err(cause) if !cause.starts_with(TWO_WAYS) => cause,
+        outcome => return outcome,
+    };
+    // What is left out here could belong to the seed only after two slips at once.
+    let (above, last) = text.trim_end().rsplit_once(['\n', '\r']).unwrap_or(("", text));
+    let bodies = [text].into_iter().chain(is_closing_note(&tokens(last)).then_some(above));
+    let mut seeds = bodies.flat_map(untitled).filter_map(|body| read_whole(body).ok());
+    match seeds.next() {
+        Some(seed) if seeds.all(|other| other == seed) => Ok(seed),
+        Some(_) => Err(two_ways(MAYBE_A_TITLE)),
+        None if untitled(above).any(|body| read_whole(body).is_ok()) => Err(format!(
+            "its last line may be a note, or more words; take it out if it is a note, since with it {cause}"
+        )),
+        None => Err(cause),
+    }
+}
+
+/// `text`, and what is left of it after each beginning that can be a title.
+fn untitled(text: &str) -> impl Iterator<Item = &str> {
+    let is_end = |&at: &usize| text[..at].ends_with(char::is_alphanumeric);
+    let ends = text.match_indices(|c: char| !c.is_alphanumeric()).map(|(at, _)| at);
+    let cuts = ends.filter(is_end).take(FEWEST_WORDS).map(|at| text.split_at(at));
+    [text].into_iter().chain(cuts.filter_map(|(title, rest)| is_title(title).then_some(rest)))
+}
+
+fn is_title(text: &str) -> bool {
+    let runs = text.split(|c: char| !c.is_alphabetic()).filter(|run| !run.is_empty());
+    let is_telling = |run: &&str| TITLE_WORDS.contains(run) || OTHER_TITLE_WORDS.contains(run);
+    let (telling, others): (Vec<_>, Vec<_>) = runs.partition(is_telling);
+    // With two ordinary words of the list, it could be running on into the seed.
+    others.iter().filter(|run| complete(run).is_some()).count() < telling.len().min(2)
+}
+
+/// Whether a last line is too odd for the end of a seed, both in its length and in its words.
+fn is_closing_note(tokens: &[Token]) -> bool {
+    let words: Vec<_> = tokens.iter().filter_map(Token::word).collect();
+    let count = tokens.iter().filter(|token| token.number().is_none()).count();
+    (count == 0 || count % LENGTH_STEP != 0)
+        && !may_hold_words(tokens)
+        && (count > words.len() || 2 * count_title_words(&words) >= count)
+}
+
+fn two_ways(doubt: &str) -> String {
+    format!("{TWO_WAYS}, since {doubt}; give the seed's words alone, each after its number")
+}
+
+fn read_whole(text: &str) -> Result<Mnemonic, String> {
     let (rows, notes) = rows(text);
     let tokens: Vec<Token> = rows.iter().flat_map(|row| row.tokens.clone()).collect();
     let mut letters = tokens.iter().filter(|token| token.number().is_none());
@@ -125,7 +182,12 @@ impl Token {
 
 /// Whether a line has a label such as `Seed:`, and the rest of it. Of `Word 7:` the number stays.
 fn unlabelled(line: &str) -> (bool, Vec<Token>) {
-    let Some((label, rest)) = line.split_once(':') else { return (false, tokens(line)) };
+    let before_seed = |end| {
+        line.split_once(end)
+            .filter(|(_, rest)| !rest.contains(end) && tokens(rest).len() >= FEWEST_WORDS)
+    };
+    let parts = line.split_once(':').or_else(|| LABEL_ENDS.into_iter().find_map(before_seed));
+    let Some((label, rest)) = parts else { return (false, tokens(line)) };
     let label = tokens(label);
     if may_hold_words(&label) || (rest.contains(':') && !label.contains(&Token::Strange)) {
         return (false, tokens(line));
@@ -213,14 +275,13 @@ fn unnumbered(rows: &[Row]) -> Result<Mnemonic, String> {
     } else if without_odd_rows(&rows).chain(without_titles(&words)).any(|it| is_seed(&words[it]))
         || TITLE_WORDS.into_iter().any(repeats)
     {
-        "some of its words may be a title or a note"
+        MAYBE_A_TITLE
     } else if is_halved(&rows) && words.chunks(FEWEST_WORDS).all(is_seed) {
         "each half is a seed too"
     } else {
         return Ok(seed);
     };
-    let remedy = "give the seed's words alone, each after its number";
-    Err(format!("it can be read two ways, since {doubt}; {remedy}"))
+    Err(two_ways(doubt))
 }
 
 /// The words column by column, or none if the rows make no table.
