@@ -58,6 +58,11 @@ export class Task {
     return this.#failure?.message ?? "";
   }
 
+  /** The node's code for that error, if it was a refusal. */
+  get code() {
+    return this.error && this.#failure?.code;
+  }
+
   problem() {
     return this.error && problem(this.error);
   }

@@ -34,7 +34,7 @@ export function receive() {
     ],
     task.problem(),
     button("New addresses", () => ask({ fresh: true }), { key: "fresh" }),
-    task.error?.code === "no_fresh_address" && [
+    task.code === "no_fresh_address" && [
       button("New KST address only", () => ask({ fresh: true, only: "token" })),
       button("New base-coin address only", () => ask({ fresh: true, only: "coin" })),
     ],
