@@ -141,6 +141,7 @@ pub(crate) struct Keychain {
     has_unknown_past: bool,
     /// The first release made this wallet, and searched only a lookahead past the last key paid.
     pub is_ring_unsearched: bool,
+    pub has_looked_further: bool,
 }
 
 impl Keychain {
@@ -154,6 +155,7 @@ impl Keychain {
             far,
             has_unknown_past: false,
             is_ring_unsearched: false,
+            has_looked_further: false,
         }
     }
 
@@ -217,12 +219,17 @@ impl Keychain {
         self.branches.iter().flat_map(|it| it.derived.iter().take(self.watched_in(it) as usize))
     }
 
-    /// The keys to search for. A restore or a rescan adds the far keys that receive base coin, since
-    /// other software may have handed out any of them, and the ledger does not show base coin.
+    /// The keys to search for. All far keys cost providers twenty times what the rings do, so only a
+    /// rescan asks for them, and only once the owner has had the wallet look further.
     pub fn searched(&self, is_rescanning: bool) -> impl Iterator<Item = &OutputKey> {
-        let keys = &self.branches[Branch::Coin as usize];
-        let far = keys.derived.iter().skip(self.watched_in(keys) as usize);
-        self.watched().chain(far.take_while(move |_| is_rescanning))
+        let is_wide = is_rescanning && self.has_looked_further;
+        self.branches.iter().flat_map(move |keys| {
+            keys.derived.iter().take(if is_wide {
+                usize::MAX
+            } else {
+                self.watched_in(keys) as usize
+            })
+        })
     }
 
     /// Whether some keys that are to be watched have not even been derived.

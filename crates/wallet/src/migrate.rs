@@ -6,6 +6,7 @@ use crate::coins::{Coins, Spendable};
 use crate::draft::{Fee, INPUT_VBYTES};
 use crate::limits::{MAX_INPUTS, MAX_MORE_KEYS};
 use crate::plan::Plan;
+use crate::record::Record;
 use crate::{Error, Wallet};
 
 impl Wallet {
@@ -15,6 +16,7 @@ impl Wallet {
         if count > MAX_MORE_KEYS {
             return Err(Error::BadRequest(format!("add at most {MAX_MORE_KEYS} keys at a time")));
         }
+        self.record(Record::LookedFurther);
         self.add_keys(|keys, branch| keys.further(branch, count));
         self.derive();
         Ok(())

@@ -210,6 +210,8 @@ pub(crate) enum Record {
     HandedOut(KeyId),
     /// The blocks that an earlier release searched for too few keys are searched again.
     RingSearched,
+    /// From here on a rescan searches for every key that the wallet knows.
+    LookedFurther,
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

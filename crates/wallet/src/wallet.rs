@@ -235,6 +235,7 @@ impl Wallet {
             Record::Renumbered { base } => self.activities.renumber(base)?,
             Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
             Record::HandedOut(key) => self.keys.hand_out(key)?,
+            Record::LookedFurther => self.keys.has_looked_further = true,
             Record::RingSearched => self.keys.is_ring_unsearched = false,
             Record::Issued(key) => self.keys.mark_issued(key)?,
             Record::Transaction { tx, made } => {

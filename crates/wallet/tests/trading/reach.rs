@@ -77,6 +77,10 @@ fn what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in() {
     assert!(tokens == TOKENS.into() && coin < (COIN + 1_000).into());
 
     let mut found = made.restored(&mut world, 0);
+    assert_eq!(found.balance(&world).uncounted.tokens, Units(1_234));
+    found.wallet.look_further(100).unwrap();
+    found.wallet.rescan(0);
+    found.sync(&mut world);
     let balance = found.balance(&world);
     assert_eq!(balance.uncounted, Uncounted { tokens: Units(1_234), coin: Units(70_546) });
     assert!(balance.not_counted.unwrap().contains("outside the wallet's range"));

@@ -107,7 +107,7 @@ impl Archive for Years {
 /// Restores the wallet over one line to 14 providers. Returns the time, and the heights shown as searched.
 fn restore(megabits: (u32, u32), round_trip: Duration) -> (Duration, Vec<u32>) {
     let mut world = World::new();
-    world.network.ring_keys = 500;
+    (world.network.ring_keys, world.network.far_keys) = (500, 10_000);
     let (mut years, mut lost) =
         (Years::default(), Trader::with(&world, 1, Origin::New { height: 1 }));
     let mut kept = 0;

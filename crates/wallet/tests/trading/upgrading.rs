@@ -249,6 +249,13 @@ fn an_upgrade_searches_the_wallets_whole_life_again_once() {
 }
 
 #[test]
+#[should_panic(expected = "open bug K8")]
+fn a_restore_finds_tokens_after_any_run_of_unused_keys() {
+    let (world, mut found) = restored_short_of_its_tokens();
+    assert_eq!(found.balance(&world).uncounted.tokens, Units(70), "open bug K8");
+}
+
+#[test]
 fn rescans_with_more_keys_reach_tokens_after_any_run_of_unused_keys() {
     let (mut world, mut found) = restored_short_of_its_tokens();
     for tokens in [0, 70] {
