@@ -23,7 +23,7 @@ from kestrel_audit.judge.rules.orders import restores_sign_nothing_early
 from kestrel_audit.judge.rules.quotes import fills_have_a_recent_price
 from kestrel_audit.judge.rules.service import rosters_only_rise
 from kestrel_audit.judge.verdict import examine, report
-from kestrel_audit.record import Event, Mempool, Played, Upgraded
+from kestrel_audit.record import Event, Mempool, Played, Upgraded, What
 
 from .story import BANK, EXPORT, FAR, INVALID, OURS, PAYEE, PROVIDERS, UNSHARED, Story, address
 from .toy_chain import transaction
@@ -152,9 +152,9 @@ def take_anew(at: float) -> list[Forgery]:
     ]
 
 
-def show_long_after_a_restart(at: float, host: str = "node") -> Forgery:
+def show_long_after_a_restart(at: float, host: str = "node", cause: What = "damage") -> Forgery:
     def forge(story: Story) -> None:
-        story.change(at, host, "restart_in_place")
+        story.change(at, host, cause, "restart_in_place")
         story.balances("forged", 1110, 13)
 
     return forge
@@ -253,6 +253,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         confirm(1110, 13),
         show_long_after_a_restart(230),
         show_long_after_a_restart(1000, "p0"),
+        show_long_after_a_restart(1000, cause="copy_folder"),
     ],
     "providers_need_no_second_block": [
         lambda story: story.calls["provider's"].reply.update(block=story.ids[12]),
@@ -329,7 +330,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     "own_offers_are_known": [reply("book", "asks", 0, own=False)],
     "acts_reach_their_ends": [lambda story: story.lines.append(Played("act", 0, 1, "no node"))],
     "repaired_providers_count_again": [reply("repaired", "providers", 2, standing="blamed")],
-    "lonely_nodes_confirm_nothing": [confirm(356, 13)],
+    "lonely_nodes_confirm_nothing": [confirm(330, 13), confirm(356, 13)],
     "lonely_nodes_sign_nothing": [sign_while_alone, *take_anew(360)],
     "woken_nodes_say_unsynced": [wake_up_synced],
     "served_nodes_get_synced": [lambda story: story.balances("forged", 296, None)],

@@ -7,8 +7,10 @@ from typing import NamedTuple
 
 from ..record import Change, What
 
-# docs/checks.md gives a node this long to find its peers, or to notice that it has none.
-SILENCE_S = 55
+# docs/checks.md gives a node this long to find its peers, and a provider's word this long to lapse.
+LAPSE_S = 55
+# It gives a node this long to notice that it hears no provider.
+SILENCE_S = 29
 # How long an order to a hooked process may take to act.
 LAG_S = 1
 TOKEN_LOSSES: tuple[What, ...] = ("new_folder", "old_folder", "power_cut")
@@ -70,6 +72,11 @@ class Life:
     def last(self, whats: Collection[What], until: float) -> float:
         return max((c.at for c in self.changes if c.what in whats and c.at <= until), default=-inf)
 
+    def last_start(self, until: float) -> float:
+        """A restart in place is the host's own claim, so it counts only if a file was damaged."""
+        started, restarted = self.last(["start"], until), self.last(["restart_in_place"], until)
+        return restarted if self.last(["damage"], restarted) > started else started
+
     def may_tell(self, lies: Collection[str], since: float, until: float) -> bool:
         told = (spell for spell in self.lies if set(spell.detail) & set(lies))
         return touched(told, since - LAG_S, until)
@@ -101,7 +108,7 @@ class Timeline:
 
     def is_served(self, node: str, since: float, until: float) -> bool:
         """Whether it has an honest provider in the sense of promise 2."""
-        return self.steady_providers(node, since - SILENCE_S, until) > 0
+        return self.steady_providers(node, since - LAPSE_S, until) > 0
 
     def is_at_work(self, node: str, since: float, until: float) -> bool:
         """Whether it ran all through a span, with a whole line and an honest provider."""
@@ -118,7 +125,7 @@ class Timeline:
         )
 
     def is_alone(self, node: str, since: float, until: float) -> bool:
-        """Whether no provider's word can have reached it for 55 s."""
+        """Whether no provider's word can have reached it for 29 s."""
         since -= SILENCE_S
         return all(provider.is_gone(since, until) for provider in self.providers) or any(
             not cut.detail and cut.covers(since, until) for cut in self.lives[node].cuts

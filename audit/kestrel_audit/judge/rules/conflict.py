@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from ...record import Call
 from ..case import Case
 from ..rule import Check
-from ..timeline import SILENCE_S, touched
+from ..timeline import LAPSE_S, touched
 
 _WARM_UP_S = 20
 _NEWS_S = 20
@@ -40,7 +40,7 @@ def invalid_blocks_are_not_confirmed(case: Case) -> Iterator[Check]:
     The promise excuses a branch whose rival is dead, which the player never lets it be.
     """
     for call, link in case.confirmations():
-        since = call.sent - SILENCE_S
+        since = call.sent - LAPSE_S
         backers = sum(
             p.may_tell(["invalid-blocks"], since, call.got) for p in case.timeline.providers
         )
@@ -67,7 +67,7 @@ def outrun_nodes_refuse(case: Case) -> Iterator[Check]:
         lead = max((link.height for link in invalid if link.at <= since), default=0) - valid_height
         if (
             lead > _LEAD_THAT_IS_ONLY_CUT
-            and not touched(life.cuts, since - SILENCE_S, call.got)
+            and not touched(life.cuts, since - LAPSE_S, call.got)
             and 2 * timeline.steady_providers(call.host, since, call.got) > len(timeline.providers)
             and any(
                 provider.tells_all("invalid-blocks", since, call.got)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from ...record import Call
 from ..case import Case, is_confirmation
 from ..rule import Check
-from ..timeline import LAG_S, SILENCE_S, Spell, touched
+from ..timeline import LAG_S, LAPSE_S, Spell, touched
 from ..tree import Link
 
 _MOST_BEHIND = 2
@@ -39,7 +39,7 @@ def served_nodes_are_current(case: Case) -> Iterator[Check]:
 def unserved_nodes_are_recent(case: Case) -> Iterator[Check]:
     """Without one, it is within 2 of a chain best in the last 55 s, unless told a false tip."""
     for call, link in case.confirmations():
-        since = call.sent - SILENCE_S
+        since = call.sent - LAPSE_S
         if link.valid and not case.timeline.is_served(call.host, call.sent, call.got):
             misled = any(
                 provider.may_tell(_LIES_ABOUT_THE_TIP, since, call.got)
@@ -81,11 +81,11 @@ def no_block_is_shown_for_long(case: Case) -> Iterator[Check]:
 
     The count begins anew at a start. `old_tips_are_not_confirmed` bounds it across starts.
     """
-    limit_s = _QUIET_INTERVALS * case.world.network["chain"]["spacing_s"] + SILENCE_S
+    limit_s = _QUIET_INTERVALS * case.world.network["chain"]["spacing_s"] + LAPSE_S
     for host, calls in _balance_calls(case).items():
         life, shown, first = case.timeline.lives[host], None, calls[0]
         for call in calls:
-            if life.last(["start", "restart_in_place"], call.got) > first.sent:
+            if life.last_start(call.got) > first.sent:
                 shown = None
             if call.ok and call.reply["block"] != shown:
                 shown, first = call.reply["block"], call
@@ -105,7 +105,7 @@ def providers_need_no_second_block(case: Case) -> Iterator[Check]:
 
 
 def lonely_nodes_confirm_nothing(case: Case) -> Iterator[Check]:
-    """After 55 s without a provider, a node is not synced."""
+    """After 29 s without a provider, a node is not synced."""
     for call in case.calls:
         if call.status and case.timeline.is_alone(call.host, call.sent, call.got):
             yield Check(not is_confirmation(call), call, call.reply)
