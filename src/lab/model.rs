@@ -99,25 +99,29 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         outcome.history_sent.1 as f64 / 1e6,
         outcome.breakdown,
     );
-    eprint!("{}", market_figures(&outcome));
+    eprint!("{}{}", market_figures(&outcome.traded), provider_figures(&outcome));
     conclude(&outcome.report, context)
 }
 
-/// How full the traders made the blocks, and what that cost the busiest provider.
-fn market_figures(outcome: &Outcome) -> String {
-    let (traded, loads) = (&outcome.traded, &outcome.provider_loads);
+/// The most that any provider's line carried.
+fn provider_figures(outcome: &Outcome) -> String {
+    let (loads, seconds) = (&outcome.provider_loads, outcome.report.duration_s);
+    let mbit = |bytes: fn(&Load) -> u64| loads.iter().map(bytes).max().unwrap_or(0) as f64 * 8e-6;
+    format!(
+        "A provider sent at most {:.1} Mbit/s over the run and {:.1} Mbit in one second, and received {:.1} Mbit/s.\n",
+        mbit(|load| load.sent.bytes) / seconds,
+        mbit(|load| load.sent.busiest_second),
+        mbit(|load| load.received.bytes) / seconds,
+    )
+}
+
+/// How full the traders made the blocks.
+fn market_figures(traded: &[usize]) -> String {
     let (Some(least), Some(most)) = (traded.iter().min(), traded.iter().max()) else {
         return String::new();
     };
-    let mbit = |bytes: fn(&Load) -> u64| loads.iter().map(bytes).max().unwrap_or(0) as f64 * 8e-6;
-    let seconds = outcome.report.duration_s;
+    let (blocks, all) = (traded.len(), traded.iter().sum::<usize>());
     format!(
-        "{} blocks held {} of the traders' transactions, from {least} to {most} each.\n\
-         A provider sent at most {:.1} Mbit/s over the run and {:.1} Mbit in one second, and received {:.1} Mbit/s.\n",
-        traded.len(),
-        traded.iter().sum::<usize>(),
-        mbit(|load| load.sent) / seconds,
-        mbit(|load| load.busiest_second),
-        mbit(|load| load.received) / seconds,
+        "{blocks} blocks held {all} of the traders' transactions, from {least} to {most} each.\n"
     )
 }

@@ -104,9 +104,13 @@ impl Liar {
         self.plot.as_ref().is_some_and(|plot| plot.tells(lie))
     }
 
+    fn plot_against(&self, peer: PeerId) -> Option<&Plot> {
+        self.plot.as_ref().filter(|plot| plot.targets(peer))
+    }
+
     /// What this liar says to a wallet's call, if not what an honest provider would.
     fn false_answer(&self, peer: PeerId, call: &[u8]) -> Option<Bytes> {
-        wallets::answer(self.plot.as_ref().filter(|plot| plot.targets(peer))?, call)
+        wallets::answer(self.plot_against(peer)?, call)
     }
 
     fn follow_switch(&mut self) {
@@ -257,6 +261,11 @@ impl Tap for Liar {
             {
                 return;
             }
+            &Input::Received { peer, message: Message::Ask { service: Service::Wallet, .. } }
+                if self.plot_against(peer).is_some_and(|plot| plot.tells(Lie::IgnoreWallets)) =>
+            {
+                return;
+            }
             Input::Connected { peer } | Input::Accepted { peer, .. }
                 if self.source != Some(*peer) =>
             {
@@ -266,7 +275,7 @@ impl Tap for Liar {
             Input::Flushed { peer } if self.post.flushed(*peer) == Some(Waiter::Liar) => return,
             Input::Done(done) => self.watch(done),
             &Input::Command(Command::Answer { peer, call, body: Some(ref body) }) => {
-                let plot = self.plot.as_ref().filter(|plot| plot.targets(peer));
+                let plot = self.plot_against(peer);
                 if let body @ Some(_) = plot.and_then(|plot| wallets::alter(plot, body)) {
                     return machine
                         .handle(now, Input::Command(Command::Answer { peer, call, body }));

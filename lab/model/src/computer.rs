@@ -426,6 +426,9 @@ impl engine::Host for Computer {
                 if let Some(process) = &mut self.process {
                     process.count(self.hardware.who, context);
                 }
+                if let Host::Provider(_) = self.hardware.who {
+                    context.note(Note::Load(self.hardware.sockets.wire.take_load()));
+                }
             }
         }
     }

@@ -115,7 +115,7 @@ pub struct Outcome {
     pub wallet_movements: usize,
     /// In a scenario with a market, the traders' transactions in each block after time zero.
     pub traded: Vec<usize>,
-    /// The bytes of messages that each provider's line carried after time zero.
+    /// What each provider's line carried after time zero.
     pub provider_loads: Vec<Load>,
     /// How many blocks came in runs, to the processes that still ran at the end.
     pub blocks_from_runs: u64,

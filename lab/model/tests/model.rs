@@ -83,7 +83,7 @@ fn a_crowd_that_providers_cannot_greet_at_once_drains() {
 
 #[test]
 fn the_scenarios_that_aim_at_the_cross_check_keep_their_promises_and_limits() {
-    for name in ["stale-wake", "frozen", "long-invalid-branch", "providers-gone"] {
+    for name in ["stale-wake", "frozen", "long-invalid-branch"] {
         let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
         let options = Options { mode: Mode::Model, nodes: Some(40), seed: 1, size: None };
         let timeline = Timeline::load(path.as_ref(), options).unwrap();

@@ -59,6 +59,8 @@ pub enum Lie {
     /// Sends arbitrary well-formed, well-signed messages, and drops, delays or repeats its honest
     /// ones. The plot decides which, and when.
     Babble,
+    /// Signs and serves blocks as usual, and leaves every call of a wallet unanswered.
+    IgnoreWallets,
 }
 
 impl Lie {

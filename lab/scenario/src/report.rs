@@ -71,6 +71,9 @@ pub struct WaitFigures {
     pub count: u64,
     pub never: u64,
     pub interrupted: u64,
+    /// The wait for the tokens alone. An event that times swaps has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<Box<WaitFigures>>,
     /// In a home world, the same for each line and each router that had a wait.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub by_line: BTreeMap<String, WaitFigures>,
@@ -170,6 +173,7 @@ impl Report {
     fn hold_to(&mut self, scope: &str, limits: &Limits, usage: &Usage, waits: &WaitFigures) {
         let (&Limits { p50_s, p99_s, max_s, .. }, resources) = (limits, Resources::of(usage));
         self.hold_waits(scope, WaitLimits { p50_s, p99_s, max_s }, Some(waits));
+        self.hold_waits(&format!("{scope}, tokens"), limits.tokens, waits.tokens.as_deref());
         for (line, &limits) in &limits.by_line {
             self.hold_waits(&format!("{scope}, {line}"), limits, waits.by_line.get(line));
         }
@@ -228,7 +232,9 @@ impl WaitFigures {
             WaitFigures { by_line, ..WaitFigures::plain(&usage.waits_of(None, router)) }
         };
         let by_router = homes().map(|home| (home.router, behind(Some(home.router)))).collect();
-        WaitFigures { by_router, ..behind(None) }
+        let tokens = Some(&usage.token_waits).filter(|waits| waits.count() > 0);
+        let tokens = tokens.map(|waits| Box::new(WaitFigures::plain(waits)));
+        WaitFigures { tokens, by_router, ..behind(None) }
     }
 
     fn plain(waits: &Waits) -> Self {
@@ -239,6 +245,7 @@ impl WaitFigures {
             count: waits.count(),
             never: waits.never,
             interrupted: waits.interrupted,
+            tokens: None,
             by_line: BTreeMap::new(),
             by_router: BTreeMap::new(),
         }
@@ -269,6 +276,9 @@ impl fmt::Display for Report {
         }
         for (name, waits) in &self.waits {
             writeln!(f, "wait {name}: {waits}")?;
+            if let Some(tokens) = waits.tokens.as_ref().filter(|it| it.p99_s < waits.p99_s) {
+                writeln!(f, "  tokens alone: {tokens}")?;
+            }
             waits.by_line.iter().try_for_each(|(line, waits)| writeln!(f, "  {line}: {waits}"))?;
             if let Some(waits) = waits.by_router.get(&Router::NoUdp) {
                 writeln!(f, "  without UDP: {waits}")?;

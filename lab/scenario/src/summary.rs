@@ -72,6 +72,8 @@ pub(crate) struct Tally {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Usage {
     pub waits: BTreeMap<Option<Home>, Waits>,
+    /// The same waits, each until the node had its tokens alone.
+    pub token_waits: Waits,
     /// Summed over nodes: time awake and past catch-up, and the part of it spent synced.
     pub following_ms: u64,
     pub available_ms: u64,

@@ -168,11 +168,14 @@ pub struct Limits {
     pub rollbacks: Option<u64>,
     /// Bytes that nodes receive while they catch up, over the blocks that they catch up.
     pub catch_up_bytes_per_block: Option<f64>,
+    /// The wait for the tokens alone.
+    #[serde(default)]
+    pub tokens: WaitLimits,
     #[serde(default)]
     pub by_line: BTreeMap<String, WaitLimits>,
 }
 
-/// Limits on the waits of the nodes on one named line.
+/// Limits on one set of waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WaitLimits {

@@ -10,6 +10,7 @@ use kestrel_scenario::flow::{SEGMENT_BYTES, SEGMENT_OVERHEAD_BYTES};
 pub use self::downlink::{Arrival, Downlink};
 pub use self::uplink::{Progress, Uplink};
 use crate::engine::Nanos;
+use crate::load::Carried;
 use crate::world::MS;
 
 /// The most that one TLS record carries, and what it adds: header, content type and tag.
@@ -34,11 +35,17 @@ pub fn on_the_wire(bytes: u64) -> u64 {
 pub struct Pipe {
     bits_per_s: u64,
     free_at: Nanos,
+    carried: Carried,
 }
 
 impl Pipe {
     pub fn new(bits_per_s: u64) -> Self {
-        Self { bits_per_s: bits_per_s.max(1), free_at: 0 }
+        Self { bits_per_s: bits_per_s.max(1), free_at: 0, carried: Carried::default() }
+    }
+
+    /// What it has carried since the last call.
+    pub fn take_carried(&mut self) -> Carried {
+        std::mem::take(&mut self.carried)
     }
 
     pub fn set_speed(&mut self, bits_per_s: u64) {
@@ -56,6 +63,7 @@ impl Pipe {
 
     /// Queues `bytes` for sending at `now`, and returns when the last of them leaves.
     pub fn send(&mut self, now: Nanos, bytes: u64) -> Nanos {
+        self.carried.add(bytes, now);
         self.free_at = self.free_at.max(now) + self.time_for(bytes);
         self.free_at
     }
@@ -63,6 +71,7 @@ impl Pipe {
     /// Returns when a message is whole, given that its last byte reaches the line at `now`. Its
     /// earlier bytes flowed in while the sender was still sending, so an idle line adds nothing.
     pub fn receive(&mut self, now: Nanos, bytes: u64) -> Nanos {
+        self.carried.add(bytes, now);
         self.free_at = now.max(self.free_at + self.time_for(bytes));
         self.free_at
     }

@@ -122,7 +122,6 @@ impl Process {
                 context.note(Note::Seen(Seen::Counters { node, counters: self.counters }));
             }
             Host::Provider(provider) => {
-                context.note(Note::Load(std::mem::take(&mut self.load)));
                 // Its own count, which real runs report, goes on for as long as a block is sliced.
                 let copies = self.machine.stats().most_copies_percent as f64 / 100.0;
                 context.note(Note::Seen(Seen::Copies { provider, block: Hash::default(), copies }));

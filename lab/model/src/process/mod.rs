@@ -21,7 +21,6 @@ use rand::rngs::SmallRng;
 use crate::computer::{Context, Note};
 use crate::cpu::Cpu;
 use crate::engine::{NEVER, Nanos};
-use crate::load::Load;
 use crate::market::{FullNodeAnswer, Marketplace, Shopper};
 use crate::oracle::hash_of;
 use crate::phases::Marks;
@@ -93,7 +92,6 @@ pub struct Process {
     /// Whether the market has a ledger to read. A shared store has none at the blocks of the past.
     has_view: bool,
     market_at: Nanos,
-    load: Load,
     started: Nanos,
     tick_at: Nanos,
     wallet_at: Nanos,
@@ -133,7 +131,6 @@ impl Process {
             shopper: None,
             has_view: false,
             market_at: NEVER,
-            load: Load::default(),
             started: now,
             tick_at: now,
             wallet_at: NEVER,
@@ -220,7 +217,6 @@ impl Process {
         let input = match work {
             Work::Packet(packet) => {
                 self.counters.bytes_received += packet.bytes();
-                self.load.received += packet.bytes();
                 let [news, input] = host.sockets.receive(packet, context);
                 news.into_iter().for_each(|news| self.handle(news, host, context));
                 input

@@ -53,7 +53,6 @@ impl Process {
             Output::Send { peer, message, confirm } => {
                 if host.full_node.is_some() {
                     self.count_copy(&message, context);
-                    self.load.send(message.wire_len() as u64, context.now);
                 }
                 host.sockets.send(peer, message, confirm, context);
             }

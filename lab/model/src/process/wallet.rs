@@ -28,7 +28,9 @@ impl Process {
         let (calls, balance) = wallet.poll((now.elapsed, status), machine, file, context.world);
         if let Some(balance) = balance {
             context.note(Note::Seen(Seen::WalletBalance { node, balance }));
-            self.note_caught_up(node, status.block.height, context);
+            if wallet.is_whole_at(status.block) {
+                self.note_caught_up(node, status.block.height, context);
+            }
         }
         calls.into_iter().for_each(|call| self.handle(Input::Command(call), host, context));
         true

@@ -9,6 +9,7 @@ use super::{End, Packet, reaches};
 use crate::computer::{Context, Event};
 use crate::engine::{HostId, NEVER, Nanos};
 use crate::line::{Arrival, Downlink, Pipe, Progress, Uplink, on_the_wire};
+use crate::load::Load;
 use crate::process::Work;
 use crate::world::World;
 
@@ -53,6 +54,11 @@ impl Wire {
     pub fn set_line(&mut self, line: &Line) {
         self.uplink.set_speed(bits_per_s(line.up_mbit));
         self.downlink.set_speed(bits_per_s(line.down_mbit));
+    }
+
+    /// What the line has carried since the last call.
+    pub fn take_load(&mut self) -> Load {
+        Load { sent: self.uplink.take_carried(), received: self.downlink.take_carried() }
     }
 
     /// What decides the fate of a home's packets.

@@ -30,7 +30,7 @@ pub struct OpenWallet {
     calls_taken: u64,
     /// Whether anything has happened since the search, and the relay's service, last ran.
     has_news: (bool, bool),
-    /// The last balance with both figures at the node's block.
+    /// The last balance that it gave. Its base coin may be at an older block, or unknown.
     shown: Option<WalletBalance>,
 }
 
@@ -50,7 +50,8 @@ impl OpenWallet {
 
     /// Whether it has given both its balances at this block.
     pub fn is_whole_at(&self, block: BlockId) -> bool {
-        self.shown.is_some_and(|shown| shown.tokens.0 == hash_of(block.hash))
+        let is_there = |(hash, _)| hash == hash_of(block.hash);
+        self.shown.is_some_and(|shown| is_there(shown.tokens) && shown.coin.is_some_and(is_there))
     }
 
     pub fn on_status(&mut self) {
@@ -108,7 +109,7 @@ impl OpenWallet {
         search.min(relaying)
     }
 
-    /// Returns the calls and replies to send, and the wallet's balance if that has just become whole.
+    /// Returns the calls and replies to send, and the wallet's balance if that has changed.
     pub fn poll(
         &mut self,
         (now, status): (Duration, Status),
@@ -164,8 +165,8 @@ impl OpenWallet {
 
     fn new_balance(&mut self, ledger: &Headers) -> Option<WalletBalance> {
         let balance = self.wallet.balance(ledger).ok().map(|it| WalletBalance::from(&it));
-        let whole = balance.filter(|it| it.coin.is_some_and(|(block, _)| block == it.tokens.0));
-        whole.filter(|_| std::mem::replace(&mut self.shown, whole) != whole)
+        let before = std::mem::replace(&mut self.shown, balance);
+        balance.filter(|_| balance != before)
     }
 }
 

@@ -180,7 +180,8 @@ impl<'a> Judge<'a> {
 
     pub fn begin_wait(&mut self, node: &mut Node, event: EventId) {
         if node.is_measured() {
-            node.waits.push(Wait { event, since: self.meter.now, work: self.tree.best_work() });
+            let (since, work) = (self.meter.now, self.tree.best_work());
+            node.waits.push(Wait { event, since, work, has_tokens: false });
             node.confirmed().into_iter().for_each(|shown| self.end_waits(node, shown));
         }
     }

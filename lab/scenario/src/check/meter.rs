@@ -13,8 +13,15 @@ pub(super) struct Metered {
     home: Option<Home>,
     /// The event of the step that last started or woke it.
     pub returned_for: Option<EventId>,
-    /// When its wallet last gave both its balances rightly, and the work of the older one's block.
-    pub wallet: Option<(Millis, u128)>,
+    pub wallet: Reading,
+}
+
+/// When a wallet last gave its balances rightly, and the work of the valid block of each.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reading {
+    pub at: Millis,
+    pub tokens: Option<u128>,
+    pub coin: Option<u128>,
 }
 
 impl Metered {
@@ -56,12 +63,19 @@ impl Meter {
     /// Ends the node's waits for blocks with at most `work`.
     pub fn ready(&mut self, node: &mut Node, work: u128) {
         let (now, home) = (self.now, node.metered.home);
-        let work = match node.metered.wallet.filter(|&(at, _)| at >= node.started) {
-            _ if !self.awaits_wallets => work,
-            Some((_, wallet)) => work.min(wallet),
-            None => return,
+        let shown = Some(work);
+        let (tokens, coin) = match node.metered.wallet {
+            _ if !self.awaits_wallets => (shown, shown),
+            Reading { at, tokens, coin } if at >= node.started => (tokens.min(shown), coin),
+            _ => return,
         };
-        for Wait { event, since, .. } in node.waits.extract_if(.., |wait| wait.work <= work) {
+        for wait in node.waits.iter_mut().filter(|wait| Some(wait.work) <= tokens) {
+            if !std::mem::replace(&mut wait.has_tokens, true) {
+                self.usage(Some(wait.event), |usage| usage.token_waits.record(now - wait.since));
+            }
+        }
+        let has_ended = |wait: &mut Wait| Some(wait.work) <= tokens.min(coin);
+        for Wait { event, since, .. } in node.waits.extract_if(.., has_ended) {
             self.waits(event, home, |waits| waits.record(now - since));
         }
     }
@@ -78,6 +92,9 @@ impl Meter {
     pub fn abandon(&mut self, node: &mut Node, count: fn(&mut Waits)) {
         for wait in node.waits.drain(..) {
             self.waits(wait.event, node.metered.home, count);
+            if !wait.has_tokens {
+                self.usage(Some(wait.event), |usage| count(&mut usage.token_waits));
+            }
         }
     }
 

@@ -21,7 +21,10 @@ mod wallet;
 use std::collections::BTreeMap;
 
 pub use self::balance::Truth;
-use self::{blame::FirstLies, judge::Judge, node::Node, purchases::Purchases, wallet::Movements};
+use self::{
+    blame::FirstLies, judge::Judge, meter::Reading, node::Node, purchases::Purchases,
+    wallet::Movements,
+};
 use crate::{
     Action, Delivery, Host, HostEvent, Millis, Observation, Promise, Seen, Summary, Timeline,
     WalletBalance, summary::raise,
@@ -243,8 +246,8 @@ impl<'a> Checker<'a> {
         self.on(node, |Judge { tree, meter, .. }, _, node| {
             let work = |block| tree[block].tainted_by.is_none().then_some(tree[block].total_work);
             let work_at = |(hash, _)| work(tree.find(hash)?);
-            let both = work_at(balance.tokens).min(balance.coin.and_then(work_at));
-            node.metered.wallet = both.map(|work| (meter.now, work));
+            let (tokens, coin) = (work_at(balance.tokens), balance.coin.and_then(work_at));
+            node.metered.wallet = Reading { at: meter.now, tokens, coin };
             node.confirmed().and_then(work).into_iter().for_each(|work| meter.ready(node, work));
         });
     }

@@ -16,6 +16,8 @@ pub(super) struct Wait {
     pub event: EventId,
     pub since: Millis,
     pub work: u128,
+    /// Whether the node has given its tokens at such a block, and only base coin is missing.
+    pub has_tokens: bool,
 }
 
 pub(super) struct Node {

@@ -209,6 +209,7 @@ fn tells_the_tip(provider: &Condition) -> bool {
                 | Corrupt
                 | WrongLedgerHash
                 | DropSwaps
+                | IgnoreWallets
         )
     };
     !provider.disk_full && provider.lies().iter().all(about_contents)

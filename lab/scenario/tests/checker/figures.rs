@@ -142,6 +142,22 @@ fn with_wallets_a_wait_ends_when_both_balances_are_right_at_the_block() {
 }
 
 #[test]
+fn the_wait_for_tokens_alone_is_reported_and_limited() {
+    let gives = |node, block| {
+        let balance = WalletBalance { tokens: (crate::stage::hash(block), 0), coin: None };
+        Seen::WalletBalance { node, balance }
+    };
+    let stage = at_home(Wallets::Everyone).at(1.25).shows(NEXT).see(gives(0, TIP));
+    let stage = stage.at(1.5).see(gives(0, NEXT)).see(gives(1, NEXT));
+    let mut stage = stage.at(2.0).see(gives(0, NEXT)).node_shows(1, NEXT).node_shows(2, NEXT);
+    stage.timeline.events[0].limits.tokens.p50_s = Some(0.75);
+    let report = stage.report();
+    assert_eq!(report.missed, ["main, tokens: p50_s is 1.000, over 0.75"]);
+    let (ready, tokens) = (&report.waits["main"], report.waits["main"].tokens.as_ref().unwrap());
+    assert_eq!((ready.never, tokens.count, tokens.never), (3, 3, 1));
+}
+
+#[test]
 fn catch_up_bytes_count_only_the_nodes_of_main() {
     let to = |node, event| Action::Host(Host::Node(node), event);
     let stage = Stage::of(2, Mode::Real).at(1.0).step(to(0, Kill {}), None);

@@ -1,0 +1,69 @@
+//! What providers that are down, or up and no help, cost the nodes and each other.
+
+use kestrel_model::{Outcome, Settings, play};
+use kestrel_scenario::{Mode, Options, Timeline};
+
+const HOMES: &str = "
+[run]
+give_up_s = 60
+
+[homes]
+
+[world]
+live_outputs = 500
+other_transactions = 20
+mean_transfers = 2
+snapshot_age_blocks = 30
+
+[[fleet]]
+name = 'laptops'
+
+[[fleet]]
+name = 'away'
+share = 0.5
+start = { away = { blocks = 30 } }
+
+[[step]]
+at_s = 20
+do = 'mine'
+";
+
+const RETURN: &str = "[[step]]\nat_s = 5\ndo = 'start'\nnodes = 'away'\nevent = 'main'\n";
+
+fn outcome_of(scenario: &str) -> Outcome {
+    let options = Options { mode: Mode::Model, nodes: Some(40), seed: 1, size: None };
+    let timeline = Timeline::parse("test", scenario, options).unwrap();
+    let outcome = play(&timeline, &Settings::new(&timeline)).unwrap();
+    assert!(outcome.report.passed(), "{}", outcome.report);
+    outcome
+}
+
+fn provider_3_tells(lie: &str) -> String {
+    format!("[[step]]\nat_s = 0\ndo = 'lie'\nproviders = [3]\nlies = ['{lie}']\n")
+}
+
+#[test]
+fn a_providers_load_includes_the_handshakes_of_callers_that_it_tells_nothing() {
+    let outcome = outcome_of(&format!("{HOMES}{RETURN}{}", provider_3_tells("silent")));
+    let sent = outcome.provider_loads[3].sent.bytes;
+    assert!(sent >= 20 * 700, "20 callers cost it {sent} bytes");
+}
+
+#[test]
+#[should_panic(expected = "open bug unhelpful-provider-holds-totals")]
+fn a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long() {
+    let scenario = format!("{HOMES}{RETURN}{}", provider_3_tells("ignore-wallets"));
+    let report = outcome_of(&scenario).report;
+    let waits = &report.waits["main"];
+    assert!(waits.tokens.as_ref().unwrap().p99_s <= 3.0, "{report}");
+    assert!(waits.p99_s <= 5.0, "open bug unhelpful-provider-holds-totals: {report}");
+}
+
+#[test]
+#[should_panic(expected = "open bug absent-majority-delays-every-block")]
+fn only_the_first_block_waits_for_providers_that_have_gone() {
+    let report = outcome_of(include_str!("../../../scenarios/providers-gone.toml")).report;
+    assert!(report.missed.iter().all(|miss| miss.starts_with("after: p99_s")), "{report}");
+    assert!(report.waits["after"].p99_s <= 12.0, "{report}");
+    assert!(report.missed.is_empty(), "open bug absent-majority-delays-every-block: {report}");
+}
