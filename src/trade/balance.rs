@@ -57,6 +57,9 @@ fn describe(Balance { block, tokens, coin, outside_ring, not_counted, .. }: &Bal
         ),
         ("maturing", part(tokens.maturing, token, ", spendable 100 blocks after their recovery")),
     ]);
+    let reserved = some(coin.reserved).map_or_else(String::new, |units| {
+        format!(", of which offers hold {} for their cancellations", units.named(Asset::COIN))
+    });
     let coin_parts = text::table([
         ("pending", some(coin.pending).map(|units| text::change(Some(units), Asset::COIN))),
         (
@@ -67,7 +70,7 @@ fn describe(Balance { block, tokens, coin, outside_ring, not_counted, .. }: &Bal
             ),
         ),
         ("waiting", part(coin.waiting, Asset::COIN, waits)),
-        ("with KST", part(coin.with_tokens, Asset::COIN, "")),
+        ("with KST", part(coin.with_tokens, Asset::COIN, &reserved)),
         (
             "maturing",
             part(coin.maturing, Asset::COIN, ", which full nodes don't let you spend yet"),

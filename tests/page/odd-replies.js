@@ -212,7 +212,7 @@ export function oddReplies(world, browser) {
     };
     await alter("/v1/wallet/balance", (real) => ({
       tokens: { ...parts, offered: "12", detached: "3" },
-      coin: { ...real.coin, ...parts, with_tokens: "15" },
+      coin: { ...real.coin, ...parts, with_tokens: "15", reserved: "4" },
     }));
     await tab.sees("A swap can use 45 KST");
     for (const [name, unit] of /** @type {const} */ ([

@@ -1,8 +1,9 @@
 //! Swaps as the chain shows them, for prices.
 
-use bitcoin::{Script, Txid};
+use bitcoin::{Script, Sequence, Txid};
 use kestrel_chain::{TokenBlock, Tx};
 use kestrel_ledger::{Payload, Tokens};
+use kestrel_wallet::Offer;
 
 /// A mined transaction in the shape of a swap. Anyone can trade with itself, so it proves no price.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +21,8 @@ impl Trade {
     }
 
     /// In a swap, output 0 pays the seller and output 1 has the buyer's tokens. In a wallet's other
-    /// transfers, output 0 has tokens.
+    /// transfers, output 0 has tokens. A seller with no token change also gets back the coin that
+    /// was with its tokens.
     fn read(tx: Tx<'_>, carrier: u64) -> Option<Self> {
         let mut outputs =
             tx.outputs().take_while(|(_, script)| Script::from_bytes(script).is_p2tr());
@@ -29,8 +31,9 @@ impl Trade {
         else {
             return None;
         };
+        let reserve = Offer::stated_reserve(Sequence(tx.inputs().next()?.sequence));
         let (tokens, price) = match amounts[..] {
-            [(1, tokens)] => (tokens, payout.checked_sub(carrier)?),
+            [(1, tokens)] => (tokens, payout.checked_sub(carrier + reserve)?),
             [(1, tokens), (2, _)] => (tokens, payout),
             _ => return None,
         };

@@ -72,7 +72,13 @@ type Holding = Record<"spendable" | "swappable" | "waiting" | "maturing" | "pend
 interface Balance {
   block: Block;
   tokens: Holding & Record<"total" | "offered" | "detached", Units>;
-  coin: Holding & { block: Block; total: Units | null; unknown: string | null; with_tokens: Units };
+  coin: Holding & {
+    block: Block;
+    total: Units | null;
+    unknown: string | null;
+    with_tokens: Units;
+    reserved: Units;
+  };
   outside_ring: number;
   counted_from: number;
   not_counted: string | null;

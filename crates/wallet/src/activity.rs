@@ -7,11 +7,11 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Change, Event, Kind, State, Summary};
-use crate::fallback::Fallback;
 use crate::graph::Known;
 use crate::limits::{FINAL_DEPTH, MAX_EVENTS};
 use crate::postings::Quoted;
 use crate::record::Record;
+use crate::reserve::Presigned;
 use crate::{Error, Offer, Terms, Wallet};
 
 /// What a transaction is to its item. Fee bumps give an item several of one role.
@@ -52,7 +52,7 @@ pub(crate) struct Activity {
     pub is_sweep: bool,
     /// It splits a quote's stock. Nobody has ordered it, so no conflict makes the wallet give it up.
     pub is_restock: bool,
-    pub fallbacks: Vec<Fallback>,
+    pub presigned: Vec<Presigned>,
     /// The quote that it fills, splits the stock of, or has taken over from an earlier item.
     pub quote: Option<u64>,
     /// As last announced.

@@ -65,6 +65,10 @@ impl Wallet {
             None => self.coin_at(&reach, searched.height),
             Some(_) => Units(self.coin_at(&reach, block.height).0 + self.moved_unseen()),
         };
+        let offered = coins.outputs().iter().filter(|(lot, line)| {
+            let mined = self.graph.coins.get(&lot.outpoint);
+            *line == Line::Offered && mined.is_none_or(|coin| self.counts_coin(coin))
+        });
         let coin = CoinBalance {
             block: searched,
             total: unknown.is_none().then_some(found),
@@ -74,6 +78,7 @@ impl Wallet {
             swappable: Units(lines.of(&free).0 - later - later_contested),
             waiting: Units(lines.of(&waiting).0 + later),
             with_tokens: lines.of(&[Line::WithTokens]),
+            reserved: sum(offered.map(|(lot, _)| self.network.reserve_in(lot.value))),
             maturing: lines.of(&[Line::Maturing]),
             unheard_providers: self.search.unheard_providers(searched.height),
         };

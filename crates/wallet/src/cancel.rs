@@ -37,9 +37,31 @@ enum Basis {
 impl Wallet {
     pub(crate) fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
         // What providers refuse is outbid too if that can be done, since some full node may hold it.
-        self.plan_cancel_with(id, &|draft| self.outbid(draft, rate, |_| true)).or_else(|_| {
-            self.plan_cancel_with(id, &|draft| self.outbid(draft, rate, |it| !self.is_refused(it)))
-        })
+        let plan =
+            self.plan_cancel_with(id, &|draft| self.outbid(draft, rate, |_| true)).or_else(|_| {
+                self.plan_cancel_with(id, &|draft| {
+                    self.outbid(draft, rate, |it| !self.is_refused(it))
+                })
+            });
+        match plan {
+            Err(short @ Error::InsufficientCoin { .. }) if rate.is_none() => {
+                self.plan_cancel_from_reserve(id).ok_or(short)
+            }
+            plan => plan,
+        }
+    }
+
+    /// For when fees have outgrown an offer's reserve and no coin can make up the rest. A slow
+    /// cancellation is better than none.
+    fn plan_cancel_from_reserve(&self, id: u64) -> Option<Plan> {
+        let threats = self.unanswered(self.activities.get(id).ok()?);
+        let mut lots = threats.into_iter().filter_map(|threat| threat.lot);
+        let funded = self.spend_reserve(lots.find(|lot| self.doubts([lot.txid]).is_empty())?)?;
+        let warnings = vec![format!(
+            "The wallet has no coin to add to what the offer holds, so this pays less than the usual \
+             fee rate and may be slow. Raise the fee of item {id} once there is coin."
+        )];
+        Some(Plan { warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
     }
 
     pub(crate) fn plan_cancel_with(&self, id: u64, price: Pricing<'_>) -> Result<Plan, Error> {
@@ -82,7 +104,7 @@ impl Wallet {
     }
 
     /// A child would share the fate of an opening that can't be mined. And another copy's opening that
-    /// a fork has dropped may have spent all the coin that could pay for a child, or an unknown amount.
+    /// a fork has dropped may hold an unknown amount, or all the wallet's coin, which no child frees.
     fn must_replace_opening(&self, lot: OutPoint, price: Pricing<'_>) -> bool {
         let is_doubtful = !self.doubts([lot.txid]).is_empty();
         let opening = &self.graph.txs[&lot.txid];
@@ -91,6 +113,11 @@ impl Wallet {
         }
         let can_have_child = || {
             opening.moved.is_some()
+                && !Coins::of(self)
+                    .for_trade()
+                    .coin
+                    .iter()
+                    .all(|coin| opening.input_of(&coin.outpoint).is_some())
                 && self.fund_cancellation(self.draft_withdrawal(lot), price).is_ok()
         };
         self.graph.open.contains(&lot.txid)
@@ -304,8 +331,8 @@ impl Wallet {
         (stops, warnings)
     }
 
-    /// A cancellation can't wait for a block, so it takes its fee from the safest coin there is.
-    /// That may rest on nothing doubtful, unless the cancellation's other inputs do too.
+    /// A cancellation can't wait for a block, so what its own inputs can't pay comes from the safest
+    /// coin there is. That may rest on nothing doubtful, unless the cancellation's other inputs do too.
     fn fund_cancellation(&self, draft: Draft, price: Pricing<'_>) -> Result<Funded, Error> {
         let doubts = self.doubts(draft.spends().map(|from| from.txid));
         let evicted = self.evicted_by(draft.spends());

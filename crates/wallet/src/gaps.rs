@@ -4,10 +4,10 @@
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
 
-use crate::Wallet;
 use crate::amounts::Amounts;
 use crate::coverage::{Coverage, Gap};
 use crate::graph::Known;
+use crate::{Offer, Wallet};
 
 impl Wallet {
     /// Looks for a gap once the search has reached the tip, which also ends a restore or a rescan.
@@ -107,7 +107,8 @@ impl Wallet {
                     >= Some(given.map(|(_, it)| u128::from(it.0)).sum());
         }
         // A seller with no token change gets the coin that carried its tokens back with the price.
-        let most_returned = if amounts.len() > 1 { 0 } else { 2 * self.network.dust - 1 };
+        let reserve = Offer::stated_reserve(known.tx.input[0].sequence);
+        let most_returned = if amounts.len() > 1 { 0 } else { 2 * self.network.dust - 1 + reserve };
         let least_price = known.tx.output[0].value.to_sat().saturating_sub(most_returned);
         self.legs(txid, |_| true).coin.is_some_and(|coin| -coin >= least_price.into())
     }

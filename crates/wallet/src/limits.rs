@@ -34,8 +34,9 @@ pub(crate) const MAX_RELAYED_FEE_KVB: u64 = 10_000_000;
 /// That leaves this much for the proof in a recovery.
 pub(crate) const MAX_RELAYED_PROOF_BYTES: usize = 99_000;
 
-/// Of the inputs or the outputs of one transaction, how many get a cancellation signed ahead.
-pub(crate) const FALLBACK_COINS: usize = 4;
+/// An offer's reserve pays for a cancellation at this many times the estimate, within these rates.
+pub(crate) const RESERVE_ESTIMATES: u64 = 3;
+pub(crate) const RESERVE_RATE_KVB: RangeInclusive<u64> = 10_000..=MAX_ESTIMATE_KVB;
 
 /// Inputs of each kind in one transaction. Twice this stays within the standard 100,000 vbytes.
 pub(crate) const MAX_INPUTS: usize = 700;

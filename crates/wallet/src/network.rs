@@ -81,6 +81,11 @@ impl Network {
         script.minimal_non_dust().to_sat() * self.dust / 330
     }
 
+    /// What an offer's output of this value holds for its cancellation.
+    pub fn reserve_in(&self, carrier: u64) -> u64 {
+        carrier.saturating_sub(self.dust)
+    }
+
     pub(crate) fn coin_address(&self, taproot: &Script) -> String {
         segwit::encode_v1(self.prefix, &taproot.as_bytes()[2..]).expect("a 32-byte program")
     }

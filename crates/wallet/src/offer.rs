@@ -8,7 +8,7 @@ use bitcoin::bech32::{self, Bech32m, Hrp};
 use bitcoin::key::Keypair;
 use bitcoin::secp256k1::Message;
 use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{Amount, OutPoint, TapSighashType, TxIn, TxOut, Witness};
+use bitcoin::{Amount, OutPoint, Sequence, TapSighashType, Transaction, TxIn, TxOut, Witness};
 use kestrel_ledger::{Tokens, View, unpaste};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,11 @@ use crate::{Error, Ledger, Network, Wallet};
 const PREFIX: Hrp = Hrp::parse_unchecked("kstoffer");
 const VERSION: u8 = 1;
 const SIGHASH: TapSighashType = TapSighashType::SinglePlusAnyoneCanPay;
+/// An offer's input has the usual sequence number less its reserve, so that a sale shows its price
+/// to nodes that never saw the output that it spends. Up to this reserve the number starts with the
+/// bits `11`, and so is neither a time lock nor the tag of an idempotency key.
+const MAX_RESERVE: u32 = 1 << 29;
+const USUAL_SEQUENCE: u32 = Sequence::ENABLE_RBF_NO_LOCKTIME.0;
 
 /// The signature covers the entry's output and the payout, and nothing else. The buyer writes the
 /// payload, so it gets all of the entry. Use [`Offer::verify`] before believing any field.
@@ -32,7 +37,7 @@ pub struct Offer {
     pub tokens: Tokens,
     /// Base units for the whole lot.
     pub price: u64,
-    /// Base units on the entry's output. The payout returns them to the seller.
+    /// Base units on the entry's output, with the reserve for its cancellation. The payout returns them to the seller.
     pub(crate) carrier: u64,
     owner: OutputKey,
     payee: OutputKey,
@@ -62,8 +67,8 @@ impl Offer {
     }
 
     /// `keypair` is that of the output, with its taproot tweak.
-    pub fn signed(mut self, keypair: &Keypair) -> Self {
-        let signature = SECP.sign_schnorr_no_aux_rand(&self.digest(), keypair).serialize();
+    pub fn signed(mut self, network: &Network, keypair: &Keypair) -> Self {
+        let signature = SECP.sign_schnorr_no_aux_rand(&self.digest(network), keypair).serialize();
         self.signature.as_flattened_mut().copy_from_slice(&signature);
         self
     }
@@ -76,10 +81,10 @@ impl Offer {
         if self.price.max(self.carrier) > MAX_COIN || self.price + self.carrier < network.dust {
             return Err(Error::BadOffer("no transaction can pay its price"));
         }
-        let (spent, prevout) = self.input();
-        let mut alone = transaction(vec![spent], vec![self.payout()]);
-        alone.input[0].witness = self.witness();
-        if !is_signed(&mut SighashCache::new(&alone), 0, &[prevout]) {
+        if network.reserve_in(self.carrier) > MAX_RESERVE.into() {
+            return Err(Error::BadOffer("its output holds more base coin than an offer can state"));
+        }
+        if !is_signed(&mut SighashCache::new(&self.alone(network)), 0, &[self.prevout()]) {
             return Err(Error::BadOffer("its signature is wrong"));
         }
         Ok(())
@@ -104,13 +109,24 @@ impl Offer {
 
     /// The output that a buyer would spend.
     pub fn prevout(&self) -> TxOut {
-        self.input().1
+        TxOut { value: Amount::from_sat(self.carrier), script_pubkey: script(&self.owner) }
     }
 
-    /// The seller's input, and the output that it spends.
-    pub(crate) fn input(&self) -> (TxIn, TxOut) {
-        let value = Amount::from_sat(self.carrier);
-        (input(self.outpoint), TxOut { value, script_pubkey: script(&self.owner) })
+    /// The reserve that the seller's input of a sale states. Any other input of a wallet's states none.
+    pub fn stated_reserve(sequence: Sequence) -> u64 {
+        let reserve = USUAL_SEQUENCE.checked_sub(sequence.0);
+        reserve.filter(|&reserve| reserve <= MAX_RESERVE).map_or(0, u64::from)
+    }
+
+    /// The seller's input, with its signature.
+    pub fn input(&self, network: &Network) -> TxIn {
+        let reserve = network.reserve_in(self.carrier).min(MAX_RESERVE.into()) as u32;
+        let signature = [self.signature.as_flattened(), &[SIGHASH as u8]].concat();
+        TxIn {
+            sequence: Sequence(USUAL_SEQUENCE - reserve),
+            witness: Witness::from_slice(&[signature]),
+            ..input(self.outpoint)
+        }
     }
 
     /// The output that must have the same index as the seller's input.
@@ -119,14 +135,14 @@ impl Offer {
         TxOut { value, script_pubkey: script(&self.payee) }
     }
 
-    pub(crate) fn witness(&self) -> Witness {
-        Witness::from_slice(&[[self.signature.as_flattened(), &[SIGHASH as u8]].concat()])
+    /// All that the signature covers.
+    fn alone(&self, network: &Network) -> Transaction {
+        transaction(vec![self.input(network)], vec![self.payout()])
     }
 
-    fn digest(&self) -> Message {
-        let (spent, prevout) = self.input();
-        SighashCache::new(&transaction(vec![spent], vec![self.payout()]))
-            .taproot_key_spend_signature_hash(0, &Prevouts::One(0, prevout), SIGHASH)
+    fn digest(&self, network: &Network) -> Message {
+        SighashCache::new(&self.alone(network))
+            .taproot_key_spend_signature_hash(0, &Prevouts::One(0, self.prevout()), SIGHASH)
             .expect("input 0 has its output")
             .into()
     }

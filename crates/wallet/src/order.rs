@@ -223,8 +223,7 @@ impl Wallet {
         let (open, usual) = (self.activities.unsettled.clone(), self.fee_estimate());
         let rate = |its| if its == id && role == Role::Cancel { funded.rate } else { usual };
         open.iter().for_each(|&its| self.answer_threats(ledger, its, rate(its)));
-        // Only now is it known which coins those have left.
-        open.iter().for_each(|&its| self.sign_fallbacks(ledger, its, rate(its)));
+        open.iter().for_each(|&its| self.presign_cancellations(ledger, its));
         Ok(id)
     }
 
@@ -345,7 +344,7 @@ impl Wallet {
             &self.keys.script(payee),
         );
         let key = self.own_key(&outpoint).zip(self.custody.signer().ok());
-        let offer = key.map(|(key, signer)| offer.signed(&signer.keypair(key)));
+        let offer = key.map(|(key, signer)| offer.signed(&self.network, &signer.keypair(key)));
         self.record(Record::Listed { id, outpoint, offer });
     }
 }

@@ -14,9 +14,6 @@ use crate::limits::{MAX_COIN, MAX_INPUTS, MAX_RELAYED_PROOF_BYTES};
 use crate::order::{Item, amount};
 use crate::{Action, Destination, Error, Ledger, Offer, Wallet};
 
-const OFFER_WARNING: &str = "An offer's signature never expires. It is listed for all, and anyone can \
-    take it at this price until you cancel it, which takes a transaction and a fee.";
-
 pub(crate) struct Plan {
     pub item: Item,
     pub role: Role,
@@ -126,9 +123,10 @@ impl Wallet {
     }
 
     fn plan_sell(&self, tokens: u64, price: u64, fee: Fee) -> Result<Plan, Error> {
+        let lot = self.offer_output();
         let fund = |funds: Funds| {
             let mut draft = Draft::default();
-            draft.pay_tokens(self.carrier(Branch::Offer), tokens);
+            draft.pay_tokens(lot.clone(), tokens);
             self.fund_tokens(&mut draft, funds.tokens, tokens)?;
             self.fund(draft, funds.coin, fee)
         };
@@ -136,7 +134,13 @@ impl Wallet {
         let coins = Coins::of(self);
         let funded = fund(coins.for_payment()).or_else(|_| fund(coins.for_trade()))?;
         let plan = Plan::new(Kind::Sell, None, funded, 0, 0);
-        let (offer, warnings) = (Some((Tokens(tokens), price)), vec![OFFER_WARNING.into()]);
+        let warning = format!(
+            "An offer's signature never expires. It is listed for all, and anyone can take it at \
+             this price until you cancel it, which takes a transaction and a fee. The offer holds \
+             {} for that fee, and what is not used comes back to you when it ends.",
+            coin(self.network.reserve_in(lot.value.to_sat()))
+        );
+        let (offer, warnings) = (Some((Tokens(tokens), price)), vec![warning]);
         Ok(Plan { role: Role::Split, offer, warnings, ..plan })
     }
 
@@ -155,10 +159,8 @@ impl Wallet {
         if self.graph.mined_spender(&offer.outpoint).is_some() {
             return Err(Error::BadOffer("its output has been spent"));
         }
-        let (mut spent, prevout) = offer.input();
-        spent.witness = offer.witness();
         let mut draft = Draft {
-            inputs: vec![(spent, prevout)],
+            inputs: vec![(offer.input(&self.network), offer.prevout())],
             outputs: vec![offer.payout()],
             ..Draft::default()
         };

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::activity::{Negotiation, Role};
 use crate::api::{Kind, State};
 use crate::entries::HeldChange;
-use crate::fallback::Fallback;
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
 use crate::postings::{Part, Settings};
+use crate::reserve::Presigned;
 use crate::search::{Completeness, Findings, Position, ProviderKey};
 use crate::{Error, Offer, Tagged, Vault};
 
@@ -174,7 +174,7 @@ pub(crate) enum Record {
     /// A cancellation of an offer, for if the one that was sent loses the coin for its fee.
     SignedAhead {
         id: u64,
-        fallback: Box<Fallback>,
+        cancellation: Box<Presigned>,
     },
     /// The output on which the wallet's quotes are listed, if they are.
     Staked(Option<OutPoint>),

@@ -125,7 +125,8 @@ impl Wallet {
         id: u64,
     ) -> Result<(), Error> {
         self.ready_to_sign(ledger)?;
-        if self.sign_again(ledger, id) || self.check_unlocked().is_err() && self.fall_back(id) {
+        if self.sign_again(ledger, id) || self.check_unlocked().is_err() && self.send_presigned(id)
+        {
             self.restate();
             return Ok(());
         }

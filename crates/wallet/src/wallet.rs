@@ -311,8 +311,8 @@ impl Wallet {
                 self.verdicts.load(txid, refusal.as_deref().map(Into::into))
             }
             Record::Answered { txid, refusal } => self.verdicts.load(txid, refusal),
-            Record::SignedAhead { id, fallback } => {
-                self.activities.edit(id)?.fallbacks.push(*fallback)
+            Record::SignedAhead { id, cancellation } => {
+                self.activities.edit(id)?.presigned.push(*cancellation)
             }
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),

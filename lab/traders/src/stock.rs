@@ -66,7 +66,7 @@ impl Stock {
         let (output, price) =
             (TxOut { value, script_pubkey }, FIRST_PRICE_SATS + nth as u64 * STEP_SATS);
         Offer::new(network, (outpoint, &output), Tokens(TOKENS), price, &self.script)
-            .signed(&self.key)
+            .signed(network, &self.key)
     }
 
     /// A purchase of one lot from the best rows.

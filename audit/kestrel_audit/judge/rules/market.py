@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from ...bitcoin import shown, unshown
+from ...bitcoin import Tx, shown, unshown
 from ...record import Call, Json
 from ..case import MINED, Case, placed_items
 from ..rule import Check
@@ -12,6 +12,7 @@ from ..terms import is_fair, legs, lot, quote_terms
 _MOST_FILLS = 8
 _MOST_QUOTES = 8
 _DUST = 330
+_SEQUENCES_WITH_A_RESERVE = range(0xFFFFFFFD - 2**29, 0xFFFFFFFD)
 _LISTING_S = 30
 _ORDERS = ("/v1/market/buy", "/v1/market/sell")
 
@@ -160,6 +161,14 @@ def books_hide_no_offer(case: Case) -> Iterator[Check]:
                 yield Check(item["offer"]["text"] in texts, call, facts)
 
 
+def _returned_to_seller(case: Case, swap: Tx) -> tuple[int, ...]:
+    """What output 0 may hold beside the price. An offer with a reserve gets back all its coin."""
+    (txid, vout), sequence = swap.inputs[0]
+    if sequence in _SEQUENCES_WITH_A_RESERVE:
+        return (case.truth.txs[txid].outputs[vout].value,)
+    return (0, _DUST)
+
+
 def listed_trades_have_their_terms(case: Case) -> Iterator[Check]:
     """A trader's purchase is listed with its tokens, at the price that output 0 gives."""
     for call in case.answers("/v1/market/trades"):
@@ -168,8 +177,9 @@ def listed_trades_have_their_terms(case: Case) -> Iterator[Check]:
             wallets = case.truth.states[link].wallets.values() if link else ()
             for move in filter(None, (wallet.moves.get(trade["txid"]) for wallet in wallets)):
                 if move.tokens > 0:
-                    paid = case.truth.txs[unshown(trade["txid"])].outputs[0].value
-                    is_priced = int(trade["price"]) in (paid, paid - _DUST)
+                    swap = case.truth.txs[unshown(trade["txid"])]
+                    returned = swap.outputs[0].value - int(trade["price"])
+                    is_priced = returned in _returned_to_seller(case, swap)
                     yield Check(is_priced and int(trade["tokens"]) == move.tokens, call, trade)
 
 

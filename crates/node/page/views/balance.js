@@ -37,7 +37,10 @@ export function balance() {
       ["In offers", tokens.offered],
       ["Detached", tokens.detached],
     ]),
-    holding("coin", coin.block, coin, [["Carrying tokens", coin.with_tokens]]),
+    holding("coin", coin.block, coin, [
+      ["Carrying tokens", String(BigInt(coin.with_tokens) - BigInt(coin.reserved))],
+      ["Held to cancel offers", coin.reserved],
+    ]),
     held.not_counted && h("p.hint", {}, held.not_counted),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),
     held.outside_ring > 0 && remedy(OUTSIDE_RING, "Move older funds", "/v1/wallet/migrate"),

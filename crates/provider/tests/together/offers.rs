@@ -71,7 +71,7 @@ fn expect_spent_offer_to_go(is_listed_first: bool) {
     let network = Network::new(facts.id(), &facts.coin_prefix, facts.mark, 0).unwrap();
     let offers = [spent, kept].map(|at| {
         let offer = Offer::new(&network, (at, &holding(50_000)), Tokens(100), 9_000, &script);
-        Listing::offer(offer.signed(&key), height)
+        Listing::offer(offer.signed(&network, &key), height)
     });
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     runtime.block_on(market.publish(offers.into()));
@@ -114,7 +114,7 @@ fn an_offer_that_misstates_its_outputs_value_is_in_no_shortlist() {
         let output = TxOut { value: Amount::from_sat(sats), script_pubkey: script.clone() };
         let offer =
             Offer::new(&network, (OutPoint { txid, vout }, &output), Tokens(100), 9_000, &script);
-        Listing::offer(offer.signed(&key), bench.tip().height)
+        Listing::offer(offer.signed(&network, &key), bench.tip().height)
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     runtime.block_on(market.publish(offers.to_vec()));

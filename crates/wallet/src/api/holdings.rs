@@ -79,6 +79,8 @@ pub struct CoinBalance {
     /// In the outputs that carry tokens, and on token addresses.
     #[serde(default)]
     pub with_tokens: Units,
+    /// The part of `with_tokens` that standing offers hold to pay for their cancellations.
+    pub reserved: Units,
     /// Newly mined, or newly out of Litecoin's MWEB extension.
     #[serde(default)]
     pub maturing: Units,

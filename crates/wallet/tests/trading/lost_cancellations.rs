@@ -7,10 +7,10 @@ use crate::cheat::Cheat;
 use crate::orders::{agree, preview};
 use crate::replacing::at;
 use crate::steps::{
-    assert_all_free, attempt, deposit, fork, quoted, shaky_deposit, signed, stranger, swap, tend,
-    wait,
+    assert_all_free, attempt, dear_cancel, fork, quoted, shaky_deposit, signed, stranger, swap,
+    tend, wait,
 };
-use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
+use crate::trader::{TOKENS, Trader, market, sell, send};
 
 #[test]
 fn an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost() {
@@ -19,7 +19,7 @@ fn an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lo
     let script = seller.wallet.receive(true).coin_script;
     let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
     wait(&mut world, &mut seller, 1);
-    seller.place(&mut world, Action::Cancel(id));
+    seller.place(&mut world, dear_cancel(id));
     wait(&mut world, &mut seller, 1);
     fork(&mut world, &mut seller, 2, vec![rival]);
     assert_eq!(seller.wallet.lost_cancellations(), [id]);
@@ -35,7 +35,7 @@ fn an_offer_ends_whoever_wins_between_a_payment_and_its_cancellation() {
         let (mut world, mut seller, _) = market();
         let (id, _) = seller.list(&mut world, 100, 9_000);
         let bill = seller.place(&mut world, send(&stranger(1).0, 100_000));
-        seller.place(&mut world, Action::Cancel(id));
+        seller.place(&mut world, dear_cancel(id));
         let (shown, _) = agree(&mut seller, &mut world, Action::Cancel(bill.id));
         assert_eq!(shown.agreed.stops, [id]);
         if payment_wins {
@@ -75,7 +75,7 @@ fn a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_tha
         let rival = other.cancellation(&world, offered);
         seller.place(&mut world, Action::Take(offer));
         wait(&mut world, &mut seller, is_undone_by_fork.into());
-        seller.place(&mut world, Action::Cancel(id));
+        seller.place(&mut world, dear_cancel(id));
         seller.restart(&world);
         world.reorganise(is_undone_by_fork.into(), vec![rival]);
         tend(&mut world, &mut seller);
@@ -85,31 +85,12 @@ fn a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_tha
 }
 
 #[test]
-#[should_panic(expected = "open bug K4")]
-fn a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had() {
-    let (mut world, _, other) = market();
-    let mut seller = Trader::lockable(&mut world, 3);
-    let (id, _) = seller.list(&mut world, 400, 50_000);
-    seller.place(&mut world, Action::Send { to: stranger(1).0, amount: None });
-    wait(&mut world, &mut seller, 1);
-    let script = seller.wallet.receive(true).coin_script;
-    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
-    wait(&mut world, &mut seller, 1);
-    seller.place(&mut world, Action::Cancel(id));
-    seller.wallet.lock();
-    fork(&mut world, &mut seller, 1, vec![rival]);
-    deposit(&mut world, &mut seller, COIN);
-    tend(&mut world, &mut seller);
-    assert_eq!(seller.state(id), State::Cancelled, "open bug K4");
-}
-
-#[test]
 fn a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first()
 {
     let (mut world, mut seller, _) = market();
     let (id, _) = seller.list(&mut world, 100, 9_000);
     let bill = seller.place(&mut world, send(&stranger(1).0, 100_000)).id;
-    seller.place(&mut world, Action::Cancel(id));
+    seller.place(&mut world, dear_cancel(id));
     let paid = world.pay(&seller.wallet.receive(true).coin_script, 50_000, 0).txid;
     world.mine_only(Vec::from_iter(world.transaction(paid).cloned()));
     seller.sync(&mut world);
@@ -221,7 +202,7 @@ fn a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_pay
     let script = seller.wallet.receive(true).coin_script;
     let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
     wait(&mut world, &mut seller, 1);
-    seller.place(&mut world, Action::Cancel(id));
+    seller.place(&mut world, dear_cancel(id));
     seller.restart(&world);
     let first_version = signed(&world, &bill);
     fork(&mut world, &mut seller, 1, vec![rival, first_version]);

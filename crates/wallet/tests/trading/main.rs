@@ -37,6 +37,7 @@ mod reach;
 mod refused_swaps;
 mod repeats;
 mod replacing;
+mod reserves;
 mod restoring;
 mod searching;
 mod standby;

@@ -9,6 +9,7 @@ use kestrel_wallet::{Action, Error, FeeLimit, Intent, Order, Posting, Seed, Side
 
 use crate::cheat::Cheat;
 use crate::quotes::{post, share, swap};
+use crate::steps::dear_cancel;
 use crate::steps::deposit;
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
@@ -58,13 +59,15 @@ fn the_lines_of_a_balance_add_up_while_an_offer_opens_and_is_cancelled() {
     assert_eq!(lines(&mut seller, &world), [700, 0, 300]);
     confirm(&mut world, [&mut seller, &mut other]);
     assert_eq!(lines(&mut seller, &world), [700, 0, 300]);
+    let fee = preview(&mut seller, &world, Action::Cancel(id)).unwrap().fee;
+    let reserve = seller.balance(&world).coin.reserved;
     seller.place(&mut world, Action::Cancel(id));
     assert_eq!(lines(&mut seller, &world), [700, 300, 0]);
     let Balance { coin, .. } = seller.balance(&world);
-    assert_eq!(coin.with_tokens, Units(2 * 330));
+    assert_eq!((coin.with_tokens, coin.waiting), (Units(2 * 330), Units(reserve.0 - fee.0)));
     confirm(&mut world, [&mut seller, &mut other]);
     assert_eq!(lines(&mut seller, &world), [1_000, 0, 0]);
-    assert_eq!(seller.balance(&world).coin.spendable, coin.waiting);
+    assert_eq!(seller.balance(&world).coin.spendable.0, coin.spendable.0 + coin.waiting.0);
 }
 
 #[test]
@@ -76,7 +79,7 @@ fn no_payment_rests_on_a_transaction_that_someone_else_can_replace() {
         let offers = [50, 60].map(|tokens| other.list(&mut world, tokens, 9_000).1);
         trader.sync(&mut world);
         let [first, second] = offers.map(Action::Take);
-        trader.place(&mut world, if is_purchase { first } else { Action::Cancel(own) });
+        trader.place(&mut world, if is_purchase { first.into() } else { dear_cancel(own) });
 
         let to = other.wallet.receive(false);
         let all = Action::Send { to: to.coin_address.clone(), amount: None };

@@ -6,6 +6,7 @@ use kestrel_wallet::api::{Change, Event, Kind, Outcome, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Order, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
+use crate::steps::dear_cancel;
 use crate::trader::{COIN, HONEST, LIAR, TOKENS, Trader, market, offer_of, sell, send};
 use crate::world::{MARK, Shown, World};
 
@@ -197,7 +198,7 @@ fn a_cancellation_that_is_lost_with_the_coin_for_its_fee_is_not_forgotten() {
     rival.wallet.place(&world.shown(), 0, &Action::Take(offer.clone()).into()).unwrap();
     rival.save();
     trader.place(&mut world, Action::Take(offer));
-    trader.place(&mut world, Action::Cancel(id));
+    trader.place(&mut world, dear_cancel(id));
     let cancelled_at = trader.wallet.last_event();
     assert_eq!(trader.wallet.lost_cancellations(), Vec::<u64>::new());
     world.mine_only(rival.wallet.poll_send().unwrap().transactions);

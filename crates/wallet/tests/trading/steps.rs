@@ -3,7 +3,7 @@
 use bitcoin::{Address, Network, OutPoint, ScriptBuf, Transaction};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Units};
-use kestrel_wallet::{Order, Posting, Side, Terms};
+use kestrel_wallet::{Action, Order, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::orders::preview;
@@ -28,6 +28,11 @@ pub fn shaky_deposit(world: &mut World, payer: &Cheat, to: &ScriptBuf, value: u6
     let deposit = build(&[from], vec![output(value, to), keep(value + 18_000)]);
     world.send(payer.sign(world, deposit)).unwrap();
     rival
+}
+
+/// A cancellation that costs more than an offer's reserve, and so takes a coin too.
+pub fn dear_cancel(id: u64) -> Order {
+    Order { fee_rate: Some(20.0), ..Action::Cancel(id).into() }
 }
 
 pub fn signed(world: &World, item: &Activity) -> Transaction {

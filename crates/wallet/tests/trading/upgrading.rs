@@ -1,4 +1,4 @@
-//! Wallets that release 5b2e521 wrote. Its code made the files in `fixtures/5b2e521` in this
+//! Wallets that earlier releases wrote. Each release's code made the files in its `fixtures` folder in this
 //! simulated world: each `.backup` holds a wallet's writes, and each `.json` the blocks that were
 //! mined and what that release then showed.
 
@@ -11,7 +11,7 @@ use kestrel_wallet::{Action, Error, Ledger, Network, Order, Origin, Wallet, back
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::steps::stranger;
+use crate::steps::{assert_all_free, stranger, tend, wait};
 use crate::trader::{Trader, market, send};
 use crate::world::{MARK, World};
 
@@ -20,6 +20,9 @@ struct Fixture {
     /// Each block's time and transactions.
     blocks: Vec<(u32, Vec<String>)>,
     tip: BlockId,
+    /// Others' transactions that a test may mine.
+    #[serde(default)]
+    unmined: Vec<String>,
     wallets: BTreeMap<String, Shown>,
 }
 
@@ -30,10 +33,12 @@ struct Shown {
     items: Vec<BTreeMap<String, Value>>,
 }
 
+/// A name with no folder is one of release 5b2e521's.
 #[expect(clippy::disallowed_methods, reason = "the fixtures are files")]
 fn read(name: &str) -> String {
-    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/5b2e521");
-    std::fs::read_to_string(format!("{folder}/{name}")).unwrap()
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+    let release = if name.contains('/') { "" } else { "5b2e521/" };
+    std::fs::read_to_string(format!("{folder}/{release}{name}")).unwrap()
 }
 
 /// The fixture's chain, with rings of the real size.
@@ -273,4 +278,32 @@ fn rescans_with_more_keys_reach_tokens_after_any_run_of_unused_keys() {
     found.sync(&mut world);
     assert_eq!(found.balance(&world).tokens.spendable, Units(70));
     assert!(matches!(found.wallet.look_further(u32::MAX), Err(Error::BadRequest(_))));
+}
+
+/// The seller has three offers with no reserve. It has cancelled the first with the change of a
+/// purchase that is about to lose its race, and has signed ahead for that.
+#[test]
+fn offers_with_no_reserve_are_listed_taken_and_cancelled_also_by_what_was_signed_ahead() {
+    let (mut world, fixture) = replay("a42652a4/seller");
+    let mut seller = upgraded(&world, "a42652a4/seller");
+    seller.sync(&mut world);
+    assert_shows(&mut seller, &world, &fixture.wallets["seller"]);
+    world.mine_only(vec![deserialize_hex(&fixture.unmined[0]).unwrap()]);
+    tend(&mut world, &mut seller);
+    assert_eq!((seller.wallet.info().locked, seller.state(3)), (true, State::Cancelled));
+
+    let offers = seller.wallet.open_offers();
+    assert_eq!(Vec::from_iter(offers.iter().map(|offer| offer.price)), [30_000, 20_000]);
+    let mut buyer = Trader::new(&mut world, 1).restored(&mut world, 0);
+    buyer.place(&mut world, Action::Take(offers[0].clone()));
+    let mut unlocked = Trader::new(&mut world, 3);
+    unlocked.writes = seller.writes;
+    unlocked.restart(&world);
+    unlocked.unlock();
+    unlocked.sync(&mut world);
+    unlocked.place(&mut world, Action::Cancel(5));
+    wait(&mut world, &mut unlocked, 1);
+    assert_eq!([4, 5].map(|id| unlocked.state(id)), [State::Confirmed, State::Cancelled]);
+    assert_eq!(unlocked.wallet.activity(4).unwrap().coin, Some(Units(30_000)));
+    assert_all_free(&mut world, &mut unlocked);
 }

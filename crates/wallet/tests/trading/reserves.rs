@@ -1,0 +1,98 @@
+//! An offer's output holds the fee of its cancellation.
+
+use kestrel_wallet::api::{State, Units};
+use kestrel_wallet::{Action, Error};
+
+use crate::cheat::Cheat;
+use crate::orders::preview;
+use crate::replacing::at;
+use crate::steps::{assert_all_free, dear_cancel, fork, shaky_deposit, stranger, tend, wait};
+use crate::trader::{Trader, market};
+use crate::world::World;
+
+fn spend_all_coin(world: &mut World, trader: &mut Trader) {
+    trader.place(world, Action::Send { to: stranger(1).0, amount: None });
+    wait(world, trader, 1);
+}
+
+#[test]
+fn a_seller_with_no_coin_can_cancel_at_three_times_the_estimate() {
+    for (estimate, rate, reserve) in
+        [(1_000, 10.0, 2_230), (20_000, 60.0, 11_730), (90_000, 100.0, 19_330)]
+    {
+        let (mut world, mut seller, _) = market();
+        seller.wallet.estimated([9; 32], estimate);
+        let (id, offer) = seller.list(&mut world, 400, 50_000);
+        spend_all_coin(&mut world, &mut seller);
+        for trader in [&mut seller.restored(&mut world, 0), &mut seller] {
+            let coin = trader.balance(&world).coin;
+            let lines = [coin.spendable, coin.reserved, coin.with_tokens];
+            assert_eq!(lines, [0, reserve, reserve + 2 * 330].map(Units));
+        }
+        let cancelled = seller.place(&mut world, at(rate, Action::Cancel(id)));
+        assert_eq!(world.inputs(cancelled.txid.unwrap()), [offer.outpoint]);
+        wait(&mut world, &mut seller, 1);
+        for trader in [&mut seller.restored(&mut world, 0), &mut seller] {
+            let item = trader.wallet.activity(id).unwrap();
+            assert_eq!((item.state, item.fee), (State::Cancelled, cancelled.fee));
+            assert_eq!(trader.balance(&world).coin.reserved, Units(0));
+            assert_all_free(&mut world, trader);
+        }
+    }
+}
+
+#[test]
+fn a_sale_returns_the_reserve_and_no_history_counts_that_as_price() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (id, offer) = seller.list(&mut world, 400, 50_000);
+    buyer.sync(&mut world);
+    let before = seller.balance(&world).coin;
+    let bought = buyer.place(&mut world, Action::Take(offer));
+    assert_eq!(bought.coin, Some(Units(-50_000)));
+    wait(&mut world, &mut seller, 1);
+    for trader in [&mut seller.restored(&mut world, 0), &mut seller] {
+        assert_eq!(trader.wallet.activity(id).unwrap().coin, Some(Units(50_000)));
+        let freed = trader.balance(&world).coin.spendable.0 - before.spendable.0;
+        assert_eq!(freed, 50_000 + 330 + before.reserved.0);
+    }
+}
+
+#[test]
+fn the_whole_reserve_is_paid_if_fees_have_outgrown_it_and_there_is_no_coin() {
+    let (mut world, mut seller, _) = market();
+    let (id, _) = seller.list(&mut world, 400, 50_000);
+    spend_all_coin(&mut world, &mut seller);
+    seller.wallet.estimated([9; 32], 80_000);
+    let named = preview(&mut seller, &world, dear_cancel(id));
+    assert!(matches!(named, Err(Error::InsufficientCoin { .. })), "{named:?}");
+    let shown = preview(&mut seller, &world, Action::Cancel(id)).unwrap();
+    assert_eq!((shown.fee, shown.fee_rate), (Units(1_900), 10.0));
+    assert!(shown.advice.warnings[0].contains("may be slow"));
+    seller.place(&mut world, Action::Cancel(id));
+    wait(&mut world, &mut seller, 1);
+    assert_eq!(seller.state(id), State::Cancelled);
+    assert_all_free(&mut world, &mut seller);
+}
+
+#[test]
+fn a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had() {
+    for (is_cheap_first, is_raised) in [(true, false), (true, true), (false, false)] {
+        let (mut world, _, other) = market();
+        let mut seller = Trader::lockable(&mut world, 3);
+        let (id, _) = seller.list(&mut world, 400, 50_000);
+        spend_all_coin(&mut world, &mut seller);
+        let script = seller.wallet.receive(true).coin_script;
+        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
+        wait(&mut world, &mut seller, 1);
+        let order = if is_cheap_first { Action::Cancel(id).into() } else { dear_cancel(id) };
+        seller.place(&mut world, order);
+        if is_raised {
+            seller.place(&mut world, at(50.0, Action::Bump(id)));
+        }
+        seller.restart(&world);
+        fork(&mut world, &mut seller, 1, vec![rival]);
+        (0..2).for_each(|_| tend(&mut world, &mut seller));
+        let outcome = (seller.wallet.info().locked, seller.state(id));
+        assert_eq!(outcome, (true, State::Cancelled), "{is_cheap_first} {is_raised}");
+    }
+}
