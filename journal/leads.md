@@ -19,7 +19,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A provider shows its full node only 6 blocks of a heavier branch. One whose full node has no peers therefore dissents from a deeper valid fork. That probably stalled 6 of 63 wakes with one sound provider of three.
 - For about 6 ms after a start, a preview used the fallback fee rate. A slow line may widen that.
 - After forks of 20 blocks, on a loaded machine, two busy makers took up to 5.9 s to give a balance or a history.
-- A node logs that its ledger is verified and current before providers have vouched for its release. An archive that is given a lower pin logs that it starts from it anew, and does not.
 - In one recorded load, 19 of 308 checks found a node with an honest provider in `awaiting_providers`. Those that were read came about 20 s into the load, three blocks behind.
 - In `conflict` the page can withdraw all quotes, but not a single one.
 - With an eightieth of a core, and a fiercer form of the test's QUIC flood, a provider did not get a connected node from the flood's own address through 122 blocks in 90 s, in 9 of 10 runs. In the tenth, only 9 handshakes ended. The node's connection stayed open in the log that was read. The flood's handshakes probably left the provider few turns for the bundles. It was not tried on separate processes.
@@ -27,8 +26,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - With one provider paused and two full nodes at 3 s a call, a start took 17 s. Two balance calls took 3.7 s just after an upgrade, on a loaded machine.
 - In one run of `tests/deep_reorganisation.rs` on a loaded machine, one process had no API for 180 s, so it had ended or never finished starting. Its log was lost. Over 80 more runs, and over 200 restarts of all six processes after the fork, did not repeat it. A failure now prints each log and how each process ended.
 - Twice on a loaded machine, a script's first node was not synced 60 s after it and its provider had started, and the logs are lost. That did not recur in 2,700 starts, 32 of them with pauses. The script could give two processes one port, about once in 1,600 starts. A provider that takes over 30 s to start would also do it, since the node then dials only every 30 s.
-- If a node's snapshot at a new release's block rests on run proofs, the release takes its place and the node's later tables are laid on it. Those would carry over the spend of a false entry from an earlier release.
-- A node that is given a pin whose snapshot nobody holds seems to replay from the genesis, where the manual says that it stays unsynced.
 - One run of `home-reorg` reported a block that nobody mined, while the machine's wall clock jumped. The lab dates blocks by that clock, and replies by the monotonic one.
 - A frozen provider [delays the base-coin total](../docs/performance.md#failures-trading-and-the-laptop) by 2 s for about 80 s. The likely cause is the wait for its filters while it still [counts in the search](whole-blocks.md).
 

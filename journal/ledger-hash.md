@@ -18,5 +18,5 @@ Both were run on the changes of 200 full blocks, five times, on one core of a sh
 The set hash alone would cost three times the plain hashing of a block, which all of replay is meant to stay close to. The chained hash was kept.
 
 What that gives up: a set hash can be recomputed from a snapshot, so providers' statements would vouch for a snapshot's contents. A chained hash can't,
-and a snapshot with the right ledger hash may still hold wrong entries. A node compares a [digest of its entries](bugs/N8.md) with the providers' instead, once for each release, and `snapshot verify --reproduce` checks the pin.
+and a snapshot with the right ledger hash may still hold wrong entries. Providers [sign each release](signed-releases.md) instead, and `snapshot verify --reproduce` checks the pin.
 The test `a_node_that_finds_its_snapshot_false_stops_and_will_not_start_on_it_again` uses just such a snapshot.

@@ -38,7 +38,13 @@ cp -R "$repo"/{README.md,LICENSE,docs,packaging,scenarios} "$stage/"
 "$binary" completions bash >"$stage/completions/kestrel.bash"
 "$binary" completions zsh >"$stage/completions/_kestrel"
 "$binary" completions fish >"$stage/completions/kestrel.fish"
-[ -z "$network" ] || cp "$network" "$stage/network.toml"
+if [ -n "$network" ]; then
+  # This fails unless every provider has signed, since nodes would then replay the whole history.
+  if grep -Eq '^[[:space:]]*\[?release[]. =]' "$network"; then
+    "$binary" snapshot gather --network "$network" >&2
+  fi
+  cp "$network" "$stage/network.toml"
+fi
 if [ -n "$snapshot" ]; then
   "$binary" snapshot verify --network "$network" "$snapshot" >&2
   # A node looks for this name beside its network file.

@@ -81,7 +81,7 @@ enum Command {
     /// Make a new token's network file
     #[command(subcommand)]
     Network(Box<launch::network::Command>),
-    /// Build and verify the snapshot that ships with a release
+    /// Build and verify the snapshot that ships with a release, and gather its signatures
     #[command(subcommand)]
     Snapshot(snapshot::Command),
     /// Check a base block or a run of headers in a file

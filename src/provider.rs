@@ -1,6 +1,7 @@
 //! `kestrel provider`: sets up, checks and runs a provider beside a full node.
 
 use std::net::Ipv4Addr;
+use std::path::PathBuf;
 
 use anyhow::{Context as _, bail, ensure};
 use kestrel_network::{PublicKey, SigningKey, generate_key, read_key, write_key};
@@ -26,6 +27,13 @@ pub enum Command {
     Check(Args),
     /// Run the provider
     Run(Args),
+    /// Build a release's snapshot from this provider's own ledger, and sign it for the maintainer
+    Attest {
+        /// The network file that pins the release
+        file: PathBuf,
+        #[command(flatten)]
+        args: Args,
+    },
     /// Make the proofs of one run, for a provider that has started this process
     #[command(hide = true)]
     Prove,
@@ -50,6 +58,10 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Init(args) => init(args.into(), context),
         Command::Check(args) => check(args.into(), context),
         Command::Run(args) => start(args.into(), context),
+        Command::Attest { file, args } => {
+            let base = rpc(&Settings::from(args).complete(context)?.provider).map(BaseNode::new);
+            crate::snapshot::attest(&file, &key(context)?, base, context)
+        }
         Command::Prove => Ok(kestrel_provider::run_prover()?),
     }
 }
@@ -158,11 +170,16 @@ fn start(settings: Settings, context: &Context) -> anyhow::Result<()> {
 
 fn key(context: &Context) -> anyhow::Result<SigningKey> {
     let folder = context.folder()?;
-    match read_key(&folder.join(KEY_FILE)) {
-        Err(error) if error.is_missing() => {
-            bail!("{} has no {KEY_FILE}; run `kestrel provider init`", folder.display())
-        }
-        key => Ok(key?),
+    stored_key(context)?.with_context(|| {
+        format!("{} has no {KEY_FILE}; run `kestrel provider init`", folder.display())
+    })
+}
+
+/// The provider's key, if the data folder is a provider's.
+pub fn stored_key(context: &Context) -> anyhow::Result<Option<SigningKey>> {
+    match read_key(&context.folder()?.join(KEY_FILE)) {
+        Err(error) if error.is_missing() => Ok(None),
+        key => Ok(Some(key?)),
     }
 }
 

@@ -45,6 +45,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             );
             let signed = Signed::new(network.roster.clone(), &network.id(), &key)?;
             signed.write(&out)?;
+            crate::snapshot::warn_if_unsigned(&network);
             context.show(&signed.notice, |roster| {
                 let (number, count, out) = (roster.number, roster.providers.len(), out.display());
                 format!("Signed roster {number}, of {count} providers. Spread it with `kestrel roster publish {out}`.")

@@ -79,5 +79,10 @@ fn describe(status: &StatusReply) -> String {
         (None, blocks) => format!(", {blocks} behind the best header"),
     };
     let relaying = if *relaying { "\nrelaying to other nodes" } else { "" };
-    format!("{condition}\n{label} {} ({}){behind}\n{reach}{relaying}", block.height, block.hash)
+    let warning = status.release_warning.as_ref().map(|it| format!("\nwarning: {it}"));
+    let warning = warning.unwrap_or_default();
+    format!(
+        "{condition}\n{label} {} ({}){behind}\n{reach}{relaying}{warning}",
+        block.height, block.hash
+    )
 }

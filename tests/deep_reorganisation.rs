@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use bitcoin::hashes::Hash;
 use kestrel_basechain::{Config, Order, Process};
 use kestrel_ledger::Owner;
-use kestrel_network::{Provider, Roster};
+use kestrel_network::{Network, Provider, Roster, read_key};
 use kestrel_reference::Validator;
 use kestrel_traffic::{History, Load, World};
 use serde_json::{Value, json};
@@ -65,6 +65,13 @@ impl Market {
         market.expect_current(&["p0", "old"]);
         let line = "snapshot build --data-dir p0 --pin-in network.toml";
         assert_eq!(kestrel(market.folder.path(), line).unwrap()["block"]["height"], RELEASE);
+        let path = |name: &str| market.folder.path().join(name);
+        let mut network = Network::read(&path("network.toml")).unwrap();
+        let ledger_hash = network.release_ledger_hash().unwrap();
+        for name in ["p1", "p2"] {
+            network.sign_release(ledger_hash, &read_key(&path(name).join("provider.key")).unwrap());
+        }
+        network.write(&path("network.toml")).unwrap();
         market
     }
 

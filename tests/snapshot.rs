@@ -8,12 +8,20 @@ mod seals;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_network::{Network, Provider, Roster, SigningKey};
+use kestrel_chain::OutPoint;
+use kestrel_ledger::Entry;
+use kestrel_network::{Network, Provider, Roster, SigningKey, write_key};
 use kestrel_protocol::{Job, PeerId};
-use kestrel_store::{BundleLog, Folder, Limits, MemoryDisk, Options, Pin, Release, Store};
+use kestrel_store::{BundleLog, Disk, Folder, Limits, MemoryDisk, Options, Pin, Release, Store};
 use kestrel_traffic::{History, Load, World};
 use kestrel_worker::Worker;
 use serde_json::Value;
+
+const PROVIDERS: [&str; 3] = ["ann", "ben", "cat"];
+
+fn key(provider: &str) -> SigningKey {
+    SigningKey::from_bytes(&[provider.as_bytes()[0]; 32])
+}
 
 fn history() -> History {
     History::new(1, 500, 1_800_000_000).then(700, Load::new(5, 5))
@@ -24,9 +32,12 @@ fn node(folder: &Path, blocks: usize, limits: Limits, log_bytes: Option<u64>) ->
     let history = history();
     let mut world = World::new(&history);
     let address: std::net::SocketAddr = ([127, 0, 0, 1], 1).into();
-    let key = (&SigningKey::from_bytes(&[1; 32])).into();
-    let provider = Provider { name: "unused".into(), key, addresses: vec![address.into()] };
-    let roster = Roster { number: 1, providers: vec![provider] };
+    let listed = |name: &str| Provider {
+        name: name.into(),
+        key: (&key(name)).into(),
+        addresses: vec![address.into()],
+    };
+    let roster = Roster { number: 1, providers: PROVIDERS.map(listed).into() };
     let network = kestrel_basechain::network(&history, &mut world, roster);
     std::fs::create_dir_all(folder).unwrap();
     network.write(&folder.join("network.toml")).unwrap();
@@ -170,58 +181,160 @@ fn a_node_builds_on_no_release_that_it_only_holds() {
     let build = || run("build --data-dir a --height 530").unwrap();
     let truth = build();
 
-    let options = kestrel_node::store_options(&network);
-    let mut store = Store::open(Arc::new(MemoryDisk::new()), options).unwrap();
-    for block in World::new(&history()).blocks().skip(2).take_while(|it| it.id().height <= 320) {
-        let (height, bundle) = (block.id().height, block.bundle(network.mark).unwrap());
-        let delta = store.read(|view| kestrel_ledger::apply(view, height, &bundle));
-        let mut delta = delta.unwrap().unwrap();
-        if height == 320 {
-            delta.spent[0].1.amount.0 += 1;
-        }
-        store.commit(&block.chain, delta).unwrap();
-    }
-    let forged =
-        Release::build(store.view(), &Folder::open(root.path()).unwrap(), "forged").unwrap();
-    forged.pin().install(&path("forged"), &Folder::open(path("a")).unwrap()).unwrap();
-    let (hash, bytes, block) = (forged.pin().0, forged.bytes(), forged.block());
-    network.release = Some(kestrel_network::Release { hash, bytes, block });
+    let forged = forge(&mut network, &path("forged"), false);
+    forged.install(&path("forged"), &Folder::open(path("a")).unwrap()).unwrap();
     network.write(&path("a/network.toml")).unwrap();
     assert_eq!(build(), truth);
 }
 
+/// Pins a release at block 300 in which an entry has the wrong owner.
+fn forge(network: &mut Network, file: &Path, has_true_hash: bool) -> Pin {
+    let options = kestrel_node::store_options(network);
+    let mut store = Store::open(Arc::new(MemoryDisk::new()), options).unwrap();
+    let mut true_hash = store.ledger_hash();
+    for block in World::new(&history()).blocks().skip(2).take_while(|it| it.id().height <= 300) {
+        let (height, bundle) = (block.id().height, block.bundle(network.mark).unwrap());
+        let delta = store.read(|view| kestrel_ledger::apply(view, height, &bundle));
+        let mut delta = delta.unwrap().unwrap();
+        true_hash = true_hash.next(block.id(), &delta);
+        if height == 300 {
+            let (outpoint, entry) = network.genesis.entries().find(|it| it.0.vout == 1).unwrap();
+            let stolen = Entry { owner: delta.created[0].1.owner, ..entry };
+            delta.spent.push((outpoint, entry));
+            delta.created.push((OutPoint { vout: u32::MAX, ..outpoint }, stolen));
+        }
+        store.commit(&block.chain, delta).unwrap();
+    }
+    let disk = MemoryDisk::new();
+    let forged = Release::build(store.view(), &disk, "forged").unwrap();
+    let mut bytes = disk.map("forged").unwrap().to_vec();
+    let swap = has_true_hash.then(|| (store.ledger_hash().0.into(), true_hash.0.into()));
+    let pin = seals::reseal(&mut bytes, swap.as_slice());
+    std::fs::write(file, bytes).unwrap();
+    network.pin(kestrel_network::Release {
+        hash: pin.0,
+        bytes: forged.bytes(),
+        block: forged.block(),
+    });
+    pin
+}
+
+fn sign_blindly(network: &mut Network, file: &Path) {
+    let release = Release::from_bytes("", std::fs::read(file).unwrap().into(), None).unwrap();
+    PROVIDERS.into_iter().for_each(|it| network.sign_release(release.ledger_hash(), &key(it)));
+}
+
+/// Leaves the files of a node that has started from the release in `file`.
+fn node_from(folder: &Path, network: &Network, file: &Path, blocks: usize) {
+    Pin(network.release.unwrap().hash).install(file, &Folder::open(folder).unwrap()).unwrap();
+    network.write(&folder.join("network.toml")).unwrap();
+    apply_blocks(folder, network, blocks, Limits::default(), None);
+}
+
+/// Whether the command succeeded, and all that it printed.
+fn said(root: &Path, line: &str) -> (bool, String) {
+    let output = programs::command(root, line).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+fn attest(root: &Path, provider: &str) -> (bool, String) {
+    let _ = write_key(&root.join(provider).join("provider.key"), &key(provider));
+    said(root, &format!("provider attest network.toml --data-dir {provider}"))
+}
+
 #[test]
-fn build_refuses_a_ledger_whose_release_the_node_has_found_false() {
+fn gather_takes_mailed_signatures_and_names_whoever_is_missing() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, path) = (root.path(), |name| root.path().join(name));
+    for (provider, blocks) in PROVIDERS.into_iter().zip([420, 450, 650]) {
+        node(&path(provider), blocks, Limits::default(), None)
+            .write(&path("network.toml"))
+            .unwrap();
+    }
+    write_key(&path("ann/provider.key"), &key("ann")).unwrap();
+    // The others could make more undo steps than these.
+    let built = snapshot(root, "build --data-dir ann --undo-blocks 150 --pin-in network.toml");
+    assert_eq!(built.unwrap()["undo_blocks"], 100);
+    let gather = |what: &str| said(root, &format!("snapshot gather --network network.toml {what}"));
+    let is_signed = || Network::read(&path("network.toml")).unwrap().signed_release().is_some();
+    let (is_done, text) = gather("--json");
+    assert!(!is_done && text.contains("signed by ben, cat\n"), "{text}");
+
+    let [ben, cat] = ["ben", "cat"].map(|provider| attest(root, provider));
+    assert!(ben.0 && cat.0, "{ben:?} {cat:?}");
+    let quoted = ben.1.as_bytes().chunks(60).flat_map(|line| [b"> ", line, b"\r\n"].concat());
+    std::fs::write(path("mail.txt"), Vec::from_iter(quoted)).unwrap();
+    let pasted = cat.1.lines().last().unwrap();
+    let (is_done, text) = gather(&format!("mail.txt {}", &pasted[..200]));
+    assert!(text.contains("cut short") && text.contains("cat  missing"), "{text}");
+    assert!(!is_done && !is_signed());
+    assert!(gather(pasted).0 && is_signed());
+
+    snapshot(root, "revoke --network network.toml").unwrap();
+    assert!(!is_signed());
+    let again = snapshot(root, "build --data-dir ann --undo-blocks 150 --pin-in network.toml");
+    assert!(again.unwrap_err().contains("the very snapshot that network.toml revokes"));
+}
+
+#[test]
+fn no_provider_signs_a_false_release_even_if_it_started_from_that() {
+    for has_true_hash in [true, false] {
+        let root = tempfile::tempdir().unwrap();
+        let (root, path) = (root.path(), |name| root.path().join(name));
+        let mut network = node(&path("ann"), 420, Limits::default(), None);
+        let truth = snapshot(root, "build --data-dir ann").unwrap();
+        forge(&mut network, &path("forged"), has_true_hash);
+        network.write(&path("network.toml")).unwrap();
+        let forged = snapshot(root, "verify forged --network network.toml").unwrap();
+        assert_eq!(forged["ledger_hash"] == truth["ledger_hash"], has_true_hash);
+
+        let (is_same, mail) = attest(root, "ann");
+        assert!(!is_same && mail.contains("the release differs"), "{mail}");
+        std::fs::write(path("mail.txt"), mail).unwrap();
+        let (is_done, text) = said(root, "snapshot gather --network network.toml mail.txt");
+        let differs = format!("ann  differs: it signed {}", truth["pin"].as_str().unwrap());
+        assert!(!is_done && text.contains(&differs), "{text}");
+        assert_eq!(Network::read(&path("network.toml")).unwrap(), network);
+
+        node_from(&path("ben"), &network, &path("forged"), 420);
+        let (is_same, text) = attest(root, "ben");
+        assert!(!is_same && text.contains("is unsigned") && !text.contains("kestrelsig"), "{text}");
+    }
+}
+
+#[test]
+fn build_refuses_a_ledger_whose_release_is_revoked_or_was_found_false() {
     let root = tempfile::tempdir().unwrap();
     let (run, path) = (|args| snapshot(root.path(), args), |name| root.path().join(name));
-    node(&path("a"), 420, Limits::default(), None).write(&path("network.toml")).unwrap();
-    run("build --data-dir a --pin-in network.toml").unwrap();
-    let network = Network::read(&path("network.toml")).unwrap();
-    let (pin, disk) = (Pin(network.release.unwrap().hash), Folder::open(path("b")).unwrap());
-    pin.install(&path("release.snapshot"), &disk).unwrap();
-    network.write(&path("b/network.toml")).unwrap();
-    apply_blocks(&path("b"), &network, 520, Limits::default(), None);
-    run("build --data-dir b --out sound").unwrap();
+    let mut network = node(&path("a"), 0, Limits::default(), None);
+    let pin = forge(&mut network, &path("forged"), true);
+    sign_blindly(&mut network, &path("forged"));
+    node_from(&path("b"), &network, &path("forged"), 520);
+    run("build --data-dir b --out trusted").unwrap();
 
+    network.revoke(pin.0);
+    network.write(&path("next.toml")).unwrap();
+    let revoked = run("build --data-dir b --out copied --pin-in next.toml").unwrap_err();
     let verdict = path("b").join(format!("audit-{pin}.verdict"));
     std::fs::write(verdict, format!("{}\n", Pin([1; 32]))).unwrap();
-    let said = run("build --data-dir b --out copied").unwrap_err();
-    assert!(said.contains("rests on a false release"), "{said}");
+    for said in [revoked, run("build --data-dir b --out copied").unwrap_err()] {
+        assert!(said.contains("unsigned, revoked or false"), "{said}");
+    }
     assert!(!path("copied").exists());
 }
 
 #[test]
-fn build_refuses_a_ledger_that_names_no_origin_until_it_has_left_a_false_release() {
+fn build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release() {
     let root = tempfile::tempdir().unwrap();
     let (run, path) = (|args| snapshot(root.path(), args), |name: &str| root.path().join(name));
-    node(&path("a"), 220, Limits::default(), None).write(&path("network.toml")).unwrap();
+    let plain = node(&path("a"), 220, Limits::default(), None);
+    plain.write(&path("network.toml")).unwrap();
     run("build --data-dir a --pin-in network.toml").unwrap();
-    let network = Network::read(&path("network.toml")).unwrap();
-    let pin = Pin(network.release.unwrap().hash);
-    pin.install(&path("release.snapshot"), &Folder::open(path("b")).unwrap()).unwrap();
-    network.write(&path("b/network.toml")).unwrap();
-    apply_blocks(&path("b"), &network, 700, Limits::default(), None);
+    let mut network = Network::read(&path("network.toml")).unwrap();
+    sign_blindly(&mut network, &path("release.snapshot"));
+    node_from(&path("b"), &network, &path("release.snapshot"), 700);
     // The tables have absorbed the snapshot, and release 7457b59 would not have recorded its pin.
+    let pin = Pin(network.release.unwrap().hash);
     for file in std::fs::read_dir(path("b")).unwrap().map(|it| it.unwrap().path()) {
         if file.extension() == Some("table".as_ref()) {
             let mut table = std::fs::read(&file).unwrap();
@@ -229,12 +342,11 @@ fn build_refuses_a_ledger_that_names_no_origin_until_it_has_left_a_false_release
             std::fs::write(file, table).unwrap();
         }
     }
-    run("build --data-dir b --out sound").unwrap();
-
-    std::fs::write(path(&format!("b/audit-{pin}.verdict")), format!("{}\n", Pin([1; 32]))).unwrap();
+    std::fs::remove_file(path("b").join(pin.file_name())).unwrap();
     let said = run("build --data-dir b --out copied").unwrap_err();
-    assert!(said.contains("rests on a false release"), "{said}");
-    std::fs::write(path(&format!("b/audit-{pin}.cleared")), "").unwrap();
+    assert!(said.contains("unsigned, revoked or false"), "{said}");
+    // Now it is as release 5b2e521 leaves a ledger that it has replayed from the genesis.
+    plain.write(&path("b/network.toml")).unwrap();
     run("build --data-dir b --out sound").unwrap();
 }
 

@@ -1,8 +1,10 @@
 # build-copies-false-entries-after-upgrade: `snapshot build` copied a refuted release from a folder of release 7457b59
 
 - **State:** fixed
-- **Test:** `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_until_it_has_left_a_false_release`
+- **Test:** `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release`
 - **Found by:** a model that tested the operator's tools
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 A node of release 7457b59 had merged a false release into its own tables. After an upgrade, `snapshot build` gave those entries a new pin, although the folder held the verdict.
 

@@ -1,8 +1,10 @@
 # corrected-pin-without-snapshot-keeps-false-ledger: a node that is given a correction's pin but not its snapshot goes on with the false ledger
 
 - **State:** fixed
-- **Test:** `crates/store/tests/store/false_release.rs::a_ledger_that_descends_from_an_earlier_release_waits_for_the_pinned_one`, `crates/provider/tests/together/release/corrections.rs::a_node_that_is_given_only_the_pin_of_a_correction_fetches_it_before_it_shows_its_ledger`
+- **Test:** `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes`
 - **Found by:** a model that tested the core
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 Restarted with the corrected network file alone, a node confirmed 0 KST for 777 and blamed the corrected providers, for as long as one provider stayed on the false release.
 

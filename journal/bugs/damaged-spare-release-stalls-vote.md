@@ -9,4 +9,4 @@ One bit had flipped in a node's copy of a release that its own tables had absorb
 The bug came with the check of a release's own file before each vote. The services kept the mapping of that file from when the ledger was opened, but a rollback makes the store map it anew.
 The check marked the old mapping as damaged, so the store found nothing to repair, and each vote failed in the same way.
 
-The ledger's thread now gives the services the store's current mapping after each job. The vote, the serving of pieces and the undoing of a release all read through it.
+The ledger's thread now gives the services the store's current mapping after each job. The serving of pieces and the undoing of a release read through it. The vote [has since gone](../signed-releases.md).

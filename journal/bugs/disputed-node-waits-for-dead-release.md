@@ -1,8 +1,10 @@
 # disputed-node-waits-for-dead-release: a dispute over a release's entries has no end once its block is off the chain
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release/digests.rs::a_dispute_over_entries_ends_although_the_release_has_left_the_chain`, `crates/provider/tests/together/release/digests.rs::a_replay_exposes_false_entries_although_the_release_has_left_the_chain`
+- **Test:** `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history`
 - **Found by:** a model that tested the operator's tools
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 A new node on a true release heard one honest provider and one with a wrong entry, and was in `conflict`. The odd provider left, and the chain reorganised below the release.
 The node undid the release and reached the tip, but was still in `conflict` 140 s later. No answer was wrong.

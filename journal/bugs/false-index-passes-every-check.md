@@ -1,8 +1,10 @@
 # false-index-passes-every-check: nodes confirmed a wrong balance from a release with one wrong bit in an index
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release/flaws.rs::a_node_confirms_nothing_from_a_release_with_a_false_index_header_or_order`, `crates/provider/tests/together/release/flaws.rs::a_release_with_a_false_index_takes_no_credit_from_a_ledger_with_the_same_records`, `crates/provider/tests/together/release/flaws.rs::a_node_checks_the_index_of_a_release_that_its_own_tables_have_absorbed`, `tests/snapshot.rs::verify_refuses_a_snapshot_that_matches_its_pin_and_contradicts_itself`, `crates/store/tests/store/format.rs::no_table_of_an_earlier_release_is_found_to_contradict_itself`
+- **Test:** `tests/snapshot.rs::verify_refuses_a_snapshot_that_matches_its_pin_and_contradicts_itself`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that`
 - **Found by:** a model that tested the operator's tools
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 A release had one wrong bit in its balance index, and hashes that fitted, as a builder's bad memory would leave it. Nodes confirmed 0 KST for an address that held 777.
 The providers' digests agreed, and `kestrel snapshot verify` succeeded.

@@ -1,8 +1,10 @@
 # fork-revives-unvouched-entries: a fork brought back false entries that no digest had covered
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release/revivals.rs::a_node_confirms_no_false_entry_that_a_fork_brings_back`, `crates/provider/tests/together/release/revivals.rs::a_match_with_a_true_release_does_not_outlast_a_fork_below_it`, `crates/provider/tests/together/release/revivals.rs::a_node_gives_no_last_verified_figures_from_below_the_block_that_was_vouched_for`, `crates/provider/tests/together/release/revivals.rs::a_true_release_is_vouched_for_again_after_each_fork`
+- **Test:** `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `crates/provider/tests/together/release/corrections.rs::a_ledger_from_an_unsigned_or_revoked_release_is_rebuilt_from_the_genesis`
 - **Found by:** a model that tested the operator's tools
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 A release had false entries that were spent at the block where the node compared digests, so honest providers vouched for it. A fork of one block undid the spend, and the node confirmed the false entries.
 

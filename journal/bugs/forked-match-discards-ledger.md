@@ -1,8 +1,10 @@
 # forked-match-discards-ledger: a fork of one block made a much later restart discard a sound ledger
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release/revivals.rs::a_match_outlasts_a_fork_above_the_block_that_was_compared`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release`
+- **Test:** `crates/provider/tests/together/release/corrections.rs::a_node_that_is_past_the_next_release_goes_on_from_its_own_snapshot`
 - **Found by:** a model that tested the checks of a release
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 A node at block 500 matched a new release at 300, and a fork then replaced block 500. After a clean restart at 2001, the node resumed at 300. No balance was wrong.
 

@@ -1,15 +1,17 @@
 # later-release-leaves-providers-false: a true release at a later block corrects no provider's entries
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release/corrections.rs::a_true_release_at_a_later_block_corrects_a_providers_entries`, `crates/provider/tests/together/release/corrections.rs::a_true_release_corrects_a_node_before_its_providers`, `crates/provider/tests/together/release/corrections.rs::a_provider_keeps_its_true_entries_beside_a_false_release`, `crates/store/tests/store/false_release.rs::logged_blocks_show_whether_a_ledger_matches_a_later_release`
+- **Test:** `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes`
 - **Found by:** a model that tested the cross-check
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 Providers and a node started from a release with the right ledger hash and one wrong entry. All then installed a true release at a later block. They went on confirming 999 KST for 777, and vouched for each other.
 Every new node, whose ledger was right, found its entries disputed and replayed the whole history. A correction at the false release's own block works.
 
 **Cause.** A start compared its own ledger with the release only by the ledger hash at the pinned block, which does not cover entries.
 
-**Fix.** A start now replays the logged blocks on the new release, and [compares the entries](../../docs/storage.md#comparing-entries) with its own. That needs nobody's word.
+**Fix.** A start now replays the logged blocks on the new release, and compares the entries with its own. That needs nobody's word.
 If they differ, a lite node starts from the release. A provider can't tell which release is false, and its entries may be all that warns others, so it replays the history first.
 This replaced the note `.disputed`, and the discarding of a ledger after a dispute.
 

@@ -1,8 +1,10 @@
 # new-provider-goes-unasked: a node stayed in a tie for minutes beside the provider that would end it
 
 - **State:** fixed
-- **Test:** `crates/node/src/services/release/vouch.rs::a_provider_ends_a_long_pause_only_when_it_is_first_heard`, `crates/provider/tests/together/release/digests.rs::a_replay_that_one_liar_has_caused_ends_when_another_provider_is_heard`
+- **Test:** `crates/provider/tests/together/release/signatures.rs::a_node_starts_from_a_signed_release_with_no_word_from_any_provider`
 - **Found by:** a model that traced a failure of CI
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 The second test failed once in CI, and its output was lost. A node asked for digests only after pauses that double up to 10 minutes, whoever appeared meanwhile.
 Its rounds fall at 0, 2, 6, 14, 30, 62 and 126 s. If a slow machine makes the third provider miss the round at 62 s, the test's wait of 90 s can end before the next.

@@ -1,8 +1,10 @@
 # odd-digest-stops-new-node: one provider with other entries stops a new node that hears only one more
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release/digests.rs::one_provider_with_other_entries_stops_no_node_that_hears_only_one_more`
+- **Test:** `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history`
 - **Found by:** a model that reviewed the fix of N8
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 The fix of [N8](N8.md) replayed the history only if half of the roster disputed a release's entries. With fewer, but as many as agreed, the node stayed in `ledger_mismatch` until a further provider answered.
 

@@ -1,10 +1,12 @@
 # outvoted-provider-misses-false-release: a false release passes if most providers that answer share its entries
 
-- **State:** open
-- **Test:** `crates/provider/tests/together/release/digests.rs::one_honest_provider_keeps_a_node_from_a_false_release_that_the_others_share`, `crates/provider/tests/together/release/digests.rs::a_node_confirms_no_release_until_a_provider_has_given_a_digest`, `crates/provider/tests/together/release/digests.rs::one_quick_digest_confirms_nothing_while_the_other_providers_could_outvote_it`, `crates/provider/tests/together/release/digests.rs::a_provider_that_gives_no_digest_only_delays_a_node`, `crates/provider/tests/together/release/digests.rs::a_provider_confirms_no_false_release_that_another_disputes`, `crates/provider/tests/together/release/digests.rs::providers_that_share_a_false_release_learn_it_from_the_one_that_they_outvote`, `crates/provider/tests/together/release/digests.rs::a_release_that_contradicts_itself_is_disputed_although_every_provider_shares_it`
+- **State:** fixed
+- **Test:** `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that`
 - **Found by:** a model that fixed N8
 
-It is what remains of [N8](N8.md). Providers that started from a false release, or lie, can outvote one that has the true entries. The first test above is the expected failure that shows it.
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
+
+It is what remains of [N8](N8.md). Providers that started from a false release, or lie, can outvote one that has the true entries.
 
 These parts are fixed.
 
@@ -33,7 +35,7 @@ So a node that a misled majority has vouched for keeps the false entries until a
 **The cost.** A node that can't get digests from half of the providers that it hears starts 30 to 45 s later. One liar can make each provider that started from a release replay the history, once for each release.
 Until it has replayed the history, a provider makes a pass over its ledger at each start and every 10 minutes. The check of a ledger's records against each other adds no pass, but four short hashes for each entry at most. It has not been timed at full size.
 
-**Why it is open.** What still passes is a release that keeps the supply and agrees with itself, such as one that gives one owner's tokens to another. The tests now forge that kind.
+**Why it stayed open.** What still passes is a release that keeps the supply and agrees with itself, such as one that gives one owner's tokens to another. The tests now forge that kind.
 An [independent reading](../changed-checks.md) found a way to tell the worlds apart for it without the whole history, and that has not been built.
 The two sides could halve their digests down to one entry, and an archive could prove that against the ledger hash that all sign. Today's hash takes each block's changes whole, so a short proof needs a new hash,
 and with it new pins, stored tables and signed statements. That was too large to do safely in the time left.

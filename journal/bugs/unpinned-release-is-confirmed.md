@@ -1,8 +1,10 @@
 # unpinned-release-is-confirmed: a node confirms a false release once no release is pinned
 
 - **State:** fixed
-- **Test:** `crates/store/tests/store/false_release.rs::a_ledger_leaves_a_release_that_is_no_longer_pinned`, `crates/provider/tests/together/release/corrections.rs::a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned`
+- **Test:** `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept`
 - **Found by:** a model that tested the operator's tools
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 A node was in `conflict` over a false release. With the earlier network file, which pinned none, it confirmed that release's entries at once.
 

@@ -1,8 +1,10 @@
 # vouched-node-falls-back-on-false-release: a node that loses its tables confirms a release that it never compared
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release/corrections.rs::a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on`
+- **Test:** `crates/provider/tests/together/release/corrections.rs::a_node_that_loses_its_tables_falls_back_on_no_unsigned_release`
 - **Found by:** a model that tested the cross-check
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 A node with a true ledger installed a release that had the right ledger hash and one wrong entry. It stayed on its own tables, and the providers vouched for those.
 Then it lost its tables, fell back on the release, and confirmed 999 KST for 777 without asking anybody.

@@ -1,8 +1,10 @@
 # vouched-providers-ignore-a-later-archive: providers that once agreed on a false release never compare again
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release/digests.rs::a_provider_that_all_have_vouched_for_still_heeds_a_later_archive`
+- **Test:** `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`
 - **Found by:** a model that reviewed the fix of outvoted-provider-misses-false-release
+
+Providers now [sign a release before it ships](../signed-releases.md), and the tests above check that. The rest of this page describes the design before it.
 
 Three honest providers started from a release with 999 KST for 777, and vouched for each other. One then became an archive and had 777. The other two went on with 999, also after a restart, and a new node confirmed that.
 

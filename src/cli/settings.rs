@@ -254,9 +254,9 @@ impl Settings {
         let mut config = Config::new(context.folder()?, self.read_network(context)?);
         let installed =
             config.network.release.map(|it| config.folder.join(Pin(it.hash).file_name()));
-        if let Some(path) =
-            self.snapshot.as_ref().filter(|_| !installed.is_some_and(|it| it.exists()))
-        {
+        let is_needless =
+            installed.is_some_and(|it| it.exists() || config.network.signed_release().is_none());
+        if let Some(path) = self.snapshot.as_ref().filter(|_| !is_needless) {
             std::fs::metadata(path)
                 .with_context(|| format!("cannot read the snapshot {}", path.display()))?;
         }

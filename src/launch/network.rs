@@ -78,6 +78,8 @@ pub fn run(Command::New(args): Command, context: &Context) -> anyhow::Result<()>
         coin_prefix: chain.coin_prefix.into(),
         private_addresses: args.private_addresses,
         maintainer: Some(folder.maintainer()?),
+        revoked: Vec::new(),
+        signatures: Vec::new(),
         release: None,
         roster,
         checkpoint: checkpoint(&base, &terms.params, block.height)?,

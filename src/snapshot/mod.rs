@@ -1,32 +1,29 @@
-//! `kestrel snapshot build|verify`: makes and checks the snapshot that ships with a release.
+//! `kestrel snapshot build|gather|verify|revoke`: the snapshot that ships with a release, and its signatures.
 
+mod attest;
 mod build;
+mod gather;
 mod verify;
+mod workshop;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::{Context as _, ensure};
 use kestrel_chain::BlockId;
-use kestrel_store::Pin;
+use kestrel_network::{Network, Revoked};
+use kestrel_store::{Pin, Release};
 use serde::Serialize;
 
 use crate::cli::{Context, Settings};
-use build::build;
+pub use attest::attest;
 use verify::{reproduce_from_genesis, verify, verify_pinned, verify_undo};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Write the ledger and the headers at one block, from a node's data folder, and print the pin
-    Build {
-        /// The file to write. Nodes look for release.snapshot beside the network file. The undo data, for providers, goes in FILE.undo
-        #[arg(long, short, value_name = "FILE", default_value = "release.snapshot")]
-        out: PathBuf,
-        /// The block's height [default: the highest multiple of 100 that is deep enough]
-        #[arg(long)]
-        height: Option<u32>,
-        /// Also put the pin into this network file
-        #[arg(long, value_name = "FILE")]
-        pin_in: Option<PathBuf>,
-    },
+    Build(build::Args),
+    /// Put the providers' signatures into the network file, and name whoever is missing or differs
+    Gather(gather::Args),
     /// Check every byte of a snapshot against its pin, and of the undo data if that is beside it
     Verify {
         file: PathBuf,
@@ -39,6 +36,15 @@ pub enum Command {
         /// Also replay every block from the genesis, and require the same bytes. It can be interrupted and run again
         #[arg(long)]
         reproduce: bool,
+    },
+    /// Withdraw a release, so that nodes rebuild any ledger that descends from it
+    Revoke {
+        /// The network file to change
+        #[arg(long, value_name = "FILE")]
+        network: PathBuf,
+        /// The release's pin [default: the network file's]
+        #[arg(long, value_name = "HEX")]
+        pin: Option<Pin>,
     },
 }
 
@@ -53,13 +59,20 @@ struct Facts {
     reproduced: bool,
 }
 
+#[derive(Serialize)]
+struct Revocation {
+    revoked: Pin,
+}
+
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
-    let (release, reproduced, verdict) = match command {
-        Command::Build { out, height, pin_in } => (
-            build(&out, height, pin_in.as_deref(), context)?,
-            false,
-            format!("Wrote {}", out.display()),
-        ),
+    match command {
+        Command::Build(args) => {
+            let (release, network) = build::build(&args, context)?;
+            show(&release, false, &format!("Wrote {}", args.out.display()), context)?;
+            network.iter().for_each(warn_if_unsigned);
+            Ok(())
+        }
+        Command::Gather(args) => gather::gather(args, context),
         Command::Verify { file, network, pin, reproduce } => {
             let network = || {
                 Settings { network: network.clone(), ..Settings::default() }
@@ -68,7 +81,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             };
             let release = match pin {
                 Some(pin) => verify(&file, pin, None)?,
-                None => verify_pinned(&file, &network()?)?,
+                None => verify_pinned(&file, &network().inspect(warn_if_unsigned)?)?,
             };
             let undo = if verify_undo(&file, &release)? { ", as does its undo data" } else { "" };
             if reproduce {
@@ -76,9 +89,28 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             }
             let also =
                 if reproduce { ", and a replay from the genesis gives the same bytes" } else { "" };
-            (release, reproduce, format!("{} matches its pin{undo}{also}", file.display()))
+            let verdict = format!("{} matches its pin{undo}{also}", file.display());
+            show(&release, reproduce, &verdict, context)
         }
-    };
+        Command::Revoke { network: path, pin } => {
+            let mut network = Network::read(&path)?;
+            let pin = pin.or(network.release.map(|release| Pin(release.hash)));
+            let pin = pin.context("the network file pins no snapshot; give a pin with --pin")?;
+            network.revoke(pin.0);
+            network.write(&path)?;
+            context.show(&Revocation { revoked: pin }, |_| {
+                format!("Revoked {pin}. Revoke each later release that may descend from it too.")
+            })
+        }
+    }
+}
+
+fn show(
+    release: &Release,
+    reproduced: bool,
+    verdict: &str,
+    context: &Context,
+) -> anyhow::Result<()> {
     let (pin, bytes, block, ledger_hash) =
         (release.pin(), release.bytes(), release.block(), release.ledger_hash());
     let undo_blocks =
@@ -86,4 +118,23 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     context.show(&Facts { pin, bytes, block, ledger_hash, undo_blocks, reproduced }, |_| {
         format!("{verdict}.\npin          {pin}\nbytes        {bytes}\nblock        {block}\nledger hash  {ledger_hash}\nundo blocks  {undo_blocks}")
     })
+}
+
+/// The release that the network file at `path` offers for signing.
+fn pinned(network: &Network, path: &Path) -> anyhow::Result<kestrel_network::Release> {
+    let path = path.display();
+    let release = network.release.with_context(|| {
+        format!("{path} pins no snapshot; the maintainer pins one with `kestrel snapshot build --pin-in`")
+    })?;
+    ensure!(!network.revoked.contains(&Revoked(release.hash)), "{path} revokes its own release");
+    Ok(release)
+}
+
+pub fn warn_if_unsigned(network: &Network) {
+    let names = Vec::from_iter(network.yet_to_sign().iter().map(|it| it.name.as_str())).join(", ");
+    if !names.is_empty() {
+        eprintln!(
+            "warning: no node will use the release in this network file until it is signed by {names}. Each runs `kestrel provider attest FILE`, and the maintainer `kestrel snapshot gather`."
+        );
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use kestrel_ledger::Tokens;
-use kestrel_network::Network;
+use kestrel_network::{Network, Revoked};
 use kestrel_node::{Audit, Hooks};
 use kestrel_store::{Pin, Release, map_file};
 
@@ -32,6 +32,7 @@ pub fn verify(file: &Path, pin: Pin, supply: Option<Tokens>) -> anyhow::Result<R
 pub fn verify_pinned(file: &Path, network: &Network) -> anyhow::Result<Release> {
     let pinned =
         network.release.context("the network file pins no snapshot; give a pin with --pin")?;
+    ensure!(!network.revoked.contains(&Revoked(pinned.hash)), "the network file revokes this pin");
     let release = verify(file, Pin(pinned.hash), Some(network.genesis.supply()))?;
     let (block, bytes) = (release.block(), release.bytes());
     ensure!(

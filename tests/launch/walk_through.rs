@@ -32,4 +32,7 @@ fn the_launch_guide_works() {
         [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert!(output.status.success(), "{stdout}\n{stderr}");
     assert!(stdout.contains("21000000 KST at block"), "{stdout}");
+    let shipped = kestrel_network::Network::read(&folder.path().join("release/network.toml"));
+    let pin = kestrel_store::Pin(shipped.unwrap().signed_release().unwrap().hash);
+    assert!(folder.path().join("trader").join(pin.file_name()).exists());
 }

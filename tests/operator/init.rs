@@ -34,6 +34,10 @@ fn a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_n
     let (hash, bytes, block) = (release.pin().0, release.bytes(), release.block());
     let mut network = site.network.clone();
     network.release = Some(kestrel_network::Release { hash, bytes, block });
+    network.sign_release(
+        release.ledger_hash(),
+        &kestrel_network::read_key(&site.path("p/provider.key")).unwrap(),
+    );
     network.write(&site.path("v2/network.toml")).unwrap();
     fs::create_dir(site.path("v1")).unwrap();
     fs::write(site.path("v1/release.snapshot"), "the release before").unwrap();

@@ -8,6 +8,7 @@ mod init;
 mod open_files;
 #[path = "../programs/mod.rs"]
 mod programs;
+mod releases;
 mod terminal;
 
 use std::fs;

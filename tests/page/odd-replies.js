@@ -45,6 +45,15 @@ export function oddReplies(world, browser) {
       },
     );
 
+  it("says that a release is not signed, whether or not the node is synced", async () => {
+    let height = 1_000;
+    for (const state of ["synced", "unsynced"]) {
+      const release_warning = `the release has not been signed by ${state} ${MARKUP}`;
+      await alter("/v1/status", () => ({ state, release_warning, block: block((height += 100)) }));
+      await tab.sees(`has not been signed by ${state} ${MARKUP}`);
+    }
+  });
+
   it("shows no balance and allows no trade while catching up or in conflict", async () => {
     let height = 1_000;
     const states = {

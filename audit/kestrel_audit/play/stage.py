@@ -229,6 +229,7 @@ class Stage:
         call = await Client(self.fleet.anchor).command(["snapshot", "build", *files], expect="ok")
         if not call.ok:
             raise StuckError("no release was built")
+        await self.world.sign_release(folder / "network.toml")
         for file in ("release.snapshot", "network.toml"):
             shutil.copy(folder / file, folder.parent)
         return folder.parent

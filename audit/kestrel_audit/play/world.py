@@ -10,7 +10,7 @@ from pathlib import Path
 from blake3 import blake3
 from nacl.signing import SigningKey
 
-from ..record import Recorder
+from ..record import Json, Recorder
 from .http import LOOPBACK
 from .process import spawn
 from .setting import Setting
@@ -77,11 +77,37 @@ class World:
         facts, _ = await maker.communicate(json.dumps([recipe, str(self.work)]).encode() + b"\n")
         self.busy_addresses = json.loads(facts)["watched"][:12]
         self._write_roster(provider_ports)
+        await self.sign_release(self.network_file)
 
     def provider_key(self, index: int) -> SigningKey:
         """The key that `kestrel lab provider` derives, so that plain providers can use it too."""
         material = f"{self.seed} {index}".encode()
         return SigningKey(blake3(material, derive_key_context="kestrel lab provider key").digest())
+
+    async def sign_release(self, network_file: Path) -> None:
+        """Signs for every provider, since some have yet to run, and others are made to lie."""
+        if not (tally := await self._snapshot("gather", network_file, [])):
+            # The build is from before there were signatures.
+            return
+        height, block = tally["block"]["height"], tally["block"]["hash"]
+        snapshot = str(network_file.with_name(self.release_file.name))
+        facts = await self._snapshot("verify", network_file, [snapshot])
+        claim = facts["pin"] + facts["ledger_hash"]
+        message = b"kestrel release 1\0" + bytes.fromhex(tally["network_id"])
+        message += height.to_bytes(4, "little") + bytes.fromhex(block)[::-1] + bytes.fromhex(claim)
+        signatures = [
+            f"kestrelsig1{bytes(key.verify_key).hex()}{height:08x}{block}{claim}"
+            + key.sign(message).signature.hex()
+            for key in map(self.provider_key, range(len(tally["providers"])))
+        ]
+        if not (await self._snapshot("gather", network_file, signatures))["signed"]:
+            raise RuntimeError("the providers' signatures of the release were refused")
+
+    async def _snapshot(self, verb: str, network_file: Path, rest: list[str]) -> Json:
+        args = ["snapshot", verb, "--json", f"--network={network_file}", *rest]
+        process = await spawn(self.binary, args, self.logs / "world.log", capture=True)
+        output, _ = await process.communicate(b"")
+        return json.loads(output or "null")
 
     def _write_roster(self, ports: list[int]) -> None:
         maintainer = SigningKey(self.dice("maintainer").randbytes(32))

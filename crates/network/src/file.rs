@@ -8,7 +8,7 @@ use kestrel_os::file::{Readers, WriteError, write_whole};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The format of every file in this crate.
+/// The format of every file in this crate but the network file.
 const VERSION: u32 = 1;
 const MAX_FILE_BYTES: u64 = 4 << 20;
 
@@ -49,6 +49,15 @@ pub(crate) fn read_versioned<T: DeserializeOwned>(
     path: &Path,
     kind: &'static str,
 ) -> Result<T, FileError> {
+    read_up_to_version(VERSION, path, kind)
+}
+
+/// The same for a kind of file whose later versions only add fields.
+pub(crate) fn read_up_to_version<T: DeserializeOwned>(
+    newest: u32,
+    path: &Path,
+    kind: &'static str,
+) -> Result<T, FileError> {
     #[derive(Deserialize)]
     struct Head {
         version: u32,
@@ -56,7 +65,7 @@ pub(crate) fn read_versioned<T: DeserializeOwned>(
     let text = read_text(path, kind)?;
     let invalid = |error| located(&error, &text, path, kind);
     match toml::from_str::<Head>(&text).map_err(invalid)?.version {
-        VERSION => {
+        version if (1..=newest).contains(&version) => {
             let mut table = toml::de::DeTable::parse(&text).map_err(invalid)?;
             table.get_mut().remove("version");
             T::deserialize(toml::de::Deserializer::from(table)).map_err(invalid)
@@ -66,9 +75,13 @@ pub(crate) fn read_versioned<T: DeserializeOwned>(
 }
 
 pub(crate) fn versioned(comment: &str, value: &impl Serialize) -> String {
+    with_version(VERSION, comment, value)
+}
+
+pub(crate) fn with_version(version: u32, comment: &str, value: &impl Serialize) -> String {
     let body = toml::to_string(value)
         .expect("these types hold only tables, arrays, text and small numbers");
-    format!("# {comment}\nversion = {VERSION}\n{body}")
+    format!("# {comment}\nversion = {version}\n{body}")
 }
 
 fn read_text(path: &Path, kind: &'static str) -> Result<String, FileError> {

@@ -4,6 +4,7 @@ mod endpoint;
 mod file;
 mod key;
 mod network;
+mod release;
 mod roster;
 mod signed;
 
@@ -13,6 +14,7 @@ pub use endpoint::{Endpoint, EndpointError};
 pub use file::{FileError, read_toml, write_private, write_public};
 pub use kestrel_protocol::is_public;
 pub use key::{KeyError, PublicKey, generate_key, read_key, write_key};
-pub use network::{Network, NetworkError, Release};
+pub use network::{Network, NetworkError};
+pub use release::{Attestation, BadAttestation, Release, ReleaseSignature, Revoked};
 pub use roster::{Provider, Roster, RosterError, Whereabouts, check_addresses};
 pub use signed::{Notice, Signed};

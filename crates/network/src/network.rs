@@ -2,14 +2,16 @@
 
 use std::path::Path;
 
-use kestrel_chain::{BlockId, Checkpoint, Params, ParamsError};
+use kestrel_chain::{Checkpoint, Params, ParamsError};
 use kestrel_ledger::{Genesis, GenesisError};
 use kestrel_protocol::{NetworkId, Rules};
 use serde::{Deserialize, Serialize};
 
-use crate::file::{FileError, read_versioned, versioned, write_public};
-use crate::{Endpoint, Notice, PublicKey, Roster, RosterError};
+use crate::file::{FileError, read_up_to_version, with_version, write_public};
+use crate::{Endpoint, Notice, PublicKey, Release, ReleaseSignature, Revoked, Roster, RosterError};
 
+/// Version 2 adds `signatures` and `revoked`.
+const VERSION: u32 = 2;
 const MAX_PREFIX_BYTES: usize = 16;
 
 /// The fields are written in this order, so a file that is cut short lacks its checkpoint and is refused.
@@ -28,22 +30,17 @@ pub struct Network {
     pub private_addresses: bool,
     /// Signs later rosters. Without one, the roster changes only with this file.
     pub maintainer: Option<PublicKey>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked: Vec<Revoked>,
+    /// What the file pins, signed or not. A node may use only [`Network::signed_release`].
     pub release: Option<Release>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signatures: Vec<ReleaseSignature>,
     pub roster: Roster,
     pub chain: Params,
     pub genesis: Genesis,
     /// The base block that holds the genesis transaction.
     pub checkpoint: Checkpoint,
-}
-
-/// The pin of the snapshot that ships with a release.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Release {
-    #[serde(with = "hex")]
-    pub hash: [u8; 32],
-    pub bytes: u64,
-    pub block: BlockId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -118,13 +115,20 @@ impl Network {
 
     pub fn read(path: &Path) -> Result<Self, FileError> {
         const KIND: &str = "network file";
-        let network: Self = read_versioned(path, KIND)?;
+        let network: Self = read_up_to_version(VERSION, path, KIND)?;
         network.validate().map_err(|cause| FileError::invalid(path, KIND, cause))?;
         Ok(network)
     }
 
+    /// The file names the lowest version that can hold it.
     pub fn to_toml(&self) -> String {
-        versioned("A Kestrel network. Take this file only from someone you trust.", self)
+        let version =
+            if self.signatures.is_empty() && self.revoked.is_empty() { 1 } else { VERSION };
+        with_version(
+            version,
+            "A Kestrel network. Take this file only from someone you trust.",
+            self,
+        )
     }
 
     /// Replaces any file at `path` in one step.

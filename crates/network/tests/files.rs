@@ -2,7 +2,7 @@ use std::fs;
 
 use bitcoin::hashes::Hash;
 use kestrel_chain::{Checkpoint, Params, Txid};
-use kestrel_ledger::{Allocation, Genesis, Owner, Tokens};
+use kestrel_ledger::{Allocation, Genesis, LedgerHash, Owner, Tokens};
 use kestrel_network::*;
 
 fn key(seed: u8) -> SigningKey {
@@ -24,6 +24,8 @@ fn network() -> Network {
         coin_prefix: "bcrt".into(),
         private_addresses: false,
         maintainer: Some((&key(0)).into()),
+        revoked: Vec::new(),
+        signatures: Vec::new(),
         release: Some(Release { hash: [3; 32], bytes: 1_000, block: checkpoint.id }),
         roster: Roster { number: 1, providers: vec![provider(1), provider(2)] },
         chain: Params::bitcoin_regtest(),
@@ -65,7 +67,7 @@ fn a_network_file_that_is_cut_short_or_wrong_is_refused() {
         assert!(read(&text[..end]).is_err(), "cut at byte {end}");
     }
     for (from, to, complaint) in [
-        ("version = 1\nname", "version = 2\nname", "upgrade Kestrel"),
+        ("version = 1\nname", "version = 3\nname", "upgrade Kestrel"),
         ("private_addresses", "private_adresses", "private_adresses"),
         ("provider 2", "provider 1", "of an earlier one"),
         ("provider 2", "<b>", "letters, digits"),
@@ -150,5 +152,59 @@ fn only_internet_addresses_are_public() {
         ("fd00::1", false),
     ] {
         assert_eq!(is_public(ip.parse().unwrap()), public, "{ip}");
+    }
+}
+
+const LEDGER: LedgerHash = LedgerHash([4; 32]);
+
+fn signed() -> Network {
+    let mut network = network();
+    [1, 2].into_iter().for_each(|seed| network.sign_release(LEDGER, &key(seed)));
+    network
+}
+
+#[test]
+fn a_release_counts_only_with_a_valid_signature_from_every_provider() {
+    assert_eq!(read(signed().to_toml()).unwrap().signed_release(), network().release);
+    assert!(signed().to_toml().contains("\nversion = 2\n"));
+    let edits: [fn(&mut Network); 8] = [
+        |it| it.sign_release(LedgerHash([5; 32]), &key(2)),
+        |it| it.signatures.clear(),
+        |it| it.signatures[1] = it.signatures[0],
+        |it| it.roster.providers.push(provider(3)),
+        |it| it.release.as_mut().unwrap().hash[0] ^= 1,
+        |it| it.release.as_mut().unwrap().block.height += 1,
+        |it| it.mark += 1,
+        |it| it.revoked.push(Revoked([3; 32])),
+    ];
+    for (number, edit) in edits.into_iter().enumerate() {
+        let mut network = signed();
+        edit(&mut network);
+        assert_eq!(read(network.to_toml()).unwrap().signed_release(), None, "edit {number}");
+    }
+    let mut smaller = signed();
+    smaller.roster.providers.pop();
+    assert!(smaller.signed_release().is_some());
+}
+
+#[test]
+fn an_attestation_survives_mail_and_no_change_of_a_digit() {
+    let (id, Release { hash, block, .. }) = (network().id(), network().release.unwrap());
+    let attestation = Attestation::new(&id, block, hash, LEDGER, &key(1));
+    let text = attestation.to_string();
+    let wrapped = |glue: &str| Vec::from_iter(text.as_bytes().chunks(7)).join(glue.as_bytes());
+    let utf16 = format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let letter = format!("Here it is: “{}”. Be good, Ann", text.to_uppercase()).into_bytes();
+    let lines = ["\r\n> > ", "=\n", "\u{a0}", "\u{200b}"].map(wrapped);
+    for message in lines.into_iter().chain([utf16, letter]) {
+        assert_eq!(Attestation::find_all(&message, &id), [Ok(attestation)]);
+    }
+    assert_eq!(Attestation::find_all(text.as_bytes(), &[0; 32]), [Err(BadAttestation)]);
+    for at in "kestrelsig1".len()..text.len() {
+        let mut altered = text.clone().into_bytes();
+        altered[at] = if altered[at] == b'0' { b'1' } else { b'0' };
+        for message in [&altered, &text.as_bytes()[..at]] {
+            assert_eq!(Attestation::find_all(message, &id), [Err(BadAttestation)], "digit {at}");
+        }
     }
 }

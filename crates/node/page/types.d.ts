@@ -20,6 +20,7 @@ interface Status {
   catch_up: { from: number; height: number; goal: number; seconds_left: number | null } | null;
   relaying: boolean;
   reach_reason: string;
+  release_warning: string | null;
   network: string;
   version: string;
 }

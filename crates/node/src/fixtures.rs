@@ -15,6 +15,8 @@ pub fn network() -> Network {
         coin_prefix: "bcrt".into(),
         private_addresses: false,
         maintainer: None,
+        revoked: Vec::new(),
+        signatures: Vec::new(),
         release: None,
         roster: Roster { number: 1, providers: Vec::new() },
         chain: Params::bitcoin_regtest(),

@@ -20,7 +20,7 @@ use crate::api::Storage;
 use crate::driver::Errand;
 use crate::limits::{COMMAND_QUEUE, EVENT_QUEUE};
 use crate::metrics::Metrics;
-use crate::services::release::Doubt;
+use crate::services::release::Standing;
 use crate::view::Board;
 use crate::{Clock, Config, View};
 
@@ -49,10 +49,8 @@ pub(crate) struct Shared {
     pub storage: watch::Sender<Storage>,
     /// The pinned release snapshot, while the store holds it whole.
     pub release: watch::Sender<Option<kestrel_store::Release>>,
-    /// The ledger was opened without the node's own newest snapshot, for lack of that release.
-    pub awaits_release: AtomicBool,
-    /// What the last opening of the ledger left to settle.
-    pub doubt: watch::Sender<Doubt>,
+    /// Set when the services attach.
+    pub release_standing: OnceLock<Standing>,
     pub stopping: watch::Sender<bool>,
     pub metrics: Metrics,
     requests: mpsc::Sender<Request>,
@@ -112,8 +110,7 @@ impl Handle {
             events: broadcast::Sender::new(EVENT_QUEUE),
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
-            awaits_release: AtomicBool::new(false),
-            doubt: watch::Sender::default(),
+            release_standing: OnceLock::new(),
             stopping: watch::Sender::new(false),
             metrics: Metrics::default(),
             requests,
@@ -126,6 +123,10 @@ impl Handle {
             .board
             .get()
             .expect("there is no view while services attach; take it in a task or a route")
+    }
+
+    pub(crate) fn release_standing(&self) -> &Standing {
+        self.0.release_standing.get().unwrap_or(&Standing::Unpinned)
     }
 
     pub fn config(&self) -> &Config {

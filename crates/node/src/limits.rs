@@ -185,18 +185,6 @@ pub const UNDO_RECHECK: Duration = Duration::from_secs(3_600);
 /// The replay that reproduces the release snapshot keeps only what a restart needs.
 pub const AUDIT_BUNDLE_BYTES: u64 = 32 << 20;
 pub const AUDIT_POLL: Duration = Duration::from_secs(1);
-/// How long a node waits for the digests of providers that it hears, if they could outvote those that agree.
-pub const DIGEST_PATIENCE: Duration = Duration::from_secs(30);
-/// The pause before it asks again. It doubles each time.
-pub const DIGEST_PAUSES: std::ops::RangeInclusive<Duration> =
-    Duration::from_secs(2)..=Duration::from_secs(600);
-/// How often it finds its entries disputed before it replays the history. A quick liar's answer
-/// alone must not start that, since honest providers may still be working theirs out.
-pub const DISPUTED_DIGESTS: u32 = 4;
-/// The calls that may wait while a provider works out a digest.
-pub const DIGEST_CALLS: usize = 1024;
-/// A provider remembers a digest for each of its recent views.
-pub const KEPT_DIGESTS: usize = 17;
 
 /// Peers' notes that wait for the book. More are dropped, and a later comparison makes up for them.
 pub const MARKET_NOTES: usize = 128;

@@ -78,8 +78,7 @@ impl Node {
         let Setup { routes, mut tasks, observers, mailboxes, source, .. } = setup;
 
         let ledger = Ledger::open(&handle, &disk, Observers(observers))?;
-        let held = handle.0.doubt.borrow().hold();
-        handle.0.board.get_or_init(|| Board::new(ledger.view())).hold(held);
+        handle.0.board.get_or_init(|| Board::new(ledger.view()));
         if let Some(socket) = api {
             tasks.push(Box::pin(api::serve(socket, routes, handle.clone(), folder.token()?)));
         }

@@ -1,11 +1,11 @@
 //! The one published view, and the lease that keeps it from outliving a sleep.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Now, Reason, State, Status};
-use kestrel_store::{LedgerView, Pin};
+use kestrel_store::LedgerView;
 use tokio::sync::watch;
 
 use crate::clock::{Clock, now};
@@ -35,32 +35,6 @@ impl View {
     }
 }
 
-/// Why the node confirms no ledger that rests on a release, even while its machine would.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub(crate) struct Hold {
-    pub reason: Option<Reason>,
-    /// These ledgers are not held. The store may move to any other at any time.
-    pub cleared: Option<Arc<Ledgers>>,
-}
-
-impl Hold {
-    pub const MISMATCH: Hold = Hold { reason: Some(Reason::LedgerMismatch), cleared: None };
-}
-
-/// The ledgers that have one of these origins and all of these blocks.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Ledgers {
-    pub origins: Vec<Pin>,
-    pub blocks: Vec<BlockId>,
-}
-
-impl Ledgers {
-    pub fn include(&self, ledger: &LedgerView) -> bool {
-        ledger.origin().is_some_and(|origin| self.origins.contains(&origin))
-            && self.blocks.iter().all(|block| ledger.contains(*block).unwrap_or(false))
-    }
-}
-
 /// A view confirms nothing once the driver has not run for [`LEASE`], by either clock.
 #[derive(Clone, Copy, Default)]
 struct Lease {
@@ -77,16 +51,11 @@ impl Lease {
 pub(crate) struct Board {
     latest: watch::Sender<(Status, LedgerView)>,
     lease: Mutex<Lease>,
-    held: Mutex<Hold>,
 }
 
 impl Board {
     pub fn new(ledger: LedgerView) -> Self {
-        Self {
-            latest: watch::Sender::new((starting(&ledger), ledger)),
-            lease: Mutex::default(),
-            held: Mutex::default(),
-        }
+        Self { latest: watch::Sender::new((starting(&ledger), ledger)), lease: Mutex::default() }
     }
 
     /// `view_at` gives the ledger at the status's block, if the store still has it.
@@ -129,49 +98,17 @@ impl Board {
         }
     }
 
-    /// Gives the hold's reason in place of `Current`, until another hold replaces it.
-    pub fn hold(&self, hold: Hold) {
-        let earlier = std::mem::replace(&mut *self.held(), hold.clone());
-        self.latest.send_if_modified(|_| earlier != hold);
-    }
-
-    fn held(&self) -> MutexGuard<'_, Hold> {
-        self.held.lock().expect("nothing panics under this lock")
-    }
-
     pub fn read(&self, clock: &dyn Clock) -> View {
-        self.read_with(clock, |ledger| self.doubt(ledger))
-    }
-
-    /// Why this ledger's entries may be false.
-    pub fn doubt(&self, ledger: &LedgerView) -> Option<Reason> {
-        let Hold { reason, cleared } = self.held().clone();
-        reason.filter(|_| ledger.origin().is_some() && cleared.is_none_or(|it| !it.include(ledger)))
-    }
-
-    /// The ledgers that the hold lets through, if there are any.
-    pub fn cleared(&self) -> Option<Arc<Ledgers>> {
-        self.held().cleared.clone()
-    }
-
-    /// The view as the machine has it.
-    pub fn read_unheld(&self, clock: &dyn Clock) -> View {
-        self.read_with(clock, |_| None)
-    }
-
-    fn read_with(&self, clock: &dyn Clock, doubt: impl Fn(&LedgerView) -> Option<Reason>) -> View {
         // In this order, a renewed lease is never paired with a status from before the sleep,
-        // and a sleep between two of the steps is seen. So is a slow read of a header for `doubt`.
+        // and a sleep between two of the steps is seen.
         let lease = *self.lease();
         let (status, ledger) = self.latest.borrow().clone();
-        let doubt = doubt(&ledger);
         let now = now(clock);
         let reason = if lease.left(now).is_zero() {
             Reason::Starting
         } else {
             status.reason_at(now.elapsed)
         };
-        let reason = doubt.filter(|_| reason.state() == State::Synced).unwrap_or(reason);
         View { reason, ledger, target: status.target }
     }
 
@@ -234,6 +171,7 @@ fn starting(ledger: &LedgerView) -> Status {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
     use std::sync::atomic::{AtomicU64, Ordering};
 
     use kestrel_store::{MemoryDisk, Store};

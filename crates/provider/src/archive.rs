@@ -6,7 +6,7 @@
 use std::error::Error;
 
 use kestrel_chain::{BlockId, Bundle};
-use kestrel_node::{Handle, Setup, blocking, machine_is_synced};
+use kestrel_node::{Handle, Setup, View, blocking};
 use tokio::time::sleep;
 
 use crate::BaseNode;
@@ -19,7 +19,7 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
     }
     setup.spawn(async move {
         loop {
-            machine_is_synced(&handle, |_| true).await;
+            handle.wait_for(View::is_synced).await;
             let (node, base) = (handle.clone(), base.clone());
             let failure = blocking(move || mend(&node, &base).err().map(|it| it.to_string())).await;
             if let Some(cause) = &failure {

@@ -11,7 +11,7 @@ use kestrel_market::WholeBlock;
 use kestrel_messages::filter::spend_fingerprint;
 use kestrel_messages::limits::{LOOKUP_BLOCKS, MAX_QUERY_OUTPUTS};
 use kestrel_messages::lookup::Lookup;
-use kestrel_node::{Handle, Market, Setup, blocking, machine_is_synced};
+use kestrel_node::{Handle, Market, Setup, blocking};
 use tokio::time::sleep;
 
 use crate::index::{Chain, Index};
@@ -25,7 +25,7 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
         let (mut view, mut checked) = (handle.view(), BTreeSet::new());
         loop {
             let last = view.ledger.chain().clone();
-            view = machine_is_synced(&handle, |view| view.block() != last.id()).await;
+            view = handle.wait_for(|view| view.is_synced() && view.block() != last.id()).await;
             let (node, expected) = (base.clone(), market.expected().await);
             market.forget_expected(&blocking(move || sort(&node, &expected)).await.1).await;
 

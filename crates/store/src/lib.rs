@@ -5,7 +5,6 @@
 //! keeps what can't be fetched again. They may share one [`Disk`]. `docs/storage.md` has the formats.
 
 mod abandoned;
-mod digest;
 mod disk;
 mod error;
 mod files;
@@ -28,22 +27,21 @@ mod view;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use digest::Survey;
 pub use disk::{
     Appender, Disk, FileInfo, FileOrigin, Folder, MemoryDisk, expect_random_reads,
     forgo_restart_after_stop_signal, map_file, replace_file, restart_on_unreadable_page,
 };
 pub use error::{Error, Result};
-pub use files::{RELEASE_PREFIX, is_ledger_file, map_with_retries};
+pub use files::{is_ledger_file, map_with_retries};
 pub use journal::Journal;
 pub use limits::{Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;
 pub use lookahead::Lookahead;
 pub use proof_notes::ProofNotes;
-pub use release::{Download, Piece, Pin, Release, Stage, Undo, UndoStep, discard_ledger};
+pub use release::{Ancestry, Download, Piece, Pin, Release, Stage, Undo, UndoStep};
 pub use run_log::{LoggedRun, RunLog};
 pub use scratch::Scratch;
-pub use store::{Comparison, Options, Store};
+pub use store::{Options, Store};
 pub use table::Replayed;
 pub use task::Task;
 pub use view::{LedgerView, Reader};

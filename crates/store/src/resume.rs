@@ -15,7 +15,7 @@ use crate::error::{During, Error, Result};
 use crate::files::{Files, RELEASE_PREFIX, SCRATCH_SUFFIX, is_release_file, snapshot_height};
 use crate::layer::Layer;
 use crate::limits::{ANCESTOR_BLOCKS, Limits};
-use crate::release::{Pin, Refutation, Release, is_first_hand, sweep_steps};
+use crate::release::{Pin, Refutation, Release, sweep_steps};
 use crate::view::{holds_block, read_headers};
 
 /// The layers of a snapshot, from a whole ledger up.
@@ -28,8 +28,6 @@ pub struct Resumed {
     pub release: Option<Arc<Layer>>,
     /// Whether the chain passes through that release's block.
     pub on_release: bool,
-    /// Whether a snapshot with more work must first be compared with that release.
-    pub awaits_release: bool,
 }
 
 /// Picks the snapshot with the most work among those whose block is `acceptable`, and removes the
@@ -55,18 +53,12 @@ pub fn resume(
             .cloned();
         let mut usable: Vec<_> = tables.iter().filter(|it| !is_abandoned(it)).cloned().collect();
         let mut stacks = snapshots(genesis, &usable);
-        let refutation = release.as_ref().and_then(|it| Refutation::find(it, &stacks, &tables));
+        let refutation = release.as_ref().and_then(|it| Refutation::find(it, &stacks));
         if let Some(refutation) = &refutation {
             refutation.carry_out(files);
             usable.retain(|layer| !refutation.covers(layer));
             stacks = snapshots(genesis, &usable);
         }
-        // A missing release may be the correction of an earlier one, from which the ledger descends.
-        let may_be_refuted = files.pin.is_some()
-            && release.is_none()
-            && tables.iter().any(|layer| layer.file_name().is_some_and(is_release_file));
-        let awaits_release = may_be_refuted && !is_first_hand(&stacks[0]);
-        stacks.retain(|stack| !may_be_refuted || is_first_hand(stack));
         stacks.retain(|stack| {
             files.builds_on_release || !stack[0].file_name().is_some_and(is_release_file)
         });
@@ -101,7 +93,7 @@ pub fn resume(
         for note in notes.iter().filter(|note| Some(note.through) < pinned_height) {
             note.withdraw(&*files.disk);
         }
-        return Ok(Resumed { layers: layers.clone(), chain, release, on_release, awaits_release });
+        return Ok(Resumed { layers: layers.clone(), chain, release, on_release });
     }
 }
 
@@ -172,7 +164,7 @@ fn open_tables(
 /// Every snapshot, as the shortest stack that leads to it, with the most work first. Of equally short
 /// ones, it takes one that rests on no run proof. A release never takes the place of the node's own
 /// tables that rest on none, since the same ledger hash does not make the same entries.
-fn snapshots(genesis: &Arc<Layer>, tables: &[Arc<Layer>]) -> Vec<Vec<Arc<Layer>>> {
+pub fn snapshots(genesis: &Arc<Layer>, tables: &[Arc<Layer>]) -> Vec<Vec<Arc<Layer>>> {
     let mut tables: Vec<_> = std::iter::once(genesis).chain(tables).collect();
     let is_release = |layer: &Layer| layer.file_name().is_some_and(is_release_file);
     tables.sort_by_key(|it| (it.span().height(), it.span().proven.is_some(), is_release(it)));

@@ -7,13 +7,12 @@ use std::sync::Arc;
 use kestrel_chain::{BlockId, Chain, Checkpoint, Header, OutPoint, Params, TxMerkleNode};
 use kestrel_ledger::{Entry, LedgerHash, Owner, Proven, Tokens, View};
 
-use crate::digest::{Survey, digest, survey};
 use crate::error::{Error, Result};
 use crate::files::is_release_file;
 use crate::layer::Layer;
 use crate::lookahead::{Lookahead, search};
 use crate::overlay::Overlay;
-use crate::release::{Pin, Release};
+use crate::release::Pin;
 use crate::table::{Merge, Posting, Record, Replayed, Row, Span, Table, entry_key};
 
 /// The ledger and the headers as they stood after one block, whatever the store does later.
@@ -72,11 +71,7 @@ impl LedgerView {
 
     /// The release that those entries came from, whether whole or undone.
     pub fn origin(&self) -> Option<Pin> {
-        let mut tables = self.layers().iter().rev().filter_map(|layer| match &**layer {
-            Layer::Table(table) => Some(table),
-            Layer::Block { .. } => None,
-        });
-        tables.find_map(Table::origin).filter(|_| self.rests_on_release())
+        origin(self.layers())
     }
 
     /// What the replay gave at this height. `None` above the view's block, and for the blocks under
@@ -146,22 +141,6 @@ impl LedgerView {
             visit(row.outpoint(), table.decode(row)?);
         }
         Ok(())
-    }
-
-    /// A hash of all entries and balances, which is the same on every node that has them right.
-    /// It reads the whole ledger.
-    pub fn digest(&self) -> Result<[u8; 32]> {
-        digest(&self.tables()?)
-    }
-
-    /// The digest, and whether the ledger contradicts itself.
-    pub fn survey(&self) -> Result<Survey> {
-        survey(&self.tables()?, Some(self.supply()))
-    }
-
-    /// Whether the release's own file is the bottom of this ledger.
-    pub fn stands_on(&self, release: &Release) -> bool {
-        self.layers()[0].table().pages().hash() == Some(release.pin().0)
     }
 
     /// This chain's header at any height from the genesis block to the view's own.
@@ -257,6 +236,14 @@ pub(crate) fn rests_on_release(layers: &[Arc<Layer>]) -> bool {
     let genesis = layers[0].table().header_heights().start;
     u64::from(trail_start(layers)) > genesis + 1
         || layers[0].file_name().is_some_and(is_release_file)
+}
+
+pub(crate) fn origin(layers: &[Arc<Layer>]) -> Option<Pin> {
+    let mut tables = layers.iter().rev().filter_map(|layer| match &**layer {
+        Layer::Table(table) => Some(table),
+        Layer::Block { .. } => None,
+    });
+    tables.find_map(Table::origin).filter(|_| rests_on_release(layers))
 }
 
 pub(crate) fn replayed(layers: &[Arc<Layer>], height: u32) -> Result<Option<Replayed>> {

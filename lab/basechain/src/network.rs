@@ -13,6 +13,8 @@ pub fn network(history: &History, world: &mut World, roster: Roster) -> Network 
         coin_prefix: "bcrt".into(),
         private_addresses: true,
         maintainer: None,
+        revoked: Vec::new(),
+        signatures: Vec::new(),
         release: None,
         roster,
         chain: history.params.clone(),

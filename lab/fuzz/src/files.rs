@@ -30,6 +30,8 @@ pub fn network() -> Network {
         coin_prefix: "bcrt".into(),
         private_addresses: false,
         maintainer: Some((&key()).into()),
+        revoked: Vec::new(),
+        signatures: Vec::new(),
         release: Some(kestrel_network::Release {
             hash: [3; 32],
             bytes: 1_000,

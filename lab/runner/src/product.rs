@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result};
 use bitcoin::BlockHash;
 use bitcoin::hashes::Hash as _;
-use kestrel_network::{Provider, Roster, SigningKey};
+use kestrel_network::{Network, Provider, Roster, SigningKey};
 use kestrel_scenario::{Hash, Host};
 
 use crate::stage::Stage;
@@ -41,10 +41,17 @@ pub fn roster(seed: u64, addresses: impl IntoIterator<Item = SocketAddr>) -> Ros
     Roster { number: 1, providers: (0..).zip(addresses).map(provider).collect() }
 }
 
-/// Gives the world's network file this run's roster. The rest is left as its build wrote it.
+/// Gives the world's network file this run's roster, and its providers' signatures of the release. Their
+/// folders are copies of the ledger from which that was built.
 pub fn write_network_file(stage: &Stage, providers: u32) -> Result<()> {
     let addresses = (0..providers).map(|index| stage.layout.peer_address(Host::Provider(index)));
-    let mut file: toml::Table = std::fs::read_to_string(stage.world.network_file())?.parse()?;
-    file.insert("roster".into(), toml::Value::try_from(roster(stage.seed, addresses))?);
-    std::fs::write(stage.network_file(), file.to_string()).context("cannot write the network file")
+    let mut network = Network::read(&stage.world.network_file())?;
+    // A build that signs no release in its own world can't read signatures either.
+    let signed = network.release_ledger_hash();
+    (network.roster, network.signatures) = (roster(stage.seed, addresses), Vec::new());
+    if let Some(ledger_hash) = signed {
+        (0..providers)
+            .for_each(|it| network.sign_release(ledger_hash, &provider_key(stage.seed, it)));
+    }
+    network.write(&stage.network_file()).context("cannot write the network file")
 }

@@ -46,6 +46,7 @@ export function masthead(views) {
 export function alarm() {
   const { status } = state;
   const wallet = feeds.wallet.value;
+  const warning = status?.release_warning && sentence(status.release_warning);
   if (!status && !state.unreachable) return null;
   if (!status || !isSynced()) {
     const { tone, label, reason } = condition();
@@ -53,10 +54,12 @@ export function alarm() {
       tone,
       `${label}. Trading is off, and no balance is confirmed.`,
       reason,
-      status && catchUp(status),
+      status && [catchUp(status), warning && h("p", {}, warning)],
     );
   }
-  if (!wallet || wallet.rescanning_from === null) return null;
+  if (!wallet || wallet.rescanning_from === null) {
+    return warning ? banner("warn", "Your balances are verified.", warning, null) : null;
+  }
   const search = progress(wallet.rescanning_from, wallet.scanned, status.block.height);
   return banner(
     "warn",

@@ -93,6 +93,8 @@ async fn status(
         relaying: handle.is_relaying(),
         reach,
         reach_reason: reach.to_string(),
+        release: handle.release_standing().code().to_owned(),
+        release_warning: handle.release_standing().warning(),
         network: handle.network().name.clone(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))
@@ -151,7 +153,7 @@ async fn balances(
     Ok(if view.is_synced() {
         Json(ConfirmedBalances { condition, figures }).into_response()
     } else {
-        let last_verified = handle.board().doubt(&view.ledger).is_none().then_some(figures);
+        let last_verified = Some(figures);
         (StatusCode::SERVICE_UNAVAILABLE, Json(UnconfirmedBalances { condition, last_verified }))
             .into_response()
     })

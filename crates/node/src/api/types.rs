@@ -99,6 +99,12 @@ pub struct StatusReply {
     /// The same, for people.
     #[serde(default)]
     pub reach_reason: String,
+    /// The release snapshot that the network file pins: `none`, `signed`, `unsigned` or `revoked`. The node uses only a signed one.
+    #[schema(example = "signed")]
+    #[serde(default)]
+    pub release: String,
+    /// For people: why the node does not use that snapshot. Null if it does, or if none is pinned.
+    pub release_warning: Option<String>,
     /// The network's name.
     pub network: String,
     /// The node's release.

@@ -1,6 +1,5 @@
 //! Runs each job on the thread that suits it.
 
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc as sync_mpsc};
 use std::task::{Context, Poll};
@@ -18,6 +17,7 @@ use tokio::sync::mpsc;
 
 use crate::api::{Block, Resumed};
 use crate::limits::{INLINE_JOB_BYTES, LOOKUP_THREADS, REST_AFTER, REST_INTERVAL};
+use crate::services::{archive, release};
 use crate::{Error, Handle};
 
 /// Work for the ledger's thread that is not one of the machine's jobs. It returns `Done::Rewound` if it moved
@@ -39,7 +39,7 @@ impl Observer for Observers {
 
 pub fn store_options(network: &Network) -> Options {
     Options {
-        pin: network.release.map(|release| Pin(release.hash)),
+        pin: network.signed_release().map(|release| Pin(release.hash)),
         ..Options::new(network.chain.clone(), network.genesis.clone(), network.checkpoint)
     }
 }
@@ -59,8 +59,9 @@ impl Ledger {
     ) -> Result<Self, Error> {
         let (config, network) = (handle.config(), handle.network());
         let limits = if config.threads == 0 { Limits::lean() } else { Limits::roomy() };
-        let builds_on_release = network.release.is_some() && !config.is_archive();
-        let options = Options { limits, builds_on_release, ..store_options(network) };
+        let (pin, builds_on_release) = (handle.release_standing().pin(), !config.is_archive());
+        pin.map_or(Ok(()), |pin| release::refuse_if_false(&**disk, pin))?;
+        let options = Options { pin, limits, builds_on_release, ..store_options(network) };
         if let (Some(pin), Some(shipped)) = (options.pin, &config.snapshot)
             && builds_on_release
             && let Err(error) =
@@ -74,11 +75,7 @@ impl Ledger {
             store.drop_proven(0)?;
         }
         let log = BundleLog::open(disk.clone(), config.history.bytes)?;
-        let doubt = crate::services::release::judge(handle, &**disk, &mut store, &log)?;
-        // After a reload, the hold must be in place before the machine confirms anything.
-        handle.0.board.get().inspect(|board| board.hold(doubt.hold()));
-        handle.0.doubt.send_replace(doubt);
-        handle.0.awaits_release.store(store.awaits_release(), Ordering::Relaxed);
+        archive::go_back_for_missing_blocks(config, &mut store, &log)?;
         handle.0.release.send_replace(store.release());
         let resumed =
             Resumed { block: store.view().block().into(), ledger_hash: store.ledger_hash() };
@@ -258,7 +255,7 @@ impl Keeper {
 
     /// A rollback may map the release's file anew, and the store repairs only damage that was found
     /// through its own mapping. The services are woken only if the release is lost. One that has come
-    /// back is withheld until the ledger is reopened and compared with it.
+    /// back is withheld until the ledger is reopened.
     fn share_release(&self) {
         self.handle.0.release.send_if_modified(|shared| {
             let was_held = shared.is_some();

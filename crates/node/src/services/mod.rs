@@ -1,6 +1,6 @@
 //! The services that every node runs.
 
-mod archive;
+pub mod archive;
 pub mod blame;
 pub mod recent_block;
 pub mod release;
@@ -12,7 +12,6 @@ use crate::{Error, Setup, Transport};
 
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     setup.open_routes(crate::page::routes());
-    archive::attach(setup);
     blame::attach(setup);
     recent_block::attach(setup);
     roster::attach(setup);

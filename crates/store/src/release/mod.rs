@@ -1,5 +1,7 @@
 //! Release snapshots: the whole ledger and every header at one block, as one pinned table.
 
+mod ancestry;
+mod consistency;
 mod download;
 mod refutation;
 mod undo;
@@ -16,11 +18,11 @@ use kestrel_ledger::{LedgerHash, Tokens};
 use same_file::is_same_file;
 use serde::{Deserialize, Serialize};
 
+pub use ancestry::Ancestry;
 pub use download::{Download, Piece};
-pub use refutation::{Refutation, discard_ledger, is_first_hand};
+pub use refutation::Refutation;
 pub use undo::{Stage, Undo, UndoStep, sweep_steps};
 
-use crate::digest::survey;
 use crate::disk::{Disk, Folder, discard, publish};
 use crate::error::{During, Error, Result};
 use crate::files::{DAMAGED_SUFFIX, RELEASE_PREFIX, RELEASE_SUFFIX, SCRATCH_SUFFIX};
@@ -207,7 +209,7 @@ impl Release {
 
     /// Whether the snapshot agrees with itself, and with the supply if that is known. It reads every record.
     pub fn is_consistent(&self, supply: Option<Tokens>) -> Result<bool> {
-        Ok(survey(&[self.0.table()], supply)?.is_consistent)
+        consistency::check(self.0.table(), supply)
     }
 
     /// Checks every byte against the pin, and reports how many are done as it goes.

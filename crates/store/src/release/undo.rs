@@ -130,6 +130,12 @@ impl Release {
         Pin(self.0.table().hash_with_annex(&encode_steps(&steps[..count.min(steps.len())])))
     }
 
+    /// `claimed` if this release has that pin with fewer undo steps, and otherwise its own.
+    pub fn nearest_pin(&self, claimed: Pin) -> Pin {
+        let mut pins = (0..self.undo_steps().len()).map(|count| self.pin_with_steps(count));
+        pins.find(|pin| *pin == claimed).unwrap_or(self.pin())
+    }
+
     /// Checks every byte of the file of undo steps, which errors call `name`.
     pub fn verify_undo(&self, name: &str, file: &Bytes) -> Result<()> {
         let steps = self.undo_steps();

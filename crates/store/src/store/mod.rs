@@ -1,6 +1,5 @@
 //! The ledger's one writer.
 
-mod comparison;
 mod rollback;
 mod upkeep;
 
@@ -10,8 +9,6 @@ use std::sync::Arc;
 
 use kestrel_chain::{BlockId, Chain, Checkpoint, OutPoint, Params, Txid};
 use kestrel_ledger::{Delta, Genesis, LedgerHash, Tokens};
-
-pub use comparison::Comparison;
 
 use crate::disk::Disk;
 use crate::error::{Error, Result};
@@ -53,6 +50,15 @@ impl Options {
             limits: Limits::default(),
         }
     }
+
+    pub(crate) fn genesis_layer(&self) -> Result<Arc<Layer>> {
+        let ledger = self.genesis.ledger_hash();
+        let (from, marks, proven) = Default::default();
+        let span = Span { network: ledger, from, to: self.genesis_point, ledger, marks, proven };
+        let created = Delta { created: self.genesis.entries().collect(), ..Delta::default() };
+        let changes = Changes::new(&created, |_| None);
+        merge_in_memory(&[Layer::of_block(span, Replayed::plain(ledger), changes)])
+    }
 }
 
 /// The ledger at the last applied block, and the ways back from it.
@@ -68,7 +74,6 @@ pub struct Store {
     release: Option<Arc<Layer>>,
     /// Whether the applied chain passes through the release's block.
     on_release: bool,
-    awaits_release: bool,
     /// The views of the last blocks, oldest first. The last is the tip.
     recent: VecDeque<LedgerView>,
     /// How many of the tip's layers survive a crash.
@@ -92,29 +97,10 @@ impl Store {
     /// Resumes from the whole snapshot with the most work, which may be the release or the genesis.
     /// A release on a branch that the ledger has left is passed over. It fails only if the disk can't be listed.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
-        let Options { params, genesis, genesis_point, pin, builds_on_release, limits } = options;
-        let ledger = genesis.ledger_hash();
-        let (from, marks, proven) = Default::default();
-        let span = Span { network: ledger, from, to: genesis_point, ledger, marks, proven };
-        let created = Delta { created: genesis.entries().collect(), ..Delta::default() };
-        let first =
-            Layer::of_block(span, Replayed::plain(ledger), Changes::new(&created, |_| None));
+        let (genesis, supply) = (options.genesis_layer()?, options.genesis.supply());
+        let Options { params, pin, builds_on_release, limits, .. } = options;
         let files = Arc::new(Files::new(disk, pin, builds_on_release));
-        let mut store =
-            Store::empty(files, params, limits, genesis.supply(), merge_in_memory(&[first])?);
-        store.resume(&BTreeSet::new(), |_| true)?;
-        Ok(store)
-    }
-
-    /// It has no tip yet.
-    fn empty(
-        files: Arc<Files>,
-        params: Params,
-        limits: Limits,
-        supply: Tokens,
-        genesis: Arc<Layer>,
-    ) -> Store {
-        Store {
+        let mut store = Store {
             rows: Scratch::new(files.clone()),
             files,
             params,
@@ -123,7 +109,6 @@ impl Store {
             genesis,
             release: None,
             on_release: false,
-            awaits_release: false,
             recent: VecDeque::new(),
             durable: 0,
             overlay: Overlay::default(),
@@ -132,7 +117,9 @@ impl Store {
             abandoned: Vec::new(),
             retry_in: 0,
             burst_blocks: 0,
-        }
+        };
+        store.resume(&BTreeSet::new(), |_| true)?;
+        Ok(store)
     }
 
     /// The ledger at the last applied block.
@@ -196,12 +183,6 @@ impl Store {
     /// The pinned release snapshot, unless it is missing or was found damaged.
     pub fn release(&self) -> Option<Release> {
         self.release.clone().map(Release::new)
-    }
-
-    /// Whether the newest snapshot was passed over, because it may descend from an earlier release and
-    /// the pinned one is not there to compare it with.
-    pub fn awaits_release(&self) -> bool {
-        self.awaits_release
     }
 
     /// The blocks that the store could resume from after a crash, oldest first.
@@ -313,10 +294,9 @@ impl Store {
         condemned: &BTreeSet<String>,
         acceptable: impl Fn(BlockId) -> bool,
     ) -> Result<()> {
-        let Resumed { layers, chain, release, on_release, awaits_release } =
+        let Resumed { layers, chain, release, on_release } =
             resume(&self.files, &self.params, &self.limits, &self.genesis, condemned, acceptable)?;
-        (self.release, self.on_release, self.awaits_release) =
-            (release, on_release, awaits_release);
+        (self.release, self.on_release) = (release, on_release);
         self.durable = layers.len();
         self.recent = [LedgerView::new(chain, self.supply, layers)].into();
         self.overlay = Overlay::default();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use kestrel_chain::{Chain, Header, OutPoint, Txid};
 use kestrel_ledger::{Delta, Entry, Owner, Tokens};
-use kestrel_store::{Disk, Limits, MemoryDisk, Pin, Release, Store, replace_file};
+use kestrel_store::{Ancestry, Disk, Limits, MemoryDisk, Pin, Release, Store, replace_file};
 
 use crate::world::{SMALL, World, names, release_of};
 
@@ -79,19 +79,14 @@ fn a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables() {
     let (mut world, disk, branch) = released();
     drop(world.synced(&disk, &branch));
     world.ship(branch.ancestor(5).unwrap(), &disk);
-    let mut store = world.open(&disk);
+    let store = world.open(&disk);
     assert_eq!((store.chain(), store.view().origin()), (&branch, Some(Pin::UNKNOWN)));
-    assert_eq!(store.compare_with_release(|_, _| Ok(None)).unwrap(), None);
+    let ancestry = Ancestry::read(std::sync::Arc::new(disk), &world.options).unwrap();
+    assert!(ancestry.pins().any(|pin| pin == Pin::UNKNOWN));
 }
 
 #[test]
-fn no_table_of_an_earlier_release_is_found_to_contradict_itself() {
-    let (world, disk, branch) = released();
-    let mut store = world.open(&disk);
-    for height in 10..=100 {
-        world.follow(&mut store, branch.ancestor(height).unwrap());
-        assert!(store.view().survey().unwrap().is_consistent, "{height}");
-    }
+fn no_snapshot_of_an_earlier_release_is_found_to_contradict_itself() {
     // Every release has built these bytes.
     let store = twenty_blocks(SMALL, &MemoryDisk::new());
     let bytes = release_of(store.view()).unwrap().1;

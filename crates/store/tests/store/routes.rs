@@ -160,7 +160,7 @@ proptest! {
         prop_assert_eq!(release_of(store.view()).unwrap(), world.release(&branch));
         let shipped = MemoryDisk::new();
         world.ship(&branch, &shipped);
-        prop_assert_eq!(store.view().digest().unwrap(), world.open(&shipped).view().digest().unwrap());
+        world.check(world.open(&shipped).view()).unwrap();
     }
 }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, RUN_BLOCKS, Run, Span};
-use kestrel_ledger::{Owner, apply};
-use kestrel_network::{Network, Release as Pinned};
+use kestrel_ledger::{LedgerHash, Owner, apply};
+use kestrel_network::Release as Pinned;
 use kestrel_proof::RunVerifier;
 use kestrel_protocol::limits::{HISTORY_BYTES, SETTLED_BLOCKS};
 use kestrel_protocol::settled_spans;
@@ -83,17 +83,19 @@ pub fn prepare() -> Result<()> {
     let watched = world.watched().iter().map(Owner::to_string).collect();
     // Each run puts its own roster in the file.
     let roster = product::roster(0, [([127, 0, 0, 1], 1).into()]);
-    let network = kestrel_basechain::network(history, &mut world, roster);
+    let mut network = kestrel_basechain::network(history, &mut world, roster);
     let genesis = &network.genesis;
     let facts = Facts { watched, issue: genesis.txid, issue_height: genesis.block.height };
     let options = Options::new(history.params.clone(), genesis.clone(), network.checkpoint);
 
-    let release = std::thread::scope(|scope| {
+    let (release, ledger_hash) = std::thread::scope(|scope| {
         let (sender, blocks) = std::sync::mpsc::sync_channel(BLOCKS_AHEAD);
         scope.spawn(move || world.blocks().try_for_each(|block| sender.send(block)).is_ok());
         replay(&recipe, options, blocks, &out)
     })?;
-    Network { release: Some(release), ..network }.write(&out.join(NETWORK_FILE))?;
+    network.pin(release);
+    network.sign_release(ledger_hash, &product::provider_key(0, 0));
+    network.write(&out.join(NETWORK_FILE))?;
     fs::write(out.join(FACTS_FILE), serde_json::to_vec(&facts)?)?;
     tell(&facts);
     Ok(())
@@ -104,7 +106,7 @@ fn replay(
     options: Options,
     blocks: impl IntoIterator<Item = Block>,
     out: &Path,
-) -> Result<Pinned> {
+) -> Result<(Pinned, LedgerHash)> {
     let history = &recipe.history;
     let scratch = tempfile::tempdir_in(out)?;
     let mut bulk = options.clone();
@@ -151,7 +153,8 @@ fn replay(
             let release =
                 Release::build_undoable(view, &earlier, &Folder::open(out)?, RELEASE_FILE)?;
             let (pin, folder) = (release.pin(), Folder::open(scratch.path().join("new"))?);
-            pinned = Some(Pinned { hash: pin.0, bytes: release.bytes(), block: release.block() });
+            let (bytes, block) = (release.bytes(), release.block());
+            pinned = Some((Pinned { hash: pin.0, bytes, block }, release.ledger_hash()));
             pin.install(&out.join(RELEASE_FILE), &folder)?;
             clone_tree(folder.path(), &out.join(RELEASE_TEMPLATE))?;
             replica = Replica::open(

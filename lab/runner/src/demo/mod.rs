@@ -1,6 +1,7 @@
 //! `kestrel demo`: a small network of real processes, and a guided tour of it.
 
 mod regulars;
+mod release;
 mod tour;
 
 use std::path::{Path, PathBuf};

@@ -35,7 +35,9 @@ pub async fn lead(company: &mut Company) -> Result<()> {
     let swap = act("1. A swap", tour.swap()).await?;
     act("2. Liars", tour.liars()).await?;
     act("3. A reorganisation", tour.reorganise(&swap)).await?;
-    act("4. A crash", tour.crash(&swap)).await
+    act("4. A crash", tour.crash(&swap)).await?;
+    let providers = company.timeline.providers.len() as u32;
+    act("5. A release", super::release::sign_the_next(&company.stage, providers)).await
 }
 
 async fn act<T>(title: &str, scene: impl Future<Output = Result<T>>) -> Result<T> {
@@ -178,7 +180,6 @@ This node is yours. The faucet pays KST and base coin to the addresses that its 
             began.elapsed()
         ));
         self.show_swap_again(swap).await?;
-        say("");
         Ok(())
     }
 

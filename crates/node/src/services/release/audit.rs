@@ -9,10 +9,9 @@ use kestrel_network::Network;
 use kestrel_protocol::HistoryPolicy;
 use kestrel_store::{Disk, LedgerView, Limits, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_worker::Observer;
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use super::Doubt;
 use crate::limits::{AUDIT_BUNDLE_BYTES, AUDIT_POLL, SNAPSHOT_RETRY};
 use crate::services::roster;
 use crate::{Config, Error, Handle, Hooks, Node, Transport, View, blocking, store_options};
@@ -58,7 +57,7 @@ impl Audit {
             let builder = Builder { handle, disk, block, claimed, stage_heights, outcome };
             let earlier = Release::open(&*builder.disk, REBUILT_FILE, None);
             match earlier.ok().filter(|earlier| earlier.block() == block) {
-                Some(earlier) => _ = builder.outcome.set(Ok(builder.nearest_pin(&earlier))),
+                Some(earlier) => _ = builder.outcome.set(Ok(earlier.nearest_pin(claimed))),
                 // No block is applied on the way to the genesis itself.
                 None => builder.see(genesis.view()),
             }
@@ -116,13 +115,8 @@ impl Builder {
         let open = |height: &u32| Release::open(&*self.disk, &stage_file(*height), None);
         let stages = self.stage_heights.iter().map(|height| open(height).map(Stage::from));
         let stages = stages.collect::<Result<Vec<_>, _>>()?;
-        Ok(self.nearest_pin(&Release::build_undoable(view, &stages, &*self.disk, REBUILT_FILE)?))
-    }
-
-    /// A true release may have fewer undo steps than a replay from the genesis can make, or none.
-    fn nearest_pin(&self, built: &Release) -> Pin {
-        let mut pins = (0..self.stage_heights.len()).map(|count| built.pin_with_steps(count));
-        pins.find(|pin| *pin == self.claimed).unwrap_or(built.pin())
+        let built = Release::build_undoable(view, &stages, &*self.disk, REBUILT_FILE)?;
+        Ok(built.nearest_pin(self.claimed))
     }
 }
 
@@ -138,7 +132,7 @@ impl Observer for Builder {
     fn rewound(&mut self, _: &LedgerView) {}
 }
 
-/// A replay of the history beside a running node. Each kind tries again until it has an answer.
+/// A replay of the history beside a running node.
 pub(super) struct Replay<'a> {
     handle: &'a Handle,
     transport: &'a Arc<dyn Transport>,
@@ -153,69 +147,10 @@ impl<'a> Replay<'a> {
         Replay { handle, transport, folder, in_use: Arc::default() }
     }
 
-    /// The pin that the history leads to at the release's block.
+    /// The pin that the history leads to at the release's block. It tries again until it has an answer.
     pub async fn rebuild(&self, block: BlockId, claimed: Pin) -> Pin {
-        self.retry(|network, folder, hooks| async move {
-            let start = move || Audit::start(&folder, &network, (block, claimed), hooks);
-            let audit = self.start(start).await?;
-            loop {
-                if let Some(outcome) = audit.0.outcome() {
-                    blocking(|| drop(audit)).await;
-                    return outcome;
-                }
-                sleep(AUDIT_POLL).await;
-            }
-        })
-        .await
-    }
-
-    /// Replays up to a recent block of the ledger in doubt. Gives that block, and the replay's digest
-    /// there if that is not the ledger's or if the ledger contradicts itself.
-    pub async fn other_digest(&self, doubt: &Doubt) -> (BlockId, Option<[u8; 32]>) {
-        self.retry(|network, folder, hooks| async move {
-            let node =
-                self.start(move || Node::start(from_genesis(&folder, &network), hooks)).await?;
-            while !node.0.handle().is_stopping() {
-                let replayed = node.0.handle().view().ledger;
-                let own = self.handle.reader().and_then(|it| it.view_with(replayed.ledger_hash()));
-                if let Some(own) = own.filter(|own| doubt.covers(own)) {
-                    let block = own.block();
-                    let digests = blocking(move || (replayed.digest(), own.survey(), drop(node)));
-                    let (replayed, own, ()) = digests.await;
-                    let own = own.inspect_err(|_| self.handle.repair())?;
-                    let other =
-                        Some(replayed?).filter(|it| *it != own.digest || !own.is_consistent);
-                    return Ok((block, other));
-                }
-                sleep(AUDIT_POLL).await;
-            }
-            Err(Error::service("the replaying node stopped"))
-        })
-        .await
-    }
-
-    async fn start<T: Send + 'static>(
-        &self,
-        start: impl FnOnce() -> Result<T, Error> + Send + 'static,
-    ) -> Result<(T, OwnedMutexGuard<()>), Error> {
-        let in_use = self.in_use.clone().lock_owned().await;
-        blocking(move || Ok((start()?, in_use))).await
-    }
-
-    pub async fn clear(&self) {
-        let _unused = self.in_use.lock().await;
-        let folder = self.folder.clone();
-        blocking(|| _ = std::fs::remove_dir_all(folder)).await
-    }
-
-    async fn retry<T, F: Future<Output = Result<T, Error>>>(
-        &self,
-        attempt: impl Fn(Network, PathBuf, Hooks) -> F,
-    ) -> T {
         loop {
-            let (transport, clock) = (self.transport.clone(), self.handle.0.clock.clone());
-            let hooks = Hooks { transport, clock, ..Hooks::default() };
-            match attempt(self.handle.network().clone(), self.folder.clone(), hooks).await {
+            match self.attempt((block, claimed)).await {
                 Ok(found) => return found,
                 Err(error) => {
                     tracing::warn!(%error, "the check of the release snapshot will start again")
@@ -224,6 +159,28 @@ impl<'a> Replay<'a> {
             self.clear().await;
             sleep(SNAPSHOT_RETRY).await;
         }
+    }
+
+    async fn attempt(&self, claim: (BlockId, Pin)) -> Result<Pin, Error> {
+        let (transport, clock) = (self.transport.clone(), self.handle.0.clock.clone());
+        let hooks = Hooks { transport, clock, ..Hooks::default() };
+        let (folder, network) = (self.folder.clone(), self.handle.network().clone());
+        let in_use = self.in_use.clone().lock_owned().await;
+        let start = move || Audit::start(&folder, &network, claim, hooks).map(|it| (it, in_use));
+        let running = blocking(start).await?;
+        loop {
+            if let Some(outcome) = running.0.outcome() {
+                blocking(|| drop(running)).await;
+                return outcome;
+            }
+            sleep(AUDIT_POLL).await;
+        }
+    }
+
+    pub async fn clear(&self) {
+        let _unused = self.in_use.lock().await;
+        let folder = self.folder.clone();
+        blocking(|| _ = std::fs::remove_dir_all(folder)).await
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,16 +20,12 @@ use crate::{Handle, blocking, finished};
 pub async fn keep_whole(handle: Handle, disk: Arc<dyn Disk>, release: Release) {
     let (pin, mut held) = (Pin(release.hash), handle.0.release.subscribe());
     while held.wait_for(Option::is_none).await.is_ok() {
-        let is_urgent = handle.0.awaits_release.load(Ordering::Relaxed);
         // An archive that moved onto the release would never get the blocks in between.
-        let is_logged = || handle.reader().is_some_and(|it| it.bundle(release.block).is_some());
-        if handle.config().is_archive() && !(is_urgent && is_logged()) {
+        if handle.config().is_archive() {
             handle.wait_for(|view| view.block().height >= release.block.height).await;
         }
         if !reinstall(&handle, pin).await {
-            if !is_urgent {
-                wait_until_worthwhile(&handle, &*disk, &release).await;
-            }
+            wait_until_worthwhile(&handle, &*disk, &release).await;
             tracing::info!(bytes = release.bytes, "fetching the release snapshot from other nodes");
             if let Err(error) = fetch_release(&handle, disk.clone(), pin).await {
                 tracing::warn!(%error, "cannot store the release snapshot; it will be tried again");

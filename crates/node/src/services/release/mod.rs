@@ -1,60 +1,56 @@
-//! The release snapshot: serving it, fetching it when it is missing or damaged, undoing it, and
-//! reproducing it.
+//! The release snapshot: deciding whether to use it, serving it, fetching it when it is missing or
+//! damaged, undoing it, and reproducing it.
 
-mod agreement;
 pub mod audit;
-mod doubt;
 mod fetch;
+mod standing;
 mod trust;
 mod undo;
 mod verdict;
-mod vouch;
+mod verify;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::Service;
 use kestrel_store::{Disk, Piece, Pin, Undo};
-use tokio::sync::mpsc;
 
-use crate::limits::{DIGEST_CALLS, SNAPSHOT_PATIENCE};
-use crate::{Call, Error, Handle, Mail, Mailbox, Setup, Transport, View, blocking};
+use crate::limits::SNAPSHOT_PATIENCE;
+use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
 
-pub use doubt::{Doubt, judge};
-pub use verdict::refuse_false_origin;
+pub use standing::Standing;
+pub use trust::Trust;
+pub use verdict::refuse_if_false;
 
+/// It must run before the ledger is opened.
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
-    let handle = setup.handle();
-    verdict::leave_false_releases(&*setup.disk(), handle.network().release.map(|it| Pin(it.hash)))?;
-    let mailbox = setup.mailbox(Service::Snapshot);
-    let (digests, calls) = mpsc::channel(DIGEST_CALLS);
-    if handle.config().provider_key.is_some() {
-        setup.spawn(vouch::serve(handle.clone(), calls));
+    let (handle, disk) = (setup.handle(), setup.disk());
+    let trust = Trust::read(&*disk, handle.network())?;
+    trust.pin().map_or(Ok(()), |pin| refuse_if_false(&*disk, pin))?;
+    let standing = handle.0.release_standing.get_or_init(|| Standing::of(handle.network(), &trust));
+    standing.warning().inspect(|warning| tracing::warn!("{warning}"));
+    if trust.enforce(disk.clone())? {
+        tracing::warn!(
+            "the ledger may descend from a release that is unsigned, revoked or false, so it is being rebuilt; the wallet is kept"
+        );
     }
-    setup.spawn(serve(handle.clone(), setup.disk(), mailbox, digests));
-    // A provider that pins no release still gives digests.
-    let Some(release) = handle.network().release else { return Ok(()) };
-    setup.spawn(undo::keep_ready(handle.clone(), setup.disk()));
-    setup.spawn(fetch::keep_whole(handle, setup.disk(), release));
-    trust::attach(setup, transport, Pin(release.hash));
+    if let Err(error) = trust.save(&*disk) {
+        tracing::warn!(%error, "cannot note which releases are signed or revoked");
+    }
+
+    let mailbox = setup.mailbox(Service::Snapshot);
+    setup.spawn(serve(handle.clone(), disk.clone(), mailbox));
+    if let Standing::Signed(release) = *standing {
+        setup.spawn(undo::keep_ready(handle.clone(), disk.clone()));
+        setup.spawn(fetch::keep_whole(handle.clone(), disk.clone(), release));
+        setup.spawn(verify::run(handle.clone(), disk, transport, Pin(release.hash)));
+    }
     Ok(())
 }
 
 /// The last applied block's height. `None` while the ledger is being reopened.
 fn ledger_height(handle: &Handle) -> Option<u32> {
     handle.reader().map(|reader| reader.view().block().height)
-}
-
-/// The first view that `accept` takes and that the machine confirms, even if its entries are in doubt.
-pub async fn machine_is_synced(handle: &Handle, accept: impl Fn(&View) -> bool) -> View {
-    let mut found = None;
-    let look = |_: &View| {
-        let view = handle.board().read_unheld(handle.clock());
-        found = Some(view).filter(|view| view.is_synced() && accept(view));
-        found.is_some()
-    };
-    handle.wait_for(look).await;
-    found.expect("the wait has ended")
 }
 
 /// The shown block would not tell: it stays on the old branch until the new one is verified.
@@ -78,18 +74,9 @@ fn request(pin: Pin, piece: Piece) -> Bytes {
 }
 
 /// One piece at a time, which keeps the disk free for the ledger. The machine paces the upload.
-async fn serve(
-    handle: Handle,
-    disk: Arc<dyn Disk>,
-    mut mailbox: Mailbox,
-    digests: mpsc::Sender<Call>,
-) {
+async fn serve(handle: Handle, disk: Arc<dyn Disk>, mut mailbox: Mailbox) {
     while let Some(mail) = mailbox.recv().await {
         let Mail::Call(call) = mail else { continue };
-        if vouch::subject(&call).is_some() {
-            let _ = digests.try_send(call);
-            continue;
-        }
         let Ok((pin, piece)) = postcard::from_bytes::<([u8; 32], Piece)>(&call.body) else {
             continue;
         };

@@ -83,12 +83,12 @@ fn an_archive_does_not_move_onto_an_undone_release() {
     drop(node);
     pin(&bench).install(&shipped, &Folder::open(&config.folder).unwrap()).unwrap();
 
-    // Its replay after the fork is slow, since it has to wait for the first blocks.
-    remove_files(&bench, "archive", |name| name.ends_with(".log") || name.ends_with(".run"));
     let is_regained = Arc::new(AtomicBool::new(false));
     let hooks = Hooks { tap: Box::new(Regained(is_regained.clone())), ..bench.hooks() };
     let node = Node::start(config, hooks).unwrap();
     bench.expect_current(&node);
+    // Its replay after the fork is slow, since it has to wait for the first blocks.
+    remove_files(&bench, "archive", |name| name.ends_with(".log") || name.ends_with(".run"));
     bench.mine(Order::reorganise(bench.tip().height - 14, LOAD, 50));
     let has_gone_back = || {
         let view = node.handle().reader().unwrap().view();

@@ -9,7 +9,7 @@ use kestrel_store::{Folder, Pin, Release};
 use super::{
     RELEASE_HEIGHT, archive, everything, pin, pin_release, pin_release_at, pin_undoable_release,
 };
-use crate::bench::{Bench, eventually, listed, maintainer, rpc, status};
+use crate::bench::{Bench, eventually, key, listed, maintainer, rpc, status};
 use crate::roster::publish;
 
 #[test]
@@ -37,7 +37,9 @@ fn a_wrong_block_in_the_network_file_does_not_make_a_true_snapshot_false() {
     pin_release_at(&mut bench, RELEASE_HEIGHT - 10, false, &[]);
     let earlier = bench.network.release.unwrap().block;
     let snapshot = Some(pin_release(&mut bench, false));
+    let ledger_hash = bench.network.release_ledger_hash().unwrap();
     bench.network.release.as_mut().unwrap().block = earlier;
+    bench.network.sign_release(ledger_hash, &key(0));
     let config = Config { snapshot, verify_release: true, ..bench.config("wary") };
     let verdict = config.folder.join(format!("audit-{}.verdict", pin(&bench)));
     let _node = Node::start(config, bench.hooks()).unwrap();
@@ -63,7 +65,6 @@ fn a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_ne
     let mut bench = Bench::new(1);
     let snapshot = Some(pin_release(&mut bench, true));
     let config = Config { snapshot, ..bench.config("wary") };
-    // This provider has the same false entries, so it disputes nothing.
     let fellow = Config { snapshot: config.snapshot.clone(), ..bench.config("fellow") };
     let fellow = bench.provider_with(0, fellow, rpc(&bench.base), bench.hooks());
     let node = Node::start(config.clone(), bench.hooks()).unwrap();

@@ -1,40 +1,114 @@
 //! Ledgers that meet another release, or find none pinned.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use kestrel_basechain::Order;
+use kestrel_chain::OutPoint;
+use kestrel_ledger::Entry;
 use kestrel_node::{Config, Node, store_options};
-use kestrel_protocol::HistoryPolicy;
-use kestrel_store::{Folder, Store};
+use kestrel_store::{Folder, Pin, Store};
 use kestrel_traffic::World;
 
+use super::forgery::Hashes;
 use super::{
-    RELEASE_HEIGHT, archive, confirmed_entries, everything, expect_own_snapshot,
-    expect_own_whole_table, expect_vouched, expect_whole, pin, pin_release, pin_release_at,
-    provider_from, provider_with_other_entries, remove_files,
+    RELEASE_HEIGHT, archive, confirmed_entries, expect_own_snapshot, expect_own_whole_table, pin,
+    pin_forged, pin_release, pin_release_at, provider_from, remove_files, resumed_at,
 };
-use crate::bench::{Bench, LOAD, eventually, rpc, status};
+use crate::bench::{Bench, LOAD, rpc, status};
+
+/// Why a release that a folder started from no longer counts.
+#[derive(Clone, Copy, Debug)]
+enum Cause {
+    /// An earlier version took it without signatures.
+    NeverSigned,
+    Revoked,
+}
+
+/// Leaves `p0` and `trader` with ledgers from a false release, and gives the true entries.
+fn misled(hashes: Hashes, cause: Cause) -> (Bench, Vec<(OutPoint, Entry)>) {
+    let mut bench = Bench::new(1);
+    let honest = bench.provider_with(0, bench.config("honest"), rpc(&bench.base), bench.hooks());
+    let truth = confirmed_entries(&bench, &honest);
+    bench.stop(honest);
+    let snapshot = pin_forged(&mut bench, hashes);
+    let provider = provider_from(&bench, snapshot.clone());
+    let node = trader_from(&bench, snapshot);
+    for host in [&provider, &node] {
+        assert!(confirmed_entries(&bench, host) != truth);
+        expect_own_snapshot(host);
+    }
+    drop(node);
+    bench.stop(provider);
+    withdraw(&mut bench, cause);
+    (bench, truth)
+}
+
+fn withdraw(bench: &mut Bench, cause: Cause) {
+    match cause {
+        Cause::Revoked => bench.network.revoke(pin(bench).0),
+        Cause::NeverSigned => {
+            bench.network.signatures.clear();
+            for host in ["p0", "trader"] {
+                remove_files(bench, host, |name| name.starts_with("signed-"));
+            }
+        }
+    }
+}
+
+fn trader_from(bench: &Bench, snapshot: PathBuf) -> Node {
+    Node::start(Config { snapshot: Some(snapshot), ..bench.config("trader") }, bench.hooks())
+        .unwrap()
+}
+
+fn every_kind() -> impl Iterator<Item = (Hashes, Cause)> {
+    Hashes::BOTH.into_iter().flat_map(|it| [(it, Cause::NeverSigned), (it, Cause::Revoked)])
+}
 
 #[test]
-fn a_node_that_is_given_only_the_pin_of_a_correction_fetches_it_before_it_shows_its_ledger() {
-    for history in [HistoryPolicy::default(), everything()] {
-        let mut bench = Bench::new(1);
-        let snapshot = Some(pin_release(&mut bench, true));
-        let provider = archive(&bench);
-        let node = Node::start(Config { snapshot, ..bench.config("late") }, bench.hooks()).unwrap();
-        eventually(|| {
-            status(&node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into())
-        });
-        drop(node);
-        bench.stop(provider);
-
-        let corrected = pin_release(&mut bench, false);
-        let node = Node::start(Config { history, ..bench.config("late") }, bench.hooks()).unwrap();
+fn a_ledger_from_an_unsigned_or_revoked_release_is_rebuilt_from_the_genesis() {
+    for (hashes, cause) in every_kind() {
+        let (bench, truth) = misled(hashes, cause);
+        let node = bench.node("trader");
         assert_eq!(node.handle().view().block(), bench.network.genesis.block);
-        let _provider = provider_from(&bench, corrected.clone());
-        expect_whole(&bench, "late", &std::fs::read(corrected).unwrap());
-        bench.expect_current(&node);
+        for host in [&bench.provider(0), &node] {
+            assert!(confirmed_entries(&bench, host) == truth, "{hashes:?}, {cause:?}");
+            expect_own_snapshot(host);
+        }
+        drop(node);
+        assert_eq!(resumed_at(&bench.node("trader")), 100, "it is rebuilt only once");
     }
+}
+
+#[test]
+fn a_signed_release_at_any_block_corrects_providers_and_nodes() {
+    let heights = [RELEASE_HEIGHT, RELEASE_HEIGHT + 10, RELEASE_HEIGHT - 10, 100];
+    for ((hashes, cause), height) in every_kind().zip(heights) {
+        let (mut bench, truth) = misled(hashes, cause);
+        let snapshot = pin_release_at(&mut bench, height, false, &[]);
+        // The node is given only the pin.
+        let node = bench.node("trader");
+        assert_eq!(node.handle().view().block(), bench.network.genesis.block);
+        let provider = provider_from(&bench, snapshot);
+        assert_eq!(resumed_at(&provider), height);
+        for host in [&provider, &node] {
+            assert!(confirmed_entries(&bench, host) == truth, "{hashes:?}, {cause:?}");
+        }
+    }
+}
+
+#[test]
+fn an_older_network_file_does_not_bring_back_a_revoked_release() {
+    let mut bench = Bench::new(1);
+    let _provider = archive(&bench);
+    let snapshot = pin_release(&mut bench, true);
+    let older = bench.network.clone();
+    withdraw(&mut bench, Cause::Revoked);
+    drop(bench.node("trader"));
+    bench.network = older;
+    let node = trader_from(&bench, snapshot);
+    bench.expect_current(&node);
+    assert_eq!(status(&node).release, "revoked");
 }
 
 #[test]
@@ -58,73 +132,7 @@ fn a_provider_in_a_lite_nodes_folder_replays_the_blocks_that_came_by_proof() {
 }
 
 #[test]
-fn a_disputed_ledger_from_an_earlier_release_gives_way_to_a_reproduced_one() {
-    for verify_release in [false, true] {
-        let mut bench = Bench::new(1);
-        let snapshot = Some(pin_release(&mut bench, true));
-        let config = Config { snapshot, ..bench.config("fellow") };
-        let fellow = bench.provider_with(0, config.clone(), rpc(&bench.base), bench.hooks());
-        let config = Config { snapshot: config.snapshot, ..bench.config("trader") };
-        expect_own_snapshot(&Node::start(config, bench.hooks()).unwrap());
-        drop(fellow);
-
-        bench.network.release = None;
-        let provider = archive(&bench);
-        let truth = confirmed_entries(&bench, &provider);
-        let snapshot = Some(pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]));
-        let config = Config { snapshot, verify_release, ..bench.config("trader") };
-        for _ in 0..2 {
-            let node = Node::start(config.clone(), bench.hooks()).unwrap();
-            assert_eq!(confirmed_entries(&bench, &node), truth);
-        }
-    }
-}
-
-#[test]
-fn a_true_release_at_a_later_block_corrects_a_providers_entries() {
-    let mut bench = Bench::new(2);
-    let honest = bench.provider(1);
-    let truth = confirmed_entries(&bench, &honest);
-    let odd = provider_with_other_entries(&mut bench);
-    expect_own_snapshot(&odd);
-    drop(odd);
-
-    let later = pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]);
-    for _ in 0..2 {
-        assert_eq!(confirmed_entries(&bench, &provider_from(&bench, later.clone())), truth);
-    }
-}
-
-#[test]
-fn a_true_release_corrects_a_node_before_its_providers() {
-    let mut bench = Bench::new(1);
-    let truth = confirmed_entries(
-        &bench,
-        &bench.provider_with(0, bench.config("first"), rpc(&bench.base), bench.hooks()),
-    );
-    let _odd = provider_with_other_entries(&mut bench);
-    expect_own_snapshot(&bench.node("trader"));
-
-    let snapshot = Some(pin_release_at(&mut bench, RELEASE_HEIGHT + 10, false, &[]));
-    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
-    assert_eq!(confirmed_entries(&bench, &node), truth);
-}
-
-#[test]
-fn a_provider_keeps_its_true_entries_beside_a_false_release() {
-    let mut bench = Bench::new(2);
-    let first = pin_release(&mut bench, false);
-    let provider = provider_from(&bench, first);
-    let truth = confirmed_entries(&bench, &provider);
-    expect_own_snapshot(&provider);
-    bench.stop(provider);
-
-    let later = pin_release_at(&mut bench, RELEASE_HEIGHT + 10, true, &[]);
-    assert_eq!(confirmed_entries(&bench, &provider_from(&bench, later)), truth);
-}
-
-#[test]
-fn a_node_that_matches_the_next_release_goes_on_from_its_own_snapshot() {
+fn a_node_that_is_past_the_next_release_goes_on_from_its_own_snapshot() {
     let mut bench = Bench::new(1);
     let _provider = archive(&bench);
     let snapshot = Some(pin_release(&mut bench, false));
@@ -140,88 +148,68 @@ fn a_node_that_matches_the_next_release_goes_on_from_its_own_snapshot() {
 }
 
 #[test]
-fn a_node_that_loses_its_tables_compares_the_release_that_it_falls_back_on() {
+fn a_node_that_loses_its_tables_falls_back_on_no_unsigned_release() {
     let mut bench = Bench::new(1);
-    let provider = archive(&bench);
-    let truth = confirmed_entries(&bench, &provider);
+    let _provider = archive(&bench);
     expect_own_snapshot(&bench.node("trader"));
-    let snapshot = Some(pin_release(&mut bench, true));
-    let config = Config { snapshot, ..bench.config("trader") };
-    let node = Node::start(config.clone(), bench.hooks()).unwrap();
-    assert_eq!(confirmed_entries(&bench, &node), truth);
-    // This is time enough for the provider to vouch for those entries.
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    drop(node);
-
-    let files = std::fs::read_dir(&config.folder).unwrap().map(|file| file.unwrap().path());
-    let tables = files.filter(|path| path.extension().is_some_and(|it| it == "table"));
-    tables.for_each(|table| std::fs::remove_file(table).unwrap());
-    let node = Node::start(config, bench.hooks()).unwrap();
-    let is_settled = || node.handle().is_stopping() || node.handle().view().is_synced();
-    eventually(|| is_settled().then_some(()).ok_or("it has not settled".into()));
-    let is_right = node.handle().is_stopping() || confirmed_entries(&bench, &node) == truth;
-    assert!(is_right);
+    let snapshot = pin_release(&mut bench, true);
+    bench.network.signatures.clear();
+    pin(&bench).install(&snapshot, &Folder::open(bench.config("trader").folder).unwrap()).unwrap();
+    assert_eq!(resumed_at(&trader_from(&bench, snapshot.clone())), 100);
+    remove_files(&bench, "trader", |name| name.ends_with(".table"));
+    bench.expect_current(&trader_from(&bench, snapshot));
 }
 
 #[test]
-fn a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned() {
-    for is_file_lost in [false, true] {
-        let mut bench = Bench::new(1);
-        let odd = provider_with_other_entries(&mut bench);
-        let node = bench.node("trader");
-        confirmed_entries(&bench, &node);
-        expect_own_whole_table(&bench, &node);
-        drop((node, odd));
-        remove_files(&bench, "trader", |name| is_file_lost && name.starts_with("release-"));
-
-        bench.network.release = None;
-        let provider = bench.provider_with(0, bench.config("new"), rpc(&bench.base), bench.hooks());
-        let truth = confirmed_entries(&bench, &provider);
-        assert_eq!(confirmed_entries(&bench, &bench.node("trader")), truth, "{is_file_lost}");
-    }
-}
-
-/// Providers vouch for a node's ledger from a first release, and a true one at block 110 overtakes it.
-/// It gives a provider with the true entries, and the node.
-fn overtaken(bench: &mut Bench, is_first_forged: bool) -> (Node, Node) {
-    let first = pin_release(bench, is_first_forged);
-    let fellow = provider_from(bench, first);
-    let node = bench.node("trader");
-    confirmed_entries(bench, &node);
-    expect_own_snapshot(&node);
-    expect_vouched(bench, "trader");
-    drop(node);
-    bench.stop(fellow);
+fn tables_that_have_absorbed_an_unsigned_release_are_not_kept() {
+    let mut bench = Bench::new(1);
+    let snapshot = pin_release(&mut bench, true);
+    let (odd, node) = (provider_from(&bench, snapshot.clone()), trader_from(&bench, snapshot));
+    expect_own_whole_table(&bench, &node);
+    drop((node, odd));
+    withdraw(&mut bench, Cause::NeverSigned);
+    remove_files(&bench, "trader", |name| name.starts_with("release-"));
 
     bench.network.release = None;
     let provider = bench.provider_with(0, bench.config("new"), rpc(&bench.base), bench.hooks());
-    let snapshot = Some(pin_release_at(bench, 110, false, &[100]));
-    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
-    assert_eq!(status(&node).storage.resumed.unwrap().block.height, 110);
-    assert_eq!(confirmed_entries(bench, &node), confirmed_entries(bench, &provider));
-    expect_vouched(bench, "trader");
-    (provider, node)
+    assert!(
+        confirmed_entries(&bench, &bench.node("trader")) == confirmed_entries(&bench, &provider)
+    );
+}
+
+#[test]
+fn tables_whose_unsigned_release_is_lost_are_not_laid_on_a_true_one() {
+    let (mut bench, _) = misled(Hashes::True, Cause::NeverSigned);
+    remove_files(&bench, "trader", |name| name.starts_with("release-"));
+    let snapshot = pin_release(&mut bench, false);
+    assert_eq!(resumed_at(&trader_from(&bench, snapshot)), RELEASE_HEIGHT);
+}
+
+/// A true release at block 110 overtakes the trader's ledger, and the chain then forks between the two.
+/// Gives the origin of the ledger that the trader ends with.
+fn origin_after_a_fork_below_the_next_release(bench: &mut Bench) -> Option<Pin> {
+    let snapshot = pin_release_at(bench, 110, false, &[100]);
+    let (_provider, node) = (archive(bench), trader_from(bench, snapshot));
+    assert_eq!(resumed_at(&node), 110);
+    bench.expect_current(&node);
+    bench.mine(Order::reorganise(bench.tip().height - 105, LOAD, 50));
+    bench.expect_current(&node);
+    node.handle().view().ledger.origin()
 }
 
 #[test]
 fn a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook() {
-    let mut bench = Bench::new(1);
-    let (provider, node) = overtaken(&mut bench, true);
-    bench.mine(Order::reorganise(bench.tip().height - 105, LOAD, 50));
-    let truth = confirmed_entries(&bench, &provider);
-    assert_eq!(confirmed_entries(&bench, &node), truth);
-    drop(node);
-    assert_eq!(confirmed_entries(&bench, &bench.node("trader")), truth);
+    let (mut bench, _) = misled(Hashes::True, Cause::NeverSigned);
+    let forged = pin(&bench);
+    assert_ne!(origin_after_a_fork_below_the_next_release(&mut bench), Some(forged));
 }
 
 #[test]
 fn a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook() {
     let mut bench = Bench::new(1);
-    let (_provider, node) = overtaken(&mut bench, false);
-    bench.mine(Order::reorganise(bench.tip().height - 105, LOAD, 50));
-    bench.expect_current(&node);
-    let origin = node.handle().view().ledger.origin().unwrap();
-    assert_ne!(origin, pin(&bench));
-    let note = format!("trader/audit-{}.vouched-{origin}", pin(&bench));
-    eventually(|| std::fs::read(bench.folder.path().join(&note)).map_err(|it| it.to_string()));
+    let (provider, snapshot) = (archive(&bench), pin_release(&mut bench, false));
+    expect_own_snapshot(&trader_from(&bench, snapshot));
+    bench.stop(provider);
+    let first = pin(&bench);
+    assert_eq!(origin_after_a_fork_below_the_next_release(&mut bench), Some(first));
 }

@@ -1,6 +1,6 @@
-//! Building a release that has the true ledger hashes, whatever its entries.
+//! Building a release whose entries may be false.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use kestrel_ledger::Delta;
@@ -8,15 +8,29 @@ use kestrel_node::store_options;
 use kestrel_store::{Folder, MemoryDisk, Release, Stage, Store};
 use kestrel_traffic::World;
 
-use super::seals::{Flaw, reseal};
-use crate::bench::Bench;
+use super::seals::reseal;
+use crate::bench::{Bench, key};
 
-/// Pins a release at height `at`, with undo steps to these heights, and returns its file.
+/// The ledger hashes that a forged release states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hashes {
+    /// Those of the true ledger, as a forger would put in.
+    True,
+    /// Those of its own false changes, as a faulty replay gives.
+    Own,
+}
+
+impl Hashes {
+    pub const BOTH: [Hashes; 2] = [Hashes::True, Hashes::Own];
+}
+
+/// Pins a release at height `at`, with undo steps to these heights, and returns its file. Every provider signs it.
 /// `edit` may alter the changes of the block at each height.
 pub fn pin_edited(
     bench: &mut Bench,
     at: u32,
     undo_to: &[u32],
+    hashes: Hashes,
     mut edit: impl FnMut(u32, &mut Delta),
 ) -> PathBuf {
     let open = || Store::open(Arc::new(MemoryDisk::new()), store_options(&bench.network)).unwrap();
@@ -33,6 +47,7 @@ pub fn pin_edited(
         edit(height, &mut delta);
         swaps.push((store.commit(&block.chain, delta).unwrap().0.to_vec(), true_hash.0.to_vec()));
     }
+    swaps.retain(|_| hashes == Hashes::True);
     let (folder, name) = (Folder::open(bench.folder.path()).unwrap(), "release.snapshot");
     let release = Release::build_undoable(store.view(), &earlier, &folder, name).unwrap();
     let (steps, bytes, block) = (release.undo_steps(), release.bytes(), release.block());
@@ -52,13 +67,10 @@ pub fn pin_edited(
     let mut file = std::fs::read(&path).unwrap();
     let hash = reseal(&mut file, &swaps).0;
     std::fs::write(&path, file).unwrap();
-    bench.network.release = Some(kestrel_network::Release { hash, bytes, block });
+    let ledger_hash = if hashes == Hashes::True { truth } else { store }.ledger_hash();
+    bench.network.pin(kestrel_network::Release { hash, bytes, block });
+    (0..)
+        .take(bench.network.roster.providers.len())
+        .for_each(|it| bench.network.sign_release(ledger_hash, &key(it)));
     path
-}
-
-/// Puts a flaw into the pinned release's file, and pins it anew.
-pub fn pin_flawed(bench: &mut Bench, snapshot: &Path, flaw: Flaw) {
-    let mut file = std::fs::read(snapshot).unwrap();
-    bench.network.release.as_mut().unwrap().hash = flaw.put_in(&mut file).0;
-    std::fs::write(snapshot, file).unwrap();
 }

@@ -3,12 +3,11 @@
 mod archives;
 mod audits;
 mod corrections;
-mod digests;
 mod fetching;
-mod flaws;
 mod forgery;
-mod revivals;
+#[expect(dead_code, reason = "the tests of `kestrel snapshot` use the rest")]
 mod seals;
+mod signatures;
 mod undo_steps;
 mod undoing;
 
@@ -19,13 +18,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use kestrel_basechain::Order;
 use kestrel_chain::OutPoint;
 use kestrel_ledger::Entry;
-use kestrel_node::{Config, Hooks, Node};
+use kestrel_node::{Config, Node};
 use kestrel_protocol::HistoryPolicy;
 use kestrel_protocol::{Input, Machine, Message, Now, Tap};
 use kestrel_store::Pin;
 
 use crate::bench::{Bench, LOAD, eventually, rpc, status};
-use forgery::pin_edited;
+use forgery::{Hashes, pin_edited};
 
 const RELEASE_HEIGHT: u32 = 20;
 
@@ -41,15 +40,19 @@ fn pin_undoable_release(bench: &mut Bench, forged: bool, undo_to: &[u32]) -> Pat
 }
 
 fn pin_release_at(bench: &mut Bench, at: u32, forged: bool, undo_to: &[u32]) -> PathBuf {
-    pin_forged_at(bench, at, forged.then_some(at), undo_to)
+    pin_stating(bench, at, forged.then_some(Hashes::True), undo_to)
 }
 
-fn pin_forged_at(bench: &mut Bench, at: u32, forged: Option<u32>, undo_to: &[u32]) -> PathBuf {
+fn pin_forged(bench: &mut Bench, hashes: Hashes) -> PathBuf {
+    pin_stating(bench, RELEASE_HEIGHT, Some(hashes), &[])
+}
+
+fn pin_stating(bench: &mut Bench, at: u32, forged: Option<Hashes>, undo_to: &[u32]) -> PathBuf {
     // These are a faucet's tokens, which no generated block spends.
     let (outpoint, entry) = bench.network.genesis.entries().find(|it| it.0.vout == 1).unwrap();
     let stolen = Entry { owner: bench.owners[0], ..entry };
-    pin_edited(bench, at, undo_to, |height, delta| {
-        if forged == Some(height) {
+    pin_edited(bench, at, undo_to, forged.unwrap_or(Hashes::True), |height, delta| {
+        if forged.is_some() && height == at {
             delta.spent.push((outpoint, entry));
             delta.created.push((OutPoint { vout: u32::MAX, ..outpoint }, stolen));
         }
@@ -83,63 +86,30 @@ fn expect_whole(bench: &Bench, node: &str, sound: &[u8]) {
     });
 }
 
-/// Hears no digest, and so never learns that its entries are false.
-struct Deaf;
-
-impl Tap for Deaf {
-    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
-        if let Input::Received { message: Message::Answer { body, .. }, .. } = &mut input {
-            body.take_if(|body| body.len() == 32);
-        }
-        machine.handle(now, input);
-    }
-}
-
-/// Provider 0, at the tip on a forged release. One of its balances is wrong by design.
-fn provider_with_other_entries(bench: &mut Bench) -> Node {
-    let config = Config { snapshot: Some(pin_release(bench, true)), ..bench.config("p0") };
-    let hooks = Hooks { tap: Box::new(Deaf), ..bench.hooks() };
-    let provider = bench.provider_with(0, config, rpc(&bench.base), hooks);
-    expect_at_tip(bench, &provider);
-    provider
-}
-
-/// Waits until the node has verified the tip, whether or not it trusts its entries.
+/// Waits until the node has verified the tip.
 fn expect_at_tip(bench: &Bench, node: &Node) {
     let is_there = || node.handle().view().block() == bench.tip();
     eventually(|| is_there().then_some(()).ok_or("it is not at the tip".into()));
 }
 
-/// Waits until the node stops, and sees that it confirms nothing on the way.
-fn expect_refusal(node: &Node) {
-    eventually(|| {
-        assert!(!node.handle().view().is_synced());
-        node.handle().is_stopping().then_some(()).ok_or("it is still running".into())
-    });
-}
-
-fn expect_vouched(bench: &Bench, node: &str) {
-    let note = bench.config(node).folder.join(format!("audit-{}.vouched", pin(bench)));
-    eventually(|| std::fs::read(&note).map_err(|error| error.to_string()));
+fn resumed_at(node: &Node) -> u32 {
+    status(node).storage.resumed.unwrap().block.height
 }
 
 fn expect_own_snapshot(node: &Node) {
-    expect_snapshot_at(node, 100);
+    eventually(|| status(node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into()));
 }
 
-fn expect_snapshot_at(node: &Node, height: u32) {
-    eventually(|| {
-        status(node).storage.snapshot.filter(|it| it.height == height).ok_or("none".into())
-    });
-}
-
-/// A digest of the entries that the node confirms at the tip.
-fn confirmed_entries(bench: &Bench, node: &Node) -> [u8; 32] {
-    eventually(|| {
+/// The entries that the node confirms at the tip.
+fn confirmed_entries(bench: &Bench, node: &Node) -> Vec<(OutPoint, Entry)> {
+    let ledger = eventually(|| {
         let view = node.handle().view();
         let is_current = view.is_synced() && view.block() == bench.tip();
-        is_current.then(|| view.ledger.digest().unwrap()).ok_or("it is not at the tip".into())
-    })
+        is_current.then_some(view.ledger).ok_or("it is not at the tip".into())
+    });
+    let mut entries = Vec::new();
+    ledger.for_each_entry(|outpoint, entry| entries.push((outpoint, entry))).unwrap();
+    entries
 }
 
 fn remove_files(bench: &Bench, node: &str, is_lost: impl Fn(&str) -> bool) {

@@ -8,9 +8,7 @@ use kestrel_store::MemoryDisk;
 use kestrel_traffic::{Load, Payment};
 use kestrel_wallet::api::Units;
 
-use super::{
-    Pruned, archive, expect_vouched, expect_whole, pin, pin_undoable_release, provider_from,
-};
+use super::{Pruned, archive, expect_whole, pin, pin_undoable_release, provider_from};
 use crate::bench::{Bench, LOAD, eventually, rpc};
 use crate::trader::Trader;
 
@@ -79,16 +77,15 @@ fn a_node_mends_a_spare_release_whose_damage_it_finds_after_a_rollback() {
     let shipped = pin_undoable_release(&mut bench, false, &[16, 12, 4]);
     let sound = std::fs::read(&shipped).unwrap();
     let config = Config { snapshot: Some(shipped), run_proofs: false, ..bench.config("trader") };
-    let start = || {
-        let hooks = Hooks { tap: Box::new(Pruned(12)), ..bench.hooks() };
+    let start = |pruned| {
+        let hooks = Hooks { tap: Box::new(Pruned(pruned)), ..bench.hooks() };
         let node = Node::start(config.clone(), hooks).unwrap();
         bench.expect_current(&node);
         node
     };
-    let fork = || bench.mine(Order::reorganise(bench.tip().height - 14, Load::EMPTY, 0));
-    fork();
-    let node = start();
-    expect_vouched(&bench, "trader");
+    let fork = |at: u32| bench.mine(Order::reorganise(bench.tip().height - at, Load::EMPTY, 0));
+    fork(14);
+    let node = start(12);
     drop(node);
 
     let (copy, mut damaged) = (config.folder.join(pin(&bench).file_name()), sound.clone());
@@ -96,8 +93,9 @@ fn a_node_mends_a_spare_release_whose_damage_it_finds_after_a_rollback() {
     // The copy may be a link to the shipped file.
     std::fs::remove_file(&copy).unwrap();
     std::fs::write(&copy, damaged).unwrap();
-    let node = start();
-    fork();
+    let node = start(4);
+    // Only undoing the release again reads the damaged page.
+    fork(8);
     bench.expect_current(&node);
     expect_whole(&bench, "trader", &sound);
 }

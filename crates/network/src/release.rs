@@ -1,0 +1,209 @@
+//! The pin of a release snapshot, and the providers' signatures without which no node uses it.
+
+use std::fmt;
+
+use ed25519_dalek::{Signature, Signer, SigningKey};
+use kestrel_chain::BlockId;
+use kestrel_ledger::LedgerHash;
+use kestrel_protocol::NetworkId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Network, Provider, PublicKey};
+
+/// Keeps these signatures apart from every other use of a provider's key.
+const DOMAIN: &[u8] = b"kestrel release 1\0";
+/// Starts an attestation's text.
+const TAG: &str = "kestrelsig1";
+
+/// The pin of the snapshot that ships with a release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Release {
+    #[serde(with = "hex")]
+    pub hash: [u8; 32],
+    pub bytes: u64,
+    pub block: BlockId,
+}
+
+/// The pin of a release that no ledger may descend from, whoever has signed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revoked(#[serde(with = "hex")] pub [u8; 32]);
+
+/// A provider's signature of the release that the same network file pins. It has yet to be checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReleaseSignature {
+    key: PublicKey,
+    /// The snapshot's. The pin covers it too, but shows it only to those who hold the snapshot.
+    ledger_hash: LedgerHash,
+    #[serde(with = "hex")]
+    signature: [u8; 64],
+}
+
+impl ReleaseSignature {
+    fn is_of(&self, network: &NetworkId, block: BlockId, pin: &[u8; 32]) -> bool {
+        let signature = Signature::from_bytes(&self.signature);
+        self.key
+            .0
+            .verify_strict(&signed_bytes(network, block, pin, self.ledger_hash), &signature)
+            .is_ok()
+    }
+}
+
+fn signed_bytes(
+    network: &NetworkId,
+    block: BlockId,
+    pin: &[u8; 32],
+    ledger: LedgerHash,
+) -> Vec<u8> {
+    [DOMAIN, network, &block.height.to_le_bytes(), block.hash.as_ref(), pin, &ledger.0].concat()
+}
+
+/// A provider's word that its own ledger gives the snapshot with this pin. Its signature is valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attestation {
+    block: BlockId,
+    pin: [u8; 32],
+    signed: ReleaseSignature,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a signature is cut short, altered, or for another network")]
+pub struct BadAttestation;
+
+impl Attestation {
+    pub fn new(
+        network: &NetworkId,
+        block: BlockId,
+        pin: [u8; 32],
+        ledger_hash: LedgerHash,
+        key: &SigningKey,
+    ) -> Self {
+        let signature = key.sign(&signed_bytes(network, block, &pin, ledger_hash)).to_bytes();
+        Self { block, pin, signed: ReleaseSignature { key: key.into(), ledger_hash, signature } }
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.signed.key
+    }
+
+    pub fn block(&self) -> BlockId {
+        self.block
+    }
+
+    pub fn pin(&self) -> [u8; 32] {
+        self.pin
+    }
+
+    pub fn ledger_hash(&self) -> LedgerHash {
+        self.signed.ledger_hash
+    }
+
+    /// Every attestation in a message. Only ASCII letters and digits count, so neither the message's
+    /// encoding matters, nor how a mail program has wrapped and quoted its lines.
+    pub fn find_all(message: &[u8], network: &NetworkId) -> Vec<Result<Self, BadAttestation>> {
+        let plain = message.iter().filter(|byte| byte.is_ascii_alphanumeric());
+        let plain: String = plain.map(|byte| char::from(byte.to_ascii_lowercase())).collect();
+        let parse = |digits| Self::parse(digits, network).ok_or(BadAttestation);
+        plain.split(TAG).skip(1).map(parse).collect()
+    }
+
+    fn parse(mut digits: &str, network: &NetworkId) -> Option<Self> {
+        let mut take = |bytes: usize| {
+            let field;
+            (field, digits) = digits.split_at_checked(2 * bytes)?;
+            Some(field)
+        };
+        let key = take(32)?.parse().ok()?;
+        let height = u32::from_str_radix(take(4)?, 16).ok()?;
+        let block = BlockId { height, hash: take(32)?.parse().ok()? };
+        let pin = hex::FromHex::from_hex(take(32)?).ok()?;
+        let ledger_hash = LedgerHash(hex::FromHex::from_hex(take(32)?).ok()?);
+        let signed = ReleaseSignature {
+            key,
+            ledger_hash,
+            signature: hex::FromHex::from_hex(take(64)?).ok()?,
+        };
+        signed.is_of(network, block, &pin).then_some(Self { block, pin, signed })
+    }
+}
+
+/// One word, for pasting into a message.
+impl fmt::Display for Attestation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (key, BlockId { height, hash }) = (self.key(), self.block);
+        let (pin, signature) = (hex::encode(self.pin), hex::encode(self.signed.signature));
+        write!(f, "{TAG}{key}{height:08x}{hash}{pin}{}{signature}", self.ledger_hash())
+    }
+}
+
+impl Network {
+    /// The pinned release, if a node may use it: the whole roster has signed it, and it is not revoked.
+    pub fn signed_release(&self) -> Option<Release> {
+        self.release
+            .filter(|it| !self.revoked.contains(&Revoked(it.hash)) && self.yet_to_sign().is_empty())
+    }
+
+    /// The providers of this file's roster whose valid signature of the pinned release it lacks.
+    pub fn yet_to_sign(&self) -> Vec<&Provider> {
+        let signed = self.valid_signatures();
+        let providers = self.roster.providers.iter().filter(|_| self.release.is_some());
+        providers.filter(|provider| signed.iter().all(|it| it.key != provider.key)).collect()
+    }
+
+    /// The ledger hash that the providers have signed for the pinned release, if any have.
+    pub fn release_ledger_hash(&self) -> Option<LedgerHash> {
+        self.valid_signatures().first().map(|signed| signed.ledger_hash)
+    }
+
+    /// The roster's signatures of the pinned release, one for each provider at most. If they name
+    /// several ledger hashes, only the most common counts, and so the release lacks a signature.
+    fn valid_signatures(&self) -> Vec<ReleaseSignature> {
+        let Some(Release { hash, block, .. }) = self.release else { return Vec::new() };
+        let id = self.id();
+        let of =
+            |key| self.signatures.iter().find(|it| it.key == key && it.is_of(&id, block, &hash));
+        let all: Vec<_> =
+            self.roster.providers.iter().filter_map(|it| of(it.key)).copied().collect();
+        let alike = |one: &ReleaseSignature| {
+            Vec::from_iter(all.iter().copied().filter(|it| it.ledger_hash == one.ledger_hash))
+        };
+        all.iter().map(alike).max_by_key(Vec::len).unwrap_or_default()
+    }
+
+    /// Pins a release, and drops the signatures of any other.
+    pub fn pin(&mut self, release: Release) {
+        if self.release.replace(release) != Some(release) {
+            self.signatures.clear();
+        }
+    }
+
+    /// Takes an attestation if it is of the pinned release and by a provider of the roster.
+    pub fn add_signature(&mut self, attestation: &Attestation) {
+        let Attestation { signed, .. } = *attestation;
+        if self.release.is_some_and(|it| signed.is_of(&self.id(), it.block, &it.hash))
+            && self.roster.find(&signed.key).is_some()
+            && !self.signatures.contains(&signed)
+        {
+            self.signatures.retain(|it| it.key != signed.key);
+            self.signatures.push(signed);
+        }
+    }
+
+    /// Signs the pinned release as it stands. The caller must have built that snapshot itself.
+    pub fn sign_release(&mut self, ledger_hash: LedgerHash, key: &SigningKey) {
+        if let Some(Release { hash, block, .. }) = self.release {
+            self.add_signature(&Attestation::new(&self.id(), block, hash, ledger_hash, key));
+        }
+    }
+
+    /// Lists a pin as revoked, and unpins its release.
+    pub fn revoke(&mut self, pin: [u8; 32]) {
+        if !self.revoked.contains(&Revoked(pin)) {
+            self.revoked.push(Revoked(pin));
+        }
+        if self.release.take_if(|release| release.hash == pin).is_some() {
+            self.signatures.clear();
+        }
+    }
+}

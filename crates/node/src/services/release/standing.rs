@@ -1,0 +1,56 @@
+//! Whether the node uses the release that its network file pins, and why not.
+
+use kestrel_network::{Network, Release};
+use kestrel_store::Pin;
+
+use super::Trust;
+
+#[derive(Clone, Debug)]
+pub enum Standing {
+    Unpinned,
+    Signed(Release),
+    /// With the names of the providers whose signatures are missing.
+    Unsigned(Vec<String>),
+    Revoked,
+}
+
+impl Standing {
+    pub(super) fn of(network: &Network, trust: &Trust) -> Standing {
+        match network.release {
+            None => Standing::Unpinned,
+            Some(release) if trust.pin().is_some() => Standing::Signed(release),
+            Some(release) if trust.is_revoked(Pin(release.hash)) => Standing::Revoked,
+            Some(_) => {
+                Standing::Unsigned(network.yet_to_sign().iter().map(|it| it.name.clone()).collect())
+            }
+        }
+    }
+
+    /// The pin of the release in use.
+    pub fn pin(&self) -> Option<Pin> {
+        match self {
+            Standing::Signed(release) => Some(Pin(release.hash)),
+            _ => None,
+        }
+    }
+
+    pub fn code(&self) -> &'static str {
+        match self {
+            Standing::Unpinned => "none",
+            Standing::Signed(_) => "signed",
+            Standing::Unsigned(_) => "unsigned",
+            Standing::Revoked => "revoked",
+        }
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        let fault = match self {
+            Standing::Unpinned | Standing::Signed(_) => return None,
+            Standing::Unsigned(names) => format!("has not been signed by {}", names.join(", ")),
+            Standing::Revoked => "has been revoked".to_owned(),
+        };
+        Some(format!(
+            "the release snapshot {fault}, so this node does not use it and may have to replay the whole history; get a newer network file from the token's maintainer"
+        ))
+    }
+}
