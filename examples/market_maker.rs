@@ -80,7 +80,7 @@ impl Bot {
         bid.and(ask)
     }
 
-    /// Tops a quote up and re-prices it, unless it is whole, at the right price and not about to expire.
+    /// Tops a quote up and re-prices it, unless it is listed, whole, at the right price and not about to expire.
     fn keep(&self, quote: Option<&Activity>, side: Side, price: Units, event: u64) -> Result<()> {
         let (tokens, seconds) = (self.tokens.into(), Some(QUOTE_SECONDS));
         let size = |leg: Option<Units>| leg.map(|leg| Units(leg.0.abs()));
@@ -91,7 +91,14 @@ impl Bot {
                 if (size(quote.tokens), size(quote.coin)) == (Some(tokens), Some(price))
                     && quote.expires > Some(soon) =>
             {
-                return Ok(());
+                if !quote.live.as_ref().is_some_and(|live| live.needs_resume) {
+                    return Ok(());
+                }
+                // The node has restarted. A quote that needs a change is resumed by that.
+                self.call(
+                    &format!("/v1/market/quotes/{}/resume", quote.id),
+                    Some((None, json!({}))),
+                )?
             }
             // A swap that is under way completes at the old price, and takers never find the quote gone.
             Some(quote) => {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use kestrel_market::api::Withdrawn;
+use kestrel_market::api::{Resumed, Withdrawn};
 use kestrel_wallet::api::{Options, Take};
 
 use super::history::Amend;
@@ -26,6 +26,11 @@ pub enum Command {
     Cancel(Amend),
     /// Change a live quote in one step. A swap that is under way completes at the old price
     Change(super::market::Change),
+    /// List the live quotes again that a restart has paused
+    Resume {
+        /// Only the quote with this number in the history
+        id: Option<u64>,
+    },
     /// End all of this wallet's live quotes, for free
     WithdrawAll,
 }
@@ -44,6 +49,17 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         }
         Command::Cancel(amend) => amend.run("cancel", context),
         Command::Change(change) => change.run(context),
+        Command::Resume { id: Some(id) } => {
+            let item = context.client()?.post(&format!("/v1/market/quotes/{id}/resume"), &())?;
+            context.show(&item, super::text::item)
+        }
+        Command::Resume { id: None } => {
+            let resumed = context.client()?.post("/v1/market/quotes/resume", &())?;
+            context.show(&resumed, |Resumed { items }| match items.is_empty() {
+                true => "No live quote was waiting to be resumed.".into(),
+                false => items.iter().map(super::text::item).collect(),
+            })
+        }
         Command::WithdrawAll => {
             let withdrawn = context.client()?.post("/v1/market/quotes/withdraw", &())?;
             context.show(&withdrawn, |Withdrawn { items }| match items.is_empty() {

@@ -59,23 +59,22 @@ fn an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it() 
 }
 
 #[test]
-fn a_provider_that_has_restarted_still_knows_of_a_withdrawal() {
+fn a_disk_image_that_is_put_back_lists_no_withdrawn_quote() {
     let floor = Floor::new();
     let [mut maker] = floor.traders(["maker"]);
     let quote: Activity = maker.run("sell 100 --for 0.001 --live --fee-budget 0 --yes");
     maker.lose_power();
     let image = maker.disk.fork();
     maker.start();
+    maker.run::<Value>("offer resume");
     maker.expect_book(&[(100, 100_000)], &[]);
     maker.run::<Value>("offer withdraw-all");
     maker.lose_power();
     floor.restart_provider();
     maker.disk = image;
     maker.start();
-    eventually(|| match maker.item(quote.id).state {
-        State::Cancelled => Ok(()),
-        state => Err(format!("the quote is {state:?}")),
-    });
+    assert!(maker.item(quote.id).live.unwrap().needs_resume);
+    maker.expect_book(&[], &[]);
 }
 
 #[test]

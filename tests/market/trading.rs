@@ -78,6 +78,13 @@ fn live_quotes_are_traded_in_parts_across_a_crash_until_cancelled() {
     maker.lose_power();
     floor.mine(2);
     maker.start();
+    taker.expect_book(&[], &[]);
+    maker.run::<Activity>(&format!("offer resume {}", ask.id));
+    taker.expect_book(&[(370, 370_000)], &[]);
+    maker.stop();
+    taker.expect_book(&[], &[]);
+    maker.start();
+    maker.run::<serde_json::Value>("offer resume");
     taker.holdings();
     let bought = eventually(|| taker.text("buy 1000 --for 0.01 --yes --key rest --json"));
     assert_eq!(serde_json::from_str::<Traded>(&bought).unwrap().tokens.0, 370);

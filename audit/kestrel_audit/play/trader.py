@@ -61,6 +61,7 @@ class Trader:
             self._list: 4,
             self._take: 4,
             self._quote: 3,
+            self._resume: 1.5,
             self._hit: 5,
             self._amend: 5,
             self._repeat: 3,
@@ -143,6 +144,13 @@ class Trader:
         tokens, price = self._terms(*((800, 1000) if side == "buy" else (950, 1200)))
         body = {"side": side, "tokens": str(tokens), "price": str(price), "seconds": 60}
         await self.place(Order("/v1/market/quotes", body))
+
+    async def _resume(self) -> None:
+        """Lists the quotes again that a restart has paused."""
+        history = await self._client.call("/v1/wallet/history?open=true")
+        items = history.reply["items"] if history.ok else []
+        if any((item.get("live") or {}).get("needs_resume") for item in items):
+            await self._client.call("/v1/market/quotes/resume", {})
 
     async def _hit(self) -> None:
         side = self._dice.choice(["buy", "sell"])

@@ -334,6 +334,12 @@ impl Quote {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Resumed {
+    /// The quotes that a restart had paused.
+    pub items: Vec<Activity>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Withdrawn {
     /// The quotes that were open.
     pub items: Vec<Activity>,

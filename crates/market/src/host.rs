@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 use kestrel_protocol::{Origin, PeerId, Shares};
-use kestrel_wallet::{Offer, Stamp};
+use kestrel_wallet::Offer;
 
 use crate::limits::{CALLS_AT_MAKER, MAKER_TIMEOUT, MAX_NOTE_BYTES, WAITING_CALLS};
 use crate::message::{Call, Slot, decode, encode};
@@ -23,8 +23,6 @@ pub enum Switched {
     Shortlist { caller: u64, tokens: Tokens },
     /// Give an empty answer if [`Gossip::expect`](crate::Gossip::expect) takes it, and otherwise refuse.
     Expect { caller: u64, offer: Offer },
-    /// A provider replies with [`Stamps::exchange`](crate::Stamps::exchange), and any other node refuses.
-    Stamp { caller: u64, origin: Origin, stamp: Stamp },
 }
 
 /// A peer has one slot, so the table is no larger than the node's connections.
@@ -69,9 +67,6 @@ impl Switchboard {
             }
             (Some(Call::Expect(offer)), _) => {
                 self.outputs.push_back(Switched::Expect { caller, offer })
-            }
-            (Some(Call::Stamp(stamp)), _) => {
-                self.outputs.push_back(Switched::Stamp { caller, origin, stamp })
             }
             _ => self.refuse([caller]),
         }

@@ -7,7 +7,6 @@
 //! - [`Row`]s are the book as traders see it, and a [`Wish`] picks the rows to trade with.
 //! - [`Trading`] carries out a wallet's orders, keeps its listings in the book, and has a [`Maker`]
 //!   answer the takers of its live quotes. A relay's [`Switchboard`] passes their calls on.
-//! - A provider's [`Stamps`] tell a maker that its wallet's file is an old one.
 //! - [`Trade`] reads swaps from the chain.
 
 pub mod api;
@@ -24,7 +23,6 @@ pub mod message;
 mod price;
 mod row;
 mod spends;
-mod stamps;
 mod trade;
 mod trading;
 mod wish;
@@ -38,7 +36,6 @@ pub use maker::{Maker, Settlement, Step};
 pub use price::{coins_each, price_warning};
 pub use row::{Row, RowId, Source};
 pub use spends::WholeBlock;
-pub use stamps::{KeptStamp, Stamps};
 pub use trade::Trade;
 pub use trading::{Effect, OrderError, Situation, Trading, find_own};
 pub use wish::{Fill, Wish};

@@ -128,16 +128,6 @@ pub(crate) const PROBE_GAP: Duration = ms(1_000);
 /// Replies that a maker keeps for the copies of a request that its other hosts bring.
 pub(crate) const REMEMBERED_REPLIES: usize = 256;
 
-// Revisions of quotes
-
-/// The makers whose stamps a provider keeps, and for how long: twice the longest quote.
-pub const KEPT_STAMPS: usize = 1 << 18;
-pub const STAMP_SECONDS: u64 = 2 * 86_400;
-/// How long a start and a withdrawal wait for the providers that have not answered.
-pub(crate) const STAMP_WAIT: Duration = ms(3_000);
-/// A maker's pauses after calls that fail, of which the last repeats.
-pub(crate) const STAMP_PAUSES: [Duration; 3] = [ms(250), ms(1_000), ms(3_000)];
-
 // Orders
 
 /// An order starts no further swap after this long, or after passing over this many rows.
@@ -182,7 +172,7 @@ pub(crate) const MAX_DISPLACED: usize = 3;
 pub(crate) const SETTLE_TIME: Duration = ms(5_000);
 /// A swap is over this long after its share was given. A wallet gives none this close to its lock.
 pub const SWAP_TIME: Duration = FIRM_FOR.saturating_add(SETTLE_TIME);
-/// A stopping node gives its last signed swap this long to reach the taker and the providers.
+/// A stopping node gives its last signed swap, and the withdrawal of its sheet, this long to get out.
 pub(crate) const SEND_TIME: Duration = ms(2_000);
 /// How long a share is kept from other takers without a hold, and when its bond is checked for one.
 pub const COURTESY_FOR: Duration = ms(2_500);

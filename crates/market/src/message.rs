@@ -2,7 +2,7 @@
 
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
-use kestrel_wallet::{Bond, Offer, Quote, Share, Stamp, Terms};
+use kestrel_wallet::{Bond, Offer, Quote, Share, Terms};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -81,8 +81,6 @@ pub enum Call {
     Shortlist(Tokens),
     /// Seller to provider: list this once its opening is mined. The answer is empty.
     Expect(Offer),
-    /// Maker to provider. The answer is the stamp with the highest revision for its key.
-    Stamp(Stamp),
 }
 
 /// The best asks that a buyer could take, without the offers that the provider has seen taken.

@@ -192,8 +192,6 @@ pub const MARKET_NOTES: usize = 128;
 pub const SHORTLIST_CALLS: usize = 128;
 /// How often a call to lock the wallet looks whether the swaps under way are over.
 pub const LOCK_POLL: Duration = Duration::from_millis(50);
-/// Makers whose stamps wait for a provider to save them.
-pub const STAMP_CALLS: usize = 1_024;
 /// Rows of each side in a reply, unless told and at most.
 pub const BOOK_PAGE: usize = 50;
 pub const LONGEST_BOOK_PAGE: usize = 1_000;

@@ -269,10 +269,6 @@ impl Keychain {
         self.public == signer.public()
     }
 
-    pub fn public(&self) -> &[Xpub; 5] {
-        &self.public
-    }
-
     /// None for a key that has not been derived.
     pub fn mark_issued(&mut self, key: KeyId) -> Option<()> {
         let keys = &mut self.branches[key.branch as usize];

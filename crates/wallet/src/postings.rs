@@ -64,6 +64,18 @@ pub(crate) struct Posted {
     pub filled_at: Option<BlockId>,
 }
 
+/// What is true of the quotes only until the node stops.
+///
+/// It is never saved. A withdrawal leaves no trace on the chain, so no file can show that it is the
+/// newest, and none may list a quote by itself.
+#[derive(Clone, Debug, Default)]
+pub struct QuoteSession {
+    /// The quotes that their owner has posted, changed or resumed since the start.
+    pub(crate) active: BTreeSet<u64>,
+    /// The elapsed time at which each quote ends, however the wall clock is set back.
+    pub(crate) deadlines: BTreeMap<u64, Duration>,
+}
+
 /// A quote is known by the id of its first item.
 #[derive(Default)]
 pub(crate) struct Postings {
@@ -80,11 +92,7 @@ pub(crate) struct Postings {
     pub stake: Option<OutPoint>,
     /// That of the newest listing.
     pub serial: u64,
-    /// How often a quote has been posted, changed, filled or ended.
-    pub revision: u64,
-    pub unheard: BTreeMap<crate::ProviderKey, u64>,
-    /// The latest expiry that any quote has had, in Unix seconds.
-    pub last_expiry: u64,
+    pub session: QuoteSession,
     /// Whether the node was synced when the wallet last looked.
     pub is_synced: bool,
     /// Why takers can't find or reach the quotes, if the market has said so.
@@ -101,18 +109,13 @@ impl Postings {
         self.all.entry(quote).or_insert_with(new).settings = settings;
         self.running.insert(quote);
         self.by_item.insert(quote, quote);
-        self.last_expiry = self.last_expiry.max(settings.quoted.expires);
-        self.revision = self.revision.saturating_add(1);
     }
 
     /// None if there is no such quote.
     pub fn attach(&mut self, quote: u64, id: u64, part: Part) -> Option<()> {
         let posted = self.all.get_mut(&quote)?;
         match part {
-            Part::Fill => {
-                posted.fills.push(id);
-                self.revision = self.revision.saturating_add(1);
-            }
+            Part::Fill => posted.fills.push(id),
             Part::Split => posted.splits.push(id),
             Part::Cancellation => _ = posted.cancellations.insert(id),
             Part::Successor => {
@@ -129,7 +132,8 @@ impl Postings {
 
     pub fn end(&mut self, quote: u64) {
         self.running.remove(&quote);
-        self.revision = self.revision.saturating_add(1);
+        self.session.active.remove(&quote);
+        self.session.deadlines.remove(&quote);
     }
 
     pub fn get(&self, quote: u64) -> Option<&Posted> {

@@ -5,6 +5,7 @@
 //! over its item.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
@@ -16,13 +17,15 @@ use crate::coins::{Coins, Funds, Line};
 use crate::error::coin;
 use crate::limits::{CLOCK_STEP_SECONDS, MAX_COIN, MAX_QUOTES, QUOTE_SECONDS};
 use crate::order::{amount, fee_rate};
-use crate::postings::{Posted, Quota, Quoted, Settings};
+use crate::postings::{Posted, Quota, QuoteSession, Quoted, Settings};
 use crate::record::Record;
 use crate::{Error, Ledger, Side, Terms, Wallet};
 
 const QUOTE_WARNING: &str = "Others can take any part at this price, and your node signs without \
-    asking again. The quote is paused while the node is off or the wallet is locked, as it is after \
-    a restart if it has a passphrase.";
+    asking again. The quote is paused while the node is off or the wallet is locked, and after a \
+    restart until you resume it.";
+const RESTARTED: &str = "the node has restarted, and the quote is listed again only when you resume \
+    it, on the page or with `kestrel offer resume`";
 const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
 const CHEAP_PARENT: &str =
     "what it trades comes from a transaction with a low fee, which has to be mined first";
@@ -82,9 +85,14 @@ impl Wallet {
         let settings = self.plan_quote(ledger, time, posting)?;
         self.check_unlocked()?;
         let quote = self.open_activity(Some(posting.terms.kind()), time, None);
-        self.record(Record::Posted { quote, settings });
-        self.restate();
+        self.post(quote, settings);
         Ok(quote)
+    }
+
+    fn post(&mut self, quote: u64, settings: Settings) {
+        self.record(Record::Posted { quote, settings });
+        self.postings.session.active.insert(quote);
+        self.restate();
     }
 
     /// What the same call to [`Wallet::quote`] would do if all of the quote were taken.
@@ -99,6 +107,7 @@ impl Wallet {
     }
 
     /// Changes the quote of item `id` in one write, and gives the item that now stands for it.
+    /// That also resumes it.
     pub fn requote(
         &mut self,
         ledger: &dyn Ledger,
@@ -109,8 +118,10 @@ impl Wallet {
         let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
         self.check_unlocked()?;
         let before = self.last_event();
-        self.record(Record::Posted { quote, settings });
-        self.restate();
+        if change.seconds.is_some() {
+            self.postings.session.deadlines.remove(&quote);
+        }
+        self.post(quote, settings);
         let item = self.posted(quote)?.item;
         if self.last_event() == before {
             self.announce_again(item);
@@ -129,7 +140,13 @@ impl Wallet {
         let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
         let posted = self.posted(quote)?;
         let left = self.tally(posted, settings.quota).left();
-        let preview = self.describe_quote(ledger, &settings, left, self.spent_of_budget(posted))?;
+        let mut preview =
+            self.describe_quote(ledger, &settings, left, self.spent_of_budget(posted))?;
+        if !self.is_active(quote) {
+            preview
+                .advice
+                .warn("A restart has paused this quote, and the change resumes it.".into());
+        }
         Ok(Preview { fills: Some(posted.fills.len()), ..preview })
     }
 
@@ -297,8 +314,64 @@ impl Wallet {
         }
     }
 
+    /// Lists the open quote of item `id` again after a restart, and gives the item that stands for it.
+    pub fn resume(&mut self, time: u64, id: u64) -> Result<u64, Error> {
+        let quote = self.quote_of(id)?;
+        let Posted { item, settings, .. } = *self.posted(quote)?;
+        if !self.is_negotiating(item) || seconds_left(&settings, time) == 0 {
+            return Err(Error::WrongState(format!(
+                "the quote of item {id} has ended, or is filled"
+            )));
+        }
+        if self.postings.session.active.insert(quote) {
+            self.announce_again(item);
+        }
+        Ok(item)
+    }
+
+    /// Resumes every open quote that a restart has paused, and gives their items.
+    pub fn resume_all(&mut self, time: u64) -> Vec<u64> {
+        let paused = self.running_quotes().into_iter().filter(|&quote| !self.is_active(quote));
+        let paused: Vec<_> = paused.collect();
+        paused.into_iter().filter_map(|quote| self.resume(time, quote).ok()).collect()
+    }
+
+    /// Whether the owner has posted, changed or resumed a quote since the node started.
+    pub(crate) fn is_active(&self, quote: u64) -> bool {
+        self.postings.session.active.contains(&quote)
+    }
+
+    pub fn quote_session(&self) -> &QuoteSession {
+        &self.postings.session
+    }
+
+    /// Takes over from the wallet that this one replaces after a failed save, which is no restart.
+    pub fn continue_quote_session(&mut self, session: QuoteSession) {
+        self.postings.session = session;
+    }
+
+    /// Brings the quotes' expiries forward by as much as the wall clock has been set back. Call it
+    /// after each change of a quote, and before any taker is answered.
+    ///
+    /// A step forward is not undone, since it may be a sleep that the elapsed time has missed.
+    pub fn time_quotes(&mut self, elapsed: Duration, unix: Duration) {
+        for quote in self.running_quotes() {
+            let Some(&Posted { mut settings, .. }) = self.postings.get(quote) else { continue };
+            let end = elapsed + Duration::from_secs(settings.quoted.expires).saturating_sub(unix);
+            let deadline = self.postings.session.deadlines.entry(quote).or_insert(end);
+            *deadline = end.min(*deadline);
+            let step = (end - *deadline).as_secs();
+            if step > 0 && end > elapsed {
+                settings.quoted.expires = settings.quoted.expires.saturating_sub(step);
+                self.record(Record::Posted { quote, settings });
+                self.restate();
+            }
+        }
+    }
+
     /// Ends the quotes that have expired, and gives the others, each for as much as one swap could
-    /// trade now. That is nothing while the wallet is locked or its stock waits for a block.
+    /// trade now. That is nothing until it is resumed, and while the wallet is locked or its stock
+    /// waits for a block.
     pub fn open_quotes(&mut self, time: u64) -> Vec<Quote> {
         let expired =
             self.postings.running().filter(|(_, it)| seconds_left(&it.settings, time) == 0);
@@ -311,9 +384,10 @@ impl Wallet {
         }
         let funds = self.custody.signer().map(|_| self.likely_stock()).unwrap_or_default();
         for Quote { id, most, .. } in &mut open {
-            *most = self.postings.get(*id).map_or(Tokens::ZERO, |it| {
-                self.tradable(it, &self.without_cheap_parents(&it.settings, &funds))
-            });
+            *most =
+                self.postings.get(*id).filter(|_| self.is_active(*id)).map_or(Tokens::ZERO, |it| {
+                    self.tradable(it, &self.without_cheap_parents(&it.settings, &funds))
+                });
         }
         open
     }
@@ -368,6 +442,8 @@ impl Wallet {
         let Settings { quoted: Quoted { least, .. }, quota, .. } = posted.settings;
         if self.custody.is_locked() {
             Some("the wallet is locked")
+        } else if self.needs_resume(id) {
+            Some(RESTARTED)
         } else if !self.postings.is_synced || !self.has_entries_at_tip() {
             Some("the node is not synced")
         } else if self.coverage().is_far_behind() {
@@ -383,6 +459,10 @@ impl Wallet {
             let is_short = |stock: &Funds| self.tradable(posted, stock) < least;
             self.shortage(&posted.settings, &self.likely_stock(), is_short)
         }
+    }
+
+    fn needs_resume(&self, id: u64) -> bool {
+        self.postings.of_item(id).is_some_and(|quote| !self.is_active(quote))
     }
 
     /// Why a quote has too little of the stock to trade from, if it has.
@@ -419,6 +499,7 @@ impl Wallet {
             least: posted.settings.quoted.least.0.into(),
             least_fee_rate: self.least_fee_rate(&posted.settings) as f64 / 1000.0,
             fee_budget: self.fee_budget_left(posted).into(),
+            needs_resume: self.needs_resume(id),
         })
     }
 
@@ -439,17 +520,13 @@ impl Wallet {
     pub fn withdraw_all(&mut self) -> Vec<u64> {
         let items = self.postings.running().map(|(_, posted)| posted.item);
         let items = items.filter(|&id| self.is_negotiating(id)).collect();
-        self.end_quotes(&self.running_quotes());
+        self.running_quotes().into_iter().for_each(|quote| self.end_quote(quote));
         items
     }
 
     /// The quotes that have not ended. One that is filled counts, since a fill may fail.
     pub fn running_quotes(&self) -> Vec<u64> {
         self.postings.running().map(|(quote, _)| quote).collect()
-    }
-
-    pub fn end_quotes(&mut self, quotes: &[u64]) {
-        quotes.iter().for_each(|&quote| self.end_quote(quote));
     }
 
     /// Whether a quote has been withdrawn or has expired.

@@ -178,13 +178,13 @@ pub(crate) enum Record {
     },
     /// The output on which the wallet's quotes are listed, if they are.
     Staked(Option<OutPoint>),
-    /// The revision of the quotes goes on from here.
+    /// Only release a42652a4 wrote this, and it is ignored.
     Recounted {
         revision: u64,
     },
     /// The serial of the newest listing of the wallet's quotes.
     Serial(u64),
-    /// The providers that have not answered since a start with running quotes, and the revision then.
+    /// Only release a42652a4 wrote this, and it is ignored.
     Unheard(BTreeMap<ProviderKey, u64>),
     /// Whether the file is known to be a copy that may lack another's orders.
     Copied(bool),

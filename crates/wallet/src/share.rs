@@ -83,6 +83,7 @@ impl Wallet {
         self.check_unlocked()?;
         let gone = || Error::WrongState(format!("item {quote} is no open quote for that amount"));
         let open = self.quotes(time).find(|it| it.id == quote && it.least <= tokens);
+        let open = open.filter(|_| self.is_active(quote));
         let (terms, posted) = (open.ok_or_else(gone)?.rate.part(tokens), self.posted(quote)?);
         if self.may_be_outdated(posted) {
             return Err(Error::Rescanning(self.scanned()));

@@ -82,7 +82,8 @@ impl Wallet {
     /// Splits the stock of the open quotes where it is in too few outputs, within their fee budgets.
     /// Gives the items that it made.
     pub fn restock(&mut self, ledger: &dyn Ledger, time: u64) -> Result<Vec<u64>, Error> {
-        let (quotes, mut items) = (self.quotes(time).collect::<Vec<_>>(), Vec::new());
+        let quotes = self.quotes(time).filter(|quote| self.is_active(quote.id));
+        let (quotes, mut items) = (quotes.collect::<Vec<_>>(), Vec::new());
         if quotes.is_empty() || self.ready_to_sign(ledger).and(self.check_unlocked()).is_err() {
             return Ok(items);
         }

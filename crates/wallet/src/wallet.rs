@@ -167,10 +167,8 @@ impl Wallet {
         wallet.record(Record::Copied(true));
         // No block tells whether a quote has since been withdrawn, or how much of it is left.
         wallet.withdraw_all();
-        // The listing and the revision are another node's, which may still be running.
+        // The listing is another node's, which may still be running.
         wallet.set_listed_stake(None);
-        wallet.record(Record::Recounted { revision: 0 });
-        wallet.set_unheard(Default::default());
         Ok(wallet)
     }
 
@@ -299,8 +297,7 @@ impl Wallet {
                 self.postings.attach(quote, id, part)?;
             }
             Record::Staked(stake) => self.postings.stake = stake,
-            Record::Recounted { revision } => self.postings.revision = revision,
-            Record::Unheard(providers) => self.postings.unheard = providers,
+            Record::Recounted { .. } | Record::Unheard(_) => {}
             Record::Serial(serial) => self.postings.serial = serial,
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,

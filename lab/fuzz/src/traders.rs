@@ -164,6 +164,7 @@ impl Traders {
     pub fn open(&self, file: &[Vec<u8>]) -> Option<Wallet> {
         let mut wallet = Wallet::open(network(), file).ok()?;
         wallet.follow(&self.shown);
+        wallet.resume_all(TIME);
         Some(wallet)
     }
 

@@ -58,6 +58,8 @@ impl Desk {
         }
         let (info, history) = (self.read("/v1/wallet").await?, self.read(WHOLE_HISTORY).await?);
         self.record_holdings(sent, &info, &history);
+        // A restart has paused them.
+        self.exchange("POST", "/v1/market/quotes/resume", None, "").await?;
         Ok(())
     }
 

@@ -10,12 +10,11 @@ use std::time::Duration;
 use kestrel_protocol::{Origin, Shares};
 use rand::Rng;
 
-use super::revisions::Revisions;
 use super::unspent::{Probe, UnspentCheck, Verdict};
 use super::{Effect, Turn};
 use crate::channel::{Exchange, Key};
 use crate::host::enqueue;
-use crate::limits::{REMEMBERED_REPLIES, REQUEST_INTERVAL, SEND_TIME, STAMP_WAIT};
+use crate::limits::{REMEMBERED_REPLIES, REQUEST_INTERVAL, SEND_TIME};
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::{Maker, Settlement, Step};
 
@@ -32,11 +31,11 @@ pub(super) struct Counter {
     checking: Vec<(Inquiry, Box<Settlement>, UnspentCheck)>,
     /// The firms whose bonds providers have been asked about.
     bonds: Vec<(Ticket, UnspentCheck)>,
-    /// The callers who wait for the firms of ended quotes, since when, and the revision then.
-    draining: Vec<(u64, Option<(Duration, u64)>)>,
+    /// The callers who wait for the firms of ended quotes, and since when.
+    draining: Vec<(u64, Option<Duration>)>,
     /// Once the node is stopping, the callers who wait for all firms.
     closing: Option<Vec<u64>>,
-    /// Until then a signed swap may still be on its way out.
+    /// Until then a signed swap, or the last sheet, may still be on its way out.
     sending_until: Duration,
     /// The hashes of the latest requests with their sealed replies, oldest first.
     replies: VecDeque<(blake3::Hash, Option<Vec<u8>>)>,
@@ -85,16 +84,23 @@ impl Counter {
         self.closing.get_or_insert_default().push(waiter);
     }
 
-    pub fn poll(&mut self, turn: &mut Turn, revisions: &Revisions) {
+    pub fn is_closing(&self) -> bool {
+        self.closing.is_some()
+    }
+
+    /// Keeps the node from stopping before this turn's outputs have got out.
+    pub fn note_sending(&mut self, turn: &Turn) {
+        self.sending_until = turn.now() + SEND_TIME;
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn) {
         self.maker.expire(turn.wallet, turn.situation.now.elapsed);
         self.answer_requests(turn);
         self.check_bonds(turn);
         self.draining.retain_mut(|(waiter, began)| {
-            let (since, revision) =
-                *began.get_or_insert((turn.now(), turn.wallet.quotes_revision()));
+            let since = *began.get_or_insert(turn.now());
             let until = self.maker.bound_until(turn.wallet, since);
-            let is_over = until.is_none_or(|until| turn.has_reached(until))
-                && (revisions.is_kept(turn, revision) || turn.has_reached(since + STAMP_WAIT));
+            let is_over = until.is_none_or(|until| turn.has_reached(until));
             is_over.then(|| turn.emit(Effect::Drained { waiter: *waiter })).is_none()
         });
         if let Some(waiters) = &mut self.closing
@@ -147,7 +153,7 @@ impl Counter {
                 _ => self.maker.settle(turn.wallet, turn.ledger, now, *settlement, exist),
             };
             if matches!(reply, Reply::Signed(_)) {
-                self.sending_until = turn.now() + SEND_TIME;
+                self.note_sending(turn);
             }
             self.reply(turn, inquiry, &reply);
         }

@@ -15,7 +15,6 @@ mod line;
 mod order;
 mod own;
 mod publisher;
-mod revisions;
 mod shortlist;
 mod swap;
 mod turn;
@@ -36,7 +35,6 @@ pub use self::order::OrderError;
 use self::order::Orders;
 pub use self::own::find_own;
 use self::publisher::Publisher;
-use self::revisions::Revisions;
 use self::turn::{Agenda, Turn};
 use crate::api::{Order, Traded};
 use crate::limits::AWAY_BLOCKS;
@@ -88,8 +86,6 @@ pub struct Trading {
     canceller: Canceller,
     /// Whether the node is catching up after an absence.
     is_returning: bool,
-    /// None until the first turn.
-    revisions: Option<Revisions>,
 }
 
 impl Trading {
@@ -105,7 +101,6 @@ impl Trading {
             publisher,
             canceller,
             is_returning: false,
-            revisions: None,
         }
     }
 
@@ -122,15 +117,15 @@ impl Trading {
         self.counter.add(caller, origin, sealed);
     }
 
-    /// Starts a wait until no taker can complete a swap with a quote that has ended, and providers
-    /// have heard of its end. `waiter` is the driver's own number for it.
+    /// Starts a wait until no taker can complete a swap with a quote that has ended.
+    /// `waiter` is the driver's own number for it.
     pub fn drain(&mut self, waiter: u64) {
         self.agenda.wake_now();
         self.counter.drain(waiter);
     }
 
-    /// Gives no further share, and starts a wait until the swaps under way are over. Call it before
-    /// the node stops, since a taker whose signed swap gets no reply must pay to cancel it.
+    /// Takes the quotes off the book, and starts a wait until the swaps under way are over. Call it
+    /// before the node stops, since a taker whose signed swap gets no reply must pay to cancel it.
     pub fn close(&mut self, waiter: u64) {
         self.agenda.wake_now();
         self.counter.close(waiter);
@@ -172,15 +167,16 @@ impl Trading {
         }
         self.agenda.note_pause(situation.now.elapsed);
         let answers: BTreeMap<_, _> = self.agenda.begin_turn();
-        let revisions = self.revisions.get_or_insert_with(|| Revisions::new(wallet));
         let agenda = &mut self.agenda;
         let turn = &mut Turn { wallet, ledger, gossip, situation, agenda, answers };
-        revisions.read_answers(turn);
-        self.counter.poll(turn, revisions);
+        turn.wallet.time_quotes(situation.now.elapsed, situation.now.unix);
+        if self.counter.is_closing() && self.publisher.withdraw(turn) {
+            self.counter.note_sending(turn);
+        }
+        self.counter.poll(turn);
         self.orders.poll(turn);
         self.canceller.poll(turn);
-        self.publisher.poll(turn, &self.counter, revisions.is_resuming());
-        revisions.make_calls(turn);
+        self.publisher.poll(turn, &self.counter);
     }
 
     /// Releases the outputs of a turn, given whether the wallet was saved after it. An error, also
@@ -190,7 +186,6 @@ impl Trading {
         if saved.is_err() {
             self.agenda.begin_turn();
             self.publisher.reset();
-            self.revisions.iter_mut().for_each(Revisions::reset);
             let harmless = effects.into_iter().filter_map(|effect| match effect {
                 Effect::Reply { caller, .. } => Some(Effect::Reply { caller, body: None }),
                 // A sheet commits its maker to nothing.

@@ -20,8 +20,6 @@ use crate::{Listing, Sheet, Stall};
 
 #[derive(Default)]
 pub(super) struct Publisher {
-    /// Whether the quotes wait for providers to say that the wallet's file is not an old one.
-    is_resuming: bool,
     stock: Option<Stock>,
     hosts: Hosts,
     handover: Handover,
@@ -65,11 +63,18 @@ impl Publisher {
         self.stock = None;
     }
 
-    pub fn poll(&mut self, turn: &mut Turn, counter: &Counter, is_resuming: bool) {
-        if std::mem::replace(&mut self.is_resuming, is_resuming) != is_resuming {
-            self.stock = None;
+    /// Empties the sheet of a node that is stopping, and says whether it had quotes. The wallet keeps
+    /// the stake, so that the next start repeats a withdrawal that did not get out.
+    pub fn withdraw(&mut self, turn: &mut Turn) -> bool {
+        let Some(withdrawal) = self.withdrawal.take() else { return false };
+        turn.emit(Effect::Publish(Listing::Sheet(withdrawal.into())));
+        true
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn, counter: &Counter) {
+        if !counter.is_closing() {
+            self.list(turn, counter);
         }
-        self.list(turn, counter);
         self.handover.poll(turn);
     }
 
@@ -118,11 +123,6 @@ impl Publisher {
                 "the wallet locks too soon to complete a swap, or is unlocked only for a command",
             );
         }
-        if self.is_resuming {
-            return Some(
-                "the node has just started, and is asking the providers whether it has ended",
-            );
-        }
         let sheet = self.sheet.as_ref().filter(|_| self.has_quotes())?;
         if sheet.stall.routes.is_empty() {
             return Some("the node has no relay or provider that passes takers' calls on");
@@ -154,14 +154,14 @@ impl Publisher {
         }
         self.handover.set(turn, turn.wallet.coming_offers());
         // A split that can't be made now is tried again after the next change.
-        if !self.is_resuming && !turn.is_about_to_lock() {
+        if !turn.is_about_to_lock() {
             let _ = turn.wallet.restock(turn.ledger, turn.time());
         }
         let mut quotes = turn.wallet.open_quotes(turn.time());
         let seconds = quotes.iter().map(|quote| quote.seconds).min();
         let last = self.sheet.as_ref().map(|sheet| sheet.voucher.outpoint);
         let last = last.or(turn.wallet.listed_stake());
-        let is_due = (seconds.is_some() || last.is_some()) && !self.is_resuming;
+        let is_due = seconds.is_some() || last.is_some();
         let stake = is_due.then(|| turn.wallet.stake(last)).flatten();
         quotes.retain(|quote| quote.least <= quote.most && !turn.is_about_to_lock());
         let lasts = seconds.map(|seconds| Duration::from_secs(seconds.into()));

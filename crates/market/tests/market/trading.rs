@@ -12,7 +12,7 @@ use kestrel_market::channel::Key;
 use kestrel_market::limits::{FIRM_FOR, STALLED_BLOCKS, STALLED_TIME};
 use kestrel_market::message::{Call, Note, Reply, Slot, decode, encode};
 use kestrel_market::{
-    Book, Effect, Gossip, Listing, OrderError, Situation, Stamps, Switchboard, Switched, Trading,
+    Book, Effect, Gossip, Listing, OrderError, Situation, Switchboard, Switched, Trading,
 };
 use kestrel_protocol::{Callee, Now, Origin, PeerId, Service, Target};
 use kestrel_wallet::api::{Holding, Kind, Requote, State, Units};
@@ -33,7 +33,7 @@ struct Node {
     gossip: Gossip,
     /// The next save of a turn that changes the wallet fails.
     is_disk_full: bool,
-    /// A garbling one calls every coin unspent, and forges stamps.
+    /// A garbling one calls every coin unspent.
     providers: Vec<Habit>,
     provider_calls: usize,
     /// How many of the hosts it has dialled.
@@ -56,8 +56,6 @@ enum Habit {
     Honest,
     Silent,
     Garbling,
-    /// A provider that is honest, once it has sat on the next stamp for 4 s.
-    Slow,
 }
 
 /// A maker, its takers, three hosts and one honest provider.
@@ -72,8 +70,6 @@ struct Floor {
     sheets: Gossip,
     /// Whether providers answer a buyer with a shortlist of those sheets.
     gives_shortlists: bool,
-    /// What each provider keeps, by its key.
-    stamps: BTreeMap<u8, Stamps>,
     /// A further maker, behind a host of its own, and its reply to everything.
     liar: Option<(Key, Reply)>,
     /// Whether the maker's new sheets reach the takers.
@@ -133,7 +129,6 @@ impl Floor {
             provider: Gossip::new(Book::new(world.network, 100), true),
             sheets: Gossip::new(Book::new(world.network, 100), true),
             gives_shortlists: false,
-            stamps: BTreeMap::new(),
             world,
             nodes,
             hosts,
@@ -250,34 +245,6 @@ impl Floor {
                 let shortlist = self.sheets.shortlist(tokens, &self.world.shown(), self.now);
                 self.nodes[index].trading.answered(call, shortlist.map(|it| encode(&it)));
             }
-            Effect::Ask {
-                call,
-                to: Callee::Provider(provider),
-                service: Service::Market,
-                body,
-            } if let Some(Call::Stamp(mut stamp)) = decode(&body) => {
-                let (node, time) = (&mut self.nodes[index], self.now.as_secs());
-                let stamps = self.stamps.entry(provider + node.first_key).or_default();
-                let answer = match node.providers[usize::from(provider)] {
-                    Habit::Honest => {
-                        stamps.exchange(Origin::own(1), stamp, time).map(|it| it.stamp)
-                    }
-                    Habit::Silent => None,
-                    Habit::Slow => {
-                        node.providers[usize::from(provider)] = Habit::Honest;
-                        let (to, service) = (Callee::Provider(provider), Service::Market);
-                        let again = (index, Effect::Ask { call, to, service, body });
-                        self.emitted += 1;
-                        self.effects.insert((self.now + seconds(4.0), self.emitted), again);
-                        return;
-                    }
-                    Habit::Garbling => {
-                        stamp.revision += 1;
-                        Some(stamp)
-                    }
-                };
-                node.trading.answered(call, answer.map(|it| encode(&it)));
-            }
             Effect::Ask { call, to: Callee::Provider(provider), service, body }
                 if service == Service::Wallet
                     || !matches!(decode(&body), Some(Call::Forward(..))) =>
@@ -308,7 +275,7 @@ impl Floor {
                 match &mut self.hosts[host] {
                     (board, Habit::Honest) => board.called(caller, peer, Origin::own(1), &body),
                     (_, Habit::Garbling) => self.nodes[index].trading.answered(call, Some(body)),
-                    (_, Habit::Silent | Habit::Slow) => {}
+                    (_, Habit::Silent) => {}
                 }
             }
             Effect::Reply { caller, body } => {

@@ -8,7 +8,7 @@ use kestrel_market::limits::MAX_NOTE_BYTES;
 use kestrel_market::message::encode;
 use kestrel_market::{Switchboard, Switched};
 use kestrel_protocol::{Callee, PeerId, Service};
-use kestrel_wallet::{Offer, Stamp};
+use kestrel_wallet::Offer;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -21,7 +21,6 @@ pub(super) async fn run(
     market: Market,
     mut mailbox: Mailbox,
     notes: fair::Sender<(PeerId, Bytes)>,
-    stamps: fair::Sender<(Call, Stamp)>,
 ) {
     let (handle, mut switchboard) = (&market.0.handle, Switchboard::default());
     let (mut callers, mut last_caller) = (BTreeMap::<u64, Call>::new(), 0);
@@ -53,12 +52,6 @@ pub(super) async fn run(
                     let call = callers.remove(&caller).expect("a call gets one reply");
                     if handle.config().provider_key.is_some() {
                         shortlists.spawn(call.origin, 1, market.clone().expect(call, offer));
-                    }
-                }
-                Switched::Stamp { caller, origin, stamp } => {
-                    let call = callers.remove(&caller).expect("a call gets one reply");
-                    if handle.config().provider_key.is_some() {
-                        stamps.send(origin, 1, (call, stamp));
                     }
                 }
                 Switched::Deliver { caller, sealed, .. } => {

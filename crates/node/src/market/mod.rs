@@ -6,7 +6,6 @@ mod exchange;
 mod orders;
 mod quotes;
 mod routes;
-mod stamps;
 mod trades;
 mod trading;
 mod under_way;
@@ -25,7 +24,7 @@ use kestrel_wallet::{Error, Ledger, Side, Wallet};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{MARKET_NOTES, STAMP_CALLS};
+use crate::limits::MARKET_NOTES;
 use crate::wallet::Purse;
 use crate::{Handle, Setup};
 
@@ -73,13 +72,11 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
         under_way: Default::default(),
     }));
     let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
-    let (stamps, stamp_calls) = crate::fair::channel(STAMP_CALLS);
     let mailbox = setup.mailbox(Service::Market);
     setup.private_routes(
         routes::routes().merge(orders::routes()).merge(quotes::routes()).with_state(market.clone()),
     );
-    setup.spawn(exchange::run(market.clone(), mailbox, notes, stamps));
-    setup.spawn(stamps::run(setup.handle(), setup.disk(), stamp_calls));
+    setup.spawn(exchange::run(market.clone(), mailbox, notes));
     setup.spawn(market.clone().spread(inbox));
     setup.spawn(trading::run(market.clone(), seed, inputs));
     Ok(market)

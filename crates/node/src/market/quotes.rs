@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use kestrel_market::api::{Quote, Withdrawn};
+use kestrel_market::api::{Quote, Resumed, Withdrawn};
 use kestrel_wallet::api::{Activity, Nothing, Outcome, Requote};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -16,6 +16,8 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new()
         .routes(routes!(quote))
         .routes(routes!(change))
+        .routes(routes!(resume))
+        .routes(routes!(resume_all))
         .routes(routes!(withdraw))
         .routes(routes!(withdraw_all))
 }
@@ -68,6 +70,27 @@ async fn change(
         }),
     });
     Ok(Json(market.advised(post.await?.0).await))
+}
+
+/// Lists a live quote again that a restart has paused.
+#[utoipa::path(post, path = "/v1/market/quotes/{id}/resume", tag = "market", params(("id" = u64, Path)),
+    security(("token" = [])), responses((status = OK, body = Activity), Refusal))]
+async fn resume(State(market): State<Market>, id: Id, _: Body<Option<Nothing>>) -> Reply<Activity> {
+    let (id, purse) = (id.map_err(bad_request)?.0, &market.0.purse);
+    let time = purse.time();
+    purse.reply(move |wallet, _| wallet.resume(time, id).and_then(|id| wallet.activity(id))).await
+}
+
+/// Lists all live quotes again that a restart has paused.
+#[utoipa::path(post, path = "/v1/market/quotes/resume", tag = "market", security(("token" = [])),
+    responses((status = OK, body = Resumed), Refusal))]
+async fn resume_all(State(market): State<Market>, _: Body<Option<Nothing>>) -> Reply<Resumed> {
+    let time = market.0.purse.time();
+    let resumed = market.0.purse.reply(move |wallet, _| {
+        let items = wallet.resume_all(time).into_iter().map(|id| wallet.activity(id));
+        Ok(Resumed { items: items.collect::<Result<_, _>>()? })
+    });
+    resumed.await
 }
 
 /// Ends a live quote, for free. If a taker has just filled the rest, the reply is that swap, untouched.

@@ -94,6 +94,8 @@ pub struct LiveQuote {
     pub least_fee_rate: f64,
     /// What the node may still spend on splitting the stock and cancelling refused swaps.
     pub fee_budget: Units,
+    /// Whether a restart has paused it. `POST /v1/market/quotes/resume` lists it again.
+    pub needs_resume: bool,
 }
 
 /// An item's amounts as they are when an event is sent, which may be after further changes.

@@ -153,6 +153,7 @@ fn a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign(
         taker.place(&mut world, Action::Take(offer));
         world.mine(1);
         maker.put_back(&world, &folder);
+        maker.wallet.resume_all(0);
         maker.observe(&world, &world.shown());
         assert_eq!(share(&mut maker, &world, 0, quote, 100).is_err(), was_used);
         maker.sync(&mut world);

@@ -146,7 +146,7 @@ impl Trader {
 
     pub fn put_back(&mut self, world: &World, Folder(writes, applied): &Folder) {
         (self.writes, self.applied) = (writes.clone(), applied.clone());
-        self.restart(world);
+        self.restart_paused(world);
     }
 
     /// The transaction that cancels an item. It is sent nowhere.
@@ -174,7 +174,14 @@ impl Trader {
     }
 
     /// Loses all that was not saved.
+    /// The quotes go on, as they do after a failed save or once their owner has resumed them.
     pub fn restart(&mut self, world: &World) {
+        let session = self.wallet.quote_session().clone();
+        self.restart_paused(world);
+        self.wallet.continue_quote_session(session);
+    }
+
+    pub fn restart_paused(&mut self, world: &World) {
         self.wallet = Wallet::open(world.network, &self.writes).unwrap();
     }
 

@@ -7,7 +7,9 @@ use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
-use kestrel_wallet::{DerivedKeys, Error, Network, Parcel, Signer, Vault, Wallet, backup};
+use kestrel_wallet::{
+    DerivedKeys, Error, Network, Parcel, QuoteSession, Signer, Vault, Wallet, backup,
+};
 
 use super::Shown;
 use crate::Observer;
@@ -25,6 +27,8 @@ pub struct WalletFile {
     wallet: Option<Wallet>,
     /// The keys of a discarded wallet, so that a fault does not also lock it.
     signer: Option<Signer>,
+    /// The quotes' session at the last save, so that a fault does not also pause them.
+    quote_session: QuoteSession,
     /// The public keys that the file last opened with, until a save succeeds.
     derived: Option<DerivedKeys>,
     /// The blocks with news since the last save. The ledger will not apply them again, so the
@@ -40,6 +44,7 @@ impl WalletFile {
             journal: None,
             wallet: None,
             signer: None,
+            quote_session: QuoteSession::default(),
             derived: None,
             unsaved: Vec::new(),
         }
@@ -55,6 +60,7 @@ impl WalletFile {
     pub fn wallet(&mut self) -> Result<&mut Wallet, Error> {
         if self.wallet.is_none() {
             let mut wallet = self.last_saved()?;
+            wallet.continue_quote_session(self.quote_session.clone());
             if let Some(signer) = self.signer.take() {
                 wallet.unlock(signer)?;
             }
@@ -165,6 +171,7 @@ impl WalletFile {
             self.discard();
             return Err(self.refusal(error));
         }
+        self.quote_session.clone_from(wallet.quote_session());
         self.unsaved.clear();
         self.derived = None;
         self.wallet()
@@ -261,6 +268,7 @@ impl WalletFile {
         })?;
         let journal = self.journal.as_mut().ok_or(Error::NoWallet)?;
         write_all(journal, &writes).map_err(|error| self.refusal(error))?;
+        self.quote_session = QuoteSession::default();
         (self.wallet, self.signer, self.unsaved) = (Some(wallet), None, Vec::new());
         Ok(())
     }

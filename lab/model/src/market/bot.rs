@@ -108,6 +108,7 @@ impl Client for Bot {
         if self.has_restarted {
             let items = desk.wallet.history(None, usize::MAX, false).items;
             self.holdings = Some(all_receipts(&desk.wallet.info(), &items));
+            desk.wallet.resume_all(desk.now.unix.as_secs());
         }
         for call in &mut self.calls {
             if matches!(call.stage, Stage::Due(at) if at <= context.now) {

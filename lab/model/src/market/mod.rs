@@ -12,8 +12,7 @@ use kestrel_market::api::Traded;
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{self, decode, encode};
 use kestrel_market::{
-    Book, Effect, Gossip, Listing, OrderError, Output, Situation, Stamps, Switchboard, Switched,
-    Trading,
+    Book, Effect, Gossip, Listing, OrderError, Output, Situation, Switchboard, Switched, Trading,
 };
 use kestrel_messages::{Call, Submitter};
 use kestrel_protocol::{Callee, Command, Event, Now, PeerId, ProviderId, Service, Target};
@@ -109,7 +108,6 @@ pub type Commands = Vec<(Nanos, Command)>;
 pub struct Marketplace {
     gossip: Gossip,
     switchboard: Switchboard,
-    stamps: Stamps,
     trading: Trading,
     submitter: Submitter,
     providers: usize,
@@ -134,7 +132,6 @@ impl Marketplace {
         Self {
             gossip: Gossip::new(Book::new(world.coin, BOOK_SLOTS), is_provider),
             switchboard: Switchboard::default(),
-            stamps: Stamps::default(),
             trading: Trading::new(seed),
             submitter: Submitter::default(),
             providers: world.keys.len(),
@@ -325,12 +322,6 @@ impl Marketplace {
                 Switched::Expect { caller, offer } => {
                     let is_held = self.gossip.expect(offer, ledger, now);
                     commands.push((0, self.reply(caller, is_held.then(Vec::new))));
-                }
-                Switched::Stamp { caller, origin, stamp } => {
-                    let kept =
-                        is_provider.then(|| self.stamps.exchange(origin, stamp, now.as_secs()));
-                    commands
-                        .push((0, self.reply(caller, kept.flatten().map(|it| encode(&it.stamp)))));
                 }
                 Switched::Shortlist { caller, tokens } => {
                     let shortlist = is_provider.then(|| self.gossip.shortlist(tokens, ledger, now));

@@ -133,6 +133,7 @@ fn a_listing_that_only_others_books_have_no_room_for_reads_paused() {
 fn after_a_restart_a_maker_replaces_or_empties_its_old_listing() {
     for withdraws in [false, true] {
         let mut floor = Floor::new();
+        floor.settle();
         let pocket = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
         floor.world.pay(&pocket, 546, 5_000);
         floor.mine();

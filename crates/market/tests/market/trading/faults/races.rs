@@ -102,7 +102,7 @@ fn a_stopping_maker_completes_the_swap_under_way_and_begins_no_other() {
     assert_eq!((floor.outcome(), floor.drained), ((1, 0), vec![seconds(6.0)]));
 
     let mut floor = Floor::new();
-    floor.nodes[MAKER].trading.close(1);
+    floor.nodes[TAKER].trading.close(1);
     floor.run(Duration::ZERO);
     assert_eq!(floor.drained, [Duration::ZERO]);
 }
