@@ -287,7 +287,7 @@ fn offers_with_no_reserve_are_listed_taken_and_cancelled_also_by_what_was_signed
     let (mut world, fixture) = replay("a42652a4/seller");
     let mut seller = upgraded(&world, "a42652a4/seller");
     seller.sync(&mut world);
-    assert_shows(&mut seller, &world, &fixture.wallets["seller"]);
+    assert_shows(&mut seller, &mut world, &fixture.wallets["seller"]);
     world.mine_only(vec![deserialize_hex(&fixture.unmined[0]).unwrap()]);
     tend(&mut world, &mut seller);
     assert_eq!((seller.wallet.info().locked, seller.state(3)), (true, State::Cancelled));
