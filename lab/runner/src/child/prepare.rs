@@ -162,7 +162,7 @@ fn replay(
                 Options { pin: Some(pin), ..options.clone() },
                 history.mark,
             )?;
-            logged_from = block.id().height + 1;
+            logged_from = block.height + 1;
         }
         if recipe.ages.contains(&age) {
             replica.keep_as(&out.join(template_name(age)))?;
