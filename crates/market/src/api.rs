@@ -187,6 +187,10 @@ pub struct Traded {
     /// Pass a dry run's with the order, to hold it to those amounts and prices.
     #[serde(default)]
     pub agreed: Vec<Tranche>,
+    /// In a dry run, the `Idempotency-Key` to send with the order. All copies of the wallet together then
+    /// trade no more than `tokens`.
+    #[schema(value_type = Option<String>)]
+    pub key: Option<kestrel_wallet::PreviewKey>,
     /// Why rows were passed over, or the order stopped short.
     pub skipped: Vec<String>,
     #[serde(flatten)]
@@ -275,6 +279,7 @@ impl Traded {
             limit,
             fills,
             agreed,
+            key: None,
             skipped,
             advice,
         }

@@ -41,8 +41,7 @@ pub enum Query {
         wanted: Vec<Txid>,
         block: BlockId,
     },
-    /// The inputs of the mempool's tagged transactions and of their ancestors there, whose
-    /// [owners](Tagged::owner) begin so.
+    /// The inputs of the mempool's tagged transactions, whose [owners](Tagged::owner) begin so.
     Tags(Prefixes),
 }
 

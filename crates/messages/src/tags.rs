@@ -24,8 +24,7 @@ pub fn tag_in(lock_time: LockTime) -> Option<Sequence> {
     tag.map(Sequence).filter(|&it| is_tag(it))
 }
 
-/// An input of a transaction in which some sequence number has the form of a tag, or of an unmined
-/// ancestor of one.
+/// An input of a transaction in which some sequence number has the form of a tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tagged {
     pub txid: Txid,

@@ -1,6 +1,5 @@
-//! The tagged inputs in the full node's mempool, from which a copy of a wallet learns of orders that
-//! are not yet mined. The mempool is read only when a wallet asks, and each transaction only once,
-//! or twice if it turns out to have a tagged descendant.
+//! The tagged transactions in the full node's mempool, from which a disk image of a wallet learns of
+//! orders that it has lost. The mempool is read only when a wallet asks, and each transaction only once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,17 +21,9 @@ pub struct Mempool(Arc<Mutex<Contents>>);
 
 #[derive(Default)]
 struct Contents {
-    /// The transactions that have a tag, and their ancestors.
-    listed: BTreeMap<Txid, Listed>,
-    /// All others that have been read.
-    unlisted: BTreeSet<Txid>,
+    /// Each transaction that has been read. One that has a tag comes with its inputs and their owners.
+    read: BTreeMap<Txid, Vec<(Fingerprint, Tagged)>>,
     last: Option<Reading>,
-}
-
-struct Listed {
-    parents: BTreeSet<Txid>,
-    /// Its inputs, with their owners.
-    inputs: Vec<(Fingerprint, Tagged)>,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +49,7 @@ impl Mempool {
                 let (began, tip) = (Instant::now(), contents.read(&base).ok());
                 contents.last = Some(Reading { began, ended: Instant::now(), tip });
             }
-            let inputs = contents.listed.values().flat_map(|it| &it.inputs);
+            let inputs = contents.read.values().flatten();
             let tags = Tagged::select(inputs.copied(), &owners)?;
             Some(Answer::Tags { tip: contents.last?.tip?, tags })
         })
@@ -70,46 +61,21 @@ impl Contents {
     /// The tip comes last, so that it covers what was mined during the reading.
     fn read(&mut self, base: &BaseNode) -> Result<BlockId, RpcError> {
         let pending: BTreeSet<Txid> = base.mempool()?.into_iter().collect();
-        self.listed.retain(|txid, _| pending.contains(txid));
-        self.unlisted.retain(|txid| pending.contains(txid));
-        let is_new = |it: &Txid| !self.listed.contains_key(it) && !self.unlisted.contains(it);
-        let new = Vec::from_iter(pending.into_iter().filter(is_new));
-        self.fetch(base, &new, Tagged::is_in)?;
-        let mut tried = BTreeSet::new();
-        loop {
-            let parents = self.listed.values().flat_map(|it| &it.parents).copied();
-            let parents = parents.filter(|it| self.unlisted.contains(it) && tried.insert(*it));
-            let parents = Vec::from_iter(parents);
-            if parents.is_empty() {
-                return Ok(base.chain_info()?.tip());
-            }
-            self.fetch(base, &parents, |_| true)?;
-        }
-    }
-
-    fn fetch(
-        &mut self,
-        base: &BaseNode,
-        txids: &[Txid],
-        is_listed: fn(&Transaction) -> bool,
-    ) -> Result<(), RpcError> {
-        for txids in txids.chunks(MEMPOOL_BATCH) {
+        self.read.retain(|txid, _| pending.contains(txid));
+        let new = Vec::from_iter(pending.into_iter().filter(|txid| !self.read.contains_key(txid)));
+        for txids in new.chunks(MEMPOOL_BATCH) {
             for (&txid, raw) in txids.iter().zip(base.pending(txids)?) {
                 let Some(raw) = raw else { continue };
                 // No wallet makes Litecoin's MWEB transactions, which have another form.
                 let tx = bitcoin::consensus::deserialize::<Transaction>(&raw).ok();
-                let Some(tx) = tx.filter(is_listed) else {
-                    self.unlisted.insert(txid);
-                    continue;
+                let inputs = match tx.filter(Tagged::is_in) {
+                    Some(tx) => with_owners(base, Tagged::inputs(txid, &tx))?,
+                    None => Some(Vec::new()),
                 };
-                if let Some(inputs) = with_owners(base, Tagged::inputs(txid, &tx))? {
-                    let parents = tx.input.iter().map(|it| it.previous_output.txid).collect();
-                    self.unlisted.remove(&txid);
-                    self.listed.insert(txid, Listed { parents, inputs });
-                }
+                self.read.extend(inputs.map(|inputs| (txid, inputs)));
             }
         }
-        Ok(())
+        Ok(base.chain_info()?.tip())
     }
 }
 

@@ -377,11 +377,10 @@ impl Wallet {
 
     /// The base coin that waits only for a block, or for transactions that are withdrawn or `evicted`.
     fn tied_coins(&self, draft: &Draft, evicted: &[Txid]) -> Vec<(OutPoint, TxOut)> {
-        let (pending, withheld) = (self.graph.pending(), self.withheld_outputs());
+        let pending = self.graph.pending();
         let touched = pending.iter().flat_map(|(txid, it)| it.spends().chain(it.outpoints(*txid)));
         let is_tied = |from: &OutPoint| {
             self.basis(from).is_some()
-                && !withheld.contains(from)
                 && !self.may_hold_tokens(from)
                 && !self.graph.txs[&from.txid].dead
                 && draft.spends().all(|drafted| drafted != *from)

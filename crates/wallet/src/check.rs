@@ -15,11 +15,11 @@ use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 use crate::activity::Role;
 use crate::draft::{SIGNATURE_VBYTES, value_of};
 use crate::graph::{Known, Made, Moved, Parent, is_recovery, spends};
-use crate::idempotency::tag_in;
 use crate::keys::{SECP, owner};
 use crate::limits::{MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER};
 use crate::lineage::{Lineage, WithPending, too_long_chain};
 use crate::pending::{ancestry, cluster, progeny};
+use crate::tags::tag_in;
 use crate::{Error, Ledger, Wallet};
 
 /// A change in the wallet's holdings, fee included.

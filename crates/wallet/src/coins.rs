@@ -122,9 +122,8 @@ impl Coins {
         let inputs = |wanted: fn(&Unmined<'_>) -> bool| -> BTreeSet<_> {
             unmined.iter().filter(|tx| wanted(tx)).flat_map(|tx| tx.known.spends()).collect()
         };
-        let (spent, mut held) =
+        let (spent, held) =
             (inputs(|tx| tx.footing > Footing::Losing), inputs(|tx| tx.holds_inputs));
-        held.extend(wallet.withheld_outputs());
         let reach = Reach::of(wallet);
         let is_searching = coverage.is_far_behind();
         let or_claimed = |outpoint: &OutPoint, key: Option<KeyId>, line| match key {

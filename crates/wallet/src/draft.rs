@@ -49,11 +49,14 @@ pub(crate) fn value_of<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 
     outputs.into_iter().fold(0, |sum, output| sum.saturating_add(output.value.to_sat()))
 }
 
+/// How a transaction is to be paid for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Fee {
     /// Base units for 1,000 virtual bytes, for the transaction and its unconfirmed ancestors.
     pub rate: u64,
     pub replaced: Option<Replaced>,
+    /// The [coin of the order's key](crate::key_coin), which is chosen whether or not it is needed.
+    pub key_coin: Option<OutPoint>,
 }
 
 /// What a replacement must beat, by BIP125.
@@ -67,7 +70,7 @@ pub(crate) struct Replaced {
 
 impl Fee {
     pub fn at(rate: u64) -> Self {
-        Self { rate, replaced: None }
+        Self { rate, replaced: None, key_coin: None }
     }
 
     pub fn of(&self, vbytes: u64) -> u64 {
@@ -214,8 +217,9 @@ impl Wallet {
         draft: &mut Draft,
         held: Vec<Spendable>,
         tokens: u64,
+        key_coin: Option<OutPoint>,
     ) -> Result<(), Error> {
-        self.give_tokens(draft, &choose_tokens(&held, tokens)?, tokens);
+        self.give_tokens(draft, &choose_tokens(&held, tokens, key_coin)?, tokens);
         Ok(())
     }
 
@@ -253,12 +257,17 @@ impl Wallet {
         } else {
             self.network.dust
         };
+        // A key's coin may be worth less than the fee for spending it.
+        let key_coin = coins.iter().find(|coin| Some(coin.outpoint) == fee.key_coin);
+        let deficit = key_coin.map_or(0, |coin| input_fee.saturating_sub(coin.value));
         // The choice of coins decides what is owed for their parents, and that may change the choice.
         let mut allowed = self.owed_for_parents(draft.spends(), fee.rate);
         let (chosen, owed) = loop {
-            let cost = fee.with_parents(vbytes, allowed) + least_change;
+            let cost = fee.with_parents(vbytes, allowed) + least_change + deficit;
             let short = paid.saturating_add(cost).saturating_sub(brought(draft));
-            let chosen = choose(&coins, short, |coin| coin.value.saturating_sub(input_fee))?;
+            let chosen = choose_with(fee.key_coin, &coins, short, |coin| {
+                coin.value.saturating_sub(input_fee)
+            })?;
             let chosen = chosen.ok_or(Error::InsufficientCoin {
                 needed: short.saturating_add(input_fee),
                 spendable,
@@ -347,10 +356,32 @@ pub(crate) fn check_relay(vbytes: u64, fee: u64) -> Result<(), Error> {
     })
 }
 
-pub(crate) fn choose_tokens(held: &[Spendable], tokens: u64) -> Result<Vec<Spendable>, Error> {
+pub(crate) fn choose_tokens(
+    held: &[Spendable],
+    tokens: u64,
+    key_coin: Option<OutPoint>,
+) -> Result<Vec<Spendable>, Error> {
     let spendable = held.iter().map(|output| output.tokens).sum();
-    let chosen = choose(held, tokens, |output| output.tokens)?;
+    let chosen = choose_with(key_coin, held, tokens, |output| output.tokens)?;
     chosen.ok_or(Error::InsufficientTokens { needed: tokens, spendable })
+}
+
+/// As [`choose`], with `required` among them if it is one of `outputs`. The usual choice stands if it
+/// has that, so that an order spends what its preview did.
+fn choose_with(
+    required: Option<OutPoint>,
+    outputs: &[Spendable],
+    target: u64,
+    worth: impl Fn(&Spendable) -> u64,
+) -> Result<Option<Vec<Spendable>>, Error> {
+    let is_required = |output: &Spendable| Some(output.outpoint) == required;
+    let usual = choose(outputs, target, &worth)?;
+    if !outputs.iter().any(is_required) || usual.iter().flatten().any(is_required) {
+        return Ok(usual);
+    }
+    let (first, others): (Vec<_>, Vec<_>) = outputs.iter().copied().partition(is_required);
+    let rest = choose(&others, target.saturating_sub(worth(&first[0])), &worth)?;
+    Ok(rest.map(|rest| [first, rest].concat()))
 }
 
 /// Outputs worth `target` together: the smallest that is enough alone, or else the largest few.

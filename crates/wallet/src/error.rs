@@ -66,12 +66,22 @@ pub enum Error {
     NotFound(u64),
     #[error("{0}")]
     WrongState(String),
-    #[error("that idempotency key was used for another request")]
+    #[error("that idempotency key belongs to another request, or to another wallet")]
     KeyReused,
     #[error(
         "another copy of this wallet has used that idempotency key, for {0}; nothing more was signed, so use a new key only if that is another order"
     )]
     KeyUsedElsewhere(String),
+    #[error("nothing was signed, because that idempotency key may have been used elsewhere: {0}")]
+    KeyUnverifiable(String),
+    #[error(
+        "that idempotency key can't be used now, because {0}; repeat the order after a block, or preview it anew if no other copy of the wallet was given this key"
+    )]
+    KeyUndecided(&'static str),
+    #[error(
+        "the coin that this idempotency key names is gone for good, so its order was never mined and can't be; preview the order anew"
+    )]
+    KeyExpired,
     #[error("those events are no longer kept; read the history and resume from its `event`")]
     EventsExpired,
     #[error("the wallet file can't be used: {0}")]
@@ -109,6 +119,9 @@ impl Error {
             Self::WrongState(_) => "wrong_state",
             Self::KeyReused => "key_reused",
             Self::KeyUsedElsewhere(_) => "key_used_elsewhere",
+            Self::KeyUnverifiable(_) => "key_unverifiable",
+            Self::KeyUndecided(_) => "key_undecided",
+            Self::KeyExpired => "key_expired",
             Self::EventsExpired => "events_expired",
             Self::BadFile(_) => "bad_file",
             Self::Storage(_) => "storage",

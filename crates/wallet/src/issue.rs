@@ -55,7 +55,7 @@ impl Issuer {
             output(0, Payload::Issue { amounts: vec![(0, supply)] }.script(0)),
         ];
         let mut tx = transaction(deposits.iter().map(sized).collect(), outputs);
-        let needed = 2 * dust + Fee { rate, replaced: None }.of(tx.vsize() as u64);
+        let needed = 2 * dust + Fee::at(rate).of(tx.vsize() as u64);
         let held: u64 = deposits.iter().map(|(_, value)| value.to_sat()).sum();
         let spare = held.checked_sub(needed).ok_or_else(|| {
             let address = self.funding_address();

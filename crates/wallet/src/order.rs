@@ -16,7 +16,7 @@ use crate::network::tidy_address;
 use crate::pending::txid_of;
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Asset, Destination, Error, Ledger, Network, Offer, Wallet};
+use crate::{Asset, Destination, Error, Ledger, Network, Offer, PreviewKey, Wallet};
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Action {
@@ -59,6 +59,16 @@ impl Action {
         }
     }
 
+    /// Whether it acts on an earlier item, whose coins decide what it spends.
+    pub(crate) fn is_amendment(&self) -> bool {
+        matches!(self, Self::Cancel(_) | Self::Bump(_))
+    }
+
+    /// Whether its transaction may have the form of a cancellation.
+    fn may_only_take_back(&self) -> bool {
+        self.is_amendment() || matches!(self, Self::Merge { .. } | Self::Migrate)
+    }
+
     /// Whether its transaction may have no payload.
     pub(crate) fn may_be_plain(&self, network: &Network) -> bool {
         match self {
@@ -76,7 +86,8 @@ pub struct Order {
     /// Base units for a virtual byte.
     pub fee_rate: Option<f64>,
     pub dry_run: bool,
-    /// Repeating an order with its key gives the first outcome's item, and does nothing more.
+    /// Repeating an order with its key gives the first outcome's item, and does nothing more. A dry
+    /// run shows what the order would do with this key.
     pub key: Option<String>,
     pub agreed: Agreed,
 }
@@ -101,12 +112,9 @@ impl Wallet {
         time: u64,
         order: &Order,
     ) -> Result<Outcome, Error> {
-        let (typed, request) =
-            ((&order.action, order.fee_rate), (order.action.tidied(), order.fee_rate));
-        let key = order.key.as_deref().filter(|_| !order.dry_run);
-        // Release 0.1.0 saved keys with the address as it was typed.
-        if let Some(id) = self.recall(key, &request).or_else(|_| self.recall(key, &typed))? {
-            return self.activity(id).map(Outcome::Placed);
+        let (key, request) = (order.key.as_deref(), (order.action.tidied(), order.fee_rate));
+        if let Some(id) = self.item_of_key(order)? {
+            return self.repeat(ledger, id, order);
         }
         let outcome = self.place_tagged(ledger, time, order, key)?;
         if let Outcome::Placed(item) = &outcome {
@@ -115,7 +123,44 @@ impl Wallet {
         Ok(outcome)
     }
 
-    /// The same for a caller that recalls and remembers `key` itself. It ignores the order's own.
+    /// The item that an order's key has already made, in this copy of the wallet or another.
+    fn item_of_key(&self, order: &Order) -> Result<Option<u64>, Error> {
+        let (key, action) = (order.key.as_deref(), order.action.tidied());
+        let recall = |action: &Action| match order.dry_run {
+            true => Ok(self.served(key, &(action, order.fee_rate)).unwrap_or(None)),
+            false => self.recall(key, &(action, order.fee_rate)),
+        };
+        // Release 0.1.0 saved keys with the address as it was typed.
+        let own = recall(&action).or_else(|_| recall(&order.action))?;
+        let elsewhere = self.items_elsewhere(key, &action, |known| {
+            !action.may_only_take_back() && self.only_takes_back(known)
+        })?;
+        Ok(elsewhere.first().copied().or(own))
+    }
+
+    /// The outcome of an order that item `id` has already carried out. Its preview shows that item's
+    /// figures, since those are what the order gives.
+    fn repeat(&self, ledger: &dyn Ledger, id: u64, order: &Order) -> Result<Outcome, Error> {
+        if !order.dry_run {
+            return self.activity(id).map(Outcome::Placed);
+        }
+        let warning =
+            format!("This order is already placed, as item {id}. Nothing more will be signed.");
+        Ok(Outcome::Preview(Preview {
+            fee_rate: self.fee_rate(order.fee_rate)? as f64 / 1000.0,
+            advice: Advice::new(None, vec![warning]),
+            key: Some(self.preview_key(order.key.as_deref(), None, &())),
+            ..self.figures_of(ledger, id)?
+        }))
+    }
+
+    fn figures_of(&self, ledger: &dyn Ledger, id: u64) -> Result<Preview, Error> {
+        let item = self.activity(id)?;
+        let [tokens, coin, fee] = [item.tokens, item.coin, item.fee].map(Option::unwrap_or_default);
+        Ok(Preview { to: item.to, ..Preview::new(ledger.block(), tokens, coin, fee) })
+    }
+
+    /// As [`Wallet::place`], for a caller that recalls and remembers `key` itself. It ignores the order's own.
     pub fn place_tagged(
         &mut self,
         ledger: &dyn Ledger,
@@ -129,13 +174,13 @@ impl Wallet {
             Some(preview) => return Ok(preview),
             None => {
                 self.ready_to_sign(ledger)?;
-                let mut plan = self.plan(ledger, &order.action, rate)?;
-                self.spare_withheld(&mut plan)?;
-                self.tag(&mut plan.funded.psbt, key)?;
+                let plan = self.plan_for_key(ledger, &order.action, rate, key)?;
                 let checked = self.check_plan(ledger, &plan)?;
                 let mut preview = self.preview(ledger, &order.action, &plan, &checked);
                 if order.dry_run {
                     preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
+                    let coin = self.coin_for_key(&order.action, &plan);
+                    preview.key = Some(self.preview_key(key, coin, &order.action.tidied()));
                     return Ok(Outcome::Preview(preview));
                 }
                 let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
@@ -153,6 +198,34 @@ impl Wallet {
         };
         self.restate();
         self.activity(id).map(Outcome::Placed)
+    }
+
+    /// A plan that spends the coin of `key`, and has its tag.
+    fn plan_for_key(
+        &self,
+        ledger: &dyn Ledger,
+        action: &Action,
+        rate: Option<u64>,
+        key: Option<&str>,
+    ) -> Result<Plan, Error> {
+        let coin = self.key_coin(key.filter(|_| !action.is_amendment()))?;
+        let mut plan = self.plan(ledger, action, rate, coin)?;
+        // Copies number their items differently, so only the coin tells which item was meant.
+        let amended = PreviewKey::binding_of(key).filter(|_| action.is_amendment());
+        if amended.is_some_and(|binding| Some(binding.coin) != self.coin_for_key(action, &plan)) {
+            return Err(Error::Changed("that item is not as it was in the preview".into()));
+        }
+        self.tag(&mut plan.funded.psbt, key, coin)?;
+        Ok(plan)
+    }
+
+    /// The coin that a preview's key names. An amendment's first input is that of its item.
+    fn coin_for_key(&self, action: &Action, plan: &Plan) -> Option<OutPoint> {
+        let tx = &plan.funded.psbt.unsigned_tx;
+        match action.is_amendment() {
+            true => spends(tx).find(|from| self.own_key(from).is_some()),
+            false => self.coin_to_name(tx),
+        }
     }
 
     /// Signs a plan that needs no preview, and gives its item.
@@ -262,9 +335,13 @@ impl Wallet {
         order: &Order,
     ) -> Result<Option<Outcome>, Error> {
         match &order.action {
-            Action::Take(offer) if !order.dry_run => {
-                let id = self.purchase_of(offer);
-                id.map(|id| self.activity(id).map(Outcome::Placed)).transpose()
+            Action::Take(offer) if let Some(id) = self.purchase_of(offer) => {
+                order.agreed.allows(&self.figures_of(ledger, id)?, false).map_err(|_| {
+                    Error::Changed(format!(
+                        "item {id} has already taken this offer, for more than was agreed"
+                    ))
+                })?;
+                self.repeat(ledger, id, order).map(Some)
             }
             Action::Cancel(id) if self.activities.get(*id)?.txs.is_empty() => {
                 if order.dry_run {

@@ -1,6 +1,6 @@
 //! The transaction that each new order needs, with its coins chosen.
 
-use bitcoin::ScriptBuf;
+use bitcoin::{OutPoint, ScriptBuf};
 use kestrel_ledger::{Payload, RECOVERY_BLOCKS, SpendProof, Tokens};
 
 use crate::activity::Role;
@@ -47,8 +47,9 @@ impl Wallet {
         ledger: &dyn Ledger,
         action: &Action,
         rate: Option<u64>,
+        key_coin: Option<OutPoint>,
     ) -> Result<Plan, Error> {
-        let fee = Fee::at(rate.unwrap_or(self.fee_estimate()));
+        let fee = Fee { key_coin, ..Fee::at(rate.unwrap_or(self.fee_estimate())) };
         match action {
             Action::Send { to, amount } => match self.network.destination(to)? {
                 Destination::Tokens(owner) => self.plan_tokens(owner, *amount, fee),
@@ -79,7 +80,7 @@ impl Wallet {
         let carrier = self.network.dust_for(to.script()).max(self.network.dust);
         let mut draft = Draft::default();
         draft.pay_tokens(output(carrier, to.script().into()), tokens);
-        self.fund_tokens(&mut draft, funds.tokens, tokens)?;
+        self.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
         let funded = self.fund(draft, funds.coin, fee)?;
         Ok(Plan::new(
             Kind::Send,
@@ -127,7 +128,7 @@ impl Wallet {
         let fund = |funds: Funds| {
             let mut draft = Draft::default();
             draft.pay_tokens(lot.clone(), tokens);
-            self.fund_tokens(&mut draft, funds.tokens, tokens)?;
+            self.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
             self.fund(draft, funds.coin, fee)
         };
         // An offer that is lost with the purchase of its tokens costs nothing, and nobody can have taken it.

@@ -186,18 +186,15 @@ pub(crate) enum Record {
     Serial(u64),
     /// Only release a42652a4 wrote this, and it is ignored.
     Unheard(BTreeMap<ProviderKey, u64>),
-    /// Whether the file is known to be a copy that may lack another's orders.
+    /// The file has been restored or copied. `false` is no longer written, and means nothing.
     Copied(bool),
-    /// This input's tag has matched a key, which was therefore refused.
+    /// This and the next three are no longer written, and mean nothing.
     Refused(Tagged),
-    /// A provider's list that has the unmined order of such a key.
     Withheld {
         provider: ProviderKey,
         inputs: Vec<Tagged>,
     },
-    /// The orders of all those lists have left providers' mempools.
     Released,
-    /// One of those orders is back, so all the lists count again.
     Returned,
     /// Some blocks of the chain that the node had when it made the seed, the newest first.
     MadeOn(Vec<BlockId>),
@@ -212,6 +209,10 @@ pub(crate) enum Record {
     RingSearched,
     /// From here on a rescan searches for every key that the wallet knows.
     LookedFurther,
+    /// The owner has declared, at this height, that every other copy of the wallet is gone.
+    OnlyCopy {
+        height: u32,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

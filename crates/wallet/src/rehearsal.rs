@@ -30,6 +30,8 @@ pub struct Cost {
     /// If the maker brings as many inputs and outputs as it may, and they rest on all of this
     /// wallet's cheaper unconfirmed transactions.
     pub most: u64,
+    /// The input that the order's key should name, if this is its first swap.
+    pub coin: Option<OutPoint>,
 }
 
 impl Wallet {
@@ -40,14 +42,23 @@ impl Wallet {
         earlier: &[Intent],
         next: &Intent,
         rate: Option<f64>,
+        key: Option<&str>,
     ) -> Result<Cost, Error> {
         let fee = Fee::at(self.fee_rate(rate)?);
         self.ready_to_sign(ledger)?;
-        let mut funds = self.swap_funds(ledger)?;
-        for (nth, intent) in (0..).zip(earlier) {
-            self.draw(ledger, &mut funds, (nth, intent), fee)?;
-        }
-        let cost = self.draw(ledger, &mut funds, (earlier.len() as u32, next), fee)?;
+        let (funds, key_coin) = (self.swap_funds(ledger)?, self.key_coin(key)?);
+        let run = |is_chained: bool| {
+            let (mut funds, mut fee) = (funds.clone(), Fee { key_coin, ..fee });
+            for (nth, intent) in (0..).zip(earlier) {
+                self.draw(ledger, &mut funds, (nth, intent), fee)?;
+                fee.key_coin = is_chained.then(|| made_up(2 * nth));
+            }
+            self.draw(ledger, &mut funds, (earlier.len() as u32, next), fee)
+        };
+        // With the preview's key, each swap spends the change of the last. The order may come without it.
+        let cost = run(true)?;
+        let apart = if earlier.is_empty() { cost } else { run(false).unwrap_or(cost) };
+        let cost = Cost { most: cost.most.max(apart.most), ..cost };
         // A higher fee, in this swap or an earlier one, may take one more of the taker's coins.
         let more = match next {
             Intent::Live(_) => {
@@ -81,7 +92,7 @@ impl Wallet {
             }
             Intent::Take(offer) => self.draft_take(ledger, offer)?,
             Intent::Live(terms) => {
-                let own = tokens_for(*terms, &funds.tokens)?;
+                let own = tokens_for(*terms, &funds.tokens, fee.key_coin)?;
                 token_change =
                     own.iter().map(|it| it.tokens).sum::<u64>().saturating_sub(terms.tokens.0);
                 self.draft_swap(*terms, &self.usual_share(terms.mirrored()), &own)
@@ -94,7 +105,7 @@ impl Wallet {
         }
         funds.retain(|output| draft.spends().all(|from| from != output.outpoint));
         let made = |vout, branch, value, tokens| Spendable {
-            outpoint: OutPoint::new(bitcoin::Txid::all_zeros(), vout),
+            outpoint: made_up(vout),
             key: self.keys.next(branch),
             value,
             tokens,
@@ -113,7 +124,8 @@ impl Wallet {
             ));
         }
         let for_itself = paid - self.owed_for_parents(draft.spends(), fee.rate);
-        Ok(Cost { likely: paid, most: for_itself + self.most_for_parents(fee.rate) })
+        let coin = self.coin_to_name(&draft.unfunded());
+        Ok(Cost { likely: paid, most: for_itself + self.most_for_parents(fee.rate), coin })
     }
 
     /// The share of a maker that has one input, and change.
@@ -139,4 +151,9 @@ impl Wallet {
             quota,
         }
     }
+}
+
+/// An output of a swap that is only rehearsed.
+fn made_up(vout: u32) -> OutPoint {
+    OutPoint::new(bitcoin::Txid::all_zeros(), vout)
 }

@@ -105,7 +105,7 @@ impl Wallet {
                     was == is || is_sweep && was.script_pubkey == is.script_pubkey
                 })
                 && amounts(old) == amounts(new);
-            is_same.then_some((old.order, id, role))
+            (is_same || self.is_same_order(old, new)).then_some((old.order, id, role))
         });
         let item = versions.max_by_key(|(order, ..)| *order).map(|(_, id, role)| (id, role));
         // If an offer's end was found before its opening, that has an item, which becomes the offer's.
@@ -208,7 +208,7 @@ impl Wallet {
             dearest.rate = dearest.rate.max(own_rate);
         }
         let usual = Ok(rate.unwrap_or(self.fee_estimate()));
-        Ok(Fee { rate: mined_at.map_or(usual, |old| self.rate_above(old, rate))?, replaced })
+        Ok(Fee { replaced, ..Fee::at(mined_at.map_or(usual, |old| self.rate_above(old, rate))?) })
     }
 
     /// A transaction and the descendants that a mempool holds with it: of their versions, the leading ones.

@@ -97,7 +97,6 @@ impl Wallet {
     fn is_as_safe_as(&self, coin: OutPoint, lot: OutPoint) -> bool {
         let mut spenders = self.graph.spenders(&coin).map(|(_, known)| known);
         !self.graph.txs[&coin.txid].dead
-            && !self.withheld_outputs().contains(&coin)
             && self.doubts([coin.txid]).is_subset(&self.doubts([lot.txid]))
             && spenders
                 .all(|known| known.dead || known.block.is_none() && !self.holds_inputs(known))

@@ -27,7 +27,6 @@ use crate::check::{Checked, is_signed, require};
 use crate::coins::{Coins, Funds, Spendable};
 use crate::draft::{Draft, Fee, choose_tokens, output, value_of};
 use crate::graph::spends;
-use crate::idempotency::is_tag;
 use crate::keys::Branch;
 use crate::limits::{
     MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_RELAYED_FEE_KVB, MAX_SHARE_INPUTS,
@@ -36,6 +35,7 @@ use crate::lineage::{Lineage, WithPending, attach_parents, detach_parents, read_
 use crate::order::Item;
 use crate::postings::Part;
 use crate::record::Record;
+use crate::tags::is_tag;
 use crate::{Error, Ledger, Share, Side, Terms, Wallet, error};
 
 /// What a taker will pay in fees for one swap.
@@ -154,16 +154,27 @@ impl Wallet {
     pub fn unconfirmed_inputs(
         &self,
         ledger: &dyn Ledger,
-        earlier: Option<u64>,
+        (earlier, key): (Option<u64>, Option<&str>),
         theirs: &Share,
         fees: FeeLimit,
     ) -> Result<Vec<(OutPoint, TxOut)>, Error> {
-        let (terms, rate) = (theirs.terms.mirrored(), self.fee_rate(fees.rate)?);
-        let (mut draft, coin) = self.draft_proposal(ledger, earlier, terms, theirs, rate)?;
-        self.fund_coin(&mut draft, coin, 0, Fee::at(rate))?;
+        let (terms, fee) = (theirs.terms.mirrored(), self.proposal_fee(earlier, key, fees)?);
+        let (mut draft, coin) = self.draft_proposal(ledger, earlier, terms, theirs, fee)?;
+        self.fund_coin(&mut draft, coin, 0, fee)?;
         let inputs = draft.inputs.into_iter().map(|(input, from)| (input.previous_output, from));
         let is_unconfirmed = |at: &OutPoint| self.graph.open.contains(&at.txid);
         Ok(inputs.filter(|(at, _)| !theirs.spends(at) && is_unconfirmed(at)).collect())
+    }
+
+    /// A new version spends all that the `earlier` one did, and so has the key's coin already.
+    fn proposal_fee(
+        &self,
+        earlier: Option<u64>,
+        key: Option<&str>,
+        fees: FeeLimit,
+    ) -> Result<Fee, Error> {
+        let key_coin = self.key_coin(key.filter(|_| earlier.is_none()))?;
+        Ok(Fee { key_coin, ..Fee::at(self.fee_rate(fees.rate)?) })
     }
 
     /// The swap still without the taker's coin, and the coin that it may use.
@@ -173,9 +184,9 @@ impl Wallet {
         earlier: Option<u64>,
         terms: Terms,
         theirs: &Share,
-        rate: u64,
+        fee: Fee,
     ) -> Result<(Draft, Vec<Spendable>), Error> {
-        require(rate >= theirs.least_fee_rate, "the other side wants a higher fee rate")?;
+        require(fee.rate >= theirs.least_fee_rate, "the other side wants a higher fee rate")?;
         // The taker pays for every byte.
         require(
             (1..=MAX_SHARE_INPUTS).contains(&theirs.inputs.len())
@@ -197,11 +208,11 @@ impl Wallet {
         let Funds { coin, tokens } = self.swap_funds(ledger)?;
         let inputs = match earlier {
             Some(id) => self.proposed_inputs(id, terms)?,
-            None => tokens_for(terms, &tokens)?,
+            None => tokens_for(terms, &tokens, fee.key_coin)?,
         };
         if terms.side == Side::Sell {
             // A fork may have taken the tokens of an earlier version.
-            choose_tokens(&inputs, terms.tokens.0)?;
+            choose_tokens(&inputs, terms.tokens.0, None)?;
         }
         let mut draft = self.draft_swap(terms, theirs, &inputs);
         if let Some(id) = earlier {
@@ -219,12 +230,12 @@ impl Wallet {
         fees: FeeLimit,
     ) -> Result<(u64, Psbt), Error> {
         let least = terms.net()?;
-        let rate = self.fee_rate(fees.rate)?;
         self.ready_to_sign(ledger)?;
         let earlier = if let Item::Old(id) = item { Some(id) } else { None };
-        let (draft, coin) = self.draft_proposal(ledger, earlier, terms, theirs, rate)?;
-        let mut funded = self.fund(draft, coin, Fee::at(rate))?;
-        self.tag(&mut funded.psbt, key)?;
+        let fee = self.proposal_fee(earlier, key, fees)?;
+        let (draft, coin) = self.draft_proposal(ledger, earlier, terms, theirs, fee)?;
+        let mut funded = self.fund(draft, coin, fee)?;
+        self.tag(&mut funded.psbt, key, fee.key_coin)?;
         check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;
         if let Some(most) = fees.most.filter(|&most| funded.fee > most) {
             let (is, most) = (error::coin(funded.fee), error::coin(most));
@@ -391,8 +402,12 @@ fn block_key() -> ProprietaryKey {
 }
 
 /// The token outputs with which a taker gives its side of `terms`.
-pub(crate) fn tokens_for(terms: Terms, held: &[Spendable]) -> Result<Vec<Spendable>, Error> {
-    choose_tokens(held, if terms.side == Side::Sell { terms.tokens.0 } else { 0 })
+pub(crate) fn tokens_for(
+    terms: Terms,
+    held: &[Spendable],
+    key_coin: Option<OutPoint>,
+) -> Result<Vec<Spendable>, Error> {
+    choose_tokens(held, if terms.side == Side::Sell { terms.tokens.0 } else { 0 }, key_coin)
 }
 
 /// A maker asks providers about all of the taker's inputs in one query, and refuses more.

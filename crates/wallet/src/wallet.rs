@@ -6,6 +6,7 @@ use bitcoin::Txid;
 
 use crate::activity::{Activities, Activity};
 use crate::api::{Change, Info};
+use crate::copies::Copies;
 use crate::coverage::Gap;
 use crate::custody::Custody;
 use crate::entries::Entries;
@@ -17,7 +18,6 @@ use crate::record::{self, Birth, Record};
 use crate::search::{ProviderKey, Search, trail_of};
 use crate::survey::Survey;
 use crate::verdicts::Verdicts;
-use crate::withheld::Withheld;
 use crate::{Error, Ledger, Network, Signer, Vault};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
@@ -41,7 +41,7 @@ pub struct Wallet {
     pub(crate) postings: Postings,
     pub(crate) requests: Requests,
     pub(crate) survey: Survey,
-    pub(crate) withheld: Withheld,
+    pub(crate) copies: Copies,
     pub(crate) verdicts: Verdicts,
     /// What is to be sent once all is saved.
     pub(crate) outbox: VecDeque<Txid>,
@@ -63,10 +63,7 @@ impl Wallet {
         wallet.unlock(signer).expect("the keys are the signer's");
         wallet.record(Record::Ringed);
         wallet.search = match origin {
-            Origin::New { height } => {
-                wallet.survey = Survey::needless();
-                Search::after(height)
-            }
+            Origin::New { height } => Search::after(height),
             Origin::Restored => {
                 // Words don't say which release has used them.
                 wallet.record(Record::ReachedFar);
@@ -185,7 +182,7 @@ impl Wallet {
             is_ringed: false,
             requests: Requests::default(),
             survey: Survey::default(),
-            withheld: Withheld::default(),
+            copies: Copies::default(),
             entries: Entries::default(),
             fee_rates: BTreeMap::new(),
             verdicts: Verdicts::default(),
@@ -316,11 +313,13 @@ impl Wallet {
             Record::Keyed { key, request, id } => {
                 self.requests.insert(key, request, id, self.postings.get(id).is_some())
             }
-            Record::Copied(is_copy) => self.survey.is_copy = is_copy,
-            Record::Refused(input) => self.withheld.refuse(input),
-            Record::Withheld { provider, inputs } => self.withheld.keep(provider, inputs),
-            Record::Released => self.withheld.release(),
-            Record::Returned => self.withheld.resume(),
+            Record::Copied(true) => self.copies.note_copy(),
+            Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
+            Record::Copied(false)
+            | Record::Refused(_)
+            | Record::Withheld { .. }
+            | Record::Released
+            | Record::Returned => {}
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.set_state(state);
@@ -389,6 +388,7 @@ impl Wallet {
             words_backed_up: self.custody.words_backed_up(),
             has_extension: self.custody.has_extension(),
             restored: self.coverage().first.is_some(),
+            other_copy: self.sign_of_other_copy(),
             block: self.search.tip(),
             scanned: self.search.searched(),
             rescanning_from: self.search.rescanning_from(),

@@ -1,12 +1,14 @@
 //! A taker's orders. Each is filled from the book, one swap after another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{Agreed, Outcome, Units};
-use kestrel_wallet::{Action, Asset, Error, FeeLimit, Intent, Offer, Quote, Side, Terms, Wallet};
+use kestrel_wallet::{
+    Action, Asset, Error, FeeLimit, Intent, Offer, PreviewKey, Quote, Side, Terms, Wallet,
+};
 use serde::Serialize;
 
 use super::chooser::{Choice, Chooser};
@@ -19,6 +21,8 @@ use crate::{Fill, Source, Wish};
 
 const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
 const UNTRIED: &str = "the rest of the book, since the order ran out of time or tries";
+const PLACED_ELSEWHERE: &str =
+    "any swap that is not yet mined, since another copy of this wallet placed the order";
 const WORSE_BOOK: &str = "what is left in the book is worse than was agreed";
 
 /// Why an order signed nothing.
@@ -74,9 +78,13 @@ fn priced(terms: Terms) -> String {
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
-            Error::Locked | Error::Unsynced | Error::Rescanning(_) | Error::Storage(_) => {
-                Self::Own(error)
-            }
+            Error::Locked
+            | Error::Unsynced
+            | Error::Rescanning(_)
+            | Error::Storage(_)
+            | Error::KeyUndecided(_)
+            | Error::KeyExpired
+            | Error::KeyUsedElsewhere(_) => Self::Own(error),
             Error::InsufficientCoin { .. }
             | Error::InsufficientTokens { .. }
             | Error::TooManyInputs
@@ -112,14 +120,27 @@ impl Ticket {
         wallet.remember(self.key_of(fill).as_deref(), &self.identity(), id);
     }
 
-    fn recall(&self, wallet: &Wallet) -> Result<Vec<api::Fill>, Error> {
-        let identity = self.identity();
-        let recall = |fill| wallet.recall(self.key_of(fill).as_deref(), &identity).transpose();
-        // An older copy of the wallet sees only the fills that went through, which may not be the first.
-        (0..MAX_FILLS)
-            .filter_map(recall)
-            .map(|id| Ok(api::Fill::made(wallet.activity(id?)?, None)))
-            .collect()
+    /// What a preview's key is tied to. The limit is not part of it, since a preview may name none.
+    fn subject(&self) -> impl Serialize {
+        ("market", self.side, self.order.tokens)
+    }
+
+    /// The key under which it may sign.
+    fn signing_key(&self) -> Option<&String> {
+        self.key.as_ref().filter(|_| !self.order.dry_run)
+    }
+
+    /// The swaps that the key has already made, and what to say of them.
+    fn recall(&self, wallet: &Wallet) -> Result<(Vec<api::Fill>, Vec<String>), Error> {
+        let (key, identity) = (self.key.as_deref(), self.identity());
+        wallet.recall(self.signing_key().map(String::as_str), &identity)?;
+        let elsewhere = wallet.placed_elsewhere(key, &self.subject())?;
+        let notes = Vec::from_iter((!elsewhere.is_empty()).then(|| PLACED_ELSEWHERE.into()));
+        let own = (0..MAX_FILLS)
+            .filter_map(|fill| wallet.served(self.key_of(fill).as_deref(), &identity).ok()?);
+        let ids = BTreeSet::from_iter(own.chain(elsewhere));
+        let fills = ids.into_iter().map(|id| Ok(api::Fill::made(wallet.activity(id)?, None)));
+        Ok((fills.collect::<Result<_, Error>>()?, notes))
     }
 }
 
@@ -133,6 +154,8 @@ struct Progress {
     skipped: Vec<String>,
     /// In a dry run, the most that the fees can come to.
     most_fee: Option<u64>,
+    /// In a dry run, the key for the order.
+    key: Option<PreviewKey>,
     /// The first cause of the wallet's or the order's own for which a row was passed over.
     shortfall: Option<Error>,
     /// Whether it stopped with a row left to try.
@@ -150,9 +173,9 @@ impl Progress {
         }
         self.skipped.extend(self.has_given_up.then(|| UNTRIED.into()));
         self.skipped.extend(stopped.err().map(|error| format!("the next swap: {error}")));
-        let Self { block, fee_rate, limit, fills, skipped, most_fee, .. } = self;
+        let Self { block, fee_rate, limit, fills, skipped, most_fee, key, .. } = self;
         let traded = Traded::new(block, limit, fee_rate, fills, skipped);
-        Ok(Traded { max_fee: most_fee.map_or(traded.max_fee, Into::into), ..traded }.into())
+        Ok(Traded { max_fee: most_fee.map_or(traded.max_fee, Into::into), key, ..traded }.into())
     }
 }
 
@@ -173,10 +196,10 @@ struct Entry {
 
 impl Orders {
     pub fn add(&mut self, side: Side, order: api::Order, key: Option<String>) -> u64 {
-        let key = key.filter(|_| !order.dry_run);
-        let is_repeat = key.is_some() && self.open.values().any(|open| open.ticket.key == key);
-        let (ticket, result) =
-            (Ticket { side, order, key }, is_repeat.then_some(Err(OrderError::InProgress)));
+        let ticket = Ticket { side, order, key };
+        let mut at_work = self.open.values().filter_map(|open| open.ticket.signing_key());
+        let is_repeat = at_work.any(|key| Some(key) == ticket.signing_key());
+        let result = is_repeat.then_some(Err(OrderError::InProgress));
         self.last += 1;
         self.open.insert(self.last, Entry { ticket, filling: None, saved: None, result });
         self.last
@@ -189,8 +212,9 @@ impl Orders {
             }
         }
         let at_work = self.open.values().filter(|entry| entry.result.is_none());
-        let keyed = at_work
-            .filter_map(|Entry { ticket, .. }| Some((ticket.key.clone()?, ticket.identity())));
+        let keyed = at_work.filter_map(|Entry { ticket, .. }| {
+            Some((ticket.signing_key()?.clone(), ticket.identity()))
+        });
         turn.wallet.reserve_keys(keyed);
     }
 
@@ -219,12 +243,15 @@ impl Entry {
                 let max_fee = order.max_fee.map(|most| u64::try_from(most.0)).transpose();
                 let max_fee =
                     max_fee.map_err(|_| Error::BadAmount("`max_fee` is out of range".into()))?;
+                let (fills, skipped) = self.ticket.recall(turn.wallet)?;
+                let given = self.ticket.key.as_deref();
                 let done = Progress {
-                    fills: self.ticket.recall(turn.wallet)?,
+                    fills,
+                    key: order.dry_run.then(|| turn.wallet.preview_key(given, None, &())),
                     block: turn.ledger.block(),
                     fee_rate: turn.wallet.fee_rate(order.fee_rate)? as f64 / 1000.0,
                     limit: order.limit.unwrap_or_default(),
-                    skipped: Vec::new(),
+                    skipped,
                     most_fee: order.dry_run.then_some(0),
                     shortfall: None,
                     has_given_up: false,
@@ -370,8 +397,8 @@ impl Filling {
 
     /// Refuses a swap that the wallet could not make. In a dry run it also plans it, and returns true.
     fn rehearse(&mut self, turn: &mut Turn, ticket: &Ticket, fill: &Fill) -> Result<bool, Failure> {
-        let (next, rate) = (fill.intent(), ticket.order.fee_rate);
-        let cost = turn.wallet.rehearse(turn.ledger, &self.planned, &next, rate);
+        let (next, rate, key) = (fill.intent(), ticket.order.fee_rate, ticket.key.as_deref());
+        let cost = turn.wallet.rehearse(turn.ledger, &self.planned, &next, rate, key);
         // No maker has had a say yet, so any fault but that of an offer itself ends the order.
         let cost = cost.map_err(|error| match error {
             Error::BadOffer(_) | Error::OfferUnknown => error.into(),
@@ -379,6 +406,9 @@ impl Filling {
         })?;
         if let Some(most_fee) = &mut self.done.most_fee {
             *most_fee += cost.most;
+            if self.planned.is_empty() {
+                self.done.key = Some(turn.wallet.preview_key(key, cost.coin, &ticket.subject()));
+            }
             self.planned.push(next);
             self.done.fills.push(api::Fill::planned(fill, cost.likely));
         }

@@ -113,7 +113,8 @@ impl Swap {
                 self.take_share(turn, reply, ticket, asked).map(|()| None)
             }
             Stage::Checking { firm, check, own } => {
-                let has_own = own.poll(turn, firm, self.signed.as_ref().map(|it| it.id), self.fees);
+                let order = (self.signed.as_ref().map(|signed| signed.id), self.key.as_deref());
+                let has_own = own.poll(turn, firm, order, self.fees);
                 let (verdict, firm) = (ready!(check.poll(turn)), firm.clone());
                 if verdict == Verdict::Unspent && !ready!(has_own) {
                     return Poll::Ready(Err(Failure::Own(Error::WrongState(LOST_PARENT.into()))));
@@ -284,7 +285,7 @@ impl OwnCheck {
         &mut self,
         turn: &mut Turn,
         firm: &Firm,
-        item: Option<u64>,
+        order: (Option<u64>, Option<&str>),
         fees: FeeLimit,
     ) -> Poll<bool> {
         while !self.has_passed {
@@ -295,7 +296,7 @@ impl OwnCheck {
                     _ => {}
                 }
                 // Signing reports whatever keeps the wallet from funding the swap.
-                let own = turn.wallet.unconfirmed_inputs(turn.ledger, item, &firm.share, fees);
+                let own = turn.wallet.unconfirmed_inputs(turn.ledger, order, &firm.share, fees);
                 let own = own.ok().filter(|own| (1..=MAX_QUERY_OUTPUTS).contains(&own.len()));
                 self.check = own.map(|own| UnspentCheck::begin(turn, own));
                 self.has_passed = self.check.is_none();

@@ -391,7 +391,7 @@ fn a_sale_from_one_output_goes_into_every_bid_that_it_needs() {
         let (intents, shown): (Vec<_>, _) =
             (fills.iter().map(|it| it.intent()).collect(), table.world.shown());
         let (last, earlier) = intents.split_last().unwrap();
-        table.taker.wallet.rehearse(&shown, earlier, last, None).unwrap();
+        table.taker.wallet.rehearse(&shown, earlier, last, None, None).unwrap();
         fills.iter().map(|fill| fill.terms.tokens.0).collect::<Vec<_>>()
     };
     assert_eq!(

@@ -1,6 +1,7 @@
 //! Orders, listings and cancellations as a node runs them, between real wallets and through hosts.
 
 mod faults;
+mod keys;
 mod restarts;
 
 use std::collections::BTreeMap;

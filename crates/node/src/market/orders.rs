@@ -49,7 +49,7 @@ impl Desk {
         let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
         purse.let_search_catch_up().await;
         let key = order.key.clone().filter(|_| !dry_run);
-        purse.let_search_check_key(key, Some(order.action.clone())).await?;
+        purse.admit_key(key, Some(order.action.clone())).await?;
         // A market order and a maker ask providers about the other side's coins, which serves as well.
         let is_unheard = matches!(order.action, Action::Sell { .. } | Action::Take(_))
             && !dry_run

@@ -34,7 +34,7 @@ async fn quote(
 ) -> Reply<Outcome> {
     let (key, posting, purse) = (idempotency_key(&headers)?, quote.posting()?, &market.0.purse);
     purse.let_search_catch_up().await;
-    purse.let_search_check_key(key.clone().filter(|_| !quote.dry_run), None).await?;
+    purse.admit_key(key.clone().filter(|_| !quote.dry_run), None).await?;
     let time = purse.time();
     let post = purse.reply_to_order(key.clone(), move |wallet, ledger| match quote.dry_run {
         true => wallet.preview_quote(ledger, time, &posting).map(Outcome::Preview),
@@ -62,12 +62,15 @@ async fn change(
     let (id, key, purse) =
         (id.map_err(bad_request)?.0, idempotency_key(&headers)?, &market.0.purse);
     purse.let_search_catch_up().await;
-    let time = purse.time();
+    let (time, run) = (purse.time(), purse.run());
     let post = purse.reply_to_order(key.clone(), move |wallet, ledger| match change.dry_run {
         true => wallet.preview_requote(ledger, time, id, &change).map(Outcome::Preview),
-        false => wallet.once(key.as_deref(), &(id, change.identity()), |it| {
-            it.requote(ledger, time, id, &change)
-        }),
+        false => {
+            key.iter().try_for_each(|key| wallet.check_run_of_key(key, run))?;
+            wallet.once(key.as_deref(), &(id, change.identity()), |wallet| {
+                wallet.requote(ledger, time, id, &change)
+            })
+        }
     });
     Ok(Json(market.advised(post.await?.0).await))
 }

@@ -107,7 +107,7 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
     let (key, dry_run, purse) = (idempotency_key(headers)?, order.dry_run, &market.0.purse);
     let (slot, earlier) = (market.0.under_way.admit(side, &order)?, market.0.under_way.warning());
     purse.let_search_catch_up().await;
-    purse.let_search_check_key(key.clone().filter(|_| !dry_run), None).await?;
+    purse.admit_key(key.clone().filter(|_| !dry_run), None).await?;
     let result = market.order(side, order, key.clone(), slot).await;
     let result = match result.ok_or_else(ApiError::stopping)? {
         Err(OrderError::Wallet(fault)) => {
@@ -127,6 +127,7 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
         }
     })?;
     if dry_run {
+        purse.issue_key(&mut traded.key);
         market.advise(side, &mut traded.advice).await;
         earlier.into_iter().for_each(|warning| traded.advice.warn(warning));
     }

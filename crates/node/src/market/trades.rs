@@ -22,6 +22,7 @@ impl Market {
     /// Adds to a preview the warning of a bad price.
     pub(super) async fn advised(&self, mut outcome: Outcome) -> Outcome {
         if let Outcome::Preview(preview) = &mut outcome {
+            self.0.purse.issue_key(&mut preview.key);
             let side = if preview.tokens.0 > 0 { Side::Buy } else { Side::Sell };
             self.advise(side, &mut preview.advice).await;
         }

@@ -5,7 +5,7 @@ use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request};
 use axum::http::{HeaderMap, StatusCode};
 use futures_util::TryStreamExt;
-use kestrel_wallet::{Error, Ledger, Wallet};
+use kestrel_wallet::{Error, Ledger, PreviewKey, Wallet};
 use serde::de::DeserializeOwned;
 use utoipa::{IntoParams, IntoResponses};
 
@@ -24,9 +24,8 @@ impl From<Error> for ApiError {
             }
             Locked | WrongPassphrase => StatusCode::FORBIDDEN,
             NoWallet | NotFound(_) => StatusCode::NOT_FOUND,
-            WalletExists | WrongState(_) | Changed(_) | KeyReused | KeyUsedElsewhere(_) => {
-                StatusCode::CONFLICT
-            }
+            WalletExists | WrongState(_) | Changed(_) | KeyReused | KeyUsedElsewhere(_)
+            | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired => StatusCode::CONFLICT,
             NoFreshAddress { .. } => StatusCode::CONFLICT,
             EventsExpired => StatusCode::GONE,
             OfferUnknown
@@ -95,14 +94,16 @@ pub(crate) fn bad_request(cause: impl ToString) -> ApiError {
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 pub(crate) struct Keyed {
-    /// Repeating an order with its key gives the same item and does nothing more, also after a restart.
+    /// Repeating an order with its key gives the same item and does nothing more. Use the `key` of the
+    /// order's preview, which also holds in every other copy of the wallet.
     #[param(rename = "Idempotency-Key")]
     _key: Option<String>,
 }
 
 pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
-    let key = headers.get("idempotency-key").map(|key| key.to_str().map(str::to_owned));
-    key.transpose().map_err(|_| bad_request("an idempotency key is ASCII text"))
+    let key = headers.get("idempotency-key").map(|key| key.to_str()).transpose();
+    let key = key.map_err(|_| bad_request("an idempotency key is ASCII text"))?;
+    Ok(key.map(PreviewKey::canonical).transpose()?)
 }
 
 impl Purse {

@@ -41,6 +41,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
         .routes(routes!(export))
         .routes(routes!(words))
         .routes(routes!(words_backed_up))
+        .routes(routes!(only_copy))
         .routes(routes!(rescan))
         .routes(routes!(unlock))
         .routes(routes!(lock))
@@ -357,6 +358,16 @@ async fn words_backed_up(State(purse): State<Purse>, _: Body<Option<Nothing>>) -
         Ok(())
     });
     mark.await
+}
+
+/// Declares that every other copy of the wallet is gone, so that it takes new bare keys again.
+///
+/// An order of another copy that is still unmined may then be paid twice, if its bare key is repeated.
+#[utoipa::path(post, path = "/v1/wallet/only-copy", tag = "wallet", security(("token" = [])),
+    responses((status = OK, body = Info), Refusal))]
+async fn only_copy(State(purse): State<Purse>, _: Body<Option<Nothing>>) -> Reply<Info> {
+    let Json(()) = purse.reply(|wallet, ledger| wallet.declare_only_copy(ledger)).await?;
+    purse.info_after(|_| Ok(())).await
 }
 
 /// Searches the chain again. Follow its progress at `GET /v1/wallet`.

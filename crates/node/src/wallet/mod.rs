@@ -22,7 +22,9 @@ use kestrel_protocol::{Callee, ProviderId, ProviderReport, Service};
 use kestrel_store::LedgerView;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{Recipient, Request};
-use kestrel_wallet::{Action, Error, Ledger, Network, Parcel, ProviderKey, Wallet};
+use kestrel_wallet::{
+    Action, Error, Ledger, Network, Parcel, PreviewKey, ProviderKey, RunId, Wallet,
+};
 use kestrel_worker::Observer;
 use kestrel_worker::wallet::{Outlook, Shown, WalletFile, callee};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -41,6 +43,7 @@ pub struct Purse(Arc<Shared>);
 struct Shared {
     handle: Handle,
     network: Network,
+    run: RunId,
     file: Mutex<WalletFile>,
     exists: AtomicBool,
     unread: Mutex<Unread>,
@@ -90,6 +93,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         attended: handle.clock().elapsed().as_secs().into(),
         handle,
         network,
+        run: crate::platform::random().expect("the system gives random bytes"),
         file: Mutex::new(file),
         exists: exists.into(),
         unread: Mutex::default(),
@@ -168,58 +172,34 @@ impl Purse {
         self.await_search(Wallet::signs_from, ORDER_SEARCH_WAIT).await
     }
 
-    /// Waits until the wallet has seen each order in which another copy may have used `key`.
-    /// A preview gives no key, and waits only as an order without one does.
-    pub(crate) async fn let_search_check_key(
+    /// Refuses a key that the wallet may not carry out. Only a new bare key waits, for the survey.
+    pub(crate) async fn admit_key(
         &self,
         key: Option<String>,
         action: Option<Action>,
     ) -> Result<(), ApiError> {
-        let Some(key) = key else {
-            self.let_search_list_orders(action).await;
-            return Ok(());
-        };
+        let Some(key) = key else { return Ok(()) };
         let Err(fault) = self.check_key(key.clone(), action).await else { return Ok(()) };
-        // It has waited only to spare the coins of other copies' orders.
-        if self.is_own_key(&key) {
-            return Ok(());
-        }
         // A key that the saved wallet has served needs no check.
         self.repeat(Some(key), fault, |_, _| Ok(())).await.map_err(|error| self.refusal(error))
     }
 
-    /// A key that names this run is no other copy's.
-    fn is_own_key(&self, key: &str) -> bool {
-        key.starts_with(&self.0.handle.0.run)
+    /// Makes a preview's key one that no other preview has.
+    pub(crate) fn issue_key(&self, key: &mut Option<PreviewKey>) {
+        let nonce = crate::platform::random().expect("the system gives random bytes");
+        *key = key.map(|key| key.issued(self.run(), nonce));
     }
 
-    /// Lets a copy learn which coins other copies' orders spend, before an order with no key picks its
-    /// own. The order goes on after the wait, so that no provider can stop it.
-    async fn let_search_list_orders(&self, action: Option<Action>) {
-        let (deadline, mut turns) =
-            (Instant::now() + ORDER_SEARCH_WAIT, self.0.scanned.subscribe());
-        let awaits = || {
-            let action = action.clone();
-            move |wallet: &mut Wallet, ledger: &dyn Ledger| {
-                Ok(wallet.awaits_lists(ledger, action.as_ref()))
-            }
-        };
-        let mut is_early = self.serve(awaits()).await;
-        while is_early == Ok(true) && Instant::now() < deadline {
-            let _ = timeout_at(deadline, turns.changed()).await;
-            is_early = self.with(awaits()).await;
-        }
+    pub(crate) fn run(&self) -> RunId {
+        self.0.run
     }
 
     async fn check_key(&self, key: String, action: Option<Action>) -> Result<(), Error> {
         let (deadline, begun) = (Instant::now() + ORDER_SEARCH_WAIT, key.clone());
-        let (is_own, now) = (self.is_own_key(&key), self.0.handle.clock().elapsed());
+        let (run, handle) = (self.run(), self.0.handle.clone());
         let goal = self.serve(move |wallet, ledger| {
-            let height = wallet.height_to_check_key(ledger, &begun, action.as_ref())?;
-            if height.is_some() && !is_own {
-                wallet.renew_survey(now);
-            }
-            Ok(height)
+            wallet.check_run_of_key(&begun, run)?;
+            wallet.begin_key_check(ledger, &begun, action.as_ref(), handle.clock().elapsed())
         });
         let Some(height) = goal.await? else { return Ok(()) };
         // Every turn of the search marks this as changed.

@@ -70,14 +70,15 @@ fn a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty() {
     assert_eq!(refusal, "503 rescanning");
 }
 
-/// A key of the kind that the page makes.
-fn key_of_run(trader: &Trader) -> String {
-    let session: Value = get(&trader.node, "/v1/session");
-    format!("{} rent", session["run"].as_str().unwrap())
+/// The key that an order's preview gives out.
+fn key_for(trader: &Trader, order: &Value) -> String {
+    let mut dry_run = order.clone();
+    dry_run["dry_run"] = true.into();
+    trader.ok("/send", dry_run)["key"].as_str().unwrap().into()
 }
 
 #[test]
-fn a_copy_that_is_shown_no_mempool_takes_only_the_keys_of_its_own_run() {
+fn a_previews_key_holds_across_running_copies_that_are_shown_no_mempool() {
     let bench = Bench::new(1);
     let deaf = Deaf(|query| matches!(query, Query::Tags(_)));
     let hooks = Hooks { tap: Box::new(deaf), ..bench.hooks() };
@@ -87,92 +88,49 @@ fn a_copy_that_is_shown_no_mempool_takes_only_the_keys_of_its_own_run() {
     copy.ok("/restore", json!({ "backup": first.get("/backup")["backup"], "passphrase": "" }));
     copy.expect(|balance| balance.coin.spendable == COIN.into());
 
-    let pay_with_run_of = |trader: &Trader| {
-        let key = key_of_run(trader);
-        copy.post("/send", Some(&key), json!({ "to": bench.owners[0].to_string(), "amount": "1" }))
-    };
-    assert_eq!(pay_with_run_of(&first).1["code"], "rescanning");
-    let (status, placed) = pay_with_run_of(&copy);
-    assert_eq!(status, 200, "{placed}");
-    assert_eq!(pay_with_run_of(&copy).1["id"], placed["id"]);
-    // Nor does that provider stop an order with no key.
-    copy.ok("/send", json!({ "to": bench.owners[0].to_string(), "amount": "1" }));
+    let at =
+        |rate: u32| json!({ "to": bench.owners[0].to_string(), "amount": "1", "fee_rate": rate });
+    let key = key_for(&first, &at(2));
+    assert_ne!(key, key_for(&first, &at(2)));
+    let [_, dearer] = [(&first, 2), (&copy, 20)].map(|(trader, rate)| {
+        let (status, item) = trader.post("/send", Some(&key), at(rate));
+        assert_eq!(status, 200, "{item}");
+        eventually(|| {
+            trader.mempool().contains(&item["txid"]).then_some(()).ok_or("not sent".into())
+        });
+        item
+    });
+    copy.confirm(&dearer);
+    for trader in [&first, &copy] {
+        trader.expect(|balance| balance.tokens.total == 999.into());
+        let item = trader.post("/send", Some(&key.to_uppercase()), at(2)).1;
+        assert_eq!((&item["txid"], &item["state"]), (&dearer["txid"], &json!("confirmed")));
+        assert_eq!(trader.post("/send", Some(&key[..40]), at(2)).1["code"], "bad_request");
+        assert_eq!(trader.post("/send", Some("rent"), at(2)).1["code"], "key_unverifiable");
+        assert!(trader.get("")["other_copy"].is_string());
+    }
+    assert!(first.ok("/only-copy", json!({}))["other_copy"].is_null());
+    assert_eq!(first.post("/send", Some("rent"), at(2)).0, 200);
 }
 
 #[test]
-fn an_order_with_a_key_of_its_own_run_spares_the_coin_of_another_copys_order() {
-    spares_the_coin_of_another_copys_order(|copy| Some(key_of_run(copy)));
-}
-
-#[test]
-fn an_order_with_no_key_spares_the_coin_of_another_copys_order() {
-    spares_the_coin_of_another_copys_order(|_| None);
-}
-
-fn spares_the_coin_of_another_copys_order(key_of_copy: fn(&Trader) -> Option<String>) {
-    let bench = Bench::new(1);
-    let _provider = bench.provider(0);
-    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
-    let own = payer.addresses().coin_address;
-    payer.confirm(&payer.ok("/send", json!({ "to": own, "amount": (COIN / 2).to_string() })));
-    let (backup, coin) = (payer.get("/backup")["backup"].take(), payer.balance().coin.spendable);
-    let pay = |trader: &Trader, key: Option<String>, fee_rate: u32| {
-        let order = json!({ "to": own, "amount": "9000", "fee_rate": fee_rate });
-        let txid = trader.post("/send", key.as_deref(), order).1["txid"].take();
-        eventually(|| trader.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
-        txid
-    };
-    let rent = pay(&payer, Some(key_of_run(&payer)), 2);
-    drop(payer);
-
-    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
-    copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
-    copy.expect(|balance| balance.coin.spendable == coin);
-    pay(&copy, key_of_copy(&copy), 20);
-    assert!(copy.mempool().contains(&rent));
-}
-
-#[test]
-fn a_wallet_that_never_stopped_refuses_the_key_of_its_copys_unmined_order() {
+fn a_wallet_that_never_stopped_refuses_the_bare_key_of_its_copys_unmined_order() {
     let bench = Bench::new(1);
     let _provider = bench.provider(0);
     let first = Trader::funded(&bench, "first", &MemoryDisk::new(), "");
     let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
     copy.ok("/restore", json!({ "backup": first.get("/backup")["backup"], "passphrase": "" }));
     copy.expect(|balance| balance.coin.spendable == COIN.into());
-    let (key, order) =
-        (key_of_run(&copy), json!({ "to": bench.owners[0].to_string(), "amount": "1" }));
-    let txid = copy.post("/send", Some(&key), order.clone()).1["txid"].take();
+    copy.ok("/only-copy", json!({}));
+    let order = json!({ "to": bench.owners[0].to_string(), "amount": "1" });
+    let txid = copy.post("/send", Some("rent"), order.clone()).1["txid"].take();
     eventually(|| copy.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
     // The wallet can't afford this, so it may be repeated if the provider is slow.
     let order = json!({ "to": order["to"], "amount": "999999999999" });
     eventually(|| {
-        let refusal = first.post("/send", Some(&key), order.clone()).1;
+        let refusal = first.post("/send", Some("rent"), order.clone()).1;
         (refusal["code"] == "key_used_elsewhere").then_some(()).ok_or(refusal.to_string())
     });
-}
-
-#[test]
-fn a_copys_first_preview_has_the_fee_of_its_order() {
-    let bench = Bench::new(1);
-    let _provider = bench.provider(0);
-    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
-    let own = payer.addresses().coin_address;
-    for _ in 0..2 {
-        payer.confirm(&payer.ok("/outputs/split", json!({ "asset": "coin", "parts": 2 })));
-    }
-    let (backup, coin) = (payer.get("/backup")["backup"].take(), payer.balance().coin.spendable);
-    // It takes the half, or both quarters.
-    let order = |dry_run: bool| json!({ "to": own, "amount": (COIN / 3).to_string(), "fee_rate": 10, "dry_run": dry_run });
-    let txid = payer.post("/send", Some(&key_of_run(&payer)), order(false)).1["txid"].take();
-    eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
-    drop(payer);
-
-    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
-    copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
-    copy.expect(|balance| balance.coin.spendable == coin);
-    let [previewed, paid] = [true, false].map(|it| copy.ok("/send", order(it))["fee"].take());
-    assert!(previewed.is_string() && previewed == paid, "{previewed} and {paid}");
 }
 
 #[test]
@@ -249,6 +207,7 @@ fn a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers() {
     let copy = Trader::start(&bench, "copy", &disk);
     copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
     copy.expect(|balance| balance.coin.spendable == COIN.into());
+    copy.ok("/only-copy", json!({}));
     for failures in 1..24 {
         disk.fail_calls(0..failures, ENOSPC);
         // A write that fails makes the node read the wallet anew.

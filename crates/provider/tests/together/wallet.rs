@@ -190,6 +190,7 @@ fn an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_se
     let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
     copy.ok("/restore", json!({ "backup": payer.get("/backup")["backup"], "passphrase": "" }));
     copy.expect(|balance| balance.coin.spendable == COIN.into());
+    copy.ok("/only-copy", json!({}));
     let rent = json!({ "to": payer.addresses().coin_address, "amount": "9000" });
     let txid = payer.post("/send", Some("rent"), rent.clone()).1["txid"].take();
     eventually(|| payer.mempool().contains(&txid).then_some(()).ok_or("not sent".into()));
@@ -200,6 +201,7 @@ fn an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_se
     bench.expect_current(&copy.node);
     let (status, reply) = copy.post("/send", Some("rent"), rent.clone());
     assert_eq!((status, &reply["code"]), (409, &json!("key_used_elsewhere")), "{reply}");
+    copy.ok("/only-copy", json!({}));
     assert_eq!(copy.post("/send", Some("next rent"), rent).0, 200);
 }
 
@@ -224,15 +226,15 @@ fn an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool() {
     let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
     copy.ok("/restore", json!({ "backup": backup, "passphrase": "" }));
     copy.expect(|balance| balance.coin.spendable == COIN.into());
+    copy.ok("/only-copy", json!({}));
     for (key, txid) in orders {
         let (status, reply) = copy.post("/send", Some(key), rent.clone());
         assert_eq!((status, &reply["code"]), (409, &json!("key_used_elsewhere")), "{reply}");
         assert!(reply["message"].as_str().unwrap().contains(txid.as_str().unwrap()), "{reply}");
     }
-    // They hold the wallet's only coin until they are mined.
-    assert_eq!(copy.post("/send", Some("may"), rent.clone()).1["code"], "insufficient_coin");
     bench.mine(Order::extend(1, LOAD));
-    copy.balance();
+    bench.expect_current(&copy.node);
+    copy.ok("/only-copy", json!({}));
     assert_eq!(copy.post("/send", Some("may"), rent).0, 200);
 }
 

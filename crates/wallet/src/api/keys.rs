@@ -120,6 +120,8 @@ pub struct Info {
     /// Whether it came from words, and was not made new.
     #[serde(default)]
     pub restored: bool,
+    /// Why the wallet may have another copy. While this is set, it refuses new bare idempotency keys.
+    pub other_copy: Option<String>,
     /// The newest block that the wallet has followed.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,

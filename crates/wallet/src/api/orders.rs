@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Activity, Block, Holding, Units};
+use crate::PreviewKey;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -189,6 +190,10 @@ pub struct Preview {
     pub advice: Advice,
     /// Pass this back with the order, so that it does no worse than this preview.
     pub agreed: Agreed,
+    /// Send this as the order's `Idempotency-Key`. The order is then carried out at most once, however
+    /// often and to whichever copies of the wallet it is sent.
+    #[schema(value_type = Option<String>)]
+    pub key: Option<PreviewKey>,
     /// The unsigned transaction, in base64. A quote is posted and cancelled without one.
     pub psbt: Option<String>,
     /// For a live quote, the most that the node may spend on splitting its stock and cancelling refused swaps.
@@ -213,6 +218,7 @@ impl Preview {
             to,
             advice,
             agreed,
+            key: Some(PreviewKey::default()),
             psbt,
             fee_budget,
             fills,

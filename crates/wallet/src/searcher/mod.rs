@@ -176,7 +176,6 @@ impl Searcher {
             }
             before = after;
         }
-        wallet.review_withheld(ledger, &witnesses);
         if let Some(time) = wallet.conclude_survey(ledger, &witnesses, now) {
             self.shared.calls.wake_at(time);
         }
@@ -314,7 +313,7 @@ impl Lane {
                     self.traces.take((txid, block), (&shown, next), context)
                 }
                 (Purpose::Tags, Some(Answer::Tags { tip, tags })) => {
-                    context.wallet.note_tags(context.ledger, context.provider, (tip, tags))
+                    context.wallet.survey.note(context.provider, tip, tags)
                 }
                 (Purpose::Probe | Purpose::Ancestors(..) | Purpose::Tags, _) => {}
                 (Purpose::Filters(call), answer) => self.filters.take(call, answer, context)?,

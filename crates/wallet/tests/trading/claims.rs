@@ -125,15 +125,14 @@ fn an_issuer_sells_from_its_first_unconfirmed_change() {
 }
 
 #[test]
-#[should_panic(expected = "open bug issuers-first-fill-has-no-tag")]
-fn the_words_know_the_key_of_a_quote_that_sold_from_the_genesis_transaction() {
+fn the_words_refuse_the_key_of_a_quote_that_sold_from_the_genesis_transaction() {
     let (mut world, mut issuer, mut buyer) = market_of_issuer();
     let quote = post(&mut issuer, &world, ASK);
     issuer.wallet.remember(Some("k"), &(), quote);
     swap(&mut world, &mut issuer, &mut buyer, quote, 100);
     world.mine(1);
     let recalled = issuer.restored(&mut world, 0).wallet.recall(Some("k"), &());
-    assert!(recalled.is_err(), "open bug issuers-first-fill-has-no-tag");
+    assert!(recalled.is_err());
 }
 
 #[test]

@@ -314,10 +314,10 @@ fn a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original
     assert_eq!((quotes, resumed), (1, Some(Error::EventsExpired)));
     assert_eq!(start(&world, &copy, last), (1, None, last), "it is a copy only once");
 
-    // Only the copy takes no new key while no provider shows its mempool.
+    // Only the copy takes no new bare key.
     for (folder, is_copy) in [(first, false), (copy, true)] {
         maker.wallet = WalletFile::new(Arc::new(folder), world.network).last_saved().unwrap();
         let (checked, _) = check(&world, &mut Line::to([mute()]), &mut maker, &rent());
-        assert_eq!(matches!(checked, Err(Error::Rescanning(_))), is_copy, "{checked:?}");
+        assert_eq!(matches!(checked, Err(Error::KeyUnverifiable(_))), is_copy, "{checked:?}");
     }
 }

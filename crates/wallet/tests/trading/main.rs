@@ -28,6 +28,7 @@ mod missing;
 mod orders;
 mod outputs;
 mod payments;
+mod preview_keys;
 mod providers;
 mod quotes;
 mod random;

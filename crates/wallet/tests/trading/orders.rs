@@ -112,7 +112,7 @@ fn the_balance_the_rehearsal_and_the_swap_agree_on_what_can_be_sold() {
         let shown = world.shown();
         let share = maker.wallet.share(&shown, 0, (quote, Tokens(tokens)), &Default::default());
         let (share, terms) = share.map(|share| (share.clone(), share.terms.mirrored())).unwrap();
-        let rehearsed = taker.wallet.rehearse(&shown, &[], &Intent::Live(terms), None);
+        let rehearsed = taker.wallet.rehearse(&shown, &[], &Intent::Live(terms), None, None);
         let proposed = taker.wallet.propose(&shown, 0, terms, &share, None);
         let paid = proposed.map(|(id, _)| taker.wallet.activity(id).unwrap().fee.unwrap());
         assert_eq!(paid.is_ok(), can);
@@ -132,7 +132,8 @@ fn a_maker_with_many_outputs_costs_no_more_than_was_agreed() {
     let quote = maker.wallet.quote(&shown, 0, &Posting::new(ask, Tokens(1), 60)).unwrap();
     let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
     assert_eq!((share.inputs.len(), share.outputs.len()), (12, 3));
-    let cost = taker.wallet.rehearse(&shown, &[], &Intent::Live(ask.mirrored()), None).unwrap();
+    let cost =
+        taker.wallet.rehearse(&shown, &[], &Intent::Live(ask.mirrored()), None, None).unwrap();
     let mut propose = |most| {
         taker.wallet.propose(
             &shown,
@@ -159,7 +160,7 @@ fn the_most_that_a_swap_can_cost_covers_the_takers_earlier_swaps_with_that_maker
         (0..4).for_each(|_| _ = swap(&mut world, &mut maker, &mut taker, quote, 50));
         let (given, shown) = (share(&mut maker, &world, 0, quote, 50).unwrap(), world.shown());
         let (terms, rate) = (given.terms.mirrored(), Some(40.0));
-        let cost = taker.wallet.rehearse(&shown, &[], &Intent::Live(terms), rate).unwrap();
+        let cost = taker.wallet.rehearse(&shown, &[], &Intent::Live(terms), rate, None).unwrap();
         let fees = FeeLimit { rate, most: Some(cost.most) };
         let (id, _) = taker.wallet.propose(&shown, 0, terms, &given, fees).unwrap();
         let spare = i128::from(cost.most) - taker.wallet.activity(id).unwrap().fee.unwrap().0;

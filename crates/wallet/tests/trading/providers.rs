@@ -1,6 +1,6 @@
 //! Providers of every temper, which answer a wallet's searcher over a line with a delay.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::{BlockHash, OutPoint};
@@ -31,9 +31,7 @@ impl Archive for World {
     fn tagged(&self) -> Vec<(Fingerprint, Tagged)> {
         let pending = self.sent.iter().filter_map(|tx| self.base.pending(&tx.compute_txid()));
         let tagged = pending.filter(|tx| Tagged::is_in(tx));
-        let family = BTreeSet::from_iter(tagged.flat_map(|tx| self.ancestry(tx.compute_txid())));
-        let pending = family.into_iter().filter_map(|txid| Some((txid, self.base.pending(&txid)?)));
-        let pending = pending.flat_map(|(txid, tx)| Tagged::inputs(txid, tx));
+        let pending = tagged.flat_map(|tx| Tagged::inputs(tx.compute_txid(), tx));
         let script = |from: OutPoint| match self.base.pending(&from.txid) {
             Some(parent) => parent.output[from.vout as usize].script_pubkey.clone(),
             None => self.base.utxo(&from, false).unwrap().output.script_pubkey,

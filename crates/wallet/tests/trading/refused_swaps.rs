@@ -122,6 +122,6 @@ fn a_preview_passes_over_an_offer_that_the_wallet_has_taken_though_providers_ref
     buyer.sync(&mut world);
     world.fee_floor = 20;
     attempt(&mut world, &mut buyer, Action::Take(offer.clone()));
-    let cost = buyer.wallet.rehearse(&world.shown(), &[], &Intent::Take(offer), None);
+    let cost = buyer.wallet.rehearse(&world.shown(), &[], &Intent::Take(offer), None, None);
     assert_eq!(cost, Err(Error::BadOffer("this wallet has taken it already")));
 }

@@ -1,4 +1,4 @@
-//! Orders that are repeated with their keys, by a copy of the wallet whose file lacks those.
+//! Orders that are repeated with their bare keys, by a copy of the wallet whose file lacks those.
 
 use std::time::Duration;
 
@@ -13,9 +13,12 @@ use kestrel_wallet::{
 use crate::cheat::{Cheat, build, output, payload};
 use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::replacing::at;
-use crate::steps::{assert_all_free, deposit, quoted, stranger, wait};
+use crate::steps::{assert_all_free, deposit, quoted, stranger, swap, wait};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
+
+/// Long enough for the next key to get new lists.
+pub const NAP: Duration = Duration::from_secs(10);
 
 pub fn keyed(key: &str, action: Action) -> Order {
     Order { key: Some(key.into()), ..action.into() }
@@ -52,9 +55,12 @@ fn a_key_holds_though_an_older_folder_is_put_back() {
         for mut copy in older_copies(&mut world, older) {
             let refusal = used_for_newest(&copy);
             assert_eq!(copy.order(&mut world, keyed("march", action.clone())), Err(refusal));
-            // An equal order with another key is a new one.
-            let next = copy.wallet.place(&world.shown(), 0, &keyed("april", action.clone()));
-            assert!(next.is_ok(), "{next:?}");
+            // An equal order with another key is a new one, which the other copy may have placed too.
+            let next = keyed("april", action.clone());
+            let refusal = copy.wallet.place(&world.shown(), 0, &next);
+            assert!(matches!(refusal, Err(Error::KeyUnverifiable(_))), "{refusal:?}");
+            copy.wallet.declare_only_copy(&world.shown()).unwrap();
+            copy.wallet.place(&world.shown(), 0, &next).unwrap();
         }
     }
 }
@@ -120,7 +126,8 @@ fn only_a_new_key_of_a_plain_order_waits_for_the_search_of_the_newest_block() {
     payer.observe(&world, &shown);
     payer.wallet.follow(&shown);
     let searched = Some(payer.wallet.scanned());
-    let mut goal = |key, action| payer.wallet.height_to_check_key(&shown, key, Some(action));
+    let mut goal =
+        |key, action| payer.wallet.begin_key_check(&shown, key, Some(action), Duration::ZERO);
     assert_eq!(goal("new", &coin), Ok(Some(shown.block().height)));
     assert!(goal("new", &tokens).unwrap() <= searched && goal("old", &coin) == Ok(None));
     assert!(searched < Some(shown.block().height));
@@ -148,16 +155,16 @@ pub fn check(
 ) -> (Result<(), Error>, u64) {
     let (shown, key, began) = (world.shown(), order.key.as_deref().unwrap(), line.now);
     trader.observe(world, &shown);
-    let mut is_begun = false;
+    let mut height = None;
     loop {
         let (now, wallet) = (line.now, &mut trader.wallet);
         line.providers.iter_mut().for_each(|it| it.heard_at = Some(now));
         line.run((world, &shown), wallet, ROUND_TRIP, |_| {});
-        let height = wallet.height_to_check_key(&shown, key, Some(&order.action));
-        if height.is_ok() && !std::mem::replace(&mut is_begun, true) {
-            wallet.renew_survey(line.now);
-        }
-        let checked = height.and_then(|height| wallet.check_key(key, height.unwrap()));
+        let begun = match height {
+            Some(_) => Ok(height),
+            None => wallet.begin_key_check(&shown, key, Some(&order.action), line.now),
+        };
+        let checked = begun.and_then(|goal| wallet.check_key(key, *height.insert(goal.unwrap())));
         let waited = (line.now - began).as_secs();
         if !matches!(checked, Err(Error::Rescanning(_))) || waited >= 300 {
             return (checked, waited);
@@ -191,7 +198,7 @@ fn a_key_holds_though_its_order_is_not_yet_mined() {
     world.mine_only(Vec::from_iter(world.transaction(paid).cloned()));
     payer.put_back(&world, &older);
     payer.sync(&mut world);
-    let refusal = Error::KeyUsedElsewhere(format!("transaction {first}"));
+    let refusal = Error::KeyUsedElsewhere(format!("transaction {first}, which is not yet mined"));
     assert_eq!(check(&world, &mut outnumbered(2), &mut payer, &rent).0, Err(refusal.clone()));
     assert_eq!(payer.order(&mut world, rent), Err(refusal));
     world.mine(1);
@@ -201,36 +208,79 @@ fn a_key_holds_though_its_order_is_not_yet_mined() {
 #[test]
 fn a_key_holds_though_its_order_spends_the_change_of_other_unmined_ones() {
     let (mut world, mut payer, mut other) = market();
-    let (backup, to) = (payer.backed_up(&world), other.wallet.receive(false));
+    let (mut image, to) = (payer.copied(&world), other.wallet.receive(false));
     let orders =
         [keyed("coin", send(&to.coin_address, 9_000)), keyed("tokens", send(&to.token_address, 5))];
     for order in &orders {
         payer.place(&mut world, order.action.clone());
         payer.place(&mut world, order.clone());
     }
-    for mut copy in [backup, payer.restored(&mut world, 0)] {
-        // A restart makes it forget neither that it is a copy, nor to ask again.
-        for _ in 0..2 {
+    let mut line = outnumbered(2);
+    orders.iter().for_each(|order| assert_used(check(&world, &mut line, &mut image, order)));
+    let next = keyed("next", orders[0].action.clone());
+    assert_eq!(check(&world, &mut line, &mut image, &next).0, Ok(()));
+}
+
+#[test]
+fn a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone() {
+    let (mut world, mut payer, _) = market();
+    payer.place(&mut world, dear_bill());
+    wait(&mut world, &mut payer, 1);
+    let copies = [payer.backed_up(&world), payer.restored(&mut world, 0)];
+    for mut copy in copies {
+        let is_refused = |world: &mut World, copy: &mut Trader| {
             copy.save();
-            copy.restart(&world);
-            let mut line = outnumbered(15);
-            orders.iter().for_each(|order| assert_used(check(&world, &mut line, &mut copy, order)));
-            let next = keyed("next", orders[0].action.clone());
-            assert_eq!(check(&world, &mut line, &mut copy, &next).0, Ok(()));
-        }
+            copy.restart(world);
+            copy.sync(world);
+            match check(world, &mut Line::to([Provider::honest()]), copy, &rent()) {
+                (Err(Error::KeyUnverifiable(_)), 0) => true,
+                (checked, _) => checked.map(|()| false).unwrap(),
+            }
+        };
+        assert!(is_refused(&mut world, &mut copy) && is_refused(&mut world, &mut copy));
+        copy.wallet.declare_only_copy(&world.shown()).unwrap();
+        assert!(!is_refused(&mut world, &mut copy));
+        let mut copy_of_copy = copy.backed_up(&world);
+        assert!(is_refused(&mut world, &mut copy_of_copy));
+        // The declaration proves false.
+        payer.place(&mut world, dear_bill());
+        wait(&mut world, &mut payer, 1);
+        assert!(is_refused(&mut world, &mut copy));
+    }
+}
+
+#[test]
+fn a_declaration_covers_the_earlier_orders_that_a_restore_has_yet_to_find() {
+    let (mut world, mut payer, _) = market();
+    payer.place(&mut world, dear_bill());
+    world.mine(1);
+    let mut copy = payer.restored_unsynced(&world, 0);
+    copy.wallet.declare_only_copy(&world.shown()).unwrap();
+    copy.sync(&mut world);
+    copy.place(&mut world, rent());
+}
+
+#[test]
+fn sales_and_swaps_are_no_sign_of_another_copy() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (_, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(offer));
+    swap(&mut world, &mut seller, &mut buyer);
+    for mut trader in [seller, buyer] {
+        wait(&mut world, &mut trader, 7);
+        assert_eq!(trader.wallet.info().other_copy, None);
     }
 }
 
 #[test]
 fn a_key_holds_though_most_providers_hide_its_mined_payment() {
     let (mut world, mut payer, _) = market();
-    let (backup, image) = (payer.backed_up(&world), payer.copied(&world));
+    let mut image = payer.copied(&world);
     let rent = keyed("rent", send(&stranger(1).0, 9_000));
     payer.place(&mut world, rent.clone());
     world.mine(1);
-    for (mut copy, seconds) in [(backup, 10), (image, 1)] {
-        assert_used(check(&world, &mut outnumbered(seconds), &mut copy, &rent));
-    }
+    assert_used(check(&world, &mut outnumbered(1), &mut image, &rent));
 }
 
 #[test]
@@ -239,10 +289,11 @@ fn a_copy_takes_no_new_key_while_no_provider_has_some_of_its_blocks() {
     let (mut copy, rent) = (payer.backed_up(&world), keyed("rent", send(&stranger(1).0, 9_000)));
     payer.place(&mut world, rent.clone());
     world.mine(40);
+    copy.wallet.declare_only_copy(&world.shown()).unwrap();
     let mut pruned = Line::to([Provider::pruned(world.base.tip().height() - 5)]);
     let (checked, _) = check(&world, &mut pruned, &mut copy, &rent);
     assert!(
-        matches!(&checked, Err(Error::WrongState(why)) if why.contains("pruned")),
+        matches!(&checked, Err(Error::KeyUnverifiable(why)) if why.contains("pruned")),
         "{checked:?}"
     );
     copy.sync(&mut world);
@@ -277,27 +328,13 @@ fn a_liar_holds_up_only_the_key_that_begins_a_survey_and_only_for_a_while() {
         },
     ];
     for liar in liars {
-        // After 46 s the lists are too old for the second key.
-        let copies = [(payer.backed_up(&world), [46, 6, 0]), (payer.copied(&world), [6, 0, 0])];
-        for (mut copy, waits) in copies {
-            let mut line = Line::to([liar(), Provider::honest()]);
-            for (key, most) in ["first", "second", "third"].into_iter().zip(waits) {
-                let order = keyed(key, send(&stranger(1).0, 9_000));
-                let (checked, waited) = check(&world, &mut line, &mut copy, &order);
-                assert!(checked.is_ok() && waited <= most, "{checked:?} after {waited} s");
-            }
+        let (mut image, mut line) = (payer.copied(&world), Line::to([liar(), Provider::honest()]));
+        for (key, most) in [("first", 6), ("second", 0), ("third", 0)] {
+            let order = keyed(key, send(&stranger(1).0, 9_000));
+            let (checked, waited) = check(&world, &mut line, &mut image, &order);
+            assert!(checked.is_ok() && waited <= most, "{checked:?} after {waited} s");
         }
     }
-}
-
-#[test]
-fn a_copy_takes_no_new_key_until_some_provider_shows_its_mempool() {
-    let (world, payer, _) = market();
-    let (mut copy, rent) = (payer.backed_up(&world), keyed("rent", send(&stranger(1).0, 9_000)));
-    let mut line = Line::to([mute()]);
-    assert!(matches!(check(&world, &mut line, &mut copy, &rent).0, Err(Error::Rescanning(_))));
-    line.providers[0] = Provider::honest();
-    assert!(matches!(check(&world, &mut line, &mut copy, &rent), (Ok(()), ..=5)));
 }
 
 #[test]
@@ -305,7 +342,7 @@ fn a_key_holds_once_its_quote_has_a_fill() {
     for tokens in [100, 300] {
         let (mut world, mut maker, mut taker) = market();
         let (older, mut early) =
-            ((maker.copied(&world), maker.backed_up(&world)), maker.backed_up(&world));
+            ((maker.copied(&world), maker.backed_up(&world)), maker.copied(&world));
         let (quote, shown) = (quoted(&world, &mut maker).0, world.shown());
         maker.wallet.remember(Some("k"), &(), quote);
         maker.save();
@@ -346,15 +383,13 @@ fn a_copy_does_not_replace_the_unmined_order_of_a_later_one() {
     for is_repeated_first in [false, true] {
         let (mut world, mut payer, mut payee) = market();
         deposit(&mut world, &mut payer, 2 * COIN);
-        let mut copy = payer.backed_up(&world);
+        let mut copy = payer.copied(&world);
         // Its tag is on the tokens, and its fee is from the smaller coin.
         let rent = keyed("rent", send(&payee.wallet.receive(false).token_address, 5));
         payer.place(&mut world, rent.clone());
         let (mut line, bill) = (outnumbered(2), |amount| at(50.0, send(&stranger(1).0, amount)));
         if is_repeated_first {
             assert_used(check(&world, &mut line, &mut copy, &rent));
-            let refusal = copy.order(&mut world, bill(5 * COIN / 2));
-            assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
         }
         assert_eq!(
             check(&world, &mut line, &mut copy, &keyed("bill", bill(9_000).action)).0,
@@ -370,7 +405,7 @@ fn a_copy_does_not_replace_the_unmined_order_of_a_later_one() {
 #[test]
 fn a_key_is_free_again_once_a_block_has_shut_its_listed_order_out() {
     let (mut world, mut payer, _) = market();
-    let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+    let (mut copy, mut line) = (payer.copied(&world), Line::to([Provider::honest()]));
     let orders = ["march", "april"].map(|key| keyed(key, send(&stranger(1).0, 9_000)));
     let (cheat, back) = (Cheat::new(&payer), payer.wallet.receive(true).coin_script);
     let rival = cheat.sign(&world, build(&[cheat.coin(&world)], vec![output(COIN / 2, &back)]));
@@ -378,14 +413,18 @@ fn a_key_is_free_again_once_a_block_has_shut_its_listed_order_out() {
     orders.iter().for_each(|order| assert_used(check(&world, &mut line, &mut copy, order)));
     world.mine_only(vec![rival]);
     copy.sync(&mut world);
+    copy.wallet.declare_only_copy(&world.shown()).unwrap();
+    line.now += NAP;
     orders
         .iter()
         .for_each(|order| assert_eq!(check(&world, &mut line, &mut copy, order).0, Ok(())));
+    copy.place(&mut world, orders[0].clone());
 }
 
 /// Restores from the words while one of two providers is dead, and checks a new key.
 fn restore_with_half(world: &World, lost: &Trader, provider: Provider) -> Trader {
     let mut copy = lost.restored_unsynced(world, 0);
+    copy.wallet.declare_only_copy(&world.shown()).unwrap();
     let mut line = Line::to([provider, Provider::new(|_, _| None)]);
     let order = keyed("new", send(&stranger(1).0, 9_000));
     let (checked, waited) = check(world, &mut line, &mut copy, &order);
@@ -416,23 +455,6 @@ fn a_sale_to_a_quote_is_no_sign_of_a_gap() {
 }
 
 #[test]
-fn a_copy_takes_no_new_key_while_its_unmined_orders_are_more_than_a_list_holds() {
-    let (mut world, mut payer, _) = market();
-    let (mut copy, rent) = (payer.backed_up(&world), keyed("rent", send(&stranger(1).0, 9_000)));
-    payer.place(&mut world, rent.clone());
-    let crowded = Provider::altering(|answer| {
-        if let Answer::Tags { tags, .. } = answer {
-            let other = Tagged { sequence: Sequence(1 << 31), ..tags[0] };
-            tags.splice(..0, vec![other; 1_100]);
-        }
-    });
-    let mut line = Line::to([crowded]);
-    assert!(matches!(check(&world, &mut line, &mut copy, &rent).0, Err(Error::Rescanning(_))));
-    line.providers[0] = Provider::honest();
-    assert_used(check(&world, &mut line, &mut copy, &rent));
-}
-
-#[test]
 fn only_the_genesis_may_lack_the_parents_of_its_change() {
     let (mut world, mut issuer, mut other) = market();
     let paid = issuer.place(&mut world, send(&other.wallet.receive(false).coin_address, 1_000));
@@ -459,134 +481,11 @@ pub fn dear_bill() -> Order {
     at(50.0, send(&stranger(3).0, 9_000))
 }
 
-/// An older copy that has refused the rent's key and has saved that. The rent is unmined, and so are
-/// its `ancestors`, which have no keys.
-fn refused_rent(ancestors: usize, line: &mut Line) -> (World, Trader) {
-    let (mut world, mut payer, _) = market();
-    let mut copy = payer.backed_up(&world);
-    for _ in 0..ancestors {
-        payer.place(&mut world, send(&stranger(2).0, 9_000));
-    }
-    payer.place(&mut world, rent());
-    assert_used(check(&world, line, &mut copy, &rent()));
-    copy.save();
-    (world, copy)
-}
-
-/// Lets a minute pass, in which the node hears the first `heard` providers. Gives the base coin that
-/// can then be spent.
-pub fn spendable(world: &World, line: &mut Line, heard: usize, trader: &mut Trader) -> i128 {
-    trader.observe(world, &world.shown());
-    for _ in 0..60 {
-        let now = line.now;
-        line.providers.iter_mut().take(heard).for_each(|it| it.heard_at = Some(now));
-        line.run((world, &world.shown()), &mut trader.wallet, Duration::from_secs(1), |_| {});
-    }
-    trader.save();
-    trader.balance(world).coin.spendable.0
-}
-
-#[test]
-fn a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused() {
-    for (ancestors, is_restarted) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
-        let (mut world, mut copy) = refused_rent(ancestors, &mut outnumbered(2));
-        if is_restarted {
-            copy.restart(&world);
-        }
-        let refusal = copy.order(&mut world, dear_bill());
-        assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
-        world.mine(1);
-        assert_eq!(world.payments_to(&stranger(1).1), 1);
-        assert_all_free(&mut world, &mut copy);
-    }
-}
-
-#[test]
-fn a_copy_does_not_bump_its_own_parent_of_an_order_whose_key_it_has_refused() {
-    let (mut world, mut payer, _) = market();
-    let parent = payer.place(&mut world, send(&stranger(2).0, 9_000)).id;
-    let mut copy = payer.backed_up(&world);
-    payer.place(&mut world, rent());
-    assert_used(check(&world, &mut outnumbered(2), &mut copy, &rent()));
-    let refusal = copy.order(&mut world, at(50.0, Action::Bump(parent)));
-    assert!(matches!(refusal, Err(Error::WrongState(_))), "{refusal:?}");
-    let cancel = Order { dry_run: true, ..Action::Cancel(parent).into() };
-    let preview = copy.wallet.place(&world.shown(), 0, &cancel).unwrap();
-    assert!(format!("{preview:?}").contains("may stop an unmined order"), "{preview:?}");
-    // The cancellation is signed all the same, and its block frees the key.
-    copy.place(&mut world, at(50.0, Action::Cancel(parent)));
-    world.mine(1);
-    copy.sync(&mut world);
-    assert_eq!(check(&world, &mut outnumbered(2), &mut copy, &rent()).0, Ok(()));
-}
-
-#[test]
-fn a_copy_withholds_every_coin_if_the_list_with_a_refused_order_is_full() {
-    let (mut world, mut payer, _) = market();
-    deposit(&mut world, &mut payer, 2 * COIN);
-    let mut copy = payer.backed_up(&world);
-    payer.place(&mut world, rent());
-    let mut line = Line::to([Provider::altering(|answer| {
-        if let Answer::Tags { tags, .. } = answer {
-            tags.extend(vec![Tagged { sequence: Sequence::MAX, ..tags[0] }; 1_100]);
-        }
-    })]);
-    assert_used(check(&world, &mut line, &mut copy, &rent()));
-    assert_eq!(spendable(&world, &mut line, 1, &mut copy), 0);
-}
-
-#[test]
-fn a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused() {
-    for (ancestors, is_restarted) in [(0, false), (0, true), (1, false)] {
-        let mut line = Line::to([Provider::honest()]);
-        let (mut world, mut copy) = refused_rent(ancestors, &mut line);
-        world.base.forget_pending();
-        world.mine(1);
-        if is_restarted {
-            copy.restart(&world);
-        }
-        assert_eq!(spendable(&world, &mut line, 1, &mut copy), COIN.into());
-        copy.restart(&world);
-        // A miner may still have the order, so its key is free only once a block has shut it out.
-        let refusal = check(&world, &mut line, &mut copy, &rent()).0.unwrap_err().to_string();
-        assert!(refusal.contains("left providers' mempools"), "{refusal}");
-        copy.place(&mut world, dear_bill());
-        world.mine(1);
-        copy.sync(&mut world);
-        assert_eq!(check(&world, &mut line, &mut copy, &rent()).0, Ok(()));
-    }
-}
-
-#[test]
-fn a_refused_order_keeps_its_coin_while_one_provider_that_is_heard_lists_it() {
-    let mut line = outnumbered(10);
-    let (mut world, mut copy) = refused_rent(1, &mut line);
-    for _ in 0..3 {
-        world.mine_only(Vec::new());
-        assert_eq!(spendable(&world, &mut line, 3, &mut copy), 0);
-        copy.restart(&world);
-    }
-    let writes = copy.writes.len();
-    assert_eq!(spendable(&world, &mut line, 3, &mut copy), 0);
-    assert_eq!(copy.writes.len(), writes, "a list is saved once");
-    assert_eq!(spendable(&world, &mut line, 2, &mut copy), COIN.into());
-}
-
-#[test]
-fn a_refused_order_has_its_coin_again_if_a_fork_removes_its_block() {
-    let mut line = Line::to([Provider::honest()]);
-    let (mut world, mut copy) = refused_rent(0, &mut line);
-    world.mine(1);
-    assert!(spendable(&world, &mut line, 1, &mut copy) > 0);
-    world.reorganise(1, Vec::new());
-    assert_eq!(spendable(&world, &mut line, 1, &mut copy), 0);
-}
-
 #[test]
 fn a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced() {
     for ancestors in 0..2 {
         let (mut world, mut payer, _) = market();
-        let (mut copy, mut line) = (payer.backed_up(&world), Line::to([Provider::honest()]));
+        let (mut copy, mut line) = (payer.copied(&world), Line::to([Provider::honest()]));
         for _ in 0..ancestors {
             payer.place(&mut world, send(&stranger(2).0, 9_000));
         }
@@ -594,10 +493,16 @@ fn a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced() {
         let bill = Order { key: Some("bill".into()), ..dear_bill() };
         assert_eq!(check(&world, &mut line, &mut copy, &bill).0, Ok(()));
         copy.place(&mut world, bill);
-        let (checked, _) = check(&world, &mut line, &mut copy, &rent());
-        assert!(matches!(checked, Err(Error::WrongState(_))), "{checked:?}");
+        line.now += NAP;
+        assert_eq!(check(&world, &mut line, &mut copy, &rent()).0, Ok(()));
         world.mine(1);
         copy.sync(&mut world);
+        if ancestors > 0 {
+            // The image never saw the rent's parent, and so can't tell that the rent is shut out.
+            let refusal = copy.order(&mut world, rent());
+            assert!(matches!(refusal, Err(Error::KeyUndecided(_))), "{refusal:?}");
+            continue;
+        }
         copy.place(&mut world, rent());
         world.mine(1);
         assert_eq!(world.payments_to(&stranger(1).1), 1);
@@ -610,7 +515,7 @@ fn a_key_holds_for_the_purchase_of_an_offer() {
     let take = keyed("lot", Action::Take(seller.list(&mut world, 100, 9_000).1));
     buyer.sync(&mut world);
     let (older, mut early) =
-        ((buyer.copied(&world), buyer.backed_up(&world)), buyer.backed_up(&world));
+        ((buyer.copied(&world), buyer.backed_up(&world)), buyer.copied(&world));
     buyer.place(&mut world, take.clone());
     assert_used(check(&world, &mut outnumbered(2), &mut early, &take));
     for mut copy in older_copies(&mut world, older) {
@@ -631,11 +536,12 @@ fn a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy() {
     seller.list(&mut world, 200, 19_000);
     seller.restart(&world);
     seller.sync(&mut world);
-    let wait = seller.wallet.height_to_check_key(&world.shown(), "end", Some(&cancel.action));
-    assert_eq!(wait, Ok(None), "only a copy waits");
+    let wait = seller.wallet.begin_key_check(&world.shown(), "end", Some(&cancel.action), NAP);
+    assert_eq!(wait, Ok(None), "a cancellation never waits");
     seller.place(&mut world, cancel.clone());
     early.sync(&mut world);
-    assert_used(check(&world, &mut outnumbered(2), &mut early, &cancel));
+    let repeat = early.order(&mut world, cancel.clone());
+    assert!(matches!(repeat, Err(Error::KeyUnverifiable(_))), "{repeat:?}");
     for mut copy in older_copies(&mut world, older) {
         let repeat = copy.order(&mut world, cancel.clone());
         assert!(matches!(repeat, Err(Error::KeyUsedElsewhere(_))), "{repeat:?}");
@@ -647,13 +553,12 @@ fn both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled() {
     for action in [Action::Bump, Action::Cancel] {
         let (mut world, mut payer, _) = market();
         let (older, mut early) =
-            ((payer.copied(&world), payer.backed_up(&world)), payer.backed_up(&world));
+            ((payer.copied(&world), payer.backed_up(&world)), payer.copied(&world));
         let change = keyed("change", action(payer.place(&mut world, rent()).id));
         payer.place(&mut world, change.clone());
         let orders = [rent(), change];
-        orders
-            .iter()
-            .for_each(|it| assert_used(check(&world, &mut outnumbered(2), &mut early, it)));
+        assert_used(check(&world, &mut outnumbered(2), &mut early, &orders[0]));
+        assert_used((early.order(&mut world, orders[1].clone()).map(drop), 0));
         for mut copy in older_copies(&mut world, older) {
             for order in &orders {
                 let repeat = copy.order(&mut world, order.clone());
@@ -677,6 +582,7 @@ fn a_key_holds_though_its_order_spends_only_outputs_of_the_genesis_transaction()
         world.mine(1);
         let (mut issuer, to) = (first.restored(&mut world, 0), other.wallet.receive(false));
         let to = if is_tokens { to.token_address } else { to.coin_address };
+        issuer.wallet.declare_only_copy(&world.shown()).unwrap();
         let grant = keyed("grant", send(&to, 900));
         let txid = issuer.place(&mut world, grant.clone()).txid.unwrap();
         let inputs = &world.transaction(txid).unwrap().input;
@@ -689,60 +595,13 @@ fn a_key_holds_though_its_order_spends_only_outputs_of_the_genesis_transaction()
 }
 
 #[test]
-fn a_cancellation_takes_no_fee_from_the_coin_of_an_order_whose_key_was_refused() {
-    let (mut world, mut payer, _) = market();
-    let (offer, _) = payer.list(&mut world, 100, 9_000);
-    payer.place(&mut world, send(&stranger(2).0, 9_000));
-    let mut copy = payer.backed_up(&world);
-    payer.place(&mut world, rent());
-    assert_used(check(&world, &mut outnumbered(2), &mut copy, &rent()));
-    let refusal = copy.order(&mut world, at(50.0, Action::Cancel(offer)));
-    assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
-    world.mine(1);
-    assert_eq!(world.payments_to(&stranger(1).1), 1);
-    copy.sync(&mut world);
-    copy.place(&mut world, Action::Cancel(offer));
-}
-
-#[test]
-fn a_refused_order_has_its_coin_again_if_it_returns_to_a_mempool() {
-    for is_restarted in [false, true] {
-        let mut line = Line::to([Provider::honest()]);
-        let (mut world, mut payer, _) = market();
-        let mut copy = payer.backed_up(&world);
-        let txid = payer.place(&mut world, rent()).txid.unwrap();
-        let tx = world.transaction(txid).unwrap().clone();
-        assert_used(check(&world, &mut line, &mut copy, &rent()));
-        for _ in 0..2 {
-            world.base.forget_pending();
-            world.mine(1);
-            assert_eq!(spendable(&world, &mut line, 1, &mut copy), COIN.into());
-            if is_restarted {
-                copy.restart(&world);
-            }
-            world.send(tx.clone()).unwrap();
-            world.mine_only(Vec::new());
-            assert_eq!(spendable(&world, &mut line, 1, &mut copy), 0);
-        }
-        copy.restart(&world);
-        let refusal = copy.order(&mut world, dear_bill());
-        assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
-        assert_used(check(&world, &mut line, &mut copy, &rent()));
-        world.mine(1);
-        assert_eq!(world.payments_to(&stranger(1).1), 1);
-        assert_all_free(&mut world, &mut copy);
-    }
-}
-
-#[test]
-#[should_panic(expected = "open bug copy-calls-lost-purchase-placed")]
 fn a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another() {
     for is_restarted in [false, true] {
         let (mut world, mut seller, mut buyer) = market();
         let (id, offer) = seller.list(&mut world, 100, 9_000);
         let take = keyed("lot", Action::Take(offer));
         buyer.sync(&mut world);
-        let (mut copy, mut line) = (buyer.backed_up(&world), Line::to([Provider::honest()]));
+        let (mut copy, mut line) = (buyer.copied(&world), Line::to([Provider::honest()]));
         buyer.place(&mut world, take.clone());
         assert_used(check(&world, &mut line, &mut copy, &take));
         copy.save();
@@ -753,10 +612,11 @@ fn a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another() {
             copy.restart(&world);
         }
         copy.sync(&mut world);
+        line.now += NAP;
         let checked = check(&world, &mut line, &mut copy, &take).0;
-        assert_eq!(checked, Ok(()), "open bug copy-calls-lost-purchase-placed");
+        assert_eq!(checked, Ok(()));
         assert_eq!(copy.order(&mut world, take), Err(Error::OfferUnknown));
-        assert_eq!(spendable(&world, &mut line, 1, &mut copy), COIN.into());
+        assert_all_free(&mut world, &mut copy);
     }
 }
 
@@ -769,6 +629,7 @@ fn a_copy_answers_a_second_key_for_an_offer_with_its_mined_purchase() {
     let first = buyer.place(&mut world, keyed("first", take.clone()));
     assert_eq!(buyer.place(&mut world, keyed("second", take.clone())).id, first.id);
     for mut copy in older_copies(&mut world, older) {
+        copy.wallet.declare_only_copy(&world.shown()).unwrap();
         assert_eq!(copy.place(&mut world, keyed("second", take.clone())).txid, first.txid);
     }
     // The seller's wallet has that transaction too, and has bought nothing.
@@ -782,7 +643,7 @@ fn a_copy_refuses_the_key_of_a_purchase_whose_offer_a_fork_has_put_back_in_the_m
     let (_, offer) = seller.list(&mut world, 100, 9_000);
     let (opening, take) = (offer.outpoint.txid, keyed("lot", Action::Take(offer)));
     buyer.sync(&mut world);
-    let mut copy = buyer.backed_up(&world);
+    let mut copy = buyer.copied(&world);
     let purchase = buyer.place(&mut world, take.clone()).txid.unwrap();
     let both = [opening, purchase].map(|txid| world.transaction(txid).unwrap().clone());
     world.reorganise(1, Vec::new());
@@ -800,7 +661,7 @@ fn a_split_or_a_merge_spares_the_coin_of_another_copys_order() {
         for _ in 0..2 {
             deposit(&mut world, &mut payer, COIN / 8);
         }
-        let (mut copy, (to, payee)) = (payer.backed_up(&world), stranger(1));
+        let (mut copy, (to, payee)) = (payer.copied(&world), stranger(1));
         payer.place(&mut world, keyed("rent", send(&to, COIN / 2)));
         let order = Order { key: Some("tidy".into()), ..at(50.0, action) };
         assert_eq!(check(&world, &mut Line::to([Provider::honest()]), &mut copy, &order).0, Ok(()));

@@ -128,8 +128,7 @@ fn an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended() {
 }
 
 #[test]
-#[should_panic(expected = "open bug earlier-release-key-pays-twice")]
-fn the_words_know_a_key_that_an_upgraded_wallet_had_from_an_earlier_release() {
+fn the_words_refuse_a_key_that_an_upgraded_wallet_had_from_an_earlier_release() {
     let ((mut world, mut payer, _), (to, _)) = (market(), stranger(1));
     // The releases saved the key, and put no tag in the transaction.
     let id = payer.place(&mut world, send(&to, 9_000)).id;
@@ -141,7 +140,7 @@ fn the_words_know_a_key_that_an_upgraded_wallet_had_from_an_earlier_release() {
     let rent = Order { key: Some("rent".into()), ..send(&to, 9_000).into() };
     assert_eq!(payer.order(&mut world, rent.clone()).unwrap().id, id);
     let repeat = payer.restored(&mut world, 0).order(&mut world, rent);
-    assert!(repeat.is_err(), "open bug earlier-release-key-pays-twice");
+    assert!(repeat.is_err());
 }
 
 #[test]

@@ -225,9 +225,10 @@ fn an_older_folder_does_not_repeat_an_order_of_which_only_the_second_swap_went_t
     let (_, offer) = floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
     floor.mine();
     let (taker, shown) = (&mut floor.nodes[TAKER].trader, floor.world.shown());
-    let (folder, second) = (taker.folder(), format!("1\n{}", blake3::hash(b"key")));
+    // Every swap of an order has the tag of the order's key.
+    let folder = taker.folder();
     let take = kestrel_wallet::Action::Take(offer).into();
-    taker.wallet.place_tagged(&shown, 0, &take, Some(&second)).unwrap();
+    taker.wallet.place_tagged(&shown, 0, &take, Some("key")).unwrap();
     taker.flush(&mut floor.world);
     taker.put_back(&floor.world, &folder);
     floor.mine();

@@ -1,0 +1,66 @@
+//! Market orders with the key of their preview.
+
+use super::*;
+
+/// An order for a standing offer and a part of the live quote, by a taker who has a coin for each.
+fn previewed() -> (Floor, Order, Option<String>) {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
+    for _ in 0..2 {
+        floor.world.pay(&floor.nodes[TAKER].trader.wallet.receive(true).coin_script, 30_000, 0);
+    }
+    floor.mine();
+    floor.run(seconds(5.0));
+    let order = Order { tokens: 200_u64.into(), ..Order::default() };
+    let preview = trade(&mut floor, Order { dry_run: true, ..order.clone() }, &None);
+    let order = Order { limit: Some(20_000_u64.into()), max_fee: Some(preview.max_fee), ..order };
+    (floor, order, preview.key.map(|key| key.issued([1; 8], [2; 8]).to_string()))
+}
+
+fn trade(floor: &mut Floor, order: Order, key: &Option<String>) -> Box<Traded> {
+    floor.nodes[TAKER].trading.order(Side::Buy, order, key.clone());
+    floor.run(seconds(10.0));
+    floor.results.pop().unwrap().unwrap()
+}
+
+fn txids(traded: &Traded) -> Vec<bitcoin::Txid> {
+    traded.fills.iter().map(|fill| fill.item.as_ref().unwrap().txid.unwrap()).collect()
+}
+
+#[test]
+fn a_repeat_by_another_copy_shuts_out_every_swap_of_the_first_attempt() {
+    let (mut floor, order, key) = previewed();
+    let folder = floor.nodes[TAKER].trader.folder();
+    let swaps = txids(&trade(&mut floor, order.clone(), &key));
+    let [first, second] = swaps[..] else { panic!("{swaps:?}") };
+    assert!(floor.world.ancestry(second).contains(&first));
+    floor.nodes[TAKER].trader.put_back(&floor.world, &folder);
+    floor.world.base.forget_pending();
+    // The repeat would prefer this smaller coin.
+    floor.world.pay(&floor.nodes[TAKER].trader.wallet.receive(true).coin_script, 25_000, 0);
+    floor.world.mine(1);
+    floor.nodes[TAKER].trader.sync(&mut floor.world);
+    let offer = floor.nodes[MAKER].trader.items().into_iter().find_map(|item| item.offer?.text);
+    let take = kestrel_wallet::Action::Take(offer.unwrap().parse().unwrap()).into();
+    let taker = &mut floor.nodes[TAKER].trader;
+    taker.wallet.place_tagged(&floor.world.shown(), 0, &take, key.as_deref()).unwrap();
+    taker.flush(&mut floor.world);
+    assert_eq!(floor.world.inputs(taker.items()[0].txid.unwrap()), floor.world.inputs(first));
+}
+
+#[test]
+fn a_copy_answers_the_key_with_the_mined_swaps_and_adds_none() {
+    for mined in [1, 2] {
+        let (mut floor, order, key) = previewed();
+        let folder = floor.nodes[TAKER].trader.folder();
+        let swaps = txids(&trade(&mut floor, order.clone(), &key));
+        floor.nodes[TAKER].trader.put_back(&floor.world, &folder);
+        let block =
+            swaps[..mined].iter().map(|&txid| floor.world.transaction(txid).unwrap().clone());
+        floor.world.mine_only(block.collect());
+        floor.settle();
+        let repeat = trade(&mut floor, order, &key);
+        assert_eq!(txids(&repeat), swaps[..mined]);
+        assert!(repeat.skipped[0].contains("not yet mined"), "{repeat:?}");
+    }
+}

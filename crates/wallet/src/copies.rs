@@ -1,0 +1,67 @@
+//! Whether another copy of the wallet may have placed orders that this file lacks.
+
+use crate::graph::Known;
+use crate::record::Record;
+use crate::{Error, Ledger, Wallet};
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    /// The file was restored or copied since the last declaration.
+    is_copy: bool,
+    /// The height at which the owner last declared that no other copy is left.
+    declared_at: Option<u32>,
+    /// How many transactions the wallet knew then.
+    known_then: usize,
+}
+
+impl Copies {
+    pub fn note_copy(&mut self) {
+        self.is_copy = true;
+    }
+
+    pub fn declare(&mut self, height: u32, known: usize) {
+        *self = Self { is_copy: false, declared_at: Some(height), known_then: known };
+    }
+
+    pub fn was_declared(&self) -> bool {
+        self.declared_at.is_some()
+    }
+}
+
+impl Wallet {
+    /// Notes that the file is a copy, or may be.
+    pub fn mark_as_copy(&mut self) {
+        self.record(Record::Copied(true));
+    }
+
+    /// Takes the owner's word that every other copy is gone, and has no order left to be mined.
+    pub fn declare_only_copy(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
+        ledger.is_synced().then_some(()).ok_or(Error::Unsynced)?;
+        self.record(Record::OnlyCopy { height: ledger.block().height });
+        Ok(())
+    }
+
+    /// Why the wallet believes that it has another copy, if it does.
+    pub(crate) fn sign_of_other_copy(&self) -> Option<String> {
+        let Copies { is_copy, declared_at, known_then } = self.copies;
+        if is_copy || declared_at.is_none() && self.coverage().first.is_some() {
+            return Some("this wallet was restored or copied".into());
+        }
+        // A search may find older transactions after the declaration, which has covered those.
+        let is_later =
+            |known: &Known| known.block.or(known.left).map(|block| block.height) > declared_at;
+        let mut learnt = self.graph.txs.iter().skip(known_then).rev();
+        let (txid, _) =
+            learnt.find(|(_, known)| is_later(known) && self.is_signed_elsewhere(known))?;
+        Some(format!("another copy of this wallet signed transaction {txid}"))
+    }
+
+    /// A buyer spends the wallet's offer too, but with a signature that may be this copy's.
+    fn is_signed_elsewhere(&self, known: &Known) -> bool {
+        known.made.is_none()
+            && known.spends().any(|from| {
+                self.own_key(&from).is_some()
+                    && !(self.is_offered(&from) && self.takes(known, &from))
+            })
+    }
+}

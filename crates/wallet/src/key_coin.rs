@@ -1,0 +1,193 @@
+//! How the chain enforces a preview's key.
+//!
+//! The key names one of the wallet's coins. Whatever spends that coin passes the key on to its change,
+//! and so on: these coins are the key's *line*. Every transaction of the order spends a coin of the
+//! line and has the key's [tag](crate::tags), and no wallet signs past a tag that another has put there.
+//! So two attempts at one order always conflict, directly or through an ancestor, whatever their
+//! signers knew. `tests/key_rules.rs` checks the rule.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use serde::Serialize;
+
+use crate::coins::{Coins, Line};
+use crate::graph::{Known, is_recovery};
+use crate::keys::Branch;
+use crate::preview_key::Binding;
+use crate::tags::is_tag;
+use crate::{Error, PreviewKey, Wallet};
+
+impl Wallet {
+    /// The key for an order of `subject` whose first transaction spends `coin`. A key that the trader
+    /// has `given` with the preview is kept.
+    pub fn preview_key(
+        &self,
+        given: Option<&str>,
+        coin: Option<OutPoint>,
+        subject: &impl Serialize,
+    ) -> PreviewKey {
+        let given = given.and_then(|key| key.parse().ok()).filter(PreviewKey::names_coin);
+        let binding = coin.map(|coin| Binding { coin, subject: self.hash_subject(subject) });
+        given.unwrap_or(PreviewKey::bound(binding))
+    }
+
+    fn hash_subject(&self, subject: &impl Serialize) -> [u8; 8] {
+        let subject = postcard::to_stdvec(subject).expect("plain data always encodes");
+        *self.salted(&subject).first_chunk().expect("32 bytes")
+    }
+
+    /// The input of a new order that its key should name. Base coin goes first, since any order can
+    /// take that in.
+    pub(crate) fn coin_to_name(&self, tx: &Transaction) -> Option<OutPoint> {
+        let inputs = tx.input.iter().filter(|input| self.can_tag(input));
+        let own = inputs.map(|input| input.previous_output);
+        own.min_by_key(|coin| !self.is_base_coin(coin))
+    }
+
+    fn is_base_coin(&self, output: &OutPoint) -> bool {
+        self.own_key(output).is_some_and(|key| key.branch.is_coin())
+    }
+
+    /// The output to which a transaction passes keys on. Only its place decides, so no two copies can
+    /// choose different ones.
+    fn heir(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
+        known.outpoints(txid).last().filter(|last| self.is_base_coin(last))
+    }
+
+    /// A coin and its heirs on every branch that the wallet knows of, each after its forebears.
+    fn line(&self, coin: OutPoint) -> Vec<OutPoint> {
+        let (mut line, mut seen, mut next) = (Vec::new(), BTreeSet::new(), vec![coin]);
+        while let Some(coin) = next.pop() {
+            let heirs = self.graph.spenders(&coin).filter_map(|(txid, tx)| self.heir(txid, tx));
+            next.extend(heirs.filter(|&heir| seen.insert(heir)));
+            line.push(coin);
+        }
+        line
+    }
+
+    /// The transactions on a key's line that another copy has signed with that key.
+    fn attempts_elsewhere(&self, key: &str, coin: OutPoint) -> Vec<&Known> {
+        let (tagger, has_served) = (self.tagger(key), self.has_served(key));
+        let spenders = self.line(coin).into_iter().flat_map(|coin| self.graph.spenders(&coin));
+        let tagged = spenders.filter(|&(txid, known)| tagger.has_tagged(txid, &known.tx));
+        tagged.map(|(_, known)| known).filter(|known| known.made.is_none() || !has_served).collect()
+    }
+
+    /// The items in which another copy of the wallet has carried out the order of a preview's key. It
+    /// refuses a key that was given out for another `subject`.
+    pub fn placed_elsewhere(
+        &self,
+        key: Option<&str>,
+        subject: &impl Serialize,
+    ) -> Result<Vec<u64>, Error> {
+        self.items_elsewhere(key, subject, |known| self.only_takes_back(known))
+    }
+
+    /// The same, given a way to tell the order from its cancellation, which keeps its tag.
+    pub(crate) fn items_elsewhere(
+        &self,
+        key: Option<&str>,
+        subject: &impl Serialize,
+        is_cancellation: impl Fn(&Known) -> bool,
+    ) -> Result<Vec<u64>, Error> {
+        let Some((key, binding)) = key.zip(PreviewKey::binding_of(key)) else {
+            return Ok(Vec::new());
+        };
+        if binding.subject != self.hash_subject(subject) {
+            return Err(Error::KeyReused);
+        }
+        let mut attempts = self.attempts_elsewhere(key, binding.coin);
+        if self.has_served(key) {
+            // This copy's own item tells the rest.
+            attempts.retain(|known| known.block.is_some() && !is_cancellation(known));
+        } else if attempts.iter().any(|known| !known.dead) {
+            attempts.retain(|known| !known.dead);
+        }
+        let item = |known: &Known| match known.activity {
+            Some(id) if is_cancellation(known) => {
+                Err(Error::KeyUsedElsewhere(format!("an order that it cancelled in item {id}")))
+            }
+            Some(id) if !self.coverage().is_rescanning => Ok(id),
+            _ => Err(Error::Rescanning(self.scanned())),
+        };
+        attempts.into_iter().map(item).collect()
+    }
+
+    /// Whether a transaction has the form of a cancellation: it pays nothing but one change output for
+    /// each asset.
+    pub(crate) fn only_takes_back(&self, known: &Known) -> bool {
+        let paid = known.tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
+        let branches = paid.map(|output| Some(self.keys.owner(&output.script_pubkey)?.branch));
+        let is_change = matches!(
+            branches.collect::<Option<Vec<_>>>().as_deref(),
+            Some(
+                [Branch::TokenChange | Branch::CoinChange]
+                    | [Branch::TokenChange, Branch::CoinChange]
+            )
+        );
+        is_change && !is_recovery(&known.tx)
+    }
+
+    /// Whether two copies of the wallet have signed these for one key, and to the same effect.
+    pub(crate) fn is_same_order(&self, old: &Known, new: &Known) -> bool {
+        let mut tagged = old.tx.input.iter().filter(|input| is_tag(input.sequence));
+        let shares_tag = tagged.any(|input| {
+            let same = new.input_of(&input.previous_output).map(|at| &new.tx.input[at]);
+            self.own_key(&input.previous_output).is_some()
+                && same.is_some_and(|same| same.sequence == input.sequence)
+        });
+        // A swap's first output has its price.
+        shares_tag
+            && !self.only_takes_back(old)
+            && !self.only_takes_back(new)
+            && (self.is_all_own(old) || old.tx.output.first() == new.tx.output.first())
+    }
+
+    /// The coin that the next transaction of a key's order must spend, if the key has one.
+    pub(crate) fn key_coin(&self, key: Option<&str>) -> Result<Option<OutPoint>, Error> {
+        let named = PreviewKey::binding_of(key).map(|binding| binding.coin);
+        let named = named.or_else(|| self.coin_of_evicted_order(key?));
+        let Some((key, named)) = key.zip(named) else { return Ok(None) };
+        if let Some(attempt) = self.attempts_elsewhere(key, named).first() {
+            let txid = attempt.tx.compute_txid();
+            return Err(Error::KeyUsedElsewhere(format!("transaction {txid}")));
+        }
+        let coins = Coins::of(self);
+        let free = coins.outputs().iter().filter(|(_, line)| *line <= Line::Contested);
+        let free = BTreeSet::from_iter(free.map(|(output, _)| output.outpoint));
+        match self.line(named).into_iter().find(|coin| free.contains(coin)) {
+            Some(coin) => Ok(Some(coin)),
+            None if self.has_line_ended(named) => Err(Error::KeyExpired),
+            None if self.own_key(&named).is_none() => Err(Error::KeyUndecided(
+                "this copy of the wallet has not seen the coin that it names",
+            )),
+            None => Err(COIN_IS_BUSY),
+        }
+    }
+
+    /// Whether final blocks have left a line without a coin.
+    fn has_line_ended(&self, named: OutPoint) -> bool {
+        let final_spender =
+            |coin| self.graph.mined_spender(&coin).filter(|(_, known)| self.is_final(known));
+        let mut coin = named;
+        while let Some((txid, spender)) = final_spender(coin) {
+            let Some(heir) = self.heir(txid, spender) else { return true };
+            coin = heir;
+        }
+        let (mut seen, mut next) = (BTreeSet::new(), vec![named.txid]);
+        while let Some(txid) = next.pop() {
+            let dead = self.graph.txs.get(&txid).filter(|known| known.dead && seen.insert(txid));
+            for (from, by) in dead.into_iter().flat_map(|known| known.needs(txid)) {
+                if final_spender(from).is_some_and(|(winner, _)| winner != by) {
+                    return true;
+                }
+                next.push(from.txid);
+            }
+        }
+        false
+    }
+}
+
+pub(crate) const COIN_IS_BUSY: Error =
+    Error::KeyUndecided("the coin that it names is in another transaction, or waits for a block");

@@ -1,0 +1,108 @@
+//! The idempotency key that a preview gives out, and its text.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bitcoin::OutPoint;
+use bitcoin::bech32::primitives::decode::CheckedHrpstring;
+use bitcoin::bech32::{self, Bech32m, Hrp};
+use kestrel_ledger::unpaste;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+const PREFIX: Hrp = Hrp::parse_unchecked("kstkey");
+const VERSION: u8 = 1;
+
+/// Tells one run of a node from every other.
+pub type RunId = [u8; 8];
+
+/// A key that names a coin is [enforced by the chain](crate::key_coin). One that names none is
+/// carried out only in the run that gave it out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct PreviewKey {
+    pub(crate) binding: Option<Binding>,
+    /// The run that gave it out, and a number that tells equal previews apart.
+    issue: Option<(RunId, [u8; 8])>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Binding {
+    pub coin: OutPoint,
+    /// A salted hash of what is ordered, so that every copy can refuse another order with this key.
+    pub subject: [u8; 8],
+}
+
+impl PreviewKey {
+    /// Makes a key unique, which the wallet can't do without randomness. A key that has already been
+    /// given out stays as it is.
+    #[must_use]
+    pub fn issued(self, run: RunId, nonce: [u8; 8]) -> Self {
+        Self { issue: self.issue.or(Some((run, nonce))), ..self }
+    }
+
+    pub fn names_coin(&self) -> bool {
+        self.binding.is_some()
+    }
+
+    /// The one spelling of any idempotency key. A damaged preview's key is refused, since as a bare
+    /// key it would place its order again.
+    pub fn canonical(key: &str) -> Result<String, Error> {
+        match unpaste(key).to_ascii_lowercase().starts_with("kstkey1") {
+            true => key.parse::<Self>().map(String::from),
+            false => Ok(key.into()),
+        }
+    }
+
+    pub(crate) fn bound(binding: Option<Binding>) -> Self {
+        Self { binding, issue: None }
+    }
+
+    pub(crate) fn binding_of(key: Option<&str>) -> Option<Binding> {
+        key?.parse::<Self>().ok()?.binding
+    }
+
+    pub(crate) fn is_from(&self, run: RunId) -> bool {
+        self.issue.is_some_and(|(issuer, _)| issuer == run)
+    }
+}
+
+impl fmt::Display for PreviewKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bytes = postcard::to_stdvec(&(VERSION, self.binding, self.issue));
+        bech32::encode_to_fmt::<Bech32m, _>(f, PREFIX, &bytes.map_err(|_| fmt::Error)?)
+            .map_err(|_| fmt::Error)
+    }
+}
+
+impl FromStr for PreviewKey {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let refusal = |why| Error::BadRequest(format!("that preview's key is {why}"));
+        let (text, mistyped) = (unpaste(text).to_ascii_lowercase(), "mistyped or cut short");
+        let checked = CheckedHrpstring::new::<Bech32m>(&text).ok();
+        let checked = checked.filter(|text| text.hrp() == PREFIX).ok_or(refusal(mistyped))?;
+        match Vec::from_iter(checked.byte_iter()).split_first() {
+            Some((&VERSION, bytes)) => postcard::from_bytes(bytes)
+                .map(|(binding, issue)| Self { binding, issue })
+                .map_err(|_| refusal(mistyped)),
+            _ => Err(refusal("of a newer kind: upgrade Kestrel")),
+        }
+    }
+}
+
+impl From<PreviewKey> for String {
+    fn from(key: PreviewKey) -> Self {
+        key.to_string()
+    }
+}
+
+impl TryFrom<String> for PreviewKey {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self, Error> {
+        text.parse()
+    }
+}

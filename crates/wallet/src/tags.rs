@@ -1,0 +1,121 @@
+//! An order's transaction has a *tag*: a salted hash of its idempotency key, in the sequence number of
+//! one input. By it, a copy of the wallet whose file lacks the key recognises the order.
+
+use bitcoin::absolute::LockTime;
+use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn, Txid};
+use kestrel_ledger::{Payload, find_nonce};
+use kestrel_messages::tags::{LOCK_TIME_OFFSET, TAG_BITS, TAG_PREFIX};
+pub(crate) use kestrel_messages::tags::{is_tag, tag_in};
+
+use crate::activity::Role;
+use crate::draft::{Draft, input};
+use crate::graph::spends;
+use crate::key_coin::COIN_IS_BUSY;
+use crate::keys::{Branch, KeyId};
+use crate::{Error, Tagged, Wallet};
+
+/// Gives one key's tags. They differ by the output that is spent, so nobody can copy one.
+pub(crate) struct Tagger([u8; 32]);
+
+impl Tagger {
+    fn tag(&self, from: OutPoint) -> Sequence {
+        let hash = blake3::keyed_hash(&self.0, &bitcoin::consensus::serialize(&from));
+        let bits = u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
+        Sequence(TAG_PREFIX << TAG_BITS | bits >> (u32::BITS - TAG_BITS))
+    }
+
+    pub fn matches(&self, input: &Tagged) -> bool {
+        is_tag(input.sequence) && input.sequence == self.tag(input.from)
+    }
+
+    pub fn has_tagged(&self, txid: Txid, tx: &Transaction) -> bool {
+        Tagged::inputs(txid, tx).any(|input| self.matches(&input))
+    }
+}
+
+impl Wallet {
+    /// Every copy has the salt, also while it is locked, and no transaction reveals it.
+    pub(crate) fn salted(&self, bytes: &[u8]) -> [u8; 32] {
+        let salt = self.keys.internal(KeyId { branch: Branch::CoinChange, index: 0 });
+        blake3::keyed_hash(&salt.serialize(), bytes).into()
+    }
+
+    pub(crate) fn tagger(&self, key: &str) -> Tagger {
+        Tagger(self.salted(key.as_bytes()))
+    }
+
+    /// Whether an input is the wallet's, and has neither a tag nor the time lock of a recovery.
+    pub(crate) fn can_tag(&self, input: &TxIn) -> bool {
+        self.own_key(&input.previous_output).is_some()
+            && input.sequence == self.input(input.previous_output).sequence
+    }
+
+    /// Puts a key's tag on one of the wallet's inputs that has no time lock, the key's coin if it can.
+    /// Failing that, a replacement of a tagged order has it in its lock time. Any other order has it on
+    /// the last input from the genesis transaction, since one lock does for all of those.
+    ///
+    /// Every new order passes here before it is signed. If its key has a `coin`, it is refused unless
+    /// it spends that coin and has room for the tag.
+    pub(crate) fn tag(
+        &self,
+        psbt: &mut Psbt,
+        key: Option<&str>,
+        coin: Option<OutPoint>,
+    ) -> Result<(), Error> {
+        let (Some(key), tx) = (key, &mut psbt.unsigned_tx) else { return Ok(()) };
+        let (tagger, may_use_lock_time) = (self.tagger(key), self.may_tag_lock_time(tx));
+        let places = spends(tx).enumerate().filter(|&(at, _)| self.can_tag(&tx.input[at]));
+        let places = Vec::from_iter(places);
+        if coin.is_some_and(|coin| places.iter().all(|&(_, from)| from != coin)) {
+            return Err(COIN_IS_BUSY);
+        }
+        let free = places.iter().filter(|&&(_, from)| self.input(from) == input(from));
+        let free = free.min_by_key(|&&(_, from)| Some(from) != coin);
+        match free.or(places.last().filter(|_| !may_use_lock_time)) {
+            Some(&(at, from)) => tx.input[at].sequence = tagger.tag(from),
+            None if may_use_lock_time => {
+                let Sequence(tag) = tagger.tag(tx.input[0].previous_output);
+                tx.lock_time = LockTime::from_consensus(tag - LOCK_TIME_OFFSET);
+            }
+            None => return Ok(()),
+        }
+        if Payload::from_transaction(tx).is_ok() {
+            find_nonce(tx, self.network.mark).map_err(Error::unsafe_because)?;
+        }
+        Ok(())
+    }
+
+    /// Another party would refuse a lock time, and providers list only what has a tagged input.
+    pub(crate) fn may_tag_lock_time(&self, tx: &Transaction) -> bool {
+        Tagged::is_in(tx) && spends(tx).all(|from| self.own_key(&from).is_some())
+    }
+
+    /// The tag for a swap in which a quote spends these outputs. A quote has no transaction of its own.
+    pub(crate) fn tag_of_quote(
+        &self,
+        quote: u64,
+        spent: impl Iterator<Item = OutPoint>,
+    ) -> Option<Sequence> {
+        Some(self.tagger(self.requests.of_quote(quote)?).tag(self.first_without_lock(spent)?))
+    }
+
+    pub(crate) fn first_without_lock(
+        &self,
+        mut spent: impl Iterator<Item = OutPoint>,
+    ) -> Option<OutPoint> {
+        spent.find(|&from| self.input(from) == input(from))
+    }
+
+    /// Gives a new version of an item the tag of the earlier ones, whose inputs it spends.
+    pub(crate) fn keep_tag(&self, draft: &mut Draft, id: u64) -> Result<(), Error> {
+        let versions = self.versions(self.activities.get(id)?, Role::Deal);
+        let tagged =
+            versions.flat_map(|(_, known)| &known.tx.input).filter(|it| is_tag(it.sequence));
+        for old in tagged.filter(|it| self.own_key(&it.previous_output).is_some()) {
+            let new =
+                draft.inputs.iter_mut().find(|it| it.0.previous_output == old.previous_output);
+            new.into_iter().for_each(|(new, _)| new.sequence = old.sequence);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,297 @@
+//! The keys that previews give out, across copies of a wallet that ask no provider about each other.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bitcoin::Transaction;
+use kestrel_wallet::api::{Holding, State};
+use kestrel_wallet::{Action, Error, Order, PreviewKey, RunId};
+
+use crate::orders::preview;
+use crate::replacing::at;
+use crate::steps::{assert_all_free, deposit, fork, quoted, signed, stranger, wait};
+use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
+use crate::world::World;
+
+const RUN: RunId = [7; 8];
+
+/// Previews an order, and gives it with the key that a node would have added.
+fn with_key(world: &World, trader: &mut Trader, order: impl Into<Order>) -> Order {
+    static PREVIEWS: AtomicU64 = AtomicU64::new(0);
+    let (order, nonce) = (order.into(), PREVIEWS.fetch_add(1, Ordering::Relaxed).to_le_bytes());
+    let key = preview(trader, world, order.clone()).unwrap().key.unwrap();
+    Order { key: Some(key.issued(RUN, nonce).to_string()), ..order }
+}
+
+fn rent() -> Action {
+    send(&stranger(1).0, 9_000)
+}
+
+fn rents_paid(world: &World) -> usize {
+    world.payments_to(&stranger(1).1)
+}
+
+/// A disk image, a restored backup and the restored words.
+const COPIES: [fn(&Trader, &mut World) -> Trader; 3] = [
+    |trader, world| trader.copied(world),
+    |trader, world| trader.backed_up(world),
+    |trader, world| trader.restored(world, 0),
+];
+
+/// Mines a deposit that the next payment prefers to the wallet's first coin, and nothing else.
+fn small_deposit(world: &mut World, trader: &mut Trader) -> Transaction {
+    let paid = world.pay(&trader.wallet.receive(true).coin_script, COIN / 2, 0).txid;
+    let paid = world.transaction(paid).unwrap().clone();
+    world.mine_only(vec![paid.clone()]);
+    trader.sync(world);
+    paid
+}
+
+#[test]
+fn two_copies_that_take_a_key_at_once_pay_once_and_both_show_the_payment() {
+    for (copy, rate) in COPIES.into_iter().flat_map(|copy| [(copy, 1.0), (copy, 50.0)]) {
+        let (mut world, mut payer, _) = market();
+        let mut copy = copy(&payer, &mut world);
+        let order = with_key(&world, &mut payer, at(5.0, rent()));
+        let first = payer.place(&mut world, order.clone()).id;
+        small_deposit(&mut world, &mut copy);
+        let repeat = Order { fee_rate: Some(rate), ..order.clone() };
+        let second = copy.order(&mut world, repeat).unwrap().id;
+        for (trader, id) in [(&mut payer, first), (&mut copy, second)] {
+            wait(&mut world, trader, 1);
+            let item = trader.place(&mut world, order.clone());
+            assert_eq!((item.id, item.state, rents_paid(&world)), (id, State::Confirmed, 1));
+            assert_all_free(&mut world, trader);
+        }
+    }
+}
+
+#[test]
+fn a_repeat_shuts_out_an_order_that_no_provider_shows() {
+    for copy in COPIES {
+        let (mut world, mut payer, _) = market();
+        let mut copy = copy(&payer, &mut world);
+        let order = with_key(&world, &mut payer, rent());
+        let first = payer.place(&mut world, order.clone());
+        let unshown = signed(&world, &first);
+        world.base.forget_pending();
+        small_deposit(&mut world, &mut copy);
+        copy.place(&mut world, Order { fee_rate: Some(9.0), ..order });
+        world.mine(1);
+        assert!(world.send(unshown).is_err());
+        assert_eq!(rents_paid(&world), 1);
+    }
+}
+
+#[test]
+fn a_copy_answers_a_key_with_the_item_of_its_mined_order() {
+    for (kind, is_bumped) in (0..8).flat_map(|kind| [(kind, false), (kind, true)]) {
+        let (mut world, mut payer, mut other) = market();
+        let offer = other.list(&mut world, 100, 9_000).1;
+        deposit(&mut world, &mut payer, COIN);
+        let action = match kind {
+            0 => rent(),
+            1 => send(&other.wallet.receive(false).token_address, 5),
+            2 => sell(5, 900),
+            3 => Action::Take(offer),
+            4 => Action::Split { asset: Holding::Coin, output: None, parts: 2 },
+            5 => Action::Split { asset: Holding::Tokens, output: None, parts: 2 },
+            6 => Action::Merge { asset: Holding::Coin, outputs: Vec::new() },
+            _ => Action::Send { to: stranger(1).0, amount: None },
+        };
+        let copies = COPIES.map(|copy| copy(&payer, &mut world));
+        let agreed = preview(&mut payer, &world, action.clone()).unwrap().agreed;
+        let order = Order { agreed, ..with_key(&world, &mut payer, action) };
+        let id = payer.place(&mut world, order.clone()).id;
+        if is_bumped {
+            payer.place(&mut world, Action::Bump(id));
+        }
+        wait(&mut world, &mut payer, 1);
+        let first = payer.wallet.activity(id).unwrap();
+        for mut copy in copies {
+            copy.sync(&mut world);
+            let (items, item) = (copy.items().len(), copy.place(&mut world, order.clone()));
+            assert_eq!((item.txid, item.state), (first.txid, first.state), "kind {kind}");
+            assert_eq!(copy.items().len(), items);
+        }
+    }
+}
+
+#[test]
+fn previews_that_name_one_coin_are_each_carried_out_once() {
+    let (mut world, mut payer, _) = market();
+    let mut copy = payer.copied(&world);
+    let orders = [(); 3].map(|()| with_key(&world, &mut payer, rent()));
+    orders.iter().for_each(|order| _ = payer.place(&mut world, order.clone()));
+    // The copy knows none of those, and replaces them all with the last.
+    copy.place(&mut world, Order { fee_rate: Some(50.0), ..orders[2].clone() });
+    world.mine(1);
+    assert_eq!(rents_paid(&world), 1);
+    for _ in 0..2 {
+        for trader in [&mut payer, &mut copy] {
+            wait(&mut world, trader, 1);
+            orders.iter().for_each(|order| _ = trader.order(&mut world, order.clone()).unwrap());
+        }
+    }
+    world.mine(1);
+    assert_eq!(rents_paid(&world), 3);
+}
+
+#[test]
+fn a_preview_with_a_key_shows_what_that_key_now_costs() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 11_000);
+    let agreed = preview(&mut payer, &world, rent()).unwrap().agreed;
+    let [first, second] = [(); 2].map(|()| with_key(&world, &mut payer, rent()));
+    payer.place(&mut world, first);
+    // The change of the first is too small for the second, which so needs another input.
+    let refusal = payer.order(&mut world, Order { agreed, ..second.clone() });
+    assert!(matches!(refusal, Err(Error::Changed(_))), "{refusal:?}");
+    // At this rate that change is not even worth its fee.
+    let second = Order { fee_rate: Some(90.0), ..second };
+    let again = preview(&mut payer, &world, second.clone()).unwrap();
+    assert_eq!(again.key.map(|key| key.issued([9; 8], [9; 8]).to_string()), second.key);
+    payer.place(&mut world, Order { agreed: again.agreed, ..second.clone() });
+    let placed = preview(&mut payer, &world, Order { fee_rate: Some(1.0), ..second }).unwrap();
+    assert_eq!((placed.fee, placed.psbt), (again.fee, None));
+    world.mine(1);
+    assert_eq!(rents_paid(&world), 2);
+    assert_all_free(&mut world, &mut payer);
+}
+
+#[test]
+fn a_key_is_refused_with_another_order_and_in_another_wallet() {
+    let (mut world, mut payer, mut other) = market();
+    let order = with_key(&world, &mut payer, rent());
+    let dearer = Order { action: send(&stranger(1).0, 9_001), ..order.clone() };
+    assert_eq!(payer.order(&mut world, dearer.clone()), Err(Error::KeyReused));
+    assert_eq!(other.order(&mut world, order.clone()), Err(Error::KeyReused));
+    assert_eq!(payer.wallet.once(order.key.as_deref(), &(), |_| Ok(1)), Err(Error::KeyReused));
+    payer.place(&mut world, order);
+    assert_eq!(payer.order(&mut world, dearer), Err(Error::KeyReused));
+}
+
+#[test]
+fn a_pasted_key_is_the_same_key_and_a_damaged_one_is_refused() {
+    let (world, mut payer, _) = market();
+    let key = with_key(&world, &mut payer, rent()).key.unwrap();
+    for pasted in [key.to_uppercase(), format!(" \"{key}\" ")] {
+        assert_eq!(PreviewKey::canonical(&pasted), Ok(key.clone()));
+    }
+    for damaged in [&key[..key.len() - 1], &format!("{key}-retry")] {
+        assert!(matches!(PreviewKey::canonical(damaged), Err(Error::BadRequest(_))));
+    }
+    assert_eq!(PreviewKey::canonical("Rent March"), Ok("Rent March".into()));
+}
+
+#[test]
+fn a_key_waits_while_a_fork_has_removed_its_deposit() {
+    let (mut world, mut payer, _) = market();
+    let mut copy = payer.backed_up(&world);
+    let paid = small_deposit(&mut world, &mut payer);
+    let order = with_key(&world, &mut payer, rent());
+    let first = payer.place(&mut world, order.clone());
+    let first = signed(&world, &first);
+    copy.sync(&mut world);
+    fork(&mut world, &mut copy, 1, Vec::new());
+    let refusal = copy.order(&mut world, order.clone());
+    assert!(matches!(refusal, Err(Error::KeyUndecided(_))), "{refusal:?}");
+    world.mine_only(vec![paid, first.clone()]);
+    copy.sync(&mut world);
+    assert_eq!(copy.place(&mut world, order).txid, Some(first.compute_txid()));
+}
+
+#[test]
+fn a_key_expires_only_once_the_loss_of_its_coin_is_final() {
+    for is_swept in [false, true] {
+        let (mut world, mut payer, _) = market();
+        let parent = payer.place(&mut world, send(&stranger(2).0, 9_000)).id;
+        let order = with_key(&world, &mut payer, rent());
+        let sweep = Action::Send { to: stranger(2).0, amount: None };
+        payer.place(&mut world, if is_swept { sweep } else { Action::Bump(parent) });
+        deposit(&mut world, &mut payer, COIN);
+        let refusal = payer.order(&mut world, order.clone());
+        assert!(matches!(refusal, Err(Error::KeyUndecided(_))), "{refusal:?}");
+        wait(&mut world, &mut payer, 6);
+        assert_eq!(payer.order(&mut world, order), Err(Error::KeyExpired));
+    }
+}
+
+#[test]
+fn a_copy_neither_repeats_a_cancelled_order_nor_calls_it_paid() {
+    for is_tokens in [false, true] {
+        let (mut world, mut payer, mut payee) = market();
+        let copies = COPIES.map(|copy| copy(&payer, &mut world));
+        let tokens = send(&payee.wallet.receive(false).token_address, 5);
+        let order = with_key(&world, &mut payer, if is_tokens { tokens } else { rent() });
+        let id = payer.place(&mut world, order.clone()).id;
+        payer.place(&mut world, Action::Cancel(id));
+        world.mine(1);
+        for mut copy in copies {
+            copy.sync(&mut world);
+            let refusal = copy.order(&mut world, order.clone()).unwrap_err().to_string();
+            assert!(refusal.contains("cancelled"), "{refusal}");
+        }
+    }
+}
+
+#[test]
+fn an_item_follows_the_version_of_another_copy_that_chose_other_tokens() {
+    let (mut world, mut payer, mut payee) = market();
+    let mut copy = payer.backed_up(&world);
+    let order = with_key(&world, &mut payer, send(&payee.wallet.receive(false).token_address, 5));
+    let id = payer.place(&mut world, order.clone()).id;
+    world.base.forget_pending();
+    world.pay(&copy.wallet.receive(true).token_script, 546, 10);
+    world.mine(1);
+    copy.sync(&mut world);
+    copy.place(&mut world, order);
+    world.mine(1);
+    payer.audit(&mut world);
+    assert_eq!(payer.state(id), State::Confirmed);
+    assert_eq!(payee.audit(&mut world).0, i128::from(TOKENS + 5));
+}
+
+#[test]
+fn the_key_of_a_cancellation_ends_no_other_offer_that_has_its_id_in_a_copy() {
+    let (mut world, mut seller, _) = market();
+    // The quote takes an id, and leaves nothing on the chain.
+    let quote = quoted(&world, &mut seller).0;
+    seller.wallet.withdraw(quote).unwrap();
+    let (id, _) = seller.list(&mut world, 100, 9_000);
+    seller.list(&mut world, 200, 19_000);
+    let cancel = with_key(&world, &mut seller, Action::Cancel(id));
+    let mut copy = seller.restored(&mut world, 0);
+    let refusal = copy.order(&mut world, cancel.clone());
+    assert!(matches!(refusal, Err(Error::Changed(_))), "{refusal:?}");
+    seller.place(&mut world, cancel.clone());
+    wait(&mut world, &mut copy, 1);
+    let item = copy.place(&mut world, cancel);
+    assert_eq!((item.id, item.state, copy.state(id)), (id - 1, State::Cancelled, State::Signed));
+}
+
+#[test]
+fn a_key_that_names_no_coin_is_carried_out_only_by_its_run() {
+    let (world, mut maker, _) = market();
+    let key = PreviewKey::default().issued(RUN, [0; 8]).to_string();
+    assert_eq!(maker.wallet.check_run_of_key(&key, RUN), Ok(()));
+    let refusal = maker.wallet.check_run_of_key(&key, [8; 8]);
+    assert!(matches!(refusal, Err(Error::KeyUnverifiable(_))), "{refusal:?}");
+    let quote = quoted(&world, &mut maker).0;
+    maker.wallet.remember(Some(&key), &(), quote);
+    assert_eq!(maker.wallet.check_run_of_key(&key, [8; 8]), Ok(()));
+}
+
+#[test]
+fn a_second_take_previews_the_first_purchase_and_keeps_to_what_was_agreed() {
+    let (mut world, mut seller, mut buyer) = market();
+    let take = Action::Take(seller.list(&mut world, 100, 9_000).1);
+    buyer.sync(&mut world);
+    let cheap = at(2.0, take.clone());
+    let early = preview(&mut buyer, &world, cheap.clone()).unwrap();
+    let first = buyer.place(&mut world, at(30.0, take));
+    let refusal = buyer.order(&mut world, Order { agreed: early.agreed, ..cheap.clone() });
+    assert!(matches!(refusal, Err(Error::Changed(_))), "{refusal:?}");
+    let late = preview(&mut buyer, &world, cheap.clone()).unwrap();
+    assert_eq!((Some(late.fee), late.tokens, late.coin), (first.fee, early.tokens, early.coin));
+    assert_eq!(buyer.place(&mut world, Order { agreed: late.agreed, ..cheap }).id, first.id);
+}
