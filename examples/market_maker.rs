@@ -15,7 +15,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use kestrel_market::api::{Quote, Side, Withdrawn};
 use kestrel_node::folder::{read_address, read_token};
-use kestrel_wallet::api::{Activity, Balance, History, Kind, Outputs, Requote, State, Units};
+use kestrel_wallet::api::{
+    Activity, Balance, History, Kind, Outputs, Preview, Requote, State, Units,
+};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -74,14 +76,14 @@ impl Bot {
                     .items
                     .iter()
                     .find(|item| (item.kind, item.state) == (kind, State::Negotiating));
-                self.keep(quote, side, Units(price as i128), open.event)
+                self.keep(quote, side, Units(price as i128))
             },
         );
         bid.and(ask)
     }
 
     /// Tops a quote up and re-prices it, unless it is listed, whole, at the right price and not about to expire.
-    fn keep(&self, quote: Option<&Activity>, side: Side, price: Units, event: u64) -> Result<()> {
+    fn keep(&self, quote: Option<&Activity>, side: Side, price: Units) -> Result<()> {
         let (tokens, seconds) = (self.tokens.into(), Some(QUOTE_SECONDS));
         let size = |leg: Option<Units>| leg.map(|leg| Units(leg.0.abs()));
         let soon =
@@ -111,9 +113,12 @@ impl Bot {
             None => {
                 let least_fee_rate = self.least_fee_rate;
                 let quote = Quote { seconds, least_fee_rate, ..Quote::new(side, tokens, price) };
-                // Should the reply be lost, the same key makes the same quote and no second one.
-                let key = format!("bot-{side:?}-{event}");
-                self.call("/v1/market/quotes", Some((Some(key), json!(quote))))?
+                let dry_run = json!(Quote { dry_run: true, ..quote.clone() });
+                let Preview { key, .. } = self.call("/v1/market/quotes", Some((None, dry_run)))?;
+                // Should the reply be lost, the preview's key gives the same quote and no second one.
+                let post =
+                    || self.call("/v1/market/quotes", Some((key.map(String::from), json!(quote))));
+                post().or_else(|_| post())?
             }
         };
         let Outputs { outputs, .. } = self.call("/v1/wallet/outputs", None)?;

@@ -100,15 +100,7 @@ impl Client {
         if let Some(key) = key {
             request = request.header("idempotency-key", key);
         }
-        self.decode(request.send_json(body)).map_err(|error| match key {
-            _ if error.is::<ApiError>() => error,
-            Some(_) => {
-                error.context("the order may have been placed, so repeat it with the same --key")
-            }
-            None => error.context(
-                "the order may have been placed, so see `kestrel history` before you repeat it",
-            ),
-        })
+        self.decode(request.send_json(body))
     }
 
     pub fn get_text(&self, path: &str) -> anyhow::Result<String> {

@@ -30,9 +30,10 @@ pub fn under_home(path: &Path) -> Option<PathBuf> {
 
 /// It travels as an HTTP header.
 pub fn idempotency_key(text: &str) -> Result<String> {
+    let text = kestrel_wallet::PreviewKey::canonical(text)?;
     let fits = |byte: u8| byte.is_ascii_graphic() || b" \t".contains(&byte);
     ensure!(text.bytes().all(fits), "a key is one line of ASCII text");
-    Ok(text.to_owned())
+    Ok(text)
 }
 
 pub fn mark(text: &str) -> Result<u8> {

@@ -3,10 +3,10 @@
 
 use anyhow::{Context as _, bail, ensure};
 use kestrel_market::api::{Fill, Order, Quote, RowKind, Side, Traded};
-use kestrel_wallet::Asset;
 use kestrel_wallet::api::{Activity, Advice, Info, Preview, Requote, Units};
+use kestrel_wallet::{Asset, PreviewKey};
 
-use super::order::{Consent, show_placed, unit_price, unlocked, warnings};
+use super::order::{Consent, key_line, show_placed, unit_price, unlocked, warnings};
 use super::text;
 use crate::cli::Context;
 
@@ -88,11 +88,12 @@ impl Change {
         let preview = client.post::<Preview>(&path, &Requote { dry_run: true, ..change.clone() });
         let describe = |preview: &Preview| describe_quote(preview, "");
         if consent.dry_run {
-            return context.show(&preview?, describe);
+            return context.show(&preview?, |preview| describe(preview) + &key_line(preview.key));
         }
         let agreed = consent.review(preview, describe, |preview| &preview.advice)?;
+        let key = agreed.as_ref().and_then(|preview| preview.key);
         change.fills = agreed.and_then(|preview| preview.fills);
-        show_placed(context, &client.order(&path, consent.key.as_deref(), &change)?, text::item);
+        show_placed(context, &consent.order(&client, &path, key, &change)?, text::item);
         Ok(())
     }
 }
@@ -115,6 +116,7 @@ struct QuotePreview<'a> {
     quote: &'a Quote,
     #[serde(flatten)]
     advice: &'a Advice,
+    key: Option<PreviewKey>,
 }
 
 /// A trade, with its amounts read.
@@ -153,17 +155,18 @@ impl Deal {
         let preview = client.post::<Traded>(&path, &order);
         let describe = |preview: &Traded| self.describe(preview, "Preview");
         if consent.dry_run {
-            return context.show(&preview?, describe);
+            return context.show(&preview?, |preview| describe(preview) + &key_line(preview.key));
         }
+        let mut key = None;
         if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
+            key = preview.key;
             (order.limit, order.max_fee) = (Some(preview.limit), Some(preview.max_fee));
             order.fee_rate = Some(preview.fee_rate);
             // With --yes nobody has read the preview, and what was agreed is the limit.
             order.agreed = if consent.yes { Vec::new() } else { preview.agreed };
         }
         order.dry_run = false;
-        let traded: Traded =
-            unlocked(&client, || client.order(&path, consent.key.as_deref(), &order))?;
+        let traded: Traded = unlocked(&client, || consent.order(&client, &path, key, &order))?;
         show_placed(context, &traded, |traded| self.describe(traded, "Signed"));
         ensure!(traded.tokens > Units(0), "no swap went through");
         Ok(())
@@ -186,8 +189,8 @@ impl Deal {
         if consent.dry_run {
             let preview = preview?;
             quote.fee_budget = preview.fee_budget;
-            let shown = QuotePreview { quote: &quote, advice: &preview.advice };
-            return context.show(&shown, |_| describe(&preview));
+            let shown = QuotePreview { quote: &quote, advice: &preview.advice, key: preview.key };
+            return context.show(&shown, |_| describe(&preview) + &key_line(preview.key));
         }
         let Info { locked, held, .. } = client.get("/v1/wallet", &[])?;
         if locked || held {
@@ -195,10 +198,12 @@ impl Deal {
                 "a live quote needs the wallet to stay unlocked; run `kestrel wallet unlock` first"
             );
         }
+        let mut key = None;
         if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
+            key = preview.key;
             quote.fee_budget = preview.fee_budget;
         }
-        let item: Activity = client.order(path, consent.key.as_deref(), &quote)?;
+        let item: Activity = consent.order(&client, path, key, &quote)?;
         show_placed(context, &item, text::item);
         Ok(())
     }

@@ -5,8 +5,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{bail, ensure};
 use kestrel_wallet::api::{Activity, Advice, Info, Lock, Options, Preview, Unlock};
-use kestrel_wallet::{Asset, Error};
+use kestrel_wallet::{Asset, Error, PreviewKey};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::{secret, text};
 use crate::cli::{ApiError, Client, Context, parse};
@@ -27,7 +28,7 @@ pub struct Consent {
     /// Sign without asking
     #[arg(long, short)]
     pub yes: bool,
-    /// An idempotency key: running the command again with it does nothing more
+    /// An idempotency key: running the command again with it does nothing more. The key that --dry-run prints also holds in every other copy of the wallet
     #[arg(long, value_name = "TEXT", requires = "yes", value_parser = parse::idempotency_key)]
     pub key: Option<String>,
 }
@@ -44,17 +45,43 @@ impl Consent {
         let mut options = Options { fee_rate: self.fee_rate, dry_run: true, ..Options::default() };
         let preview = client.post::<Preview>(path, &body(options.clone()));
         if self.dry_run {
-            return context.show(&preview?, describe);
+            return context.show(&preview?, |preview| describe(preview) + &key_line(preview.key));
         }
         // An order with a key keeps to no preview, but `--yes` agrees to what it stops all the same.
         options.agreed.stops = preview.as_ref().map_or(Vec::new(), |it| it.agreed.stops.clone());
+        let mut key = None;
         if let Some(preview) = self.review(preview, describe, |preview| &preview.advice)? {
             (options.fee_rate, options.agreed) = (Some(preview.fee_rate), preview.agreed);
+            key = preview.key;
         }
         let body = body(Options { dry_run: false, ..options });
-        let place = || client.order::<Activity>(path, self.key.as_deref(), &body);
+        let place = || self.order::<Activity>(&client, path, key, &body);
         show_placed(context, &unlocked(&client, place)?, text::item);
         Ok(())
+    }
+
+    /// Posts an order with the trader's key, or else with the one from its preview.
+    pub fn order<T: DeserializeOwned>(
+        &self,
+        client: &Client,
+        path: &str,
+        previewed: Option<PreviewKey>,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        let advice = match (&self.key, previewed.filter(PreviewKey::names_coin)) {
+            (Some(_), _) => "repeat it with the same --key".into(),
+            (None, Some(key)) => {
+                format!("see `kestrel history`, or repeat it with --yes --key {key}")
+            }
+            (None, None) => "see `kestrel history` before you repeat it".into(),
+        };
+        let key = self.key.clone().or(previewed.map(String::from));
+        client.order(path, key.as_deref(), body).map_err(|error| {
+            match error.is::<ApiError>() && !is_refusal(&error, &Error::InDoubt(String::new())) {
+                true => error,
+                false => error.context(format!("the order may have been placed, so {advice}")),
+            }
+        })
     }
 
     /// Shows a preview, and gives it back once the trader has agreed. An order with a key may be a
@@ -137,6 +164,11 @@ fn describe(preview: &Preview) -> String {
     ]);
     let warnings = warnings(&preview.advice);
     format!("Preview, checked at {}\n{lines}{warnings}", text::block(preview.block))
+}
+
+/// The last line of a dry run.
+pub fn key_line(key: Option<PreviewKey>) -> String {
+    key.map_or(String::new(), |key| format!("To place this at most once: --yes --key {key}\n"))
 }
 
 pub fn unit_price(advice: &Advice) -> Option<String> {

@@ -51,6 +51,11 @@ pub enum Command {
     Extension(SearchArgs),
     /// Move what lies on keys outside the wallet's rings into them
     Migrate(Consent),
+    /// Declare that every other copy of the wallet is gone, so that keys such as `--key rent` work again
+    ///
+    /// First wait until all of their orders show in `kestrel history`. One that is still unmined could
+    /// be paid twice if its key is repeated.
+    OnlyCopy,
     /// Show the lock, the search's progress and any gaps
     Info,
     /// Keep the wallet ready to sign, as a bot needs
@@ -119,6 +124,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let body = json!({ "passphrase": passphrase, "extension": extension, "from_height": from_height });
             await_restore(client.post("/v1/wallet/extension", &body)?, &waiting, &client)?
         }
+        Command::OnlyCopy => client.post("/v1/wallet/only-copy", &())?,
         Command::Info => client.get("/v1/wallet", &[])?,
         Command::Unlock { seconds } => {
             let unlock = Unlock { passphrase: own_passphrase(&client)?, seconds, holder: None };
@@ -269,6 +275,12 @@ fn describe(info: &Info) -> String {
         ("seed", Some(lock)),
         ("words", (!info.words_backed_up).then(|| reminder.into())),
         ("extension", info.has_extension.then(|| "yes, so the words alone are not enough".into())),
+        (
+            "copies",
+            info.other_copy
+                .as_ref()
+                .map(|sign| format!("{sign}; see `kestrel wallet only-copy --help`")),
+        ),
         ("followed", info.block.map(text::block)),
         ("searched", Some(format!("up to block {}{searching}", info.scanned))),
         ("fee rate", Some(format!("{} units a virtual byte", info.fee_rate))),

@@ -161,8 +161,7 @@ export function journey(world, browser) {
     });
     const sent = tab.page.waitForRequest("**/v1/wallet/send");
     await tab.press("Confirm and sign");
-    const { run } = await node.call("/v1/session");
-    assert.match((await sent).headers()["idempotency-key"], new RegExp(`^${run} .`));
+    assert.match((await sent).headers()["idempotency-key"], /^kstkey1/);
     await tab.sees("may or may not be placed");
     await tab.confirm("Payment sent");
     assert.equal((await history()).filter(({ kind }) => kind === "send").length, 1);

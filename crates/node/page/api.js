@@ -54,12 +54,6 @@ async function joinSession(from) {
   const digits = [...new Uint8Array(tag)].map((byte) => byte.toString(16).padStart(2, "0"));
   if (from !== link) return;
   sessionStorage.setItem("session", digits.join(""));
-  sessionStorage.setItem("run", run);
-}
-
-/** An idempotency key. It names this run of the node, which so knows that no other copy of the wallet has used it. */
-export function newKey() {
-  return `${sessionStorage.getItem("run")} ${crypto.randomUUID()}`;
 }
 
 /** @typedef {{ body?: object, key?: string, timeoutMs: number }} Options */

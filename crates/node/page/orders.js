@@ -30,6 +30,7 @@ export function walletOrder(title, path, body, done = "Order placed", moved = []
       title,
       path,
       body: { ...body, fee_rate: preview.fee_rate, agreed: preview.agreed },
+      key: preview.key,
       terms: [
         ...(isInternal(preview) ? internal : legs(preview)),
         priceTerm(preview),
@@ -124,17 +125,22 @@ export function marketOrder(side, wish, choice) {
     const [planned, asked] = [BigInt(plan.tokens), BigInt(order.tokens)];
     const roundUp = side === "buy" ? asked - 1n : 0n;
     const limit = (BigInt(plan.limit) * planned + roundUp) / asked;
+    const body = {
+      ...order,
+      tokens: plan.tokens,
+      limit: String(limit),
+      fee_rate: plan.fee_rate,
+      max_fee: plan.max_fee,
+      agreed: plan.agreed,
+    };
+    // A key is for the amount that its preview asked for.
+    /** @type {Traded} */
+    const { key } = planned < asked ? await post(path, { ...body, dry_run: true }) : plan;
     return {
       title: `${side === "buy" ? "Buy" : "Sell"} ${amount(planned, "token")}`,
       path,
-      body: {
-        ...order,
-        tokens: plan.tokens,
-        limit: String(limit),
-        fee_rate: plan.fee_rate,
-        max_fee: plan.max_fee,
-        agreed: plan.agreed,
-      },
+      body,
+      key,
       terms: [
         ...sideLegs(side, plan),
         ["Swaps", plan.fills.length > 1 && String(plan.fills.length)],
@@ -211,6 +217,7 @@ export function liveQuote(quote) {
       title: `Quote to ${quote.side} ${amount(quote.tokens, "token")}`,
       path,
       body: { ...quote, fee_budget: preview.fee_budget },
+      key: preview.key,
       terms: [...quoteTerms(preview, quote), ["Lasts", duration(quote.seconds)]],
       warnings: preview.warnings,
       summary: summarise(preview),
@@ -242,6 +249,7 @@ export function quoteChange(quote, subject, lot) {
       title: `Change ${titleOf(quote)}`,
       path,
       body: { ...lot, fills: preview.fills },
+      key: preview.key,
       terms: [
         ...quoteTerms(preview, { ...live, least }),
         ["Ends", expires !== null && dateTime(expires)],

@@ -1,6 +1,6 @@
 // The one way to a signature: a preview, the trader's consent, and a call that is safe to repeat.
 
-import { get, newKey, post, Refusal } from "./api.js";
+import { get, post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
 import { duration } from "./format.js";
@@ -15,7 +15,7 @@ const UNLOCK_S = 15 * 60;
 /** An order starts a little after the unlocking, and must not outlast it. */
 const UNLOCK_MARGIN_S = 120;
 /** The refusals by which the node says that the preview no longer holds, and that it signed nothing. */
-const OUTDATED = ["changed", "no_match"];
+const OUTDATED = ["changed", "no_match", "key_expired", "key_undecided", "key_unverifiable"];
 
 /** The failures after which the order may be placed all the same. */
 const UNCERTAIN = ["unreachable", "failed", "stopping", "in_progress", "outcome_unknown"];
@@ -31,6 +31,7 @@ const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.
  * @property {string} title
  * @property {string} path
  * @property {object} body
+ * @property {string} [key] The preview's idempotency key.
  * @property {[string, Child][]} terms
  * @property {(string | false | null)[]} warnings
  * @property {string} summary The terms in a few words, for comparing a later preview.
@@ -70,10 +71,10 @@ export function reviewFromButton(order) {
  */
 export async function review(order, onPlaced, outdated) {
   const [plan, hasQuotes] = await Promise.all([order(outdated !== undefined), mayHaveQuotes()]);
-  const { title, path, body, terms, warnings, subject, unsigned } = plan;
+  const { title, path, body, key, terms, warnings, subject, unsigned } = plan;
   // Amending or withdrawing can't trade twice, and must never have to wait.
   if (underWay.size > 0 && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
-  const [key, task] = [newKey(), new Task()];
+  const task = new Task();
   // The owner's unlocking would list paused quotes again, at prices that may be stale. A holder's does not.
   const isBrief = hasQuotes && plan.unlockS === undefined;
   const holder = isBrief ? crypto.getRandomValues(new Uint32Array(1))[0] : undefined;
@@ -110,7 +111,9 @@ export async function review(order, onPlaced, outdated) {
       onPlaced?.();
     } catch (cause) {
       const code = cause instanceof Refusal ? cause.code : "";
-      if (OUTDATED.includes(code)) {
+      // A new preview has a new key, which would not stop an order that another copy has placed.
+      const mayBeElsewhere = code === "key_undecided" || feeds.wallet.value?.other_copy;
+      if (OUTDATED.includes(code) && !(isInDoubt && mayBeElsewhere)) {
         return await review(order, onPlaced, plan).catch((again) =>
           showRefusal(`${whatChanged(plan)} ${explain(again)}`),
         );

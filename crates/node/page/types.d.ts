@@ -55,6 +55,7 @@ interface WalletInfo {
   words_backed_up: boolean;
   has_extension: boolean;
   restored: boolean;
+  other_copy: string | null;
   scanned: number;
   rescanning_from: number | null;
   gaps: string[];
@@ -105,6 +106,7 @@ interface Preview extends Advice {
   fee_rate: number;
   to: string | null;
   agreed: object;
+  key: string;
   fee_budget: Units | null;
   fills: number | null;
   total_fee: Units | null;
@@ -205,6 +207,7 @@ interface Traded extends Advice {
   limit: Units;
   fills: { tokens: Units; price: Units; item: Activity | null }[];
   agreed: object[];
+  key: string;
   skipped: string[];
 }
 

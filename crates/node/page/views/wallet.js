@@ -26,7 +26,7 @@ import { wordsForm } from "./welcome.js";
 const UNLOCK_TIMES = { 900: "15 minutes", 3600: "1 hour", always: "Until the node stops" };
 const RETRIES = { extension: "Another extension", words: "Other words" };
 
-const [locking, saving, rescanning] = Array.from({ length: 3 }, () => new Task());
+const [locking, saving, rescanning, declaring] = Array.from({ length: 4 }, () => new Task());
 let retrying = new Task();
 /** @type {keyof typeof RETRIES} */
 let retryWith = "extension";
@@ -44,6 +44,7 @@ export function walletView() {
     quotesCard(),
     outputsCard(),
     backup(info),
+    info.other_copy && otherCopies(info.other_copy),
     rescan(info),
   );
 }
@@ -55,6 +56,31 @@ export function walletView() {
 async function call(path, body) {
   await post(path, body);
   await refresh();
+}
+
+/** @param {string} sign Why the wallet may have another copy. */
+function otherCopies(sign) {
+  return card(
+    "Other copies",
+    null,
+    form(
+      "only-copy",
+      declaring,
+      () => call("/v1/wallet/only-copy"),
+      h(
+        "p",
+        {},
+        `${sentence(sign)} It therefore refuses new idempotency keys that a bot or a script makes up, such as rent-march. Orders from this page are not affected.`,
+      ),
+      h(
+        "p.hint",
+        {},
+        "Confirm this only once no other copy will run again, and all of its orders show in the history here. Otherwise a repeated order can be paid twice.",
+      ),
+      declaring.problem(),
+      submitButton("This is the only copy", declaring),
+    ),
+  );
 }
 
 /** @param {WalletInfo} info */
