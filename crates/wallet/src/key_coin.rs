@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{OutPoint, Script, Transaction, Txid};
 use serde::Serialize;
 
 use crate::coins::{Coins, Line};
@@ -16,7 +16,7 @@ use crate::graph::{Known, is_recovery};
 use crate::keys::Branch;
 use crate::preview_key::Binding;
 use crate::tags::is_tag;
-use crate::{Error, PreviewKey, Wallet};
+use crate::{Error, PreviewKey, Tagged, Wallet};
 
 impl Wallet {
     /// The key for an order of `subject` whose first transaction spends `coin`. A key that the trader
@@ -142,6 +142,28 @@ impl Wallet {
             && !self.only_takes_back(old)
             && !self.only_takes_back(new)
             && (self.is_all_own(old) || old.tx.output.first() == new.tx.output.first())
+    }
+
+    /// Refuses the key of a payment if a transaction on its line pays the same payee and has no tag.
+    /// Other software may have raised the order's fee, and dropped its tag in doing so.
+    pub(crate) fn require_no_untagged_payment(
+        &self,
+        key: Option<&str>,
+        payee: &Script,
+    ) -> Result<(), Error> {
+        let line =
+            PreviewKey::binding_of(key).into_iter().flat_map(|binding| self.line(binding.coin));
+        let alike = line.flat_map(|coin| self.graph.spenders(&coin)).find(|(_, known)| {
+            known.made.is_none()
+                && !known.dead
+                && !Tagged::is_in(&known.tx)
+                && known.tx.output.iter().any(|output| output.script_pubkey == *payee)
+        });
+        alike.map_or(Ok(()), |(txid, _)| {
+            Err(Error::KeyUnverifiable(format!(
+                "transaction {txid} has spent its coin and pays the same address, but has no key. Look for the order in the history"
+            )))
+        })
     }
 
     /// The coin that the next transaction of a key's order must spend, if the key has one.

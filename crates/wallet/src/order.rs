@@ -208,6 +208,14 @@ impl Wallet {
         rate: Option<u64>,
         key: Option<&str>,
     ) -> Result<Plan, Error> {
+        if let Action::Send { to, .. } = action {
+            match self.network.destination(to)? {
+                Destination::Coin(script) => self.require_no_untagged_payment(key, &script)?,
+                Destination::Tokens(owner) => {
+                    self.require_no_untagged_payment(key, owner.script())?
+                }
+            }
+        }
         let coin = self.key_coin(key.filter(|_| !action.is_amendment()))?;
         let mut plan = self.plan(ledger, action, rate, coin)?;
         // Copies number their items differently, so only the coin tells which item was meant.

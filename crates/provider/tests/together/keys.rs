@@ -8,7 +8,7 @@ use kestrel_traffic::Payment;
 use kestrel_wallet::query::{self, Query};
 use serde_json::{Value, json};
 
-use crate::bench::{Bench, LOAD, eventually, get, rpc};
+use crate::bench::{Bench, LOAD, eventually, rpc};
 use crate::trader::{COIN, Trader};
 
 const WORDS: &str = "legal winner thank year wave sausage worth useful legal winner thank yellow";

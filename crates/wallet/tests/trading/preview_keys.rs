@@ -6,6 +6,7 @@ use bitcoin::Transaction;
 use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::{Action, Error, Order, PreviewKey, RunId};
 
+use crate::cheat::{Cheat, build};
 use crate::orders::preview;
 use crate::replacing::at;
 use crate::steps::{assert_all_free, deposit, fork, quoted, signed, stranger, wait};
@@ -294,4 +295,21 @@ fn a_second_take_previews_the_first_purchase_and_keeps_to_what_was_agreed() {
     let late = preview(&mut buyer, &world, cheap.clone()).unwrap();
     assert_eq!((Some(late.fee), late.tokens, late.coin), (first.fee, early.tokens, early.coin));
     assert_eq!(buyer.place(&mut world, Order { agreed: late.agreed, ..cheap }).id, first.id);
+}
+
+#[test]
+fn a_key_does_not_pass_a_payment_that_other_software_has_bumped_without_its_tag() {
+    let (mut world, mut payer, _) = market();
+    let mut copy = payer.backed_up(&world);
+    let [order, other] =
+        [rent(), send(&stranger(2).0, 9_000)].map(|action| with_key(&world, &mut payer, action));
+    let first = payer.place(&mut world, order.clone());
+    let mut outputs = signed(&world, &first).output;
+    outputs[1].value -= bitcoin::Amount::from_sat(5_000);
+    let bump = build(&world.inputs(first.txid.unwrap()), outputs);
+    world.mine_only(vec![Cheat::new(&payer).sign(&world, bump)]);
+    copy.sync(&mut world);
+    let refusal = copy.order(&mut world, order);
+    assert!(matches!(refusal, Err(Error::KeyUnverifiable(_))), "{refusal:?}");
+    copy.place(&mut world, other);
 }
