@@ -347,7 +347,10 @@ fn build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release(
     assert!(said.contains("unsigned, revoked or false"), "{said}");
     // Now it is as release 5b2e521 leaves a ledger that it has replayed from the genesis.
     plain.write(&path("b/network.toml")).unwrap();
-    run("build --data-dir b --out sound").unwrap();
+    plain.write(&path("first.toml")).unwrap();
+    write_key(&path("b/provider.key"), &key("ben")).unwrap();
+    run("build --data-dir b --out sound --pin-in first.toml").unwrap();
+    assert_eq!(Network::read(&path("first.toml")).unwrap().signatures, []);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
-use kestrel_network::{Network, Revoked};
+use kestrel_network::{Network, Revoked, SigningKey};
 use kestrel_store::{Folder, Release, map_file};
 
 use super::workshop::Workshop;
@@ -57,11 +57,13 @@ pub fn build(args: &Args, context: &Context) -> anyhow::Result<(Release, Option<
         kestrel_os::file::make_public(file)
             .with_context(|| format!("cannot make {} readable", file.display()))?;
     }
-    let pinned = pin_in.as_deref().map(|path| pin(&release, path, context)).transpose()?;
+    // Such a ledger is good enough to propose a first release, but only `attest` may sign for it.
+    let key = || anyhow::Ok(stored_key(context)?.filter(|_| !workshop.has_unknown_origin()));
+    let pinned = pin_in.as_deref().map(|path| pin(&release, path, key()?)).transpose()?;
     Ok((release, pinned))
 }
 
-fn pin(release: &Release, path: &Path, context: &Context) -> anyhow::Result<Network> {
+fn pin(release: &Release, path: &Path, key: Option<SigningKey>) -> anyhow::Result<Network> {
     let mut network = Network::read(path)?;
     let (hash, bytes, block) = (release.pin().0, release.bytes(), release.block());
     ensure!(
@@ -70,7 +72,7 @@ fn pin(release: &Release, path: &Path, context: &Context) -> anyhow::Result<Netw
         path.display()
     );
     network.pin(kestrel_network::Release { hash, bytes, block });
-    stored_key(context)?.inspect(|key| network.sign_release(release.ledger_hash(), key));
+    key.inspect(|key| network.sign_release(release.ledger_hash(), key));
     network.write(path)?;
     Ok(network)
 }

@@ -80,6 +80,11 @@ impl Workshop {
         &self.scratch.files
     }
 
+    /// Whether the node's tables are too old to say what they descend from.
+    pub fn has_unknown_origin(&self) -> bool {
+        self.tip.origin() == Some(Pin::UNKNOWN)
+    }
+
     fn genesis(&self) -> u32 {
         self.network.genesis.block.height
     }
