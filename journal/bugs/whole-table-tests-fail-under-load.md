@@ -1,7 +1,7 @@
 # whole-table-tests-fail-under-load: two tests of releases fail on a loaded machine
 
 - **State:** fixed
-- **Test:** `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`, `crates/provider/tests/together/release/corrections.rs::a_node_confirms_no_entries_of_a_release_that_is_no_longer_pinned`
+- **Test:** `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`, `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept`
 - **Found by:** a run of all tests on a loaded machine
 
 Both failed in their set-up with "it has no whole table". That step mined 10 blocks every 20 ms for up to 90 s, until the node had merged the release into a table of its own. The logs show that the provider fell silent once the mining began.
