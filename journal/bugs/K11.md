@@ -1,6 +1,6 @@
 # K11: an invalid block is confirmed on a tie of backers, at a lead of 3, or past a barred majority
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown`
 - **Found by:** a model that read the project's journal and docs
 

@@ -1,6 +1,6 @@
 # K13: a provider that is far behind has no vote against an invalid block
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown`
 - **Found by:** a model that read the project's journal and docs
 
