@@ -9,7 +9,7 @@ We expected the second run to lead to the overlapping rounds, and so to a rebuil
 
 | Option | Verdict |
 |---|---|
-| Give each close a reason, and count only refusals | Needed, and not enough. A router or firewall that rejects a dial gives the same error as a provider's closed port |
+| Give each close a reason, and count only refusals | Needed, and not enough. A router or firewall that rejects a dial gives the same error as a provider's closed port. Behind nftables' plain `reject`, a real node logs `Refused` for every provider |
 | Count a refusal while some connection stays open | A connection takes 15 s or more to be found dead, and a firewall passes old connections while it refuses new ones |
 | Count it once a statement that was signed later has come | The same firewall passes the statement, and the node waits up to 5 s for one |
 | Never end a round early | Every wake takes 10 s while one volunteer is down |
@@ -23,9 +23,7 @@ Now the second call goes out only when a refusal would end the round.
 
 ## What it costs
 
-These follow from the rules, and were not timed.
-
-- A start beside a provider that refuses takes one more dial: a round trip, and QUIC's head start of 250 ms.
+- A refusal takes one more dial: a round trip, and QUIC's head start of 250 ms. With three real providers and no delay on the line, a start with one stopped went from 0.3 to 0.6 s, and so did each block with two stopped (three runs each).
 - A provider that is "unreachable", or whose name does not resolve, now costs a start the whole 10 s, as one that hangs does. After a wake, IPv6 and the resolver can come up later than IPv4, so a test over IPv4 proves nothing about them.
   A provider with only an IPv6 address therefore slows every start on a network that has none.
 - A hostile relay can refuse the test, and the round then runs to its deadline.

@@ -79,6 +79,7 @@ impl Network {
             roster: roster.providers.iter().map(|provider| provider.key.0).collect(),
             roster_number: roster.number,
             private_addresses: self.private_addresses,
+            release: self.release_for_disputes(),
         }
     }
 

@@ -5,13 +5,11 @@ use std::fmt;
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
-use kestrel_protocol::NetworkId;
+use kestrel_protocol::{NetworkId, NodeKey, SignedRelease};
 use serde::{Deserialize, Serialize};
 
 use crate::{Network, Provider, PublicKey};
 
-/// Keeps these signatures apart from every other use of a provider's key.
-const DOMAIN: &[u8] = b"kestrel release 1\0";
 /// Starts an attestation's text.
 const TAG: &str = "kestrelsig1";
 
@@ -45,18 +43,12 @@ impl ReleaseSignature {
         let signature = Signature::from_bytes(&self.signature);
         self.key
             .0
-            .verify_strict(&signed_bytes(network, block, pin, self.ledger_hash), &signature)
+            .verify_strict(
+                &SignedRelease::signed_bytes(network, block, pin, self.ledger_hash),
+                &signature,
+            )
             .is_ok()
     }
-}
-
-fn signed_bytes(
-    network: &NetworkId,
-    block: BlockId,
-    pin: &[u8; 32],
-    ledger: LedgerHash,
-) -> Vec<u8> {
-    [DOMAIN, network, &block.height.to_le_bytes(), block.hash.as_ref(), pin, &ledger.0].concat()
 }
 
 /// A provider's word that its own ledger gives the snapshot with this pin. Its signature is valid.
@@ -79,7 +71,8 @@ impl Attestation {
         ledger_hash: LedgerHash,
         key: &SigningKey,
     ) -> Self {
-        let signature = key.sign(&signed_bytes(network, block, &pin, ledger_hash)).to_bytes();
+        let signature =
+            key.sign(&SignedRelease::signed_bytes(network, block, &pin, ledger_hash)).to_bytes();
         Self { block, pin, signed: ReleaseSignature { key: key.into(), ledger_hash, signature } }
     }
 
@@ -154,6 +147,22 @@ impl Network {
     /// The ledger hash that the providers have signed for the pinned release, if any have.
     pub fn release_ledger_hash(&self) -> Option<LedgerHash> {
         self.valid_signatures().first().map(|signed| signed.ledger_hash)
+    }
+
+    /// The signed release, as a provider shows it in a dispute.
+    pub(crate) fn release_for_disputes(&self) -> Option<SignedRelease> {
+        let Release { hash: pin, block, .. } = self.signed_release()?;
+        let valid = self.valid_signatures();
+        let signatures = valid.iter().map(|signed| {
+            let signature = Signature::from_bytes(&signed.signature);
+            (NodeKey(signed.key.0.to_bytes()), [*signature.r_bytes(), *signature.s_bytes()])
+        });
+        Some(SignedRelease {
+            block,
+            pin,
+            ledger: valid.first()?.ledger_hash,
+            signatures: signatures.collect(),
+        })
     }
 
     /// The roster's signatures of the pinned release, one for each provider at most. If they name

@@ -188,6 +188,16 @@ fn a_release_counts_only_with_a_valid_signature_from_every_provider() {
 }
 
 #[test]
+fn a_signed_release_convinces_a_node_whose_file_lacks_it_while_most_of_its_roster_has_signed() {
+    let shown = signed().rules(&signed().roster).release.unwrap();
+    let mut older = Network { release: None, ..network() };
+    for (newcomer, convinces) in [(3, true), (4, false)] {
+        older.roster.providers.push(provider(newcomer));
+        assert_eq!(shown.is_signed_by_most(&older.rules(&older.roster)), convinces);
+    }
+}
+
+#[test]
 fn an_attestation_survives_mail_and_no_change_of_a_digit() {
     let (id, Release { hash, block, .. }) = (network().id(), network().release.unwrap());
     let attestation = Attestation::new(&id, block, hash, LEDGER, &key(1));

@@ -32,6 +32,8 @@ pub struct Rules {
     pub roster_number: u32,
     /// Whether referrals to loopback and private addresses may be dialled.
     pub private_addresses: bool,
+    /// What a provider shows in a dispute over blocks from before its own ledger began.
+    pub release: Option<crate::SignedRelease>,
 }
 
 impl Rules {

@@ -150,8 +150,9 @@ pub const DISSENT_AFTER: Duration = secs(10);
 
 /// Hashes in one `PastHashes`. Two such answers find a block among 65,000, and three among 16 million.
 pub const PAST_HASHES: u32 = 256;
-/// How long a provider has for each bundle, while the node checks all its proven blocks.
-pub(crate) const SWEEP_TIMEOUT: Duration = secs(30);
+/// How long a dispute over blocks that the node has shown may run. The whole fleet may need the same
+/// bundle from the providers in that time.
+pub(crate) const DISPUTE_PATIENCE: Duration = secs(180);
 /// The least time between two requests for the evidence of a false proof.
 pub const EVIDENCE_GAP: Duration = secs(1);
 

@@ -269,7 +269,9 @@ impl Machine {
             // It may cost the host a new seating of its members, and a provider a call.
             Message::Profile(_) => PROFILE_COST,
             Message::Ping { .. } => PING_COST,
-            Message::GetPastHashes(_) | Message::GetFalseProof => DISPUTE_COST,
+            Message::GetPastHashes(_) | Message::Release(_) | Message::GetFalseProof => {
+                DISPUTE_COST
+            }
             _ => 1,
         };
         let within_rate = peer.allowance.take(self.out.now, cost, MESSAGE_BURST, MESSAGE_INTERVAL);
@@ -297,10 +299,11 @@ impl Machine {
                 self.on_disputed_part(id, block, (part, parts), bytes)
             }
             Message::NotHeld { block } if self.exchanges.awaits_bundle(id, block) => {
-                self.on_disputed_bundle_refused(id)
+                self.on_disputed_bundle_refused(id, block)
             }
             Message::GetPastHashes(heights) => self.on_get_past_hashes(id, heights),
             Message::PastHashes { asked, signed } => self.on_past_hashes(id, asked, signed),
+            Message::Release(release) => self.on_release(id, &release),
             Message::HasFalseProof { version } => self.on_has_false_proof(id, version),
             Message::GetFalseProof => self.on_get_false_proof(id),
             Message::FalseProof(bytes) => self.on_evidence(id, bytes),

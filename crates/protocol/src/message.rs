@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::{
-    Heights, HeldRuns, NetworkId, NodeKey, Nonce, ProviderId, RunId, SignedPast, SliceSet,
-    Statement,
+    Heights, HeldRuns, NetworkId, NodeKey, Nonce, ProviderId, RunId, SignedPast, SignedRelease,
+    SliceSet, Statement,
 };
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
@@ -200,6 +200,8 @@ pub enum Message {
         takes_proofs: bool,
     },
     Holders(Vec<SocketAddr>),
+    /// Comes before `PastHashes` that do not reach back to the lowest height asked for.
+    Release(Box<SignedRelease>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

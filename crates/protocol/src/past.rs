@@ -19,6 +19,10 @@ pub struct Heights {
 }
 
 impl Heights {
+    pub(crate) fn only(height: u32) -> Self {
+        Self { from: height, to: height }
+    }
+
     /// All of them if there are at most [`PAST_HASHES`], and otherwise that many, evenly spread and
     /// with both ends. There are none if `to` is below `from`.
     pub fn samples(self) -> impl ExactSizeIterator<Item = u32> {

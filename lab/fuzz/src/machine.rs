@@ -127,6 +127,7 @@ impl Node {
             roster,
             roster_number: 0,
             private_addresses: true,
+            release: None,
         };
         let rests_on_proofs = role >= PROVEN_ROLES && role % 3 != 2;
         let role = match role % 3 {

@@ -103,6 +103,7 @@ impl World {
                 roster: keys.iter().map(SigningKey::verifying_key).collect(),
                 roster_number: 0,
                 private_addresses: false,
+                release: None,
             }),
             keys,
             verifier: Arc::new(SharedVerifier {

@@ -1,9 +1,7 @@
 //! The model as a whole, and through it the product under faults.
 
 use kestrel_model::{Mix, Outcome, Proofs, Settings, Stores, Trial, play};
-use kestrel_scenario::{
-    Action, Host, HostEvent, Lie, Mode, Options, Promise, Report, Router, Step, Timeline,
-};
+use kestrel_scenario::{Host, Mode, Options, Promise, Report, Router, Timeline};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 300;
@@ -180,21 +178,11 @@ fn the_first_nodes_to_catch_a_false_proof_spare_the_later_ones() {
 }
 
 #[test]
-fn liars_who_dispute_true_proofs_cost_a_block_each_and_a_rollback_for_each_start_at_most() {
+fn liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most() {
     let outcomes = family("disputers", 0..40);
     for (outcome, seed) in outcomes.iter().zip(0..) {
-        let Timeline { providers, nodes, steps, .. } =
-            Trial::new("disputers".parse().unwrap(), seed).timeline;
-        let liars = providers.len() - 1;
-        let is_start = |step: &&Step| matches!(step.action, Action::Host(_, HostEvent::Start {}));
-        let starts = nodes.len() + steps.iter().filter(is_start).count();
-        // Only a liar that is too slow with the block that it names leaves its dispute unsettled.
-        let stalls = |lie: &Lie| matches!(lie, Lie::Withhold | Lie::Trickle | Lie::Slow { .. });
-        let is_unsettled = steps.iter().any(|step| {
-            matches!(&step.action, Action::Host(_, HostEvent::Lie(it)) if it.lies.iter().any(stalls))
-        });
-        let most = if is_unsettled { starts as u64 } else { 0 };
-        assert!(outcome.proof_rollbacks <= most, "seed {seed}");
+        let liars = Trial::new("disputers".parse().unwrap(), seed).timeline.providers.len() - 1;
+        assert_eq!(outcome.proof_rollbacks, 0, "seed {seed}");
         assert!(outcome.most_disputed_bundles <= liars as u64, "seed {seed}");
     }
     assert!(outcomes.iter().any(|it| it.most_disputed_bundles > 6));

@@ -8,26 +8,37 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 
+use super::bundle_search::BundleSearch;
 use super::provider_set::ProviderSet;
 use super::round::{Decision, Round, Tally};
+use crate::limits::{ANSWER_TAKES, DISPUTE_PATIENCE, ROUND_DEADLINE};
 use crate::timing::Alarm;
 use crate::{Heights, PastBlock, PastHashes, ProviderId};
 
-/// What the provider must supply next.
+/// What a provider is asked to supply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Question {
     PastHashes(Heights),
     Bundle(BlockId),
-    /// Bundles of these heights, once the node has read which of its blocks there came by proof.
-    OwnBlocks(Heights),
 }
 
 enum Stage {
-    Asking(Question),
+    Asking(Heights),
     /// The node is reading its own hashes at the same heights, to compare them with these.
     Comparing(PastHashes),
-    /// The node is comparing this block's bundle with what it replayed.
-    Rechecking(BlockId),
+    Fetching(BundleSearch),
+}
+
+/// What a dispute reads of the node and the other providers.
+#[derive(Clone, Copy)]
+pub(super) struct Circumstances {
+    /// When the newest statement of any provider was signed.
+    pub last_signed: Option<Duration>,
+    /// The cross-check has passed the ledger up to this height.
+    pub verified: u32,
+    pub heard: ProviderSet,
+    /// Those of them that have agreed with all the proven blocks.
+    pub backers: ProviderSet,
 }
 
 /// How a dispute ends without showing a proof to be false.
@@ -41,6 +52,8 @@ pub(super) enum Outcome {
     CannotTell,
     /// It did not answer in time.
     Forfeited,
+    /// It named the block at this height, and no provider has supplied the bundle that would refute it.
+    Unrefuted { height: u32 },
     /// The provider named no block that came by a proof.
     Dropped,
     /// The bundle of the block that it named refutes it.
@@ -53,10 +66,12 @@ pub(super) enum Wait {
     Open {
         needs_sign_of_life: bool,
     },
-    Forfeited,
+    Ended(Outcome),
 }
 
 pub(super) struct Dispute {
+    provider: ProviderId,
+    opened: Duration,
     /// The proven heights when it opened.
     pub heights: Heights,
     /// Whether the node confirms nothing until it ends.
@@ -70,17 +85,39 @@ pub(super) struct Dispute {
 impl Dispute {
     pub fn open(now: Duration, provider: ProviderId, heights: Heights, holds_ledger: bool) -> Self {
         let round = Round::listening(now, ProviderSet::from_iter([provider]));
-        let stage = Stage::Asking(Question::PastHashes(heights));
-        Self { heights, holds_ledger, asked_from: heights.from, stage, round }
+        let stage = Stage::Asking(heights);
+        Self {
+            provider,
+            opened: now,
+            heights,
+            holds_ledger,
+            asked_from: heights.from,
+            stage,
+            round,
+        }
     }
 
-    pub fn question(&self) -> Option<Question> {
-        if let Stage::Asking(question) = self.stage { Some(question) } else { None }
+    /// Who must supply what next.
+    pub fn question(&self) -> Option<(ProviderSet, Question)> {
+        match &self.stage {
+            Stage::Asking(heights) => {
+                Some((ProviderSet::from_iter([self.provider]), Question::PastHashes(*heights)))
+            }
+            Stage::Comparing(_) => None,
+            Stage::Fetching(search) => Some((search.owing(), Question::Bundle(search.block))),
+        }
+    }
+
+    /// Whether the provider has let a round's time pass without naming a block.
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        !self.holds_ledger
+            && matches!(self.stage, Stage::Asking(_))
+            && now >= self.opened + ROUND_DEADLINE
     }
 
     /// Takes the answer to [`Question::PastHashes`]. Returns the heights at which the node must read its own.
     pub fn on_past_hashes(&mut self, past: Option<PastHashes>) -> Result<Heights, Outcome> {
-        let Some(Question::PastHashes(asked)) = self.question() else {
+        let Stage::Asking(asked) = self.stage else {
             return Err(Outcome::Dropped);
         };
         let past = past.ok_or(Outcome::NoHashes)?;
@@ -110,41 +147,46 @@ impl Dispute {
         let (from, to) = (agreed.block.height, differs.block.height);
         // The first block of another branch differs with no lie, but a false block may lie under it.
         let is_on_chain = own.last().is_some_and(|last| last.block == theirs.to);
-        self.stage = Stage::Asking(match to - from {
-            1 if is_on_chain && differs.is_proven => Question::Bundle(differs.block),
+        self.stage = match to - from {
+            1 if is_on_chain && differs.is_proven => {
+                Stage::Fetching(BundleSearch::new(differs.block, self.provider))
+            }
             1 if is_on_chain || to == theirs.to.height => return Some(Outcome::Dropped),
-            _ => Question::PastHashes(Heights { from, to }),
-        });
+            _ => Stage::Asking(Heights { from, to }),
+        };
         self.asked_from = from;
         None
     }
 
-    /// The answer to [`Question::Bundle`] has come, and is being checked.
-    pub fn on_bundle(&mut self) {
-        if let Some(Question::Bundle(block)) = self.question() {
-            self.stage = Stage::Rechecking(block);
+    /// The search for this block's bundle, if the dispute turns on it.
+    pub fn search_for(&mut self, block: BlockId) -> Option<&mut BundleSearch> {
+        match &mut self.stage {
+            Stage::Fetching(search) if search.block == block => Some(search),
+            _ => None,
         }
-    }
-
-    pub fn is_rechecking(&self, block: BlockId) -> bool {
-        matches!(self.stage, Stage::Rechecking(awaited) if awaited == block)
     }
 
     pub fn on_cut_off(&mut self, now: Duration) {
         self.round.on_cut_off(now);
     }
 
-    /// The whole dispute has a round's deadline, which no answer extends. `last_signed` is when the
-    /// newest statement of any provider was signed.
-    pub fn wait(
-        &mut self,
-        now: Duration,
-        alarm: &mut Alarm,
-        last_signed: Option<Duration>,
-    ) -> Wait {
-        if self.question().is_none() {
-            return Wait::Open { needs_sign_of_life: false };
-        }
+    /// The whole dispute has one deadline, which no answer extends.
+    pub fn wait(&mut self, now: Duration, alarm: &mut Alarm, around: Circumstances) -> Wait {
+        let (highest, outcome) = match &mut self.stage {
+            Stage::Asking(heights) => (heights.to, Outcome::Forfeited),
+            Stage::Fetching(search) if !search.is_checking() => {
+                let all_asked_in = match self.holds_ledger {
+                    true => ROUND_DEADLINE - 2 * ANSWER_TAKES,
+                    false => DISPUTE_PATIENCE / 3,
+                };
+                let pace = all_asked_in / around.heard.len().max(1) as u32;
+                search.widen(now, alarm, pace, [around.backers, around.heard]);
+                (search.block.height, Outcome::Unrefuted { height: search.block.height })
+            }
+            Stage::Comparing(_) | Stage::Fetching(_) => {
+                return Wait::Open { needs_sign_of_life: false };
+            }
+        };
         let tally = Tally {
             absent: ProviderSet::default(),
             blamed: ProviderSet::default(),
@@ -152,7 +194,7 @@ impl Dispute {
             most_agree: false,
             relays_suffice: true,
             looks_stale: false,
-            last_signed,
+            last_signed: around.last_signed,
         };
         match self.round.decide(now, tally) {
             Decision::Continue { round, calls, until } => {
@@ -160,7 +202,17 @@ impl Dispute {
                 alarm.set(until);
                 Wait::Open { needs_sign_of_life: !calls.ask.is_empty() && !round.is_closing() }
             }
-            Decision::End { .. } => Wait::Forfeited,
+            // Blocks that the node has shown may go back years, so a busy moment must not undo them.
+            Decision::End { .. }
+                if highest <= around.verified && now < self.opened + DISPUTE_PATIENCE =>
+            {
+                self.holds_ledger = false;
+                let missing = ProviderSet::from_iter([self.provider]);
+                self.round = Round::listening(self.opened + DISPUTE_PATIENCE, missing);
+                alarm.ring();
+                Wait::Open { needs_sign_of_life: false }
+            }
+            Decision::End { .. } => Wait::Ended(outcome),
         }
     }
 }

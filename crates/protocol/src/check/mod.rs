@@ -7,6 +7,7 @@
 
 mod age;
 mod audit;
+mod bundle_search;
 mod choice;
 mod contact;
 mod dispute;
@@ -20,7 +21,6 @@ pub(crate) mod roster;
 mod round;
 mod rounds;
 mod showing;
-mod sweep;
 mod vote;
 pub(crate) mod watch;
 
@@ -51,7 +51,7 @@ use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
 use crate::{
     Blame, CloseReason, Evidence, Heights, Now, PastBlock, PastHashes, ProviderId, Reason, Records,
-    Resume, Rules, Statement,
+    Resume, Rules, SignedRelease, Statement,
 };
 
 /// What a review reads of the node's other parts.
@@ -309,13 +309,14 @@ impl CrossCheck {
         self.alarm.ring();
     }
 
-    /// A provider has sent the bundle of the block that it disputes, and that is being checked.
-    pub fn on_disputed_bundle(&mut self, provider: ProviderId) {
-        self.proofs.on_bundle(provider);
+    /// Takes a release that most of the roster has signed. Returns the heights for [`CrossCheck::on_own_past`].
+    pub fn on_release(&mut self, provider: ProviderId, release: &SignedRelease) -> Option<Heights> {
+        self.proofs.on_release(provider, release.block, release.ledger)
     }
 
-    pub fn on_disputed_bundle_refused(&mut self, provider: ProviderId) {
-        self.proofs.on_bundle_refused(provider);
+    /// A provider has sent the bundle of a disputed block, and that is being checked.
+    pub fn on_disputed_bundle(&mut self, provider: ProviderId, block: BlockId) {
+        self.proofs.on_bundle(provider, block);
     }
 
     pub fn on_rechecked(&mut self, provider: ProviderId, block: BlockId, is_bundle: bool) {
@@ -494,7 +495,8 @@ impl CrossCheck {
         let verified = view.replay.tip.fork_point(self.showing.block());
         self.proofs.set_verified(verified.map_or(0, Chain::height));
         self.audit.comparisons.drain(..).for_each(|comparison| self.proofs.on_compared(comparison));
-        for (provider, evidence) in self.proofs.pass_blame(std::mem::take(&mut self.audit.lies)) {
+        let lies = std::mem::take(&mut self.audit.lies);
+        for (provider, evidence) in self.proofs.pass_blame(view.now.elapsed, lies) {
             let blame = self.roster.blame(view.now, provider, evidence);
             self.events.extend(blame.map(CheckEvent::Blamed));
         }

@@ -3,19 +3,18 @@
 //! Elsewhere a provider that contradicts the replay is simply wrong. Here it may be the only one that is
 //! right, however many agree with the node. So it gets a [`Dispute`] before it is blamed, and the ledger
 //! is shown only once every provider that is heard has agreed with it or lost. If a dispute settles
-//! nothing, the node takes the blocks again without proofs, or [sweeps](Sweep) those that it has shown.
+//! nothing, the node takes the blocks that it has yet to show again, without proofs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_chain::BlockId;
-use kestrel_ledger::Proven;
+use kestrel_ledger::{LedgerHash, Proven};
 
 use super::audit::Comparison;
-use super::dispute::{Dispute, Outcome, Question, Wait};
+use super::dispute::{Circumstances, Dispute, Outcome, Question, Wait};
 use super::roster::Roster;
-use super::sweep::Sweep;
 use super::watch::Watch;
 use crate::limits::ROUND_DEADLINE;
 use crate::timing::Alarm;
@@ -40,7 +39,8 @@ struct Party {
     /// The objection that it last had a dispute about.
     disputed: Option<BlockId>,
     dispute: Option<Dispute>,
-    sweep: Option<Sweep>,
+    /// The signed release that it has shown, while the node reads its own hash at that block.
+    release: Option<(BlockId, LedgerHash)>,
     /// What it will be blamed for, if its dispute does not show a proof to be false.
     suspended_blame: Option<Evidence>,
 }
@@ -59,8 +59,11 @@ impl Party {
         self.cannot_tell || self.has_forfeited
     }
 
-    fn is_contesting(&self, proven: Proven) -> bool {
-        self.dispute.is_some() || self.objects(proven) || self.sweep.iter().any(Sweep::is_running)
+    fn is_contesting(&self, now: Duration, proven: Proven) -> bool {
+        match &self.dispute {
+            Some(dispute) => !dispute.is_stalled(now),
+            None => self.objects(proven) || self.release.is_some(),
+        }
     }
 
     /// Whether it is heard, and has proven blocks on which the node has yet to hear it. Its statements
@@ -81,27 +84,9 @@ impl Party {
         self.has_forfeited = outcome == Outcome::Forfeited;
         match outcome {
             Outcome::Agreed { through } => self.agreed_through = self.agreed_through.max(through),
-            Outcome::Convicted => self.convict(),
-            Outcome::NoHashes | Outcome::CannotTell | Outcome::Forfeited | Outcome::Dropped => {}
+            Outcome::Convicted => self.convicted_through = u32::MAX,
+            _ => {}
         }
-        if self.is_unsettled() && self.objection.is_some() {
-            self.sweep.get_or_insert_with(|| Sweep::new(heights)).resume();
-        } else {
-            self.rest_sweep();
-        }
-    }
-
-    fn convict(&mut self) {
-        (self.convicted_through, self.sweep) = (u32::MAX, None);
-        (self.cannot_tell, self.has_forfeited) = (false, false);
-    }
-
-    fn rest_sweep(&mut self) {
-        self.sweep.iter_mut().for_each(Sweep::rest);
-    }
-
-    fn question(&self) -> Option<Question> {
-        self.dispute.as_ref().map_or_else(|| self.sweep.as_ref()?.question(), Dispute::question)
     }
 }
 
@@ -150,9 +135,10 @@ impl ProofGuard {
         self.false_proof.as_ref().filter(|evidence| !evidence.is_empty())
     }
 
-    /// What each provider in a dispute or a sweep must supply next.
+    /// What each provider is asked to supply. Two disputes may ask the same.
     pub fn questions(&self) -> impl Iterator<Item = (ProviderId, Question)> {
-        self.parties.iter().filter_map(|(&id, it)| Some((id, it.question()?)))
+        let open = self.parties.values().filter_map(|party| party.dispute.as_ref()?.question());
+        open.flat_map(|(asked, question)| asked.iter().map(move |provider| (provider, question)))
     }
 
     pub(super) fn must_go_back(&self) -> bool {
@@ -183,7 +169,6 @@ impl ProofGuard {
         let has_gone_back = before.is_some_and(|before| height <= before.last);
         for party in self.parties.values_mut() {
             (party.disputed, party.cannot_tell, party.has_forfeited) = (None, false, false);
-            party.sweep = None;
             // Blocks that are replayed again may come by other proofs, but a liar stays caught.
             if has_gone_back {
                 *party = Party { convicted_through: party.convicted_through, ..Party::default() };
@@ -220,10 +205,6 @@ impl ProofGuard {
                 true => {
                     party.heard_through = party.heard_through.max(block.height);
                     party.agreed_through = party.agreed_through.max(block.height);
-                    // It has been repaired, and no longer says that any block under this one is false.
-                    if party.objection.is_some_and(|it| it.height <= block.height) {
-                        party.rest_sweep();
-                    }
                 }
                 false => party.objection = Some(block),
             }
@@ -234,6 +215,7 @@ impl ProofGuard {
     /// Returns those that are to be blamed now, which may include some from earlier calls.
     pub(super) fn pass_blame(
         &mut self,
+        now: Duration,
         lies: Vec<(ProviderId, Evidence)>,
     ) -> Vec<(ProviderId, Evidence)> {
         let Some(proven) = self.proven else { return lies };
@@ -245,8 +227,9 @@ impl ProofGuard {
             self.parties.entry(provider).or_default().suspended_blame = Some(evidence);
         }
         let is_undecided = self.has_holding_dispute();
-        let may_be_right =
-            |party: &Party| party.is_contesting(proven) || party.is_unsettled() && is_undecided;
+        let may_be_right = |party: &Party| {
+            party.is_contesting(now, proven) || party.is_unsettled() && is_undecided
+        };
         let lost = self.parties.iter_mut().filter(|(_, party)| !may_be_right(party));
         lost.filter_map(|(&id, party)| Some((id, party.suspended_blame.take()?))).collect()
     }
@@ -289,34 +272,38 @@ impl ProofGuard {
         // Liars that spoke up one after another could otherwise each hold the node for a deadline.
         let is_timely = now < self.hearing_since? + ROUND_DEADLINE;
         let heights = Heights { from: proven.first.saturating_sub(1), to: proven.last };
-        let last_signed = roster.iter().filter_map(|(_, watch)| watch.heard).max();
+        let heard = roster.those(|watch| watch.is_heard(now));
+        let backs = |id: &ProviderId| {
+            self.parties.get(id).is_some_and(|party| party.agreed_through >= proven.last)
+        };
+        let around = Circumstances {
+            last_signed: roster.iter().filter_map(|(_, watch)| watch.heard).max(),
+            verified: self.verified,
+            heard,
+            backers: heard.iter().filter(backs).collect(),
+        };
         let mut needs_nonce = false;
         for (provider, watch) in roster.iter() {
             let party = self.parties.entry(provider).or_default();
-            if party.sweep.as_ref().is_some_and(Sweep::is_complete) {
-                party.convict();
-                alarm.ring();
-            }
-            let is_busy = party.sweep.as_mut().is_some_and(|sweep| sweep.is_busy(now, alarm));
             let is_due = party.objects(proven) || party.owes_word(now, watch, proven);
-            if is_due && party.dispute.is_none() && !is_busy {
+            if is_due && party.dispute.is_none() {
                 let holds_ledger = is_timely && party.heard_through < proven.last;
                 party.dispute = Some(Dispute::open(now, provider, heights, holds_ledger));
             }
-            match party.dispute.as_mut().map(|dispute| dispute.wait(now, alarm, last_signed)) {
+            match party.dispute.as_mut().map(|dispute| dispute.wait(now, alarm, around)) {
                 Some(Wait::Open { needs_sign_of_life }) => needs_nonce |= needs_sign_of_life,
-                Some(Wait::Forfeited) => {
-                    party.end_dispute(Outcome::Forfeited);
+                Some(Wait::Ended(outcome)) => {
+                    if let Outcome::Unrefuted { height } = outcome {
+                        let below = self.verified.min(height - 1);
+                        self.ceiling = Some(self.ceiling.map_or(below, |lower| lower.min(below)));
+                    }
+                    party.end_dispute(outcome);
                     alarm.ring();
                 }
                 None => {}
             }
         }
         self.weigh_objections(proven);
-        if proven.last <= self.verified && !self.must_go_back() {
-            let idle = self.parties.values_mut().filter(|party| party.dispute.is_none());
-            idle.flat_map(|party| &mut party.sweep).for_each(|sweep| sweep.go_on(now, alarm));
-        }
         let is_bystander = |id: &ProviderId| self.parties[id].dispute.is_none();
         let newest = roster.iter().max_by_key(|(id, watch)| (is_bystander(id), watch.heard));
         newest.map(|(provider, _)| provider).filter(|_| needs_nonce)
@@ -345,43 +332,57 @@ impl ProofGuard {
         answer.inspect_err(|outcome| party.end_dispute(*outcome)).ok()
     }
 
-    /// Takes the node's own blocks at these heights, for every dispute and sweep that awaits them.
+    /// Takes a release that most of the roster has signed. Returns the heights at which the node must
+    /// read its own hashes.
+    pub(super) fn on_release(
+        &mut self,
+        provider: ProviderId,
+        block: BlockId,
+        ledger: LedgerHash,
+    ) -> Option<Heights> {
+        self.proven.filter(|proven| proven.first <= block.height)?;
+        self.parties.get_mut(&provider)?.release = Some((block, ledger));
+        Some(Heights::only(block.height))
+    }
+
+    /// Takes the node's own blocks at these heights, for every dispute that awaits them.
     pub(super) fn on_own_past(&mut self, heights: Heights, own: &[PastBlock]) {
         let is_whole = own.iter().map(|it| it.block.height).eq(heights.samples());
         for party in self.parties.values_mut() {
+            let release =
+                party.release.take_if(|(block, _)| heights == Heights::only(block.height));
+            let contradicts_release = release.is_some_and(|(block, ledger)| {
+                own.iter().any(|own| own.block == block && own.ledger != ledger)
+            });
             let dispute = party.dispute.as_mut().filter(|it| it.is_comparing(heights));
-            let sweep = party.sweep.as_mut().filter(|it| it.is_reading(heights));
             // A node that cannot read what it replayed cannot defend it.
-            if !is_whole && (dispute.is_some() || sweep.is_some()) {
+            if contradicts_release || !is_whole && dispute.is_some() {
                 self.ceiling = Some(0);
-            } else if let Some(sweep) = sweep {
-                sweep.on_own_blocks(heights, own);
             } else if let Some(outcome) = dispute.and_then(|dispute| dispute.compare(own)) {
                 party.end_dispute(outcome);
             }
         }
     }
 
-    pub(super) fn on_bundle(&mut self, provider: ProviderId) {
-        let Some(party) = self.parties.get_mut(&provider) else { return };
-        party.dispute.iter_mut().for_each(Dispute::on_bundle);
-        party.sweep.iter_mut().for_each(Sweep::on_bundle);
+    /// This provider's answer to [`Question::Bundle`] has come, and is being checked.
+    pub(super) fn on_bundle(&mut self, supplier: ProviderId, block: BlockId) {
+        let disputes = self.parties.values_mut().flat_map(|party| &mut party.dispute);
+        disputes
+            .filter_map(|dispute| dispute.search_for(block))
+            .for_each(|search| search.on_answer(supplier));
     }
 
-    /// A dispute asks again until its deadline. A sweep can wait for the provider's next objection.
-    pub(super) fn on_bundle_refused(&mut self, provider: ProviderId) {
-        let idle = self.parties.get_mut(&provider).filter(|party| party.dispute.is_none());
-        idle.into_iter().for_each(Party::rest_sweep);
-    }
-
-    /// What the provider sent for this block shows no proof to be false. If `is_bundle`, it is the
+    /// What this provider sent for the block shows no proof to be false. If `is_bundle`, it is the
     /// block's bundle, and as the node replayed it.
-    pub(super) fn on_rechecked(&mut self, provider: ProviderId, block: BlockId, is_bundle: bool) {
-        let Some(party) = self.parties.get_mut(&provider) else { return };
-        if party.dispute.iter().any(|it| it.is_rechecking(block)) {
-            party.end_dispute(Outcome::Convicted);
-        } else if let Some(sweep) = party.sweep.as_mut().filter(|it| it.is_rechecking(block)) {
-            if is_bundle { sweep.on_passed() } else { party.convict() }
+    pub(super) fn on_rechecked(&mut self, supplier: ProviderId, block: BlockId, is_bundle: bool) {
+        for (&objector, party) in &mut self.parties {
+            match party.dispute.as_mut().and_then(|dispute| dispute.search_for(block)) {
+                Some(_) if is_bundle || objector == supplier => {
+                    party.end_dispute(Outcome::Convicted)
+                }
+                Some(search) => search.on_bad_bundle(supplier),
+                None => {}
+            }
         }
     }
 

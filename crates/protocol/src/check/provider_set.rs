@@ -13,6 +13,10 @@ impl ProviderSet {
         self.0 |= 1 << provider;
     }
 
+    pub fn contains(self, provider: ProviderId) -> bool {
+        self.0 >> provider & 1 == 1
+    }
+
     pub fn with(self, others: Self) -> Self {
         Self(self.0 | others.0)
     }
@@ -31,7 +35,7 @@ impl ProviderSet {
 
     pub fn iter(self) -> impl Iterator<Item = ProviderId> {
         let end = (u64::BITS - self.0.leading_zeros()) as ProviderId;
-        (0..end).filter(move |provider| self.0 >> provider & 1 == 1)
+        (0..end).filter(move |&provider| self.contains(provider))
     }
 }
 

@@ -1,31 +1,31 @@
 //! Carries the questions of the cross-check's disputes to providers, and a provider's answers back.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
 use bytes::Bytes;
 use kestrel_chain::BlockId;
 
 use super::peer::Phase;
 use crate::check::Question;
-use crate::limits::{FIRST_RETRY, HEADER_READ_EFFORT, MAX_BUNDLE_BYTES};
+use crate::limits::{HEADER_READ_EFFORT, LONGEST_RETRY, MAX_BUNDLE_BYTES};
+use crate::timing::Backoff;
 use crate::{
     Evidence, Finding, Heights, Job, Machine, Message, PastBlock, PastHashes, PeerId, ProviderId,
-    SignedPast, Target,
+    SignedPast, SignedRelease, Target,
 };
 
 /// One question on its way to a provider.
 struct Exchange {
+    provider: ProviderId,
     question: Question,
     peer: Option<PeerId>,
     is_sent: bool,
-    /// A connection that ends is not dialled again before this.
-    retry_at: Duration,
+    /// No dispute needs the bundle any more. Its sender must not be expelled for a late answer.
+    is_spare: bool,
+    backoff: Backoff,
     parts: Vec<Bytes>,
 }
 
 #[derive(Default)]
-pub(crate) struct Exchanges(BTreeMap<ProviderId, Exchange>);
+pub(crate) struct Exchanges(Vec<Exchange>);
 
 impl Exchanges {
     pub fn is_empty(&self) -> bool {
@@ -33,50 +33,82 @@ impl Exchanges {
     }
 
     pub fn is_using(&self, peer: PeerId) -> bool {
-        self.0.values().any(|exchange| exchange.peer == Some(peer))
+        self.0.iter().any(|exchange| exchange.peer == Some(peer) && !exchange.is_spare)
     }
 
-    /// The provider that owes the answer to this question over this connection.
-    fn owing(&self, peer: PeerId, question: Question) -> Option<ProviderId> {
-        let is_it = |it: &Exchange| it.is_sent && it.peer == Some(peer) && it.question == question;
-        self.0.iter().find(|(_, exchange)| is_it(exchange)).map(|(provider, _)| *provider)
+    /// The place of the exchange that awaits the answer to this question over this connection.
+    fn awaiting(&self, peer: PeerId, question: Question) -> Option<usize> {
+        self.0
+            .iter()
+            .position(|open| open.is_sent && open.peer == Some(peer) && open.question == question)
     }
 
     pub fn awaits_bundle(&self, peer: PeerId, block: BlockId) -> bool {
-        self.owing(peer, Question::Bundle(block)).is_some()
+        self.awaiting(peer, Question::Bundle(block)).is_some()
+    }
+
+    /// Keeps one exchange for each open question.
+    fn follow(
+        &mut self,
+        questions: impl Iterator<Item = (ProviderId, Question)>,
+        is_open: impl Fn(&PeerId) -> bool,
+    ) {
+        for exchange in &mut self.0 {
+            exchange.is_spare = true;
+            exchange.peer.take_if(|peer| !is_open(peer));
+        }
+        for (provider, question) in questions {
+            match self
+                .0
+                .iter_mut()
+                .find(|open| (open.provider, open.question) == (provider, question))
+            {
+                Some(open) => open.is_spare = false,
+                None => {
+                    let (peer, is_sent, is_spare, backoff, parts) = Default::default();
+                    self.0.push(Exchange {
+                        provider,
+                        question,
+                        peer,
+                        is_sent,
+                        is_spare,
+                        backoff,
+                        parts,
+                    });
+                }
+            }
+        }
+        self.0.retain(|open| {
+            !open.is_spare
+                || open.is_sent
+                    && open.peer.is_some()
+                    && matches!(open.question, Question::Bundle(_))
+        });
     }
 }
 
 impl Machine {
     /// Makes the exchanges match the open questions, and dials and sends what is due.
     pub(crate) fn put_questions(&mut self) {
-        let (now, mut earlier) = (self.out.now, std::mem::take(&mut self.exchanges.0));
-        for (provider, question) in self.check.proofs().questions().collect::<Vec<_>>() {
-            let (peer, is_sent, retry_at, parts) = Default::default();
-            let same = earlier.remove(&provider).filter(|it| it.question == question);
-            let mut exchange =
-                same.unwrap_or(Exchange { question, peer, is_sent, retry_at, parts });
-            exchange.peer.take_if(|peer| !self.peers.contains(peer));
-            if exchange.peer.is_none() && self.alarms.disputes.reached(now, exchange.retry_at) {
-                let peer = self.connection_to(Target::Provider(provider));
-                let (retry_at, parts) = (now + FIRST_RETRY, Vec::new());
-                exchange = Exchange { question, peer, is_sent: false, retry_at, parts };
+        let (now, mut exchanges) = (self.out.now, std::mem::take(&mut self.exchanges));
+        exchanges.follow(self.check.proofs().questions(), |peer| self.peers.contains(peer));
+        for exchange in exchanges.0.iter_mut().filter(|exchange| !exchange.is_spare) {
+            if exchange.peer.is_none() && self.alarms.disputes.reached(now, exchange.backoff.next) {
+                exchange.peer = self.connection_to(Target::Provider(exchange.provider));
+                exchange.backoff.attempt(now, &mut self.out.rng, LONGEST_RETRY);
+                (exchange.is_sent, exchange.parts) = (false, Vec::new());
             }
             let is_up = |peer: &PeerId| self.peers[peer].phase != Phase::Dialling;
             if let Some(peer) = exchange.peer.filter(is_up).filter(|_| !exchange.is_sent) {
                 exchange.is_sent = true;
-                match question {
-                    Question::PastHashes(asked) => {
-                        self.out.send(peer, Message::GetPastHashes(asked))
-                    }
-                    Question::Bundle(block) => {
-                        self.out.send(peer, Message::GetBundle { block, waited_ms: 0 });
-                    }
-                    Question::OwnBlocks(heights) => self.out.job(Job::ReadPast { peer, heights }),
-                }
+                let request = match exchange.question {
+                    Question::PastHashes(asked) => Message::GetPastHashes(asked),
+                    Question::Bundle(block) => Message::GetBundle { block, waited_ms: 0 },
+                };
+                self.out.send(peer, request);
             }
-            self.exchanges.0.insert(provider, exchange);
         }
+        self.exchanges = exchanges;
     }
 
     pub(crate) fn on_past_hashes(
@@ -86,11 +118,21 @@ impl Machine {
         signed: Option<Box<SignedPast>>,
     ) {
         // The answer may be to a dispute that has ended meanwhile.
-        let Some(provider) = self.exchanges.owing(id, Question::PastHashes(asked)) else { return };
-        self.exchanges.0.remove(&provider);
+        let Some(place) = self.exchanges.awaiting(id, Question::PastHashes(asked)) else { return };
+        let Exchange { provider, .. } = self.exchanges.0.remove(place);
         self.linger(id);
         let signed = signed.filter(|it| it.past.provider == provider && it.is_signed(&self.rules));
         if let Some(heights) = self.check.on_past_hashes(provider, signed.map(|it| it.past)) {
+            self.out.job(Job::ReadPast { peer: id, heights });
+        }
+    }
+
+    pub(crate) fn on_release(&mut self, id: PeerId, release: &SignedRelease) {
+        if let Some(provider) = self.peers[&id].provider()
+            && self.exchanges.is_using(id)
+            && release.is_signed_by_most(&self.rules)
+            && let Some(heights) = self.check.on_release(provider, release)
+        {
             self.out.job(Job::ReadPast { peer: id, heights });
         }
     }
@@ -103,32 +145,29 @@ impl Machine {
         (part, parts): (u8, u8),
         bytes: Bytes,
     ) {
-        let Some(provider) = self.exchanges.owing(id, Question::Bundle(block)) else { return };
-        let Some(Exchange { parts: held, .. }) = self.exchanges.0.get_mut(&provider) else {
-            return;
-        };
+        let Some(place) = self.exchanges.awaiting(id, Question::Bundle(block)) else { return };
+        let held = &mut self.exchanges.0[place].parts;
         // This is no proof of a lie, because it may be the rest of an answer from before a sleep.
         if usize::from(part) != held.len() || part >= parts {
             return self.close(id);
         }
         held.push(bytes);
         let is_too_long = held.iter().map(Bytes::len).sum::<usize>() > MAX_BUNDLE_BYTES;
-        if is_too_long || part + 1 == parts {
-            self.out.job(Job::Recheck { provider, block, parts: std::mem::take(held) });
+        if !is_too_long && part + 1 < parts {
+            return;
+        }
+        if let Exchange { provider, parts, is_spare: false, .. } = self.exchanges.0.remove(place) {
+            self.out.job(Job::Recheck { provider, block, parts });
             self.stats.disputed_bundles += 1;
-            self.exchanges.0.remove(&provider);
             self.linger(id);
-            self.check.on_disputed_bundle(provider);
+            self.check.on_disputed_bundle(provider, block);
         }
     }
 
     /// The provider may have no place for another visitor, so a refusal decides nothing.
-    pub(crate) fn on_disputed_bundle_refused(&mut self, id: PeerId) {
-        for (&provider, exchange) in &mut self.exchanges.0 {
-            if exchange.peer.take_if(|peer| *peer == id).is_some() {
-                self.check.on_disputed_bundle_refused(provider);
-            }
-        }
+    pub(crate) fn on_disputed_bundle_refused(&mut self, id: PeerId, block: BlockId) {
+        let Some(place) = self.exchanges.awaiting(id, Question::Bundle(block)) else { return };
+        self.exchanges.0[place].peer = None;
         self.linger(id);
         self.alarms.disputes.ring();
     }
@@ -160,8 +199,13 @@ impl Machine {
         let Some(signer) = &self.signer else { return self.check.on_own_past(heights, blocks) };
         let past = PastHashes::new(signer.id, blocks);
         let signed = past.map(|past| Box::new(signer.sign_past(&self.rules.network, past)));
-        if self.peers.contains(&id) {
-            self.send_reply(id, Message::PastHashes { asked: heights, signed });
+        let begins_later = blocks.first().is_none_or(|first| first.block.height > heights.from);
+        let release = self.rules.release.clone().filter(|_| begins_later);
+        let release = release.map(|release| Message::Release(Box::new(release)));
+        for reply in release.into_iter().chain([Message::PastHashes { asked: heights, signed }]) {
+            if self.peers.contains(&id) {
+                self.send_reply(id, reply);
+            }
         }
     }
 }

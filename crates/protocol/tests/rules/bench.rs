@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ed25519_dalek::Signer;
 use kestrel_chain::Chain;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::*;
@@ -22,7 +23,7 @@ pub struct Script {
     pub wrong_ledger: bool,
     /// Its ledger goes wrong at this height, as that of a node does which takes a false proof there.
     pub wrong_from: Option<u32>,
-    /// It has past hashes only from this height on.
+    /// It started from a release at this height, and has past hashes only from there on.
     pub started_at: u32,
     /// It has bundles only from this height on.
     pub pruned_below: u32,
@@ -283,6 +284,29 @@ impl Bench {
         }
     }
 
+    /// The release that a provider says it started from. Everyone has signed a true one, and a false one
+    /// has the signatures of those who tell the same lie.
+    fn release_of(&self, provider: ProviderId) -> Message {
+        let script = &self.providers[usize::from(provider)];
+        let block = self.blocks[&script.tip].ancestor(script.started_at).unwrap().id();
+        let (pin, ledger) = ([7; 32], ledger_at(block, script.wrong_from));
+        let bytes = SignedRelease::signed_bytes(&NETWORK, block, &pin, ledger);
+        let signatures = self.providers.iter().zip(0..).map(|(other, id)| {
+            let agrees = ledger == true_ledger(block) || other.wrong_from == script.wrong_from;
+            let signature = key(if agrees { id } else { provider }).sign(&bytes);
+            (
+                NodeKey(key(id).verifying_key().to_bytes()),
+                [*signature.r_bytes(), *signature.s_bytes()],
+            )
+        });
+        Message::Release(Box::new(SignedRelease {
+            block,
+            pin,
+            ledger,
+            signatures: signatures.collect(),
+        }))
+    }
+
     fn holds(&self, script: &Script) -> Message {
         let to = self.blocks[if script.rations { "a0" } else { &script.tip }].id();
         Message::Holds { from: 0, to }
@@ -417,7 +441,8 @@ impl Bench {
                     ),
                 );
                 let signed = past.map(|past| Box::new(past.sign(&NETWORK, &key(provider))));
-                vec![Message::PastHashes { asked, signed }]
+                let release = (script.started_at > asked.from).then(|| self.release_of(provider));
+                release.into_iter().chain([Message::PastHashes { asked, signed }]).collect()
             }
             Message::GetFalseProof => Vec::from_iter(script.evidence.map(Message::FalseProof)),
             Message::GetSlices { block, .. } => vec![Message::NoSlices { block }],

@@ -9,7 +9,8 @@ use kestrel_protocol::*;
 use proptest::prelude::*;
 
 use crate::bench::{Bench, Script};
-use crate::proven::EVIDENCE;
+use crate::proven::{EVIDENCE, past};
+use crate::world::{Blocks, NETWORK, START, at, key, true_ledger};
 
 const TIP: &str = "a640";
 const PROVEN: Heights = Heights { from: 10, to: 600 };
@@ -413,11 +414,8 @@ fn return_late(bench: &mut Bench) {
 
 #[test]
 fn an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins() {
-    let changes: [fn(&mut Script); 3] = [
-        |script| script.started_at = PROVEN.to,
-        |script| script.started_at = PROVEN.to + 20,
-        |script| script.shuns_disputes = true,
-    ];
+    let changes: [fn(&mut Script); 2] =
+        [|script| script.started_at = PROVEN.to, |script| script.started_at = PROVEN.to + 20];
     for change in changes {
         for height in [PROVEN.from, 300, 344, 345, PROVEN.to] {
             let mut bench = deceived(height);
@@ -431,7 +429,7 @@ fn an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wi
 }
 
 #[test]
-fn a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stops_nothing() {
+fn a_late_liar_that_cannot_name_a_block_costs_no_bundle_and_stops_nothing() {
     let mut bench = returning();
     let liar = &mut bench.providers[0];
     (liar.wrong_from, liar.started_at) = (Some(300), 400);
@@ -445,37 +443,113 @@ fn a_late_liar_that_cannot_name_a_block_supplies_each_proven_block_once_and_stop
             assert_eq!(bench.shows(), Ok(&*tip));
         }
     }
-    assert_eq!(
-        (bench.ledger.rechecks as u32, bench.rollbacks.len()),
-        (PROVEN.to - PROVEN.from + 1, 0)
-    );
+    assert_eq!((bench.ledger.rechecks, bench.rollbacks.len()), (0, 0));
     assert_eq!(blamed(&bench), [0]);
 }
 
 #[test]
-fn a_check_of_old_blocks_that_is_refused_goes_on_from_there_at_the_next_block() {
-    let mut bench = deceived(300);
-    (bench.providers[0].started_at, bench.providers[0].pruned_below) = (400, 501);
-    return_late(&mut bench);
-    let is_refused =
-        |it: &&Message| matches!(it, Message::GetBundle { block, .. } if block.height == 500);
-    bench.sent.clear();
-    bench.wait(60);
-    assert_eq!((bench.ledger.rechecks, bench.sent.iter().filter(is_refused).count()), (100, 0));
-    bench.providers[0].pruned_below = 0;
-    bench.reach(0..14, "a641");
-    bench.wait(20);
-    assert_eq!((bench.ledger.rechecks, &bench.rollbacks[..]), (301, &[RollbackCause::Proofs][..]));
+fn an_honest_provider_that_returns_late_and_is_slow_with_its_hashes_still_wins() {
+    for height in [PROVEN.from, 300, 344, 345, PROVEN.to] {
+        let mut bench = deceived(height);
+        bench.providers[0].shuns_disputes = true;
+        return_late(&mut bench);
+        bench.providers[0].shuns_disputes = false;
+        bench.hang_up(0);
+        bench.wait(60);
+        assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok(TIP), &[RollbackCause::Proofs][..]));
+    }
 }
 
 #[test]
-#[should_panic(expected = "open bug K12")]
+fn a_pruned_provider_exposes_a_false_proof_with_the_bundle_of_any_other() {
+    for is_late in [false, true] {
+        let mut bench = deceived(300);
+        bench.providers[..13].iter_mut().for_each(|script| script.pruned_below = 501);
+        is_late.then(|| return_late(&mut bench));
+        bench.wait(60);
+        assert_eq!(
+            (bench.ledger.rechecks, &bench.rollbacks[..]),
+            (1, &[RollbackCause::Proofs][..])
+        );
+        assert!(is_late || bench.false_statuses == 0);
+    }
+}
+
+#[test]
+fn a_pruned_provider_wins_if_the_backers_withhold_the_block_or_send_other_bytes() {
+    let changes: [fn(&mut Script); 2] =
+        [|script| script.pruned_below = 501, |script| script.bad_bundles = true];
+    for change in changes {
+        let mut bench = deceived(300);
+        (bench.providers[0].pruned_below, bench.providers[0].mute) = (501, true);
+        bench.wait(100);
+        bench.change(1..14, change);
+        bench.providers[0].mute = false;
+        bench.wait(240);
+        assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+        assert!(bench.shows().is_err());
+    }
+}
+
+#[test]
+fn liars_that_withhold_the_blocks_that_they_name_cause_no_rollback() {
+    let mut bench = slandered(|script| script.pruned_below = 601);
+    bench.wait(2);
+    assert_eq!((bench.shows(), bench.ledger.rechecks, bench.rollbacks.len()), (Ok(TIP), 13, 0));
+    assert_eq!(blamed(&bench), Vec::from_iter(1..14));
+}
+
+#[test]
+fn a_liar_undoes_no_shown_block_though_the_others_are_too_busy_to_refute_it_for_minutes() {
+    let mut bench = returning();
+    bench.wait(1);
+    bench.change(0..14, |script| script.pruned_below = 601);
+    bench.providers[0].wrong_from = Some(300);
+    bench.resume();
+    bench.wait(10);
+    for second in 0..300 {
+        if second == 120 {
+            bench.change(13..14, |script| script.pruned_below = 0);
+        }
+        bench.wait(1);
+        assert_eq!(bench.shows(), Ok(TIP), "after {second} s");
+    }
+    assert_eq!((bench.rollbacks.len(), blamed(&bench)), (0, vec![0]));
+}
+
+#[test]
 fn an_honest_provider_that_has_pruned_the_false_block_still_wins() {
     let mut bench = deceived(300);
     (bench.providers[0].started_at, bench.providers[0].pruned_below) = (400, 501);
     return_late(&mut bench);
     bench.wait(600);
-    assert_eq!(bench.rollbacks, [RollbackCause::Proofs], "open bug K12");
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+    assert_eq!((bench.shows(), blamed(&bench)), (Ok(TIP), Vec::from_iter(1..14)));
+}
+
+#[test]
+fn a_provider_shows_its_release_when_its_hashes_do_not_reach_back_far_enough() {
+    let mut blocks = Blocks::new();
+    let (block, peer) = (blocks["a10"].id(), PeerId::accepted(0));
+    let release =
+        SignedRelease { block, pin: [7; 32], ledger: true_ledger(block), signatures: Vec::new() };
+    blocks.release = Some(release.clone());
+    let release = Message::Release(Box::new(release));
+    for (from, to, is_shown) in [(10, 20, false), (9, 20, true), (2, 5, true)] {
+        let mut provider = blocks.machine(Role::Provider { id: 0, key: Box::new(key(0)) }, 1);
+        let hello = Hello { version: VERSION, network: NETWORK, ..Hello::default() };
+        let held = past(&blocks["a20"], Heights { from: 10, to }, None);
+        for input in [
+            Input::Accepted { peer, from: ([11, 0, 0, 1], 1).into() },
+            Input::Received { peer, message: Message::Hello(Box::new(hello)) },
+            Input::Done(Done::Past { peer, heights: Heights { from, to }, blocks: held }),
+        ] {
+            provider.handle(at(START), input);
+        }
+        let is_release =
+            |output| matches!(output, Output::Send { message, .. } if message == release);
+        assert_eq!(std::iter::from_fn(|| provider.poll()).any(is_release), is_shown);
+    }
 }
 
 #[test]

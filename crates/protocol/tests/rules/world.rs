@@ -78,6 +78,7 @@ pub struct Blocks {
     params: Params,
     /// The setting of the machines that are built from now on.
     pub takes_proofs: bool,
+    pub release: Option<kestrel_protocol::SignedRelease>,
     named: BTreeMap<String, Chain>,
 }
 
@@ -93,8 +94,12 @@ impl Blocks {
         let params = Params::simulated(63, 10_000);
         let first = header(&params, BlockHash::all_zeros(), 0, "a0");
         let genesis = Chain::from_checkpoint(Checkpoint::genesis(first));
-        let mut blocks =
-            Self { params, takes_proofs: true, named: BTreeMap::from([("a0".into(), genesis)]) };
+        let mut blocks = Self {
+            params,
+            takes_proofs: true,
+            release: None,
+            named: BTreeMap::from([("a0".into(), genesis)]),
+        };
         blocks.fork("a", "a0", 20);
         blocks
     }
@@ -180,6 +185,7 @@ impl Blocks {
             roster: (0..providers).map(|provider| key(provider).verifying_key()).collect(),
             roster_number: 0,
             private_addresses: false,
+            release: self.release.clone(),
         };
         let config = Config {
             rules: Arc::new(rules),

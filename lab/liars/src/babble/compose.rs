@@ -14,8 +14,8 @@ use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_DISSENTS;
 use kestrel_protocol::{
     Admission, Annex, Claim, Contact, Feed, Form, Heights, HeldRuns, Hello, Message, NetworkId,
-    NodeKey, Nonce, PastHashes, Profile, ProviderId, Reach, RunId, Service, SignedPast, SliceSet,
-    SpanSet, Statement, VERSION, Welcome,
+    NodeKey, Nonce, PastHashes, Profile, ProviderId, Reach, RunId, Service, SignedPast,
+    SignedRelease, SliceSet, SpanSet, Statement, VERSION, Welcome,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -126,6 +126,12 @@ impl Composer<'_> {
                 takes_proofs: self.style.random(),
             },
             Kind::Holders => Message::Holders(self.several(0, 17, Self::address)),
+            Kind::Release => Message::Release(Box::new(SignedRelease {
+                block,
+                pin: [0; 32],
+                ledger: LedgerHash([1; 32]),
+                signatures: self.several(0, 17, |_| (NodeKey([2; 32]), [[3; 32]; 2])),
+            })),
             Kind::GetRun => Message::GetRun {
                 run: self.run(block),
                 parts: slices,

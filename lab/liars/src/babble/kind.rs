@@ -77,4 +77,5 @@ kinds! {
     Rate: 1,
     GetHolders: 1,
     Holders: 1,
+    Release: 1,
 }
