@@ -21,11 +21,13 @@ fn assert_never_shows(bench: &mut Bench, block: &str, seconds: u64) {
 
 #[test]
 fn an_outage_is_not_taken_for_the_refusal_of_absent_providers_that_have_returned() {
-    for outage in OUTAGES {
+    for (outage, absence) in
+        OUTAGES.into_iter().flat_map(|outage| (25..35).map(move |s| (outage, s)))
+    {
         let mut bench = Bench::synced(5);
         bench.heartbeat = HEARTBEAT / 2;
         bench.change(2..5, |script| script.mute = true);
-        bench.wait(100);
+        bench.wait(absence);
         bench.change(2..5, |script| (script.mute, script.is_unrelayed) = (false, true));
         bench.outage = Some(outage);
         bench.reach(0..2, "a2");
