@@ -27,6 +27,18 @@ fn what_wallet_create_prints_restores_the_wallet() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_backup_is_written_under_a_name_that_is_not_utf8() {
+    use std::os::unix::ffi::OsStrExt;
+
+    let floor = Floor::new();
+    let (owner, name) = (floor.newcomer("owner"), std::ffi::OsStr::from_bytes(b"caf\xe9.backup"));
+    owner.run::<Created>("wallet create --no-passphrase");
+    let said = programs::text(owner.command("wallet backup").arg(name).output().unwrap());
+    assert!(said.unwrap().contains("not encrypted") && owner.folder().join(name).exists());
+}
+
+#[test]
 fn the_owner_is_reminded_of_the_words_until_they_have_been_handed_over() {
     let floor = Floor::new();
     let mut trader = floor.newcomer("trader");

@@ -240,9 +240,9 @@ export function oddReplies(world, browser) {
     await tab.review("balance");
   });
 
-  it("offers to move what an older release left outside the ring", async () => {
+  it("offers to move what lies outside the ring", async () => {
     await alter("/v1/wallet/balance", () => ({ outside_ring: 2 }));
-    await tab.sees("An older release left");
+    await tab.sees("outside this wallet’s range");
     await tab.press("Move older funds");
     // The real wallet has nothing to move, and its answer shows that the right route was asked.
     await tab.sees("nothing outside its rings", tab.dialog);
