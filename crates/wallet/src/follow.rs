@@ -1,35 +1,16 @@
 //! Following the chain: reading blocks as the node applies them, and settling on the chain that it
 //! shows. The two are apart because a node also applies blocks that it never comes to show.
 
-use bitcoin::{BlockHash, OutPoint, Script, Transaction, Txid};
-use kestrel_chain::{BlockId, Bundle, Header, Leaf, TokenBlock, Tx};
-use kestrel_ledger::{Delta, Entry, Owner, Payload, SpendProof, Tokens, View};
+use bitcoin::{OutPoint, Script, Transaction, Txid};
+use kestrel_chain::{BlockId, Bundle, Leaf, TokenBlock, Tx};
+use kestrel_ledger::{Delta, Payload, SpendProof, Tokens};
 
-use crate::Wallet;
 use crate::entries::{Held, Seen};
 use crate::graph::Moved;
 use crate::keys::{Branch, Extent, Keychain, OutputKey};
 use crate::limits::FINAL_DEPTH;
 use crate::record::Record;
-
-/// The node's ledger and headers at the block that it shows.
-pub trait Ledger: View {
-    fn block(&self) -> BlockId;
-    /// Whether the node confirms this block at this instant.
-    fn is_synced(&self) -> bool;
-    /// None above [`Ledger::block`], and below the first header that the node holds.
-    fn header(&self, height: u32) -> Option<Header>;
-    fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)>;
-
-    fn hash_at(&self, height: u32) -> Option<BlockHash> {
-        self.header(height).map(|header| header.block_hash())
-    }
-
-    /// None if the node has no header at that height.
-    fn contains(&self, block: BlockId) -> Option<bool> {
-        self.hash_at(block.height).map(|hash| hash == block.hash)
-    }
-}
+use crate::{Ledger, Wallet};
 
 impl Wallet {
     /// Reads a block that the node has applied, on any branch. Blocks may be missed or repeated.

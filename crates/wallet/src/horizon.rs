@@ -10,19 +10,11 @@
 
 use bitcoin::Txid;
 use kestrel_chain::BlockId;
-use serde::{Deserialize, Serialize};
+use kestrel_search::OldChain;
 
 use crate::activity::{Activity, Role};
 use crate::api::State;
 use crate::{Ledger, Wallet};
-
-/// A chain that the node has left, and the history has not.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct OldChain {
-    tip: BlockId,
-    /// Its blocks above the horizon that hold transactions of the wallet's.
-    blocks: Vec<BlockId>,
-}
 
 impl Wallet {
     /// The block that the history is of.

@@ -15,8 +15,8 @@ use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
 use crate::postings::{Part, Settings};
 use crate::reserve::Presigned;
-use crate::search::{Completeness, Findings, Position, ProviderKey};
-use crate::{Error, Offer, Tagged, Vault};
+use crate::search::{Completeness, Findings, Position};
+use crate::{Error, Offer, ProviderKey, Tagged, Vault};
 
 const VERSION: u8 = 1;
 

@@ -2,29 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::Txid;
+use bitcoin::{Script, Txid};
 use kestrel_chain::{BlockId, Tx};
+use kestrel_search::{Claim, Search, Subject, Unsaved, Witnesses};
 
-use crate::filter::{self, FilterHash, fingerprint, script_item, spend_item};
+use crate::filter::{self, fingerprint, script_item, spend_item};
 use crate::keys::OutputKey;
 use crate::limits::{
-    FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, MAX_QUERY_BLOCKS, MAX_SIGNING_LAG_BLOCKS,
-    MAX_STAKE_PROOF_BYTES,
+    FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, MAX_SIGNING_LAG_BLOCKS, MAX_STAKE_PROOF_BYTES,
 };
 use crate::lookup::Fingerprint;
 use crate::proofs::Proofs;
 use crate::record::Record;
-use crate::search::Witnesses;
 use crate::{Ledger, ProviderKey, Wallet};
-
-/// What a search needs from a provider next.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Step {
-    /// The block's filter, for [`Wallet::read_filter`].
-    Filter(BlockId),
-    /// The block's transactions with these fingerprints, for [`Wallet::found`].
-    Proofs(BlockId, Vec<Fingerprint>),
-}
 
 impl Wallet {
     /// Searches the chain again, from `from_height` on. The history loses nothing by it.
@@ -50,115 +40,19 @@ impl Wallet {
         self.rescan(self.search.start(self.network.genesis_height) + 1);
     }
 
-    pub(crate) fn enrol(&mut self, roster: Vec<ProviderKey>) {
-        if let Some(record) = self.search.enrol(roster, self.network.genesis_height) {
-            self.record(record);
-        }
-    }
-
-    /// Whether there are blocks to search with `provider`. [`Wallet::conclude`] may bring more.
-    pub fn is_unsearched(&self, ledger: &dyn Ledger, provider: &ProviderKey) -> bool {
-        self.is_at(ledger) && !self.search.unsearched(provider).is_empty()
-    }
-
-    /// The next blocks to search with `provider`.
-    pub fn unsearched(&self, ledger: &dyn Ledger, provider: &ProviderKey) -> Vec<BlockId> {
-        if !self.is_unsearched(ledger, provider) {
-            return Vec::new();
-        }
-        let heights = self.search.unsearched(provider);
-        let blocks =
-            heights.map_while(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }));
-        blocks.take(MAX_QUERY_BLOCKS).collect()
-    }
-
-    /// Searches `claims`, which are a provider's filter hashes for some blocks, as far as it can
-    /// without asking that provider for more. `done` is the step last carried out.
-    pub fn search(
-        &mut self,
-        ledger: &dyn Ledger,
-        provider: ProviderKey,
-        claims: &[(BlockId, FilterHash)],
-        done: Option<&Step>,
-    ) -> Option<Step> {
-        self.is_at(ledger).then_some(())?;
-        for &(block, hash) in claims {
-            if block.height != self.search.cursor(&provider).saturating_add(1) {
-                continue;
-            }
-            ledger.contains(block).filter(|&on_chain| on_chain)?;
-            let Some(matched) = self.search.matches(block, hash) else {
-                return Some(Step::Filter(block));
-            };
-            let step = Step::Proofs(block, matched.to_vec());
-            if !matched.is_empty() && done != Some(&step) {
-                return Some(step);
-            }
-            self.passed(provider, block.height);
-        }
-        None
-    }
-
-    /// Notes that all up to `height` has been searched with `provider`.
-    pub(crate) fn passed(&mut self, provider: ProviderKey, height: u32) {
-        let (before, front) = (self.search.cursor(&provider), self.search.front());
-        self.search.passed(provider, height);
-        if before < front {
-            // This provider may have shown more of what led up to those blocks than the others did.
-            self.adopt_searched(before, height.min(front));
-            self.restate();
-        }
-    }
-
-    /// Matches a block's filter against all that the wallet watches. None if it is malformed.
-    pub fn read_filter(&mut self, block: BlockId, filter: &[u8]) -> Option<()> {
-        let matched = filter::matches(block.hash, filter, || self.watched(block))?;
-        self.search.remember_matches(block, filter::hash(filter), matched);
-        Some(())
+    /// Adds the search's progress to the next write.
+    pub(crate) fn record_search(&mut self, is_writing: bool) {
+        let Unsaved { position, findings, completeness } = self.search.unsaved(is_writing);
+        let records = [
+            position.map(Record::Followed),
+            findings.map(Record::Reviewed),
+            completeness.map(Record::Completed),
+        ];
+        records.into_iter().flatten().for_each(|record| self.record(record));
     }
 
     fn searched_keys(&self) -> impl Iterator<Item = &OutputKey> {
         self.keys.searched(self.search.rescanning_from().is_some())
-    }
-
-    fn watched(&self, block: BlockId) -> Vec<filter::Item> {
-        let read = self.entries.has_read(block);
-        let mut items = Vec::new();
-        for &marked in if read { &[false][..] } else { &[false, true] } {
-            items.extend(self.searched_keys().map(|key| script_item(marked, key)));
-            items.extend(self.graph.coins.keys().map(|outpoint| spend_item(marked, outpoint)));
-        }
-        // A rival for another party's input may be in a block that was read before there was a swap.
-        for (outpoint, _) in self.graph.open.iter().flat_map(|&it| self.graph.txs[&it].needs(it)) {
-            items.extend([false, true].map(|marked| spend_item(marked, &outpoint)));
-        }
-        items
-    }
-
-    /// All that a lookup of blocks up to height `last` must ask about. Until the wallet `is_placed`
-    /// on the ledger's chain, the transactions that it has replayed only look unconfirmed.
-    pub(crate) fn watched_up_to(&self, last: u32, is_placed: bool) -> Vec<Fingerprint> {
-        let coins = self.graph.coins.iter().filter(|(_, coin)| coin.height <= last);
-        let open = self.graph.open.iter().map(|txid| (*txid, &self.graph.txs[txid]));
-        let open = open.filter(|(_, known)| is_placed || known.made.is_some() || known.was_mined);
-        let needed = open.flat_map(|(txid, known)| known.needs(txid)).map(|(from, _)| from);
-        let outpoints = coins.map(|(outpoint, _)| *outpoint).chain(needed);
-        let scripts = self.searched_keys().map(|key| script_item(false, key));
-        let items = scripts.chain(outpoints.map(|outpoint| spend_item(false, &outpoint)));
-        items.map(|item| fingerprint(&item)).collect()
-    }
-
-    /// The transactions at this height about which a proof would tell the wallet nothing new.
-    pub(crate) fn fingerprints_at(&self, height: u32) -> BTreeMap<Txid, Vec<Fingerprint>> {
-        let mut known = BTreeMap::new();
-        for block in self.graph.placed_between(height.saturating_sub(1), height) {
-            let txids = self.graph.blocks[&block].txids.iter();
-            for &txid in txids.filter(|&&txid| !self.lacks_proof(block, txid)) {
-                let bytes = Tx::strip(&self.graph.txs[&txid].tx);
-                known.extend(Tx::parse(&bytes).map(|tx| (txid, filter::fingerprints(tx))));
-            }
-        }
-        known
     }
 
     /// Whether a transaction has detached tokens, and the wallet lacks the evidence to recover them.
@@ -217,20 +111,6 @@ impl Wallet {
         Some(())
     }
 
-    /// Notes that a search with `provider` failed. It does not count as one that answers until it
-    /// has moved on, even if it is awaited.
-    pub fn search_failed(&mut self, provider: ProviderKey) {
-        self.search.failed(provider);
-    }
-
-    /// Notes that `provider` has no blocks below height `first`. None if that can't be why it has
-    /// not answered for the next ones.
-    pub fn pruned(&mut self, provider: ProviderKey, first: u32) -> Option<()> {
-        let next = self.search.cursor(&provider).saturating_add(1);
-        (next < first && first <= self.search.tip()?.height)
-            .then(|| self.search.pruned(provider, first))
-    }
-
     /// Moves the search's front up to where all of the `awaited` providers have been searched, or to
     /// `overdue` if some provider has reached that. Those that are behind keep their place, and are
     /// searched later. The `blamed` move it nowhere. Returns the leader's height if that is higher still.
@@ -245,33 +125,6 @@ impl Wallet {
         let present = awaited.iter().filter(|key| !blamed.contains(key)).copied().collect();
         let witnesses = Witnesses { present, expected: Vec::new() };
         self.conclude_with(providers, blamed, awaited, overdue, &witnesses)
-    }
-
-    /// The same, if a block is whole once the `witnesses` have been searched.
-    pub(crate) fn conclude_with(
-        &mut self,
-        providers: &[ProviderKey],
-        blamed: &[ProviderKey],
-        awaited: &[ProviderKey],
-        overdue: u32,
-        witnesses: &Witnesses,
-    ) -> Option<u32> {
-        let (before, corroborated) = (self.search.front(), self.coverage().corroborated());
-        let lost_below = self.search.lost_below();
-        let lead = self.search.advance(providers, blamed, awaited, overdue);
-        if self.search.lost_below() != lost_below {
-            self.search.known_before_loss = self.graph.txs.len();
-            // What providers have refused so far must be judged again in this light.
-            self.resend();
-        }
-        self.search.complete(witnesses);
-        self.adopt_searched(before, self.search.front());
-        // Only now can it be told whose the inputs in these blocks are.
-        self.adopt_searched(corroborated, self.coverage().corroborated().min(before));
-        self.release_history();
-        self.review();
-        self.restate();
-        lead
     }
 
     /// The height up to which most of the providers that answer have been searched.
@@ -319,5 +172,127 @@ impl Wallet {
         rates.sort_unstable();
         let median = rates.get(rates.len() / 2).copied().unwrap_or(FALLBACK_FEE_KVB);
         median.clamp(*FEE_RATE_KVB.start(), MAX_ESTIMATE_KVB)
+    }
+}
+
+impl Subject for Wallet {
+    fn progress(&self) -> &Search {
+        &self.search
+    }
+
+    fn progress_mut(&mut self) -> &mut Search {
+        &mut self.search
+    }
+
+    fn is_at(&self, ledger: &dyn Ledger) -> bool {
+        Wallet::is_at(self, ledger)
+    }
+
+    fn is_expecting(&self) -> bool {
+        Wallet::is_expecting(self)
+    }
+
+    fn rescan(&mut self, from_height: u32) {
+        Wallet::rescan(self, from_height)
+    }
+
+    fn found(&mut self, ledger: &dyn Ledger, block: BlockId, proofs: Proofs) -> Option<()> {
+        Wallet::found(self, ledger, block, proofs)
+    }
+
+    fn estimated(&mut self, provider: ProviderKey, rate: Option<u64>) {
+        Wallet::estimated(self, provider, rate)
+    }
+
+    fn watched_key_count(&self) -> u32 {
+        self.keys.watched_extent().total()
+    }
+
+    fn claim(&self, script: &Script) -> Option<Claim> {
+        let key = self.keys.owner(script)?;
+        Some(if self.keys.is_in_ring(key) { Claim::Ring } else { Claim::Far })
+    }
+
+    fn holds(&self, block: BlockId, txid: Txid) -> bool {
+        self.graph.holds(block, txid)
+    }
+
+    fn enrol(&mut self, roster: Vec<ProviderKey>) {
+        if let Some(roster) = self.search.enrol(roster, self.network.genesis_height) {
+            self.record(Record::Enrolled(roster));
+        }
+    }
+
+    fn passed(&mut self, provider: ProviderKey, height: u32) {
+        let (before, front) = (self.search.cursor(&provider), self.search.front());
+        self.search.passed(provider, height);
+        if before < front {
+            // This provider may have shown more of what led up to those blocks than the others did.
+            self.adopt_searched(before, height.min(front));
+            self.restate();
+        }
+    }
+
+    fn watched(&self, block: BlockId) -> Vec<filter::Item> {
+        let read = self.entries.has_read(block);
+        let mut items = Vec::new();
+        for &marked in if read { &[false][..] } else { &[false, true] } {
+            items.extend(self.searched_keys().map(|key| script_item(marked, key)));
+            items.extend(self.graph.coins.keys().map(|outpoint| spend_item(marked, outpoint)));
+        }
+        // A rival for another party's input may be in a block that was read before there was a swap.
+        for (outpoint, _) in self.graph.open.iter().flat_map(|&it| self.graph.txs[&it].needs(it)) {
+            items.extend([false, true].map(|marked| spend_item(marked, &outpoint)));
+        }
+        items
+    }
+
+    fn watched_up_to(&self, last: u32, is_placed: bool) -> Vec<Fingerprint> {
+        let coins = self.graph.coins.iter().filter(|(_, coin)| coin.height <= last);
+        let open = self.graph.open.iter().map(|txid| (*txid, &self.graph.txs[txid]));
+        let open = open.filter(|(_, known)| is_placed || known.made.is_some() || known.was_mined);
+        let needed = open.flat_map(|(txid, known)| known.needs(txid)).map(|(from, _)| from);
+        let outpoints = coins.map(|(outpoint, _)| *outpoint).chain(needed);
+        let scripts = self.searched_keys().map(|key| script_item(false, key));
+        let items = scripts.chain(outpoints.map(|outpoint| spend_item(false, &outpoint)));
+        items.map(|item| fingerprint(&item)).collect()
+    }
+
+    fn fingerprints_at(&self, height: u32) -> BTreeMap<Txid, Vec<Fingerprint>> {
+        let mut known = BTreeMap::new();
+        for block in self.graph.placed_between(height.saturating_sub(1), height) {
+            let txids = self.graph.blocks[&block].txids.iter();
+            for &txid in txids.filter(|&&txid| !self.lacks_proof(block, txid)) {
+                let bytes = Tx::strip(&self.graph.txs[&txid].tx);
+                known.extend(Tx::parse(&bytes).map(|tx| (txid, filter::fingerprints(tx))));
+            }
+        }
+        known
+    }
+
+    fn conclude_with(
+        &mut self,
+        providers: &[ProviderKey],
+        blamed: &[ProviderKey],
+        awaited: &[ProviderKey],
+        overdue: u32,
+        witnesses: &Witnesses,
+    ) -> Option<u32> {
+        let (before, corroborated) = (self.search.front(), self.coverage().corroborated());
+        let lost_below = self.search.lost_below();
+        let lead = self.search.advance(providers, blamed, awaited, overdue);
+        if self.search.lost_below() != lost_below {
+            self.search.known_before_loss = self.graph.txs.len();
+            // What providers have refused so far must be judged again in this light.
+            self.resend();
+        }
+        self.search.complete(witnesses);
+        self.adopt_searched(before, self.search.front());
+        // Only now can it be told whose the inputs in these blocks are.
+        self.adopt_searched(corroborated, self.coverage().corroborated().min(before));
+        self.release_history();
+        self.review();
+        self.restate();
+        lead
     }
 }

@@ -15,10 +15,10 @@ use crate::idempotency::Requests;
 use crate::keys::{DerivedKeys, KeyId, Keychain};
 use crate::postings::{Part, Postings};
 use crate::record::{self, Birth, Record};
-use crate::search::{ProviderKey, Search, trail_of};
+use crate::search::{Search, trail_of};
 use crate::survey::Survey;
 use crate::verdicts::Verdicts;
-use crate::{Error, Ledger, Network, Signer, Vault};
+use crate::{Error, Ledger, Network, ProviderKey, Signer, Vault};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
 #[derive(Clone, Copy, Debug)]
@@ -197,11 +197,9 @@ impl Wallet {
     pub fn save<E>(&mut self, write: impl FnOnce(&[u8]) -> Result<(), E>) -> Result<(), E> {
         if self.graph.placed_between(self.search.saved_front(), self.search.front()).count() > 0 {
             // The amounts in those blocks are known now, and must still be after a restart.
-            self.search.unsaved(true).into_iter().for_each(|record| self.record(record));
+            self.record_search(true);
         }
-        for record in self.search.unsaved(!self.unsaved.is_empty()) {
-            self.record(record);
-        }
+        self.record_search(!self.unsaved.is_empty());
         if !self.unsaved.is_empty() {
             self.keep_entries();
             write(&record::encode(&self.unsaved))?;

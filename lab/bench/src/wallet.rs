@@ -15,7 +15,9 @@ use kestrel_chain::{BlockId, Bundle, Header};
 use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, Payload, Tokens, View, apply, find_nonce};
 use kestrel_traffic::MARK;
 use kestrel_wallet::filter::{self, Indexed};
-use kestrel_wallet::{Action, Ledger, Network, Order, Origin, Seed, Signer, Step, Vault, Wallet};
+use kestrel_wallet::{
+    Action, Ledger, Network, Order, Origin, Seed, Signer, Step, Subject, Vault, Wallet,
+};
 use serde::Serialize;
 
 /// As many as a wallet hands out fresh addresses for.

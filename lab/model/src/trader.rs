@@ -12,8 +12,8 @@ use kestrel_traders::{Lot, SPARE_COINS, Statement};
 use kestrel_traffic::Payment;
 use kestrel_wallet::api::{Kind, Outcome};
 use kestrel_wallet::{
-    Action, Error, Ledger, Network, Offer, Origin, Parcel, ProviderKey, Seed, Signer, Step, Vault,
-    Wallet, filter,
+    Action, Error, Ledger, Network, Offer, Origin, Parcel, ProviderKey, Seed, Signer, Step,
+    Subject, Vault, Wallet, filter,
 };
 use kestrel_worker::wallet::{Shown, WalletFile};
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::calls::Purpose;
+use super::Purpose;
 use super::{Context, doubled};
 
 #[derive(Default)]
@@ -18,7 +18,7 @@ impl Mempool {
     /// Asks ever less often, until the provider has answered or the round is over.
     pub fn ask(&mut self, context: &mut Context) {
         let is_open = |call| matches!(call, (lane, &Purpose::Tags) if lane == &context.provider);
-        if !context.is_ready || context.shared.calls.iter().any(is_open) {
+        if !context.is_ready || context.calls.iter().any(is_open) {
             return;
         }
         let Some(round) = context.wallet.survey.awaits(&context.provider, context.ledger) else {
@@ -29,7 +29,7 @@ impl Mempool {
         }
         let now = context.situation.now;
         if self.due > now {
-            return context.shared.calls.wake_at(self.due);
+            return context.calls.wake_at(self.due);
         }
         (self.due, self.tries) = (now + doubled(self.tries), self.tries + 1);
         context.ask(context.wallet.ask_for_tags(), Purpose::Tags);

@@ -1,143 +1,68 @@
-//! Runs a wallet's search for base coin: what to ask of whom, and when to stop waiting.
-//!
-//! Each provider has a lane, which goes at its own pace. A lane that is far behind [looks up](pages)
-//! whole runs of blocks, and does so while the ledger is still catching up. A lane that is near the
-//! tip reads [filters], which relays can share.
+//! Runs a wallet's [search](kestrel_search), and beside it the wallet's other questions to providers.
 
-mod calls;
-mod excerpts;
-mod filters;
 mod mempool;
-mod pages;
-mod pool;
 mod traces;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bitcoin::Txid;
 use kestrel_chain::BlockId;
+use kestrel_search::{Calls, doubled};
+pub use kestrel_search::{Provider, Situation};
 
-use self::calls::{Calls, Purpose};
-use self::excerpts::Excerpts;
-use self::filters::{FilterSearch, Filters};
 use self::mempool::Mempool;
-use self::pages::Pages;
-use self::pool::Pool;
 use self::traces::Traces;
-use crate::limits::{
-    DEAD_PROVIDER_GRACE, EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH,
-    LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE, UNHEARD_AFTER,
-};
-use crate::lookup::Lookup;
 use crate::query::{Answer, Query};
 pub use crate::query::{Recipient, Request};
-use crate::search::Witnesses;
-use crate::{Annex, Ledger, ProviderKey, Wallet};
-
-/// What the driver knows of the node, at one instant.
-pub struct Situation {
-    /// Elapsed time, like every time here.
-    pub now: Duration,
-    /// When a client last asked about the wallet.
-    pub attended_at: Duration,
-    /// The height that the ledger is catching up to.
-    pub target: u32,
-    pub providers: Vec<Provider>,
-    /// The target's block, and the height up to which its branch is the ledger's.
-    pub next: Option<(BlockId, u32)>,
-}
-
-#[derive(Default)]
-pub struct Provider {
-    pub key: ProviderKey,
-    pub is_blamed: bool,
-    /// When the node last had a statement from it.
-    pub heard_at: Option<Duration>,
-    /// Not even relays have a statement of its for the last few blocks, though most providers are heard.
-    pub seems_dead: bool,
-    /// The newest that it has signed, and the fee rate that came with it.
-    pub annex: Option<Annex>,
-    pub fee_rate: Option<u64>,
-    /// The node has stopped waiting for it, as silent or far behind, and it has signed the target's
-    /// blocks only up to this height.
-    pub stuck_at: Option<u32>,
-}
+use crate::{Ledger, ProviderKey, Wallet};
 
 /// A driver calls [`Searcher::poll`] after each answer, whenever the ledger, its target or an annex changes, when
 /// a client asks about the wallet, and at the [deadline](Searcher::deadline). It must start a new
 /// searcher if the wallet's changes could not be saved.
 #[derive(Default)]
 pub struct Searcher {
-    lanes: BTreeMap<ProviderKey, Lane>,
-    shared: Shared,
-    /// A height that some provider has reached, and when the others have had their time to.
-    lead: Option<(u32, Duration)>,
+    search: kestrel_search::Searcher,
+    errands: BTreeMap<ProviderKey, Errands>,
+    calls: Calls<Purpose>,
 }
 
+/// What one provider is asked apart from the search.
 #[derive(Default)]
-struct Shared {
-    calls: Calls,
-    pool: Pool,
-    filters: Filters,
-    excerpts: Excerpts,
-    /// When a lane last began on new blocks.
-    last_round: Duration,
-}
-
-#[derive(Default)]
-struct Lane {
-    pages: Pages,
-    filters: FilterSearch,
-    /// Whether the provider has been asked anything. The first question brings its fee rate.
-    is_tried: bool,
-    /// Setbacks since the provider last moved on.
-    setbacks: u32,
-    paused_until: Duration,
-    /// When the search failed, and how many times in a row. Nobody waits for such a provider.
-    failure: Option<(Duration, u32)>,
-    /// When a provider that the node has not heard was first asked, if it has answered nothing since.
-    silent_since: Option<Duration>,
-    /// Since when the provider has been unheard, or has been heard and has not kept up with the chain.
-    absent_since: Option<Duration>,
-    /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
-    probe: (Duration, u32),
+struct Errands {
     traces: Traces,
     mempool: Mempool,
 }
 
-/// Why a lane starts again.
-#[derive(Clone, Copy)]
-enum Setback {
-    /// The provider may be a moment behind, or on a fork that is about to die.
-    Lagging,
-    Failed,
+enum Purpose {
+    /// Of an orphan, from this block down.
+    Ancestors(Txid, BlockId),
+    /// Of the mempool.
+    Tags,
 }
 
-type Outcome = Result<(), Setback>;
-
-/// All that one lane works with.
 struct Context<'a> {
     provider: ProviderKey,
     wallet: &'a mut Wallet,
     ledger: &'a dyn Ledger,
     situation: &'a Situation,
-    shared: &'a mut Shared,
-    /// Whether the wallet stands at a block that the node confirms. Only then does it take in anything.
+    calls: &'a mut Calls<Purpose>,
+    /// Whether the wallet stands at a block that the node confirms.
     is_ready: bool,
-    /// Whether to begin on new blocks. Each search costs others something, so idle wallets wait.
-    is_wanted: bool,
 }
 
 impl Searcher {
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
     pub fn answer(&mut self, request: u64, answer: Option<Answer>) {
-        self.shared.excerpts.answer(request, answer.as_ref());
-        self.shared.calls.answer(request, answer);
+        match request % 2 {
+            0 => self.search.answer(request / 2, answer),
+            _ => self.calls.answer(request / 2, answer),
+        }
     }
 
     /// When to poll again if nothing else happens.
     pub fn deadline(&self) -> Option<Duration> {
-        self.shared.calls.deadline().into_iter().chain(self.lead.map(|(_, due)| due)).min()
+        self.search.deadline().into_iter().chain(self.calls.deadline()).min()
     }
 
     /// Takes the search as far as it can go, and gives the requests to send.
@@ -147,260 +72,64 @@ impl Searcher {
         ledger: &dyn Ledger,
         situation: &Situation,
     ) -> Vec<Request> {
-        let (now, is_ready) = (situation.now, ledger.is_synced() && wallet.is_at(ledger));
-        self.follow_roster(situation);
-        wallet.enrol(self.lanes.keys().copied().collect());
-        self.shared.calls.begin_poll();
-        let witnesses = self.witnesses(ledger, situation);
-        let goal = if is_ready { ledger.block().height } else { situation.target };
-        let is_wanted = wallet.is_expecting()
-            || goal.saturating_sub(wallet.search.front()) >= IDLE_LAG_BLOCKS
-            || now < situation.attended_at + IDLE_SEARCH
-            || now >= self.shared.last_round + IDLE_SEARCH;
-        let misled = if is_ready { self.shared.pool.verify(ledger) } else { Vec::new() };
-        let (mut misled, mut before) = (misled, None);
-        loop {
-            for (&provider, lane) in &mut self.lanes {
-                let shared = &mut self.shared;
-                let mut context =
-                    Context { provider, wallet, ledger, situation, shared, is_ready, is_wanted };
-                lane.run(&mut context, misled.contains(&provider));
-            }
-            misled.clear();
-            self.conclude(wallet, situation, &witnesses);
-            // A lane that has moved may have moved the front, and so let others go on.
-            let cursors = self.lanes.keys().map(|provider| wallet.search.cursor(provider));
-            let after = Some((wallet.search.front(), cursors.collect::<Vec<_>>()));
-            if after == before {
-                break;
-            }
-            before = after;
+        let Self { search, errands, calls } = self;
+        let is_listed =
+            |key: &ProviderKey| situation.providers.iter().any(|listed| listed.key == *key);
+        errands.retain(|key, _| is_listed(key));
+        calls.retain(|key, _| is_listed(key));
+        calls.begin_poll();
+        // Answers come first, since ancestors give the search more to look for.
+        for (&provider, errands) in errands.iter_mut() {
+            errands.take_answers(&mut Context::new(provider, wallet, ledger, situation, calls));
         }
-        if let Some(time) = wallet.conclude_survey(ledger, &witnesses, now) {
-            self.shared.calls.wake_at(time);
+        let searching = search.poll(wallet, ledger, situation);
+        for provider in &situation.providers {
+            let errands = errands.entry(provider.key).or_default();
+            let context = &mut Context::new(provider.key, wallet, ledger, situation, calls);
+            errands.mempool.ask(context);
+            if !search.has_given_up_on(provider, context.wallet, situation.now) {
+                errands.traces.ask(context);
+            }
+        }
+        let (now, witnesses) = (situation.now, search.witnesses());
+        if let Some(time) = wallet.conclude_survey(ledger, witnesses, now) {
+            calls.wake_at(time);
         }
         wallet.fee_rates.retain(|provider, _| witnesses.contains(provider));
-        self.wake_when_a_witness_lapses(wallet, situation);
-        let lanes = || self.lanes.values();
-        self.shared.pool.retain(|height| lanes().any(|lane| lane.pages.has_hit_at(height)));
-        self.shared.filters.retain(|hash, _| lanes().any(|lane| lane.filters.claims(hash)));
-        self.shared.excerpts.sweep(|hash| lanes().any(|lane| lane.filters.claims(hash)));
-        self.shared.calls.take_requests()
-    }
 
-    fn follow_roster(&mut self, situation: &Situation) {
-        let is_listed = |key: &ProviderKey| situation.providers.iter().any(|it| it.key == *key);
-        self.lanes.retain(|key, _| is_listed(key));
-        self.shared.calls.retain(|provider, _| is_listed(provider));
-        for provider in &situation.providers {
-            let lane = self.lanes.entry(provider.key).or_default();
-            let is_back = |(since, _): &mut _| provider.heard_at > Some(*since);
-            // It may be the one honest provider, and the node may be synced through it alone.
-            if !provider.is_blamed && lane.failure.take_if(is_back).is_some() {
-                (lane.paused_until, lane.setbacks) = Default::default();
-            }
-            lane.silent_since.take_if(|_| provider.is_heard(situation.now));
-        }
-    }
-
-    /// A dead or frozen provider must not hold the figures back for ever, so one that has been
-    /// absent for [`UNHEARD_AFTER`] is no witness until it returns. Failing to answer is no absence.
-    fn witnesses(&mut self, ledger: &dyn Ledger, situation: &Situation) -> Witnesses {
-        let (now, mut witnesses) = (situation.now, Witnesses::default());
-        // The node's own outage is no provider's absence.
-        let is_offline =
-            !ledger.is_synced() && !situation.providers.iter().any(|it| it.is_heard(now));
-        for provider in situation.providers.iter().filter(|it| !it.is_blamed) {
-            let lane = self.lanes.get_mut(&provider.key).expect("lanes follow the roster");
-            let last_word = provider.heard_at.filter(|_| !provider.is_heard(now));
-            lane.absent_since = match provider.is_heard(now) && provider.stuck_at.is_none() {
-                true => None,
-                false if is_offline => Some(now),
-                false => lane.absent_since.or(last_word).or(Some(now)),
-            };
-            match lane.absent_since {
-                None => witnesses.present.push(provider.key),
-                Some(_) if lane.has_lapsed(now) => {}
-                Some(_) => witnesses.expected.push(provider.key),
-            }
-        }
-        witnesses
-    }
-
-    fn wake_when_a_witness_lapses(&mut self, wallet: &Wallet, situation: &Situation) {
-        let is_behind = |it: &&Provider| wallet.search.cursor(&it.key) < wallet.search.front();
-        let behind = situation.providers.iter().filter(is_behind);
-        let times = behind.filter_map(|it| self.lanes[&it.key].absent_since.or(it.heard_at));
-        for time in times.map(|since| since + UNHEARD_AFTER).filter(|&it| it > situation.now) {
-            self.shared.calls.wake_at(time);
-        }
-    }
-
-    fn conclude(&mut self, wallet: &mut Wallet, situation: &Situation, witnesses: &Witnesses) {
-        // A payment exposes those who passed it as soon as it is proven, before its page is whole.
-        if let Some(height) = self.shared.pool.first_new_payment(wallet) {
-            wallet.search.found_payment(height);
-        }
-        let keys = |pick: &dyn Fn(&Provider) -> bool| -> Vec<_> {
-            situation.providers.iter().filter(|it| pick(it)).map(|it| it.key).collect()
-        };
-        let awaited = keys(&|it| {
-            self.lanes[&it.key].is_awaited(situation.now, it) && !it.is_exhausted(wallet)
-        });
-        let overdue = self.lead.filter(|(_, due)| *due <= situation.now).map_or(0, |lead| lead.0);
-        let (all, blamed) = (keys(&|_| true), keys(&|it| it.is_blamed));
-        let lead = wallet.conclude_with(&all, &blamed, &awaited, overdue, witnesses);
-        let front = wallet.search.front();
-        let earlier = self.lead.filter(|&(height, _)| height > front && overdue == 0);
-        self.lead = lead.map(|height| {
-            let extra = Duration::from_secs(((height - front) / GRACE_BLOCKS_PER_SECOND).into());
-            earlier.unwrap_or((height, situation.now + SEARCH_GRACE + extra))
-        });
+        // The search's requests get the even numbers.
+        let searching = searching.into_iter().map(|call| Request { id: 2 * call.id, ..call });
+        let others = calls.take_requests().into_iter();
+        searching.chain(others.map(|call| Request { id: 2 * call.id + 1, ..call })).collect()
     }
 }
 
-impl Provider {
-    fn is_heard(&self, now: Duration) -> bool {
-        self.heard_at.is_some_and(|at| now < at + UNHEARD_AFTER)
-    }
-
-    /// Whether it has nothing more to show, and the front has taken in what it had. Orders don't wait
-    /// for it until it signs again.
-    fn is_exhausted(&self, wallet: &Wallet) -> bool {
-        let searched = wallet.search.cursor(&self.key).min(wallet.search.front());
-        self.stuck_at.is_some_and(|height| searched >= height)
-    }
-}
-
-impl Lane {
-    fn has_lapsed(&self, now: Duration) -> bool {
-        self.absent_since.is_some_and(|since| now >= since + UNHEARD_AFTER)
-    }
-
-    /// The wait for a provider that may be dead runs beside the catch-up, and so seldom adds to it.
-    fn is_awaited(&self, now: Duration, provider: &Provider) -> bool {
-        self.failure.is_none() && self.silence_ends(provider).is_none_or(|end| now < end)
-    }
-
-    fn silence_ends(&self, provider: &Provider) -> Option<Duration> {
-        let grace = if provider.seems_dead { DEAD_PROVIDER_GRACE } else { SEARCH_GRACE };
-        self.silent_since.map(|since| since + grace)
-    }
-
-    /// `is_misled` says that the provider has given proofs for a block that is not on the chain.
-    fn run(&mut self, context: &mut Context, is_misled: bool) {
-        let before = context.cursor();
-        let outcome = if is_misled { Err(Setback::Lagging) } else { self.advance(context) };
-        if context.cursor() > before {
-            (self.setbacks, self.failure) = (0, None);
-        }
-        if let Err(setback) = outcome {
-            self.set_back(setback, context);
-        }
-        let silence_ends = self.silence_ends(context.listed());
-        let times = silence_ends.into_iter().chain([self.paused_until]);
-        for time in times.filter(|&time| time > context.situation.now) {
-            context.shared.calls.wake_at(time);
-        }
-    }
-
-    fn advance(&mut self, context: &mut Context) -> Outcome {
-        while let Some((purpose, answer)) = context.shared.calls.take_answer(&context.provider) {
-            self.silent_since.take_if(|_| answer.is_some());
-            match (purpose, answer) {
-                (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
+impl Errands {
+    fn take_answers(&mut self, context: &mut Context) {
+        while let Some(answered) = context.calls.take_answer(&context.provider) {
+            match answered {
                 (Purpose::Ancestors(txid, block), Some(Answer::Ancestors { shown, next })) => {
                     self.traces.take((txid, block), (&shown, next), context)
                 }
                 (Purpose::Tags, Some(Answer::Tags { tip, tags })) => {
                     context.wallet.survey.note(context.provider, tip, tags)
                 }
-                (Purpose::Probe | Purpose::Ancestors(..) | Purpose::Tags, _) => {}
-                (Purpose::Filters(call), answer) => self.filters.take(call, answer, context)?,
-                (Purpose::Pages(call), answer) => self.pages.take(call, answer, context)?,
+                _ => {}
             }
         }
-        let listed = context.listed();
-        if listed.annex.is_some() {
-            context.estimated(listed.fee_rate);
-        }
-        self.probe(context);
-        self.mempool.ask(context);
-        // While it holds the figures back it is asked all the same: only its ledger may be behind.
-        if listed.is_exhausted(context.wallet) && self.has_lapsed(context.situation.now) {
-            return Ok(());
-        }
-        self.traces.ask(context);
-        let has_had_its_tries = !context.is_ready && self.setbacks >= EARLY_TRIES;
-        if context.situation.now < self.paused_until || has_had_its_tries {
-            return Ok(());
-        }
-        if !context.is_ready {
-            self.filters = FilterSearch::default();
-        }
-        filters::prefetch(context);
-        let was_idle = self.pages.is_idle(context);
-        if self.filters.is_idle(context) {
-            self.pages.advance(context)?;
-        }
-        if !self.pages.is_idle(context) {
-            self.is_tried = true;
-            if was_idle && !context.is_ready {
-                self.silent_since.get_or_insert(context.situation.now);
-            }
-        } else if context.is_ready {
-            let is_first = !std::mem::replace(&mut self.is_tried, true);
-            self.filters.advance(context, is_first && listed.annex.is_none())?;
-        }
-        Ok(())
     }
-
-    /// Asks ever less often whether the provider now has the first block that was missing.
-    fn probe(&mut self, context: &mut Context) {
-        let lacked = context.wallet.search.lacked(&context.provider);
-        let Some(height) = lacked.filter(|_| context.is_ready) else { return };
-        // A rescan would only leave the same gap, unless the provider has come as far as its end.
-        let last = context.wallet.search.lost_below().map_or(height, |below| below - 1);
-        if context.listed().stuck_at.is_some_and(|stuck_at| stuck_at < last) {
-            return;
-        }
-        let ((due, times), now) = (&mut self.probe, context.situation.now);
-        if *due <= now {
-            (*due, *times) = (now + doubled(*times).min(IDLE_SEARCH), *times + 1);
-            context.ask(Query::Lookup(Lookup::new(height..=height, 1, &[])), Purpose::Probe);
-        }
-        context.shared.calls.wake_at(*due);
-    }
-
-    fn set_back(&mut self, setback: Setback, context: &mut Context) {
-        let (provider, now) = (context.provider, context.situation.now);
-        (self.pages, self.filters) = Default::default();
-        let is_kept = |asker: &_, it: &_| *asker != provider || matches!(it, &Purpose::Tags);
-        context.shared.calls.retain(is_kept);
-        context.shared.pool.drop_unverified(&provider);
-        self.setbacks = self.setbacks.saturating_add(1);
-        // A call may fail only because the catch-up fills the line, and that must cost no provider its say.
-        if !context.is_ready || matches!(setback, Setback::Lagging) && self.setbacks < LAGGARD_TRIES
-        {
-            self.paused_until = now + LAGGARD_PAUSE;
-            return;
-        }
-        let times = self.failure.map_or(0, |(_, times)| times);
-        self.failure = Some((now, times.saturating_add(1)));
-        self.paused_until = now + doubled(times).min(SEARCH_BACKOFF.end);
-        context.wallet.search_failed(provider);
-    }
-}
-
-fn doubled(times: u32) -> Duration {
-    SEARCH_BACKOFF.start.saturating_mul(2u32.saturating_pow(times))
 }
 
 impl<'a> Context<'a> {
-    /// What the node knows of the lane's provider.
-    fn listed(&self) -> &'a Provider {
-        let mut providers = self.situation.providers.iter();
-        providers.find(|it| it.key == self.provider).expect("lanes follow the roster")
+    fn new(
+        provider: ProviderKey,
+        wallet: &'a mut Wallet,
+        ledger: &'a dyn Ledger,
+        situation: &'a Situation,
+        calls: &'a mut Calls<Purpose>,
+    ) -> Self {
+        let is_ready = ledger.is_synced() && wallet.is_at(ledger);
+        Self { provider, wallet, ledger, situation, calls, is_ready }
     }
 
     fn cursor(&self) -> u32 {
@@ -408,31 +137,6 @@ impl<'a> Context<'a> {
     }
 
     fn ask(&mut self, query: Query, purpose: Purpose) {
-        self.shared.calls.ask(self.provider, query, purpose);
-    }
-
-    /// Whether to leave to another lane what it is already fetching. `until` holds the end of the
-    /// wait, so that all other providers together can hold this one back for only `patience`.
-    fn defers(&mut self, until: &mut Option<Duration>, patience: Duration) -> bool {
-        let until = *until.get_or_insert(self.situation.now + patience);
-        let defers = self.situation.now < until;
-        if defers {
-            self.shared.calls.wake_at(until);
-        }
-        defers
-    }
-
-    fn estimated(&mut self, fee_rate: Option<u64>) {
-        self.wallet.estimated(self.provider, fee_rate);
-    }
-
-    fn pruned(&mut self, first: u32) -> Outcome {
-        self.wallet.pruned(self.provider, first).ok_or(Setback::Failed)
-    }
-
-    fn regained(&mut self) {
-        if let Some(height) = self.wallet.search.regained(self.provider) {
-            self.wallet.rescan(height);
-        }
+        self.calls.ask(self.provider, query, purpose);
     }
 }

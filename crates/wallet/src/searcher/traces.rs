@@ -7,7 +7,7 @@ use bitcoin::Txid;
 use kestrel_chain::BlockId;
 
 use super::Context;
-use super::calls::Purpose;
+use super::Purpose;
 use crate::ancestors::Orphan;
 use crate::limits::{MAX_TRACED_BYTES, MAX_TRACINGS};
 

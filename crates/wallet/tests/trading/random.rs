@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Kind, Listed, State, Units};
-use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Terms};
+use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Subject, Terms};
 use proptest::prelude::*;
 
 use crate::trader::{Folder, HONEST, LIAR, Trader, sell, send};

@@ -1,7 +1,7 @@
 //! Searches that begin too late, or that a liar leads.
 
 use kestrel_wallet::api::{Balance, Kind, State, Units};
-use kestrel_wallet::{Error, Ledger};
+use kestrel_wallet::{Error, Ledger, Subject};
 
 use crate::restoring::veteran;
 use crate::trader::{COIN, HONEST, LIAR, Trader, figures, market, sell, send};

@@ -11,8 +11,8 @@ use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use kestrel_chain::{Chain, MAX_PROOF_NODES, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
 use kestrel_wallet::api::{Activity, Balance, Change, Kind, Outcome, RefusedPart, State, Units};
 use kestrel_wallet::{
-    Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Step, Vault, Wallet,
-    filter,
+    Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Step, Subject, Vault,
+    Wallet, filter,
 };
 
 use crate::providers::{Line, Provider};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::calls::Calls;
+use super::calls::{Calls, Purpose};
 use crate::filter::FilterHash;
 use crate::query::{Answer, Query};
 use crate::{Annex, Digest};
@@ -35,7 +35,7 @@ pub(super) enum Progress {
 
 impl Excerpts {
     /// Asks for the filters of the `count` blocks that end in the annex's, unless that has been done.
-    pub fn fetch(&mut self, annex: Annex, count: u8, calls: &mut Calls) -> Progress {
+    pub fn fetch(&mut self, annex: Annex, count: u8, calls: &mut Calls<Purpose>) -> Progress {
         let fetch = self.0.entry(annex).or_default();
         for depth in (fetch.depth..count).filter(|_| !fetch.has_failed) {
             fetch.open.push((calls.ask_swarm(Query::Excerpt { annex, depth }), depth));

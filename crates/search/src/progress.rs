@@ -7,18 +7,15 @@ use std::ops::{Range, RangeInclusive};
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
-pub(crate) use crate::ProviderKey;
 use crate::coverage::{Coverage, Gap};
 use crate::filter::FilterHash;
-use crate::horizon::OldChain;
 use crate::limits::{FINAL_DEPTH, MAX_MATCHED_FILTERS, QUIET_SAVE_BLOCKS};
 use crate::lookup::Fingerprint;
-use crate::record::Record;
+use crate::{Ledger, ProviderKey};
 
 /// Where the wallet stands on the chain. It is saved, so its fields keep their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Position {
+pub struct Position {
     /// The tip, then ever fewer of its ancestors, to find where a new chain forks from it.
     trail: Vec<BlockId>,
     /// The height that sets the pace. Every block up to it has been searched with some provider.
@@ -34,7 +31,7 @@ pub(crate) struct Position {
 
 /// What the wallet has concluded about the blocks behind its position. It is saved too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Findings {
+pub struct Findings {
     gap: Option<Gap>,
     /// How far the wallet had seen before the rescan that is under way.
     seen_before: u32,
@@ -50,22 +47,37 @@ pub(crate) struct Findings {
 
 /// How much of the chain the wallet can answer for. It is saved with each position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Completeness {
+pub struct Completeness {
     /// Every [witness](Witnesses) has been searched up to this height.
     whole: u32,
     /// The ledger at this height showed token transactions that no replay had.
     missed_by: u32,
     /// The wallet has been shown every token transaction in the blocks above this height.
     read_above: u32,
-    /// The block at which the history is [held](crate::horizon) until those are found.
+    /// The block at which the history is held until those are found.
     horizon: Option<BlockId>,
     /// While the history is of a chain that the node has left, the horizon is at the fork.
     old_chain: Option<OldChain>,
 }
 
+/// A chain that the node has left, and the history has not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldChain {
+    pub tip: BlockId,
+    /// Its blocks above the horizon that hold transactions of the wallet's.
+    pub blocks: Vec<BlockId>,
+}
+
+/// The parts of a search that differ from the wallet's file.
+pub struct Unsaved {
+    pub position: Option<Position>,
+    pub findings: Option<Findings>,
+    pub completeness: Option<Completeness>,
+}
+
 /// The providers without whose answers no block is whole. Any of them may be the only honest one.
 #[derive(Default)]
-pub(crate) struct Witnesses {
+pub struct Witnesses {
     /// The node hears these. One that has returned must make up the blocks that it missed.
     pub present: Vec<ProviderKey>,
     /// These may be back at any moment. They hold up only blocks that are not whole yet.
@@ -79,13 +91,14 @@ impl Witnesses {
 }
 
 /// The highest height at which the ledger's chain is known to agree with a trail.
-pub(crate) fn shared_height(trail: &[BlockId], ledger: &dyn Ledger) -> u32 {
+pub fn shared_height(trail: &[BlockId], ledger: &dyn Ledger) -> u32 {
     let shared = trail.iter().find(|&&it| ledger.contains(it) == Some(true));
     shared.map_or(ledger.genesis_height(), |block| block.height)
 }
 
+/// How far one wallet's search has come. The wallet owns and saves it.
 #[derive(Default)]
-pub(crate) struct Search {
+pub struct Search {
     position: Position,
     findings: Findings,
     completeness: Completeness,
@@ -116,7 +129,7 @@ pub(crate) struct Search {
 }
 
 /// Some blocks of the ledger's chain, the newest first.
-pub(crate) fn trail_of(ledger: &dyn Ledger) -> Vec<BlockId> {
+pub fn trail_of(ledger: &dyn Ledger) -> Vec<BlockId> {
     // A shallow reorganisation must set the search back so little that filters still cover it.
     let depths = (0..=8).chain([12]).chain((2..16).map(|power| 1 << (2 * power)));
     let heights = depths.filter_map(|depth| ledger.block().height.checked_sub(depth));
@@ -176,15 +189,19 @@ impl Search {
     }
 
     /// Starts each provider that has joined the roster at the wallet's first block, since the others
-    /// may all have hidden something. Gives the record to save if the roster has changed.
-    pub fn enrol(&mut self, mut providers: Vec<ProviderKey>, genesis: u32) -> Option<Record> {
+    /// may all have hidden something. Gives the roster to save if it has changed.
+    pub fn enrol(
+        &mut self,
+        mut providers: Vec<ProviderKey>,
+        genesis: u32,
+    ) -> Option<Vec<ProviderKey>> {
         providers.sort_unstable();
         let start = self.start(genesis);
         let is_new = |key: &&_| !self.enrolled.is_empty() && !self.enrolled.contains(key);
         for key in providers.iter().filter(is_new) {
             self.position.cursors.insert(*key, start.min(self.position.front));
         }
-        (providers != self.enrolled && !providers.is_empty()).then_some(Record::Enrolled(providers))
+        (providers != self.enrolled && !providers.is_empty()).then_some(providers)
     }
 
     /// The first of the blocks that the file's release may have counted as searched without
@@ -203,7 +220,7 @@ impl Search {
 
     /// What to add to the next write. A small step is not worth a write by itself, since losing it
     /// only repeats some search.
-    pub fn unsaved(&self, is_writing: bool) -> Vec<Record> {
+    pub fn unsaved(&self, is_writing: bool) -> Unsaved {
         let (now, (saved, findings, completeness)) = (&self.position, &self.saved);
         let is_due = is_writing
             || self.findings != *findings
@@ -213,13 +230,12 @@ impl Search {
             })
             || now.rescanning_from != saved.rescanning_from
             || saved.trail.is_empty() != now.trail.is_empty();
-        let position = (is_due && now != saved).then(|| Record::Followed(now.clone()));
-        let findings =
-            (self.findings != *findings).then(|| Record::Reviewed(self.findings.clone()));
+        let position = (is_due && now != saved).then(|| now.clone());
+        let findings = (self.findings != *findings).then(|| self.findings.clone());
         let completeness = (is_due
             && (now != saved || completeness.as_ref() != Some(&self.completeness)))
-        .then(|| Record::Completed(self.completeness.clone()));
-        position.into_iter().chain(findings).chain(completeness).collect()
+        .then(|| self.completeness.clone());
+        Unsaved { position, findings, completeness }
     }
 
     pub fn tip(&self) -> Option<BlockId> {
@@ -516,7 +532,8 @@ impl Search {
             (Some(Gap::Pruned { below: lost.end }), Some(lost));
     }
 
-    /// See [`crate::Wallet::conclude`].
+    /// Moves the front up to where all of the `awaited` have been searched, or to `overdue` if some
+    /// provider has reached that. Returns the leader's height if that is higher still.
     pub fn advance(
         &mut self,
         providers: &[ProviderKey],

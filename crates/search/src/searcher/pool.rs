@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, Script, Txid};
 use kestrel_chain::{BlockId, Header, Tx};
 
 use crate::filter::{fingerprint, fingerprints, spend_item};
 use crate::limits::{MAX_UNVERIFIED_BYTES, MAX_UNVERIFIED_OUTPUTS};
 use crate::lookup::Fingerprint;
 use crate::proofs::{Inclusion, Proofs};
-use crate::{Ledger, ProviderKey, Wallet};
+use crate::{Claim, Ledger, ProviderKey, Subject};
 
 #[derive(Default)]
 pub(super) struct Pool {
@@ -46,16 +46,16 @@ impl Fetched {
         (height, header): (u32, &Header),
         proofs: Proofs,
         asked: &[Fingerprint],
-        wallet: &Wallet,
+        wallet: &dyn Subject,
     ) -> Option<Self> {
         let read = |(tx, _): (Tx<'_>, &Inclusion)| {
             let (txid, fingerprints) = (tx.txid(), fingerprints(tx));
-            let (tx, keys) = (tx.to_transaction(), &wallet.keys);
+            let claims =
+                Vec::from_iter(tx.outputs().map(|(_, to)| wallet.claim(Script::from_bytes(to))));
             fingerprints.iter().find(|it| asked.binary_search(it).is_ok())?;
-            let own =
-                (0..).zip(&tx.output).filter(|(_, to)| keys.owner(&to.script_pubkey).is_some());
+            let own = (0..).zip(&claims).filter(|(_, claim)| claim.is_some());
             let spend = |(vout, _)| fingerprint(&spend_item(false, &OutPoint::new(txid, vout)));
-            let pays_ring = keys.paid_by(&tx).any(|key| keys.is_in_ring(key));
+            let pays_ring = claims.contains(&Some(Claim::Ring));
             Some(Proven { txid, fingerprints, spends: own.map(spend).collect(), pays_ring })
         };
         let transactions = proofs.verify(header)?.into_iter().map(read).collect::<Option<_>>()?;
@@ -119,7 +119,7 @@ impl Pool {
     }
 
     /// How many transactions with each fingerprint the pool and the wallet have of one block.
-    pub fn counts(&self, height: u32, wallet: &Wallet) -> BTreeMap<Fingerprint, usize> {
+    pub fn counts(&self, height: u32, wallet: &dyn Subject) -> BTreeMap<Fingerprint, usize> {
         let mut known = wallet.fingerprints_at(height);
         known.extend(self.at(height).map(|it| (it.txid, it.fingerprints.clone())));
         let mut counts = BTreeMap::new();
@@ -128,7 +128,7 @@ impl Pool {
     }
 
     /// The proofs at this height that the wallet has not taken in yet.
-    pub fn news(&self, height: u32, wallet: &Wallet) -> Proofs {
+    pub fn news(&self, height: u32, wallet: &dyn Subject) -> Proofs {
         let mut seen = wallet.fingerprints_at(height);
         let replies = || self.blocks.get(&height).into_iter().flatten();
         let all = replies().flat_map(|it| it.transactions.iter().zip(&it.proofs.transactions));
@@ -151,13 +151,10 @@ impl Pool {
     }
 
     /// The lowest height with a proven payment to the wallet's rings that it has yet to take in.
-    pub fn first_new_payment(&self, wallet: &Wallet) -> Option<u32> {
+    pub fn first_new_payment(&self, wallet: &dyn Subject) -> Option<u32> {
         let mut replies = self.blocks.values().flatten().filter(|reply| reply.is_verified);
         let has_news = |reply: &&Fetched| {
-            reply
-                .transactions
-                .iter()
-                .any(|it| it.pays_ring && !wallet.graph.holds(reply.block, it.txid))
+            reply.transactions.iter().any(|it| it.pays_ring && !wallet.holds(reply.block, it.txid))
         };
         replies.find(has_news).map(|reply| reply.block.height)
     }

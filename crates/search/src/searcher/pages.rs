@@ -93,7 +93,7 @@ impl Pages {
         while let Some(page) = self.pages.front_mut()
             && context.is_ready
             // A provider that hides everything is the quickest, so none may lead by over a page.
-            && context.cursor() <= context.wallet.search.front()
+            && context.cursor() <= context.wallet.progress().front()
             && page.complete(context)
         {
             page.take_in(context)?;
@@ -141,7 +141,7 @@ impl Pages {
         if goal.saturating_sub(end) <= NEAR_BLOCKS
             || self.pages.len() >= room
             || !context.is_wanted
-            || context.wallet.search.lacks_next(&context.provider)
+            || context.wallet.progress().lacks_next(&context.provider)
             || is_looking_up(context)
         {
             return;
@@ -304,7 +304,7 @@ impl Page {
     /// Gives the wallet a whole page's transactions, oldest first, and moves the provider past it.
     /// It stops short if the wallet comes to watch more keys, which the provider must be asked about.
     fn take_in(&self, context: &mut Context) -> Outcome {
-        let state = |context: &Context| (context.cursor(), context.wallet.keys.watched_extent());
+        let state = |context: &Context| (context.cursor(), context.wallet.watched_key_count());
         let before = state(context);
         for &height in self.hits.keys().filter(|&&height| height > before.0) {
             let proofs = context.shared.pool.news(height, context.wallet);

@@ -3,9 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bitcoin::Txid;
-use kestrel_chain::BlockId;
-
 use super::{filters, pages};
 use crate::ProviderKey;
 use crate::query::{Answer, Query, Recipient, Request};
@@ -15,31 +12,33 @@ pub(super) enum Purpose {
     Pages(pages::Call),
     /// Whether a pruned provider has its blocks again.
     Probe,
-    /// Of an orphan, from this block down.
-    Ancestors(Txid, BlockId),
-    /// Of the mempool.
-    Tags,
 }
 
-struct Call {
+struct Call<P> {
     lane: ProviderKey,
-    purpose: Purpose,
+    purpose: P,
     /// Some once the call has ended.
     answer: Option<Option<Answer>>,
 }
 
-#[derive(Default)]
-pub(super) struct Calls {
-    open: BTreeMap<u64, Call>,
+/// `P` says what a question is for.
+pub struct Calls<P> {
+    open: BTreeMap<u64, Call<P>>,
     last_id: u64,
     unsent: Vec<Request>,
     /// The earliest time that a lane has asked for in this poll.
     wake: Option<Duration>,
 }
 
-impl Calls {
+impl<P> Default for Calls<P> {
+    fn default() -> Self {
+        Self { open: BTreeMap::new(), last_id: 0, unsent: Vec::new(), wake: None }
+    }
+}
+
+impl<P> Calls<P> {
     /// Asks the lane's provider. The driver ends a call that takes too long.
-    pub fn ask(&mut self, lane: ProviderKey, query: Query, purpose: Purpose) {
+    pub fn ask(&mut self, lane: ProviderKey, query: Query, purpose: P) {
         let id = self.send(Recipient::Provider(lane), query);
         self.open.insert(id, Call { lane, purpose, answer: None });
     }
@@ -65,7 +64,7 @@ impl Calls {
         self.wake = None;
     }
 
-    pub fn take_answer(&mut self, lane: &ProviderKey) -> Option<(Purpose, Option<Answer>)> {
+    pub fn take_answer(&mut self, lane: &ProviderKey) -> Option<(P, Option<Answer>)> {
         let (&id, _) = self.open.iter().find(|(_, it)| it.lane == *lane && it.answer.is_some())?;
         self.open.remove(&id).map(|call| (call.purpose, call.answer.flatten()))
     }
@@ -75,12 +74,12 @@ impl Calls {
         std::mem::take(&mut self.unsent)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&ProviderKey, &Purpose)> {
+    pub fn iter(&self) -> impl Iterator<Item = (&ProviderKey, &P)> {
         self.open.values().map(|call| (&call.lane, &call.purpose))
     }
 
     /// The answers to the other calls will be ignored.
-    pub fn retain(&mut self, keep: impl Fn(&ProviderKey, &Purpose) -> bool) {
+    pub fn retain(&mut self, keep: impl Fn(&ProviderKey, &P) -> bool) {
         self.open.retain(|_, call| keep(&call.lane, &call.purpose));
     }
 

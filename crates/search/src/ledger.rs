@@ -1,0 +1,24 @@
+//! What a wallet and its search can see of the node.
+
+use bitcoin::{BlockHash, OutPoint};
+use kestrel_chain::{BlockId, Header};
+use kestrel_ledger::{Entry, Owner, View};
+
+/// The node's ledger and headers at the block that it shows.
+pub trait Ledger: View {
+    fn block(&self) -> BlockId;
+    /// Whether the node confirms this block at this instant.
+    fn is_synced(&self) -> bool;
+    /// None above [`Ledger::block`], and below the first header that the node holds.
+    fn header(&self, height: u32) -> Option<Header>;
+    fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)>;
+
+    fn hash_at(&self, height: u32) -> Option<BlockHash> {
+        self.header(height).map(|header| header.block_hash())
+    }
+
+    /// None if the node has no header at that height.
+    fn contains(&self, block: BlockId) -> Option<bool> {
+        self.hash_at(block.height).map(|hash| hash == block.hash)
+    }
+}

@@ -1,0 +1,52 @@
+//! Every limit of the search.
+
+use std::ops::Range;
+use std::time::Duration;
+
+pub(crate) use kestrel_messages::limits::*;
+
+/// Blocks on top of a transaction that make it final.
+pub const FINAL_DEPTH: u32 = 6;
+/// Filters whose matches are remembered, so that one download serves for all providers that agree.
+pub(crate) const MAX_MATCHED_FILTERS: usize = 2_048;
+/// Blocks between writes of the wallet's position, while nothing else changes.
+pub(crate) const QUIET_SAVE_BLOCKS: u32 = 50;
+/// How far the search may lag while the wallet still signs. It always lags just after a block.
+pub const MAX_SIGNING_LAG_BLOCKS: u32 = 128;
+
+/// A wallet that nobody has asked about for this long, and that expects nothing, searches this often.
+pub const IDLE_SEARCH: Duration = Duration::from_secs(600);
+/// It also searches once it is this far behind, while providers' digests still cover all its blocks.
+pub(crate) const IDLE_LAG_BLOCKS: u32 = 12;
+/// How long the base-coin balance waits for slower providers before it moves on without them, and
+/// the blocks of the quickest one's lead that add a second to that.
+pub const SEARCH_GRACE: Duration = Duration::from_secs(5);
+pub(crate) const GRACE_BLOCKS_PER_SECOND: u32 = 4_096;
+/// How long a catch-up waits for a provider that the rest of the network has not heard either.
+pub(crate) const DEAD_PROVIDER_GRACE: Duration = Duration::from_millis(1_500);
+/// The first and the longest pause before a provider whose search failed is tried again.
+pub(crate) const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
+/// How often a provider that lacks the block is asked, and the pause between.
+pub(crate) const LAGGARD_TRIES: u32 = 4;
+pub(crate) const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
+/// Setbacks after which a provider is asked nothing more until the ledger has caught up.
+pub(crate) const EARLY_TRIES: u32 = 2;
+/// A provider whose last statement is older than this is out of the node's reach.
+pub const UNHEARD_AFTER: Duration = Duration::from_secs(45);
+/// How long one provider's search waits for filters, or for proofs, that another's is fetching.
+pub(crate) const FILTER_TURN: Duration = Duration::from_secs(2);
+pub(crate) const PROOF_TURN: Duration = Duration::from_millis(500);
+/// How long a wallet whose ledger has a block waits for a provider's annex and the filter that it names,
+/// before it asks that provider itself. The rest of [`SEARCH_GRACE`] is the provider's, whatever relays do.
+pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
+
+/// Strangers' hits in a listing past this many delay the provider's next lookup, by a second for each as many.
+pub(crate) const FREE_DECOYS: usize = 2_000;
+/// Lookups' answers that are held for each provider while the ledger catches up: four years' worth.
+pub(crate) const MAX_PAGES: usize = 32;
+/// Blocks whose proofs one provider is asked for at once.
+pub(crate) const PROOF_CALLS: usize = 4;
+/// Proofs that are held for each provider before the ledger has their blocks, and the outputs in
+/// all of those whose spends are looked up early.
+pub(crate) const MAX_UNVERIFIED_BYTES: usize = 512 << 10;
+pub(crate) const MAX_UNVERIFIED_OUTPUTS: usize = 1_024;
