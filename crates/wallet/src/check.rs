@@ -4,12 +4,9 @@
 use std::collections::BTreeSet;
 
 use bitcoin::absolute::LockTime;
-use bitcoin::key::Keypair;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::transaction::Version;
-use bitcoin::{
-    OutPoint, Psbt, TapSighashType, Transaction, TxOut, Txid, Witness, XOnlyPublicKey, taproot,
-};
+use bitcoin::{OutPoint, Psbt, TapSighashType, Transaction, TxOut, Txid, XOnlyPublicKey, taproot};
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 
 use crate::activity::Role;
@@ -19,6 +16,7 @@ use crate::keys::{SECP, owner};
 use crate::limits::{MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER};
 use crate::lineage::{Lineage, WithPending, too_long_chain};
 use crate::pending::{ancestry, cluster, progeny};
+use crate::signing::Unsigned;
 use crate::tags::tag_in;
 use crate::{Error, Ledger, Wallet};
 
@@ -283,13 +281,14 @@ impl Wallet {
             return Err(Error::Unsynced);
         }
         let Checked { psbt, prevouts, .. } = checked;
-        let mut signed = psbt.unsigned_tx.clone();
-        let mut hasher = SighashCache::new(&psbt.unsigned_tx);
-        for (index, (input, prevout)) in signed.input.iter_mut().zip(prevouts).enumerate() {
-            input.witness = match self.keys.owner(&prevout.script_pubkey) {
-                Some(key) => sign_input(&mut hasher, index, prevouts, &signer.keypair(key))?,
-                None => psbt.inputs[index].final_script_witness.clone().unwrap_or_default(),
-            };
+        let keys = prevouts.iter().map(|prevout| self.keys.owner(&prevout.script_pubkey));
+        let inputs = keys.enumerate().filter_map(|(index, key)| Some((index, key?))).collect();
+        let (tx, sighash) = (&psbt.unsigned_tx, TapSighashType::Default);
+        let mut signed = Unsigned { tx, prevouts, inputs, sighash }.signed_by(signer)?;
+        for ((input, given), prevout) in signed.input.iter_mut().zip(&psbt.inputs).zip(prevouts) {
+            if self.keys.owner(&prevout.script_pubkey).is_none() {
+                input.witness = given.final_script_witness.clone().unwrap_or_default();
+            }
         }
         Ok(signed)
     }
@@ -299,19 +298,6 @@ impl Wallet {
 fn fits(tx: &Transaction, count: usize, most: usize, others: u64) -> bool {
     let vbytes = tx.vsize() as u64 + SIGNATURE_VBYTES * tx.input.len() as u64;
     count < most && (count == 0 || vbytes + others <= MAX_RELAYED_CHAIN_VBYTES)
-}
-
-/// A taproot key-path signature over the whole transaction.
-pub(crate) fn sign_input(
-    hasher: &mut SighashCache<&Transaction>,
-    index: usize,
-    prevouts: &[TxOut],
-    keypair: &Keypair,
-) -> Result<Witness, Error> {
-    let all = Prevouts::All(prevouts);
-    let digest = hasher.taproot_key_spend_signature_hash(index, &all, TapSighashType::Default);
-    let digest = digest.map_err(Error::unsafe_because)?.into();
-    Ok(Witness::from_slice(&[SECP.sign_schnorr_no_aux_rand(&digest, keypair).serialize()]))
 }
 
 /// Whether an input's witness is a good taproot key-path signature.

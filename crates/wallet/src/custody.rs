@@ -1,5 +1,6 @@
 //! The seed, and the private keys for as long as the wallet is unlocked.
 
+use crate::signing::Sign;
 use crate::{Error, Signer, Vault};
 
 pub(crate) struct Custody {
@@ -19,8 +20,8 @@ impl Custody {
         &self.vault
     }
 
-    pub fn signer(&self) -> Result<&Signer, Error> {
-        self.signer.as_ref().ok_or(Error::Locked)
+    pub fn signer(&self) -> Result<&dyn Sign, Error> {
+        Ok(self.signer.as_ref().ok_or(Error::Locked)?)
     }
 
     pub fn is_locked(&self) -> bool {

@@ -1,15 +1,14 @@
 //! A token's genesis transaction. No node can run before it is mined, so it is made from a bare
 //! seed, which a wallet restores afterwards.
 
-use bitcoin::sighash::SighashCache;
-use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, Witness};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TapSighashType, Transaction, TxIn, Witness};
 use kestrel_ledger::{Payload, Tokens, find_nonce};
 
-use crate::check::sign_input;
 use crate::draft::{Fee, input, output, transaction};
-use crate::keys::{Branch, KeyId, script};
+use crate::keys::{Branch, KeyId};
 use crate::limits::FALLBACK_FEE_KVB;
 use crate::order::fee_rate;
+use crate::signing::Unsigned;
 use crate::{Error, Network, Seed, Signer};
 
 const FUNDING: KeyId = KeyId { branch: Branch::Coin, index: 0 };
@@ -31,7 +30,7 @@ impl Issuer {
 
     /// Where the base coin for the fee is to be sent.
     pub fn funding_script(&self) -> ScriptBuf {
-        self.script(FUNDING)
+        self.signer.script(FUNDING)
     }
 
     pub fn funding_address(&self) -> String {
@@ -50,8 +49,8 @@ impl Issuer {
         let sized = |(from, _): &(_, _)| TxIn { witness: witness.clone(), ..input(*from) };
         let dust = self.network.dust;
         let outputs = vec![
-            output(dust, self.script(SUPPLY)),
-            output(dust, self.script(CHANGE)),
+            output(dust, self.signer.script(SUPPLY)),
+            output(dust, self.signer.script(CHANGE)),
             output(0, Payload::Issue { amounts: vec![(0, supply)] }.script(0)),
         ];
         let mut tx = transaction(deposits.iter().map(sized).collect(), outputs);
@@ -68,15 +67,8 @@ impl Issuer {
             .map_err(|cause| Error::BadRequest(cause.to_string()))?;
 
         let spent = deposits.iter().map(|(_, value)| output(value.to_sat(), self.funding_script()));
-        let (spent, keypair) = (spent.collect::<Vec<_>>(), self.signer.keypair(FUNDING));
-        let (mut signed, mut hasher) = (tx.clone(), SighashCache::new(&tx));
-        for (index, input) in signed.input.iter_mut().enumerate() {
-            input.witness = sign_input(&mut hasher, index, &spent, &keypair)?;
-        }
-        Ok(signed)
-    }
-
-    fn script(&self, key: KeyId) -> ScriptBuf {
-        script(&self.signer.keypair(key).x_only_public_key().0.serialize())
+        let (prevouts, sighash) = (&Vec::from_iter(spent), TapSighashType::Default);
+        let inputs = (0..deposits.len()).map(|index| (index, FUNDING)).collect();
+        Unsigned { tx: &tx, prevouts, inputs, sighash }.signed_by(&self.signer)
     }
 }

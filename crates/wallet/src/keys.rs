@@ -7,9 +7,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use bitcoin::NetworkKind;
-use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpriv, Xpub};
-use bitcoin::key::{Keypair, TapTweak};
+use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpub};
+use bitcoin::key::TapTweak;
 use bitcoin::secp256k1::{All, Secp256k1};
 use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, Txid, WitnessProgram, WitnessVersion};
 use kestrel_ledger::{Entry, Owner, Tokens};
@@ -18,7 +17,7 @@ use smallvec::SmallVec;
 
 use crate::limits::{LOOKAHEAD, TOKEN_ACCOUNT};
 use crate::ring::Ring;
-use crate::{Seed, Table};
+use crate::{Signer, Table};
 
 pub(crate) static SECP: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
 
@@ -42,7 +41,7 @@ impl Branch {
         matches!(self, Self::Coin | Self::CoinChange)
     }
 
-    fn path(self, coin_type: u32) -> DerivationPath {
+    pub(crate) fn path(self, coin_type: u32) -> DerivationPath {
         let (account, chain) = match self {
             Self::Coin => (0, 0),
             Self::CoinChange => (0, 1),
@@ -63,45 +62,6 @@ pub struct KeyId {
 
 /// A tweaked taproot key: the 32 bytes of an output script.
 pub(crate) type OutputKey = [u8; 32];
-
-/// The private keys of the branches. It exists only while the wallet is unlocked.
-pub struct Signer {
-    branches: [Xpriv; 5],
-    /// Of the master key.
-    pub(crate) fingerprint: Fingerprint,
-    pub(crate) has_extension: bool,
-}
-
-impl Signer {
-    pub fn new(seed: &Seed, coin_type: u32) -> Self {
-        let kind = if coin_type == 1 { NetworkKind::Test } else { NetworkKind::Main };
-        let master = Xpriv::new_master(kind, seed.bytes().as_ref()).expect("odds of 2^-127");
-        let branches = Branch::ALL.map(|branch| {
-            master.derive_priv(&SECP, &branch.path(coin_type)).expect("odds of 2^-127")
-        });
-        Self {
-            branches,
-            fingerprint: master.fingerprint(&SECP),
-            has_extension: seed.has_extension(),
-        }
-    }
-
-    pub(crate) fn public(&self) -> [Xpub; 5] {
-        self.branches.each_ref().map(|branch| Xpub::from_priv(&SECP, branch))
-    }
-
-    pub(crate) fn keypair(&self, key: KeyId) -> Keypair {
-        let child = [ChildNumber::Normal { index: key.index }];
-        let private = self.branches[key.branch as usize].derive_priv(&SECP, &child);
-        private.expect("odds of 2^-127").to_keypair(&SECP).tap_tweak(&SECP, None).to_keypair()
-    }
-}
-
-impl Drop for Signer {
-    fn drop(&mut self) {
-        self.branches.iter_mut().for_each(|branch| branch.private_key.non_secure_erase());
-    }
-}
 
 struct Keys {
     derived: Arc<Vec<OutputKey>>,
@@ -398,6 +358,7 @@ pub(crate) fn owner(taproot: &ScriptBuf) -> Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Seed;
 
     fn keychain() -> Keychain {
         let mut keychain =

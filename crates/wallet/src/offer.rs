@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::is_signed;
 use crate::draft::{input, transaction};
-use crate::keys::{OutputKey, SECP, script};
+use crate::keys::{KeyId, OutputKey, SECP, script};
 use crate::limits::MAX_COIN;
 use crate::record::Record;
+use crate::signing::{Sign, Unsigned};
 use crate::{Error, Ledger, Network, Wallet};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("kstoffer");
@@ -66,7 +67,21 @@ impl Offer {
         }
     }
 
-    /// `keypair` is that of the output, with its taproot tweak.
+    /// `key` is that of the offer's output. None if the signer refuses.
+    pub(crate) fn signed_by(
+        mut self,
+        network: &Network,
+        signer: &dyn Sign,
+        key: KeyId,
+    ) -> Option<Self> {
+        let (tx, prevouts) = (&self.alone(network), &[self.prevout()]);
+        let request = Unsigned { tx, prevouts, inputs: vec![(0, key)], sighash: SIGHASH };
+        let signature = signer.sign_inputs(&request).ok()?.pop()?.serialize();
+        self.signature.as_flattened_mut().copy_from_slice(&signature);
+        Some(self)
+    }
+
+    /// For a seller with no wallet. `keypair` is that of the output, with its taproot tweak.
     pub fn signed(mut self, network: &Network, keypair: &Keypair) -> Self {
         let signature = SECP.sign_schnorr_no_aux_rand(&self.digest(network), keypair).serialize();
         self.signature.as_flattened_mut().copy_from_slice(&signature);

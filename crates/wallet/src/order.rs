@@ -429,7 +429,7 @@ impl Wallet {
             &self.keys.script(payee),
         );
         let key = self.own_key(&outpoint).zip(self.custody.signer().ok());
-        let offer = key.map(|(key, signer)| offer.signed(&self.network, &signer.keypair(key)));
+        let offer = key.and_then(|(key, signer)| offer.signed_by(&self.network, signer, key));
         self.record(Record::Listed { id, outpoint, offer });
     }
 }

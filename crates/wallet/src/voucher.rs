@@ -119,9 +119,9 @@ impl Wallet {
     }
 
     fn sign_message(&self, outpoint: OutPoint, message: &[u8]) -> Option<[[u8; 32]; 2]> {
-        let keypair = self.custody.signer().ok()?.keypair(self.own_key(&outpoint)?);
+        let (signer, key) = (self.custody.signer().ok()?, self.own_key(&outpoint)?);
         let (digest, mut signature) = (digest(&self.network, outpoint, message), [[0; 32]; 2]);
-        let bytes = SECP.sign_schnorr_no_aux_rand(&digest, &keypair).serialize();
+        let bytes = signer.sign_message(key, &digest).ok()?.serialize();
         signature.as_flattened_mut().copy_from_slice(&bytes);
         Some(signature)
     }

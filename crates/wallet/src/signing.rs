@@ -1,0 +1,100 @@
+//! The only code that touches private keys. The rest of the wallet asks for signatures through [`Sign`].
+
+use bitcoin::bip32::{ChildNumber, Fingerprint, Xpriv, Xpub};
+use bitcoin::key::{Keypair, TapTweak};
+use bitcoin::secp256k1::{Message, schnorr};
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::{NetworkKind, ScriptBuf, TapSighashType, Transaction, TxOut, Witness, taproot};
+
+use crate::keys::{Branch, KeyId, SECP, script};
+use crate::{Error, Seed};
+
+/// Whatever holds the wallet's private keys.
+pub(crate) trait Sign {
+    /// A key-path signature for each of the request's inputs, in order.
+    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<schnorr::Signature>, Error>;
+
+    /// Signs the digest of a voucher or a bond, which can spend nothing.
+    fn sign_message(&self, key: KeyId, digest: &Message) -> Result<schnorr::Signature, Error>;
+}
+
+/// A whole transaction, so that a signer can show its owner what it signs.
+pub(crate) struct Unsigned<'a> {
+    pub tx: &'a Transaction,
+    /// The output that each input of the transaction spends.
+    pub prevouts: &'a [TxOut],
+    /// The inputs to sign, by their index.
+    pub inputs: Vec<(usize, KeyId)>,
+    pub sighash: TapSighashType,
+}
+
+impl Unsigned<'_> {
+    /// The transaction with a witness on each of the inputs.
+    pub fn signed_by(&self, signer: &dyn Sign) -> Result<Transaction, Error> {
+        let mut signed = self.tx.clone();
+        for (&(index, _), signature) in self.inputs.iter().zip(signer.sign_inputs(self)?) {
+            let signature = taproot::Signature { signature, sighash_type: self.sighash };
+            signed.input[index].witness = Witness::p2tr_key_spend(&signature);
+        }
+        Ok(signed)
+    }
+}
+
+/// The private keys of the branches. It exists only while the wallet is unlocked.
+pub struct Signer {
+    branches: [Xpriv; 5],
+    /// Of the master key.
+    pub(crate) fingerprint: Fingerprint,
+    pub(crate) has_extension: bool,
+}
+
+impl Signer {
+    pub fn new(seed: &Seed, coin_type: u32) -> Self {
+        let kind = if coin_type == 1 { NetworkKind::Test } else { NetworkKind::Main };
+        let master = Xpriv::new_master(kind, seed.bytes().as_ref()).expect("odds of 2^-127");
+        let branches = Branch::ALL.map(|branch| {
+            master.derive_priv(&SECP, &branch.path(coin_type)).expect("odds of 2^-127")
+        });
+        Self {
+            branches,
+            fingerprint: master.fingerprint(&SECP),
+            has_extension: seed.has_extension(),
+        }
+    }
+
+    pub(crate) fn public(&self) -> [Xpub; 5] {
+        self.branches.each_ref().map(|branch| Xpub::from_priv(&SECP, branch))
+    }
+
+    pub(crate) fn script(&self, key: KeyId) -> ScriptBuf {
+        script(&self.keypair(key).x_only_public_key().0.serialize())
+    }
+
+    fn keypair(&self, key: KeyId) -> Keypair {
+        let child = [ChildNumber::Normal { index: key.index }];
+        let private = self.branches[key.branch as usize].derive_priv(&SECP, &child);
+        private.expect("odds of 2^-127").to_keypair(&SECP).tap_tweak(&SECP, None).to_keypair()
+    }
+}
+
+impl Drop for Signer {
+    fn drop(&mut self) {
+        self.branches.iter_mut().for_each(|branch| branch.private_key.non_secure_erase());
+    }
+}
+
+impl Sign for Signer {
+    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<schnorr::Signature>, Error> {
+        let (mut hasher, prevouts) =
+            (SighashCache::new(request.tx), Prevouts::All(request.prevouts));
+        let sign = |&(index, key): &(usize, KeyId)| {
+            let digest = hasher.taproot_key_spend_signature_hash(index, &prevouts, request.sighash);
+            self.sign_message(key, &digest.map_err(Error::unsafe_because)?.into())
+        };
+        request.inputs.iter().map(sign).collect()
+    }
+
+    fn sign_message(&self, key: KeyId, digest: &Message) -> Result<schnorr::Signature, Error> {
+        Ok(SECP.sign_schnorr_no_aux_rand(digest, &self.keypair(key)))
+    }
+}
