@@ -5,31 +5,18 @@ cd "$(dirname "$0")"
 # Debian keeps nft there, outside an ordinary user's path.
 PATH=$PATH:/usr/sbin:/sbin
 
-# Installs Debian packages that are missing, given as PROGRAM:PACKAGE.
-need() {
-  local missing=() pair root=()
-  for pair in "$@"; do
-    command -v "${pair%%:*}" >/dev/null || missing+=("${pair#*:}")
-  done
-  [ ${#missing[@]} -eq 0 ] && return
-  if ! command -v apt-get >/dev/null; then
-    echo "The tests need these programs; please install them: ${missing[*]}" >&2
-    exit 1
-  fi
-  [ "$(id -u)" -eq 0 ] || root=(sudo)
-  "${root[@]}" apt-get update
-  "${root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install --yes "${missing[@]}"
-}
+# shellcheck source=scripts/need.sh
+. scripts/need.sh
 need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm ip:iproute2 nft:nftables unshare:util-linux \
   "${CHROMIUM:-chromium}":chromium
-# Debian's Python makes no virtual environments without this package, which has no program.
-python3 -c 'import ensurepip' 2>/dev/null || need python3-venv:python3-venv
+need_venv
 
 shellcheck test.sh .ci/run audit/run fuzz/run scripts/*.sh
 audit/run test
 for patch in scripts/planted-faults/*.patch; do git apply --check "$patch"; done
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
+scripts/check-windows.sh lint
 npm ci --no-audit --no-fund
 npm run --silent lint
 
