@@ -187,11 +187,14 @@ impl Host<'_> {
         assert_eq!(seller.holdings(), (sellers.0 - tokens, sellers.1 + price));
     }
 
+    fn has_file(&self, part: &str) -> bool {
+        let mut files = self.site.path(self.name).read_dir().unwrap().flatten();
+        files.any(|file| file.file_name().to_string_lossy().contains(part))
+    }
+
     fn await_file(&self, part: &str) {
         eventually(|| {
-            let mut files = self.site.path(self.name).read_dir().unwrap().flatten();
-            let found = files.find(|file| file.file_name().to_string_lossy().contains(part));
-            found.ok_or(format!("{} has no file with {part} in its name", self.name))
+            self.has_file(part).then_some(()).ok_or(format!("{} has no {part} file", self.name))
         });
     }
 }
@@ -241,8 +244,9 @@ fn a_trader_swaps_sleeps_is_killed_returns_over_a_run_proof_and_is_restored() {
 
     println!("It returns over the proof, on a disk that refuses the file with its address.");
     fs::create_dir(site.path("laptop/api.address.draft")).unwrap();
-    let mut node = laptop.start_node();
     // A node writes this once providers agree with a ledger that rests on run proofs.
+    assert!(!laptop.has_file("confirmed-"));
+    let mut node = laptop.start_node();
     laptop.await_file("confirmed-");
     let holdings = laptop.holdings();
     assert_eq!(holdings, (before.0 - 100, before.1 + 100_000));

@@ -1,7 +1,7 @@
 # backup-called-unwritten-is-there: a backup that is said not to be written is there
 
 - **State:** fixed
-- **Test:** `crates/network/src/file.rs::a_failed_sync_says_whether_the_file_is_there`
+- **Test:** `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there`
 - **Found by:** a model that tested the writing of files
 
 If the disk failed a sync after the file had got its name, `wallet backup` said "the backup was not written". The whole file was there, with the seed in it.
