@@ -11,6 +11,11 @@ need x86_64-w64-mingw32-gcc:gcc-mingw-w64-x86-64-win32 x86_64-w64-mingw32-g++:g+
 # The tests' `bitcoinconsensus` does not link without these.
 settings+=(CXXFLAGS_x86_64_pc_windows_gnu=-DSECP256K1_STATIC CFLAGS_x86_64_pc_windows_gnu=-DENABLE_MODULE_ELLSWIFT=1)
 
+# Wine refuses an option that quinn-udp reads on IPv4 sockets, and has no power requests.
+beyond_emulator='test(a_batch_arrives_as_its_datagrams) + test(the_system_grants_a_request_to_stay_awake)'
+# It gives a file's last write as its time of birth.
+beyond_emulator+=' + test(a_copy_of_an_earlier_releases_folder_has_other_event_numbers)'
+
 # Each run has a new prefix, and so a server that nothing else uses.
 start_emulator() {
   need wine:wine

@@ -11,7 +11,7 @@ mkdir -p "$cache"
 cache=$(cd "$cache" && pwd)
 builds=$cache/$target
 # The environment of a cargo that builds for the target.
-settings=("CARGO_TARGET_DIR=$builds")
+settings=("CARGO_TARGET_DIR=$builds" CARGO_INCREMENTAL=0)
 
 cross() {
   env "${settings[@]}" "$@"
@@ -52,8 +52,9 @@ crates_tests() {
     --workspace --profile emulated "$@"
 }
 
+# A check may name tests that its emulator cannot run, as a filter in $beyond_emulator.
 step_tests() {
-  crates_tests
+  crates_tests --filterset "not (${beyond_emulator:-none()})"
 }
 
 # Traders run the target's program by way of $runner, and providers run this machine's.

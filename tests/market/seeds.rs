@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use kestrel_store::Disk;
-use kestrel_wallet::api::{Activity, Addresses, Created, History, Info, Preview, State, Units};
+use kestrel_wallet::api::{Activity, Addresses, Created, Info, Preview, State};
 use serde_json::json;
 
 use crate::floor::{COIN, Floor, TOKENS};
@@ -158,7 +158,8 @@ fn output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order()
 
     let to = new.run::<Addresses>("receive").token_address;
     assert!(succeeds(&mut payer.command(&format!("send {to} 5 --yes"))));
-    assert_eq!(payer.run::<History>("history --open").items[0].tokens, Some(Units(-5)));
+    let open: kestrel_wallet::api::History = payer.run("history --open");
+    assert_eq!(open.items[0].tokens.map(|tokens| tokens.0), Some(-5));
 }
 
 #[test]

@@ -57,7 +57,9 @@ fn a_network_file_survives_editors() {
     }
     let utf16: Vec<u8> =
         format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
-    assert!(read(utf16).unwrap_err().contains("save it as UTF-8"));
+    assert_eq!(read(utf16), Ok(network()));
+    let code_page = [b"# se\xf1al\n", text.as_bytes()].concat();
+    assert!(read(code_page).unwrap_err().contains("save it as UTF-8"));
 }
 
 #[test]

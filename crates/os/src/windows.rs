@@ -4,24 +4,29 @@ use std::fs::{self, File};
 use std::io;
 use std::os::windows::fs::OpenOptionsExt;
 use std::os::windows::io::OwnedHandle;
-use std::path::Path;
+use std::path::{Component, Path, PathBuf, Prefix};
 
 use windows_sys::Win32::Foundation::{
     ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_INVALID_HANDLE, ERROR_INVALID_PARAMETER,
-    ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION, MAX_PATH,
+    ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION,
 };
 use windows_sys::Win32::Storage::FileSystem::{FILE_APPEND_DATA, FILE_FLAG_BACKUP_SEMANTICS};
 
-use crate::file::{Readers, folder_of};
+use crate::file::Readers;
 use crate::win32::{self, Security, Wide};
 
-/// Windows takes a long path only in its canonical form.
+/// Windows takes a long path only in its verbatim form.
 fn wide_path(path: &Path) -> io::Result<Wide> {
     let path = std::path::absolute(path)?;
-    match path.file_name().filter(|_| path.as_os_str().len() >= MAX_PATH as usize) {
-        Some(name) => Ok(Wide::new(folder_of(&path).canonicalize()?.join(name))),
-        None => Ok(Wide::new(path)),
-    }
+    let mut parts = path.components();
+    let Some(Component::Prefix(prefix)) = parts.next() else { return Ok(Wide::new(&path)) };
+    let mut verbatim = PathBuf::from(match prefix.kind() {
+        Prefix::Disk(_) => [r"\\?".as_ref(), prefix.as_os_str()].join(r"\".as_ref()),
+        Prefix::UNC(server, share) => [r"\\?\UNC".as_ref(), server, share].join(r"\".as_ref()),
+        _ => return Ok(Wide::new(&path)),
+    });
+    verbatim.extend(parts);
+    Ok(Wide::new(verbatim))
 }
 
 /// The list that a user's profile has: this account, the system and administrators. It inherits nothing.

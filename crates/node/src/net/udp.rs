@@ -174,11 +174,25 @@ mod tests {
 
     #[tokio::test]
     async fn a_batch_arrives_as_its_datagrams_and_a_punch_leaves_the_usual_hop_limit() {
-        let (mut near, mut far) = (bind(), bind());
-        let [from, to] = [&near, &far].map(|udp| udp.local_address().unwrap());
-        let usual = near.socket.ttl().unwrap();
+        punch_and_send(bind(), bind()).await;
+    }
+
+    #[tokio::test]
+    async fn an_ipv6_socket_punches_and_sends_to_an_ipv4_peer() {
+        let address = "[::ffff:127.0.0.1]:0".parse().unwrap();
+        let bind = || Udp::new(crate::net::bind_udp_at(address).unwrap()).unwrap();
+        punch_and_send(bind(), bind()).await;
+    }
+
+    async fn punch_and_send(mut near: Udp, mut far: Udp) {
+        let port = |udp: &Udp| udp.local_address().unwrap().port();
+        let [from, to] = [&near, &far].map(|udp| SocketAddr::from(([127, 0, 0, 1], port(udp))));
+        let hops = |udp: &Udp| {
+            [IPV4_HOPS, IPV6_HOPS].map(|(get, _)| get(&SockRef::from(&udp.socket)).ok())
+        };
+        let usual = hops(&near);
         near.punch(to).unwrap();
-        assert_eq!(near.socket.ttl().unwrap(), usual);
+        assert_eq!(hops(&near), usual);
         for bytes in [1, 1, 1, 2, 2].chunks(3 * near.most_in_batch()) {
             let batch = Batch { remote: to, local: None, bytes, stride: 3 };
             poll_fn(|cx| near.poll_send(cx, batch)).await.unwrap();
