@@ -32,7 +32,7 @@ A pin that goes back to the same or a lower block no longer counts as a correcti
 
 ## What a volunteer can build
 
-The plan assumed that any provider can build the snapshot. Most can't. The pin covers undo steps 10,000 blocks deep, a provider's own snapshots thin out after 300 blocks, and one that started from the last release has nothing below it.
+The plan assumed that any provider can build the snapshot. A reading of the code showed that one with no archive often can't. The pin covers undo steps 10,000 blocks deep, a provider's own snapshots thin out after 300 blocks, and one that started from the last release has nothing below it.
 
 | Option | Outcome |
 |---|---|
