@@ -63,9 +63,9 @@ async def watch_wallet(host: Host) -> None:
 
 async def follow_events(host: Host) -> None:
     """Reads one wallet's events from the first, across restarts."""
-    last = 0
+    last = "0"
     while True:
-        headers = Client(host).authorization() | {"Last-Event-ID": str(last)}
+        headers = Client(host).authorization() | {"Last-Event-ID": last}
         opened = time.time()
         with suppress(OSError):
             async with stream(host.api_port, "/v1/wallet/events", None, headers) as (_, lines):
@@ -73,5 +73,5 @@ async def follow_events(host: Host) -> None:
                     if line.startswith(b"data:") and line.endswith(b"\n"):
                         data = json.loads(line.removeprefix(b"data:"))
                         host.world.recorder.add(Event(host.name, opened, time.time(), data))
-                        last = data["number"]
+                        last = data["cursor"]
         await asyncio.sleep(0.2)

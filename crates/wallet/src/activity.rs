@@ -1,14 +1,15 @@
 //! The items of the history, and the state that the chain gives each.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Change, Event, Kind, State, Summary};
+use crate::api::{Change, Kind, State};
+use crate::events::EventLog;
 use crate::graph::Known;
-use crate::limits::{FINAL_DEPTH, MAX_EVENTS};
+use crate::limits::FINAL_DEPTH;
 use crate::postings::Quoted;
 use crate::record::Record;
 use crate::reserve::Presigned;
@@ -83,9 +84,6 @@ pub(crate) fn is_on_offer(state: State) -> bool {
     matches!(state, State::Signed | State::Reorged)
 }
 
-/// Numbers stay exact in JSON readers that have only floating point.
-const MAX_EVENT_BASE: u64 = 3 << 51;
-
 #[derive(Default)]
 pub(crate) struct Activities {
     /// Ids count from 1.
@@ -94,9 +92,7 @@ pub(crate) struct Activities {
     /// Items whose state can change without a reorganisation.
     pub unsettled: BTreeSet<u64>,
     stale: BTreeSet<u64>,
-    events: VecDeque<Event>,
-    /// One less than the number of the wallet's first event.
-    event_base: u64,
+    pub events: EventLog,
 }
 
 impl Activities {
@@ -142,67 +138,9 @@ impl Activities {
     pub fn unsettle_all(&mut self) {
         self.stale = (1..=self.last_id()).collect();
     }
-
-    pub fn announce(&mut self, change: Change) {
-        let number = self.last_event().max(self.event_base) + 1;
-        self.events.push_back(Event { number, change });
-        if self.events.len() > MAX_EVENTS {
-            self.events.pop_front();
-        }
-    }
-
-    pub fn renumber(&mut self, base: u64) -> Option<()> {
-        let rise = base.checked_sub(self.event_base).filter(|_| base <= MAX_EVENT_BASE)?;
-        self.events.iter_mut().for_each(|event| event.number += rise);
-        self.event_base = base;
-        Some(())
-    }
-
-    pub fn last_event(&self) -> u64 {
-        self.events.back().map_or(0, |event| event.number)
-    }
-
-    /// The block to which the newest reorganisation among the events led.
-    pub fn last_reorganisation(&self) -> Option<BlockId> {
-        self.events.iter().rev().find_map(|event| match event.change {
-            Change::Reorganisation { to, .. } => Some(to),
-            Change::Activity { .. } => None,
-        })
-    }
 }
 
 impl Wallet {
-    /// Gives the events numbers that no other copy of the wallet has used, so that a stream which
-    /// began on another can't resume here and skip some. `time` is in Unix seconds.
-    pub fn renumber_events(&mut self, time: u64) {
-        let timed = time.min(u32::MAX.into()) << 20;
-        // The old numbers may be ahead of the clock. The step past them still differs with the time.
-        let base = timed.max(self.activities.event_base + (1 << 32) + timed % (1 << 32));
-        self.record(Record::Renumbered { base: base.min(MAX_EVENT_BASE) });
-    }
-
-    /// The events after number `after`, or all of them after 0.
-    pub fn events(&self, after: u64) -> Result<Vec<Event>, Error> {
-        let Activities { events, event_base, .. } = &self.activities;
-        let after = if after == 0 { *event_base } else { after };
-        let missed = self.activities.last_event().max(*event_base).checked_sub(after);
-        let kept = missed.and_then(|missed| events.len().checked_sub(missed.try_into().ok()?));
-        let mut events: Vec<_> =
-            events.range(kept.ok_or(Error::EventsExpired)?..).cloned().collect();
-        let mut summaries = BTreeMap::new();
-        for event in &mut events {
-            if let Change::Activity { id, item, .. } = &mut event.change {
-                let summary = || self.activity(*id).ok().map(Summary::from);
-                *item = *summaries.entry(*id).or_insert_with(summary);
-            }
-        }
-        Ok(events)
-    }
-
-    pub fn last_event(&self) -> u64 {
-        self.activities.last_event()
-    }
-
     pub(crate) fn open_activity(
         &mut self,
         kind: Option<Kind>,

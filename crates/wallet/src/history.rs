@@ -34,6 +34,7 @@ impl Wallet {
             incomplete_from,
             incomplete,
             event: self.last_event(),
+            cursor: self.cursor(),
             items,
             next,
         }

@@ -24,6 +24,7 @@ mod descriptor;
 mod draft;
 mod entries;
 mod error;
+mod events;
 mod export;
 mod fills;
 mod follow;

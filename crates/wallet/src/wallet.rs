@@ -225,7 +225,7 @@ impl Wallet {
             Record::Born(_) => return None,
             Record::WordsBackedUp => self.custody.mark_words_backed_up(),
             Record::Extended => self.custody.note_extension(),
-            Record::Renumbered { base } => self.activities.renumber(base)?,
+            Record::Renumbered { base } => self.activities.events.renumber(base)?,
             Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
             Record::HandedOut(key) => self.keys.hand_out(key)?,
             Record::LookedFurther => self.keys.has_looked_further = true,
@@ -321,11 +321,11 @@ impl Wallet {
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.set_state(state);
-                self.activities.announce(Change::Activity { id, state, block, item: None });
+                self.announce(Change::Activity { id, state, block, item: None });
             }
             Record::Reorganised { from, to } => {
                 self.graph.note_fork(from, self.search.trail().to_vec());
-                self.activities.announce(Change::Reorganisation { from, to });
+                self.announce(Change::Reorganisation { from, to });
             }
         }
         Some(())

@@ -6,7 +6,7 @@ use axum::http::HeaderMap;
 use axum::response::sse::{self, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use kestrel_wallet::api::Event;
+use kestrel_wallet::api::{Cursor, Event};
 use kestrel_wallet::limits::IDLE_SEARCH;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -25,8 +25,10 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct Resume {
-    /// The number of the last event seen. A `Last-Event-ID` header overrides it. The default is now.
-    after: Option<u64>,
+    /// The `cursor` of the last event seen, or of the history. A `Last-Event-ID` header overrides it.
+    /// The default is now, and 0 is before the first event. An event's bare number works too, but
+    /// does not show which history it is from.
+    after: Option<String>,
 }
 
 /// Server-sent events: each change of an item's state, and each reorganisation.
@@ -37,27 +39,24 @@ async fn events(
     headers: HeaderMap,
     resume: Result<Query<Resume>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let header = headers
-        .get("last-event-id")
-        .map(|id| id.to_str().ok().and_then(|id| id.trim().parse().ok()));
-    let header =
-        header.map(|id| id.ok_or_else(|| bad_request("Last-Event-ID is an event's number")));
-    let after = header.transpose()?.or(resume.map_err(bad_request)?.after);
+    let header = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into());
+    let after = header.or(resume.map_err(bad_request)?.0.after);
     let start = purse.serve(move |wallet, _| {
-        let after = after.unwrap_or(wallet.last_event());
-        wallet.events(after).map(|_| after)
+        let Some(after) = after.as_deref().map(str::trim) else { return Ok(wallet.cursor()) };
+        let cursor: Cursor = after.parse().map_or_else(|_| after.parse(), |number| wallet.cursor_at(number))?;
+        wallet.events_after(cursor).map(|_| cursor)
     });
     // If a client falls too far behind, the stream ends, and its next try is told why.
     let batches = stream::unfold((start.await?, purse), async |(after, purse)| {
         let mut progress = purse.progress();
-        let newer = progress.wait_for(|last| *last > Some(after));
+        let newer = progress.wait_for(|last| *last > Some(after.number));
         let _ = tokio::time::timeout(IDLE_SEARCH / 2, newer).await.is_ok();
-        let events = purse.serve(move |wallet, _| wallet.events(after)).await.ok()?;
-        let last = events.last().map_or(after, |event| event.number);
+        let events = purse.serve(move |wallet, _| wallet.events_after(after)).await.ok()?;
+        let last = events.last().map_or(after, |event| event.cursor);
         Some((stream::iter(events), (last, purse)))
     });
     let events = batches
         .flatten()
-        .map(|event| sse::Event::default().id(event.number.to_string()).json_data(event));
+        .map(|event| sse::Event::default().id(event.cursor.to_string()).json_data(event));
     Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
 }

@@ -131,15 +131,21 @@ impl<'a> Trader<'a> {
         self.get(&format!("/history/{}", item["id"]))["state"].take()
     }
 
-    /// The first `count` events after number `after`, as the stream gives them.
+    /// The first `count` events after a number or a cursor, as the stream gives them.
     pub fn events(&self, after: &Value, count: usize) -> impl Iterator<Item = Value> + use<> {
         let request =
             agent().get(url(&self.node, "/v1/wallet/events")).header("authorization", &self.token);
-        let reply = request.header("last-event-id", after.to_string()).call().unwrap();
+        let after = after.as_str().map_or_else(|| after.to_string(), String::from);
+        let reply = request.header("last-event-id", after).call().unwrap();
         let lines = BufReader::new(reply.into_body().into_reader()).lines();
-        lines
-            .filter_map(|line| serde_json::from_str(line.unwrap().strip_prefix("data:")?).ok())
-            .take(count)
+        let mut id = String::new();
+        let read = move |line: String| {
+            line.strip_prefix("id: ").inspect(|&new| id = (*new).into());
+            let event: Value = serde_json::from_str(line.strip_prefix("data:")?).ok()?;
+            assert_eq!(event["cursor"], id);
+            Some(event)
+        };
+        lines.map(Result::unwrap).filter_map(read).take(count)
     }
 }
 

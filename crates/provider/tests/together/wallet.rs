@@ -86,7 +86,19 @@ fn a_final_swap_survives_power_loss_and_a_rebuilt_ledger_and_events_resume() {
     }
     let buyer = Trader::start(&bench, "buyer", &disk);
     assert_eq!((buyer.balance(), buyer.get("/history")), (balance, history));
-    assert_eq!(buyer.events(&live[1]["number"], 4).collect::<Vec<_>>(), live[2..]);
+    for form in ["number", "cursor"] {
+        assert_eq!(buyer.events(&live[1][form], 4).collect::<Vec<_>>(), live[2..]);
+    }
+    let resumed = |after: &str| buyer.status_of(&format!("/events?after={after}"));
+    assert_eq!(resumed(buyer.get("/history")["cursor"].as_str().unwrap()), 200);
+    assert_eq!(resumed(&format!("{}-{:016x}", live[1]["number"], 1)), 410);
+    assert_eq!(resumed("7-x"), 400);
+
+    // Client generators keep only a plain object.
+    let described = &call(&buyer.node, "/v1/openapi.json", &[]).1["components"]["schemas"]["Event"];
+    let fields = |object: &Value| Vec::from_iter(object.as_object().unwrap().keys().cloned());
+    let sent: std::collections::BTreeSet<_> = live.iter().flat_map(fields).collect();
+    assert_eq!(sent, fields(&described["properties"]).into_iter().collect());
 }
 
 #[test]

@@ -5,7 +5,7 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Block, Units};
+use super::{Cursor, Block, Units};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -98,22 +98,6 @@ pub struct LiveQuote {
     pub needs_resume: bool,
 }
 
-/// An item's amounts as they are when an event is sent, which may be after further changes.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Summary {
-    pub kind: Kind,
-    pub tokens: Option<Units>,
-    pub coin: Option<Units>,
-    pub fee: Option<Units>,
-    pub quote: Option<u64>,
-}
-
-impl From<Activity> for Summary {
-    fn from(Activity { kind, tokens, coin, fee, quote, .. }: Activity) -> Self {
-        Self { kind, tokens, coin, fee, quote }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Refused {
     pub of: RefusedPart,
@@ -157,37 +141,12 @@ pub struct History {
     pub unknown: Option<String>,
     /// The number of the last event that this reply reflects.
     pub event: u64,
+    /// Pass this as `after` for the events since this reply.
+    #[schema(value_type = String)]
+    pub cursor: Cursor,
     /// Newest first.
     pub items: Vec<Activity>,
     /// Pass this as `before` for the next page.
     pub next: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Event {
-    /// Rises by one, also across restarts.
-    pub number: u64,
-    #[serde(flatten)]
-    pub change: Change,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "type", rename_all = "snake_case")]
-pub enum Change {
-    /// An item of the history is new, has a new state, or is a quote that has changed.
-    Activity {
-        id: u64,
-        state: State,
-        #[schema(value_type = Option<Block>)]
-        block: Option<BlockId>,
-        #[serde(flatten)]
-        item: Option<Summary>,
-    },
-    /// The chain no longer holds `from`. Events for the items that this touches follow.
-    Reorganisation {
-        #[schema(value_type = Block)]
-        from: BlockId,
-        #[schema(value_type = Block)]
-        to: BlockId,
-    },
-}

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use kestrel_ledger::Tokens;
 use kestrel_store::{Journal, MemoryDisk};
-use kestrel_wallet::{Error, Posting, Side, Terms};
+use kestrel_wallet::{Action, Error, Posting, Side, Terms};
 use kestrel_worker::wallet::WalletFile;
 
-use crate::trader::market;
+use crate::steps::stranger;
+use crate::trader::{market, send};
 
 #[test]
-#[should_panic(expected = "open bug disk-image-repeats-event-numbers")]
 fn a_disk_image_refuses_an_event_number_from_the_state_that_it_has_lost() {
     let (world, mut maker, _) = market();
     let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 10_000 };
@@ -24,12 +24,34 @@ fn a_disk_image_refuses_an_event_number_from_the_state_that_it_has_lost() {
     let start = |disk: MemoryDisk| WalletFile::new(Arc::new(disk), world.network);
 
     let mut lost = start(disk);
-    lost.wallet().unwrap().withdraw_all();
-    let seen = lost.save().unwrap().last_event();
+    let withdraw = |file: &mut WalletFile, id| {
+        file.wallet().unwrap().place(&world.shown(), 0, &Action::Cancel(id).into()).unwrap();
+        file.save().unwrap().cursor()
+    };
+    let shared = lost.wallet().unwrap().cursor();
+    let seen = withdraw(&mut lost, 3);
 
     let mut file = start(image);
-    assert_eq!(file.wallet().unwrap().events(seen), Err(Error::EventsExpired));
-    file.wallet().unwrap().withdraw_all();
-    let resumed = file.save().unwrap().events(seen);
-    assert_eq!(resumed, Err(Error::EventsExpired), "open bug disk-image-repeats-event-numbers");
+    assert_eq!(file.wallet().unwrap().events_after(seen), Err(Error::EventsExpired));
+    assert_eq!(withdraw(&mut file, 4).number, seen.number);
+    let wallet = file.wallet().unwrap();
+    assert_eq!(wallet.events_after(seen), Err(Error::EventsExpired));
+    assert_eq!(wallet.events_after(shared).unwrap().len(), 1);
+}
+
+#[test]
+fn a_cursor_tells_two_orders_with_one_id_apart_and_survives_a_restart() {
+    let (world, mut payer, _) = market();
+    let image = payer.writes.clone();
+    let [lost, kept] = [1, 2].map(|payee| {
+        payer.writes = image.clone();
+        payer.restart(&world);
+        payer.wallet.place(&world.shown(), 0, &send(&stranger(payee).0, 1_000).into()).unwrap();
+        payer.save();
+        payer.wallet.cursor()
+    });
+    payer.restart(&world);
+    assert_eq!(lost.number, kept.number);
+    assert_eq!(payer.wallet.events_after(lost), Err(Error::EventsExpired));
+    assert_eq!(payer.wallet.events_after(kept), Ok(Vec::new()));
 }
