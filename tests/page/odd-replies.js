@@ -350,11 +350,12 @@ export function oddReplies(world, browser) {
     assert.match(await tab.dialog.innerText(), shown);
     await tab.review("bump");
 
-    json.total_fee = null;
+    // Earlier children count too, and only the node knows them.
+    json.total_fee = "1500";
     await tab.press("Close");
     await tab.press("Send #1");
     await tab.press("Raise the fee");
-    await tab.sees(/^0.00001 coin$/, tab.dialog);
+    await tab.sees(/^0.000015 coin$/, tab.dialog);
   });
 
   it("refuses to turn a string into markup, even for a script of its own", async () => {

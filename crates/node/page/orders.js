@@ -64,9 +64,7 @@ export function amendment(verb, subject) {
         : ["Raise the fee of", "Fee raised", "Fee of the new transaction"];
     const path = `/v1/wallet/history/${item.id}/${verb}`;
     const plan = await walletOrder(`${action} ${titleOf(item)}`, path, {}, done)();
-    const { fee, fee_rate: rate, total_fee: totalFee, block } = plan.preview;
-    // The node gives no total if the fee is raised by a new payment, which comes on top.
-    const total = totalFee ?? (item.fee && BigInt(item.fee) + BigInt(fee));
+    const { fee, fee_rate: rate, total_fee: total, block } = plan.preview;
     /** @type {[string, Child][]} */
     const terms = [
       ["Fee so far", item.fee !== null && item.fee !== "0" && amount(item.fee, "coin")],

@@ -6,7 +6,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Change, Kind, State};
+use crate::api::{Kind, State};
 use crate::events::EventLog;
 use crate::graph::Known;
 use crate::limits::FINAL_DEPTH;

@@ -33,7 +33,9 @@ impl EventLog {
             Change::Activity { id, state, block, .. } => {
                 postcard::to_stdvec(&(before, identity, id, state, block))
             }
-            Change::Reorganisation { from, to } => postcard::to_stdvec(&(before, identity, from, to)),
+            Change::Reorganisation { from, to } => {
+                postcard::to_stdvec(&(before, identity, from, to))
+            }
         };
         let hash = blake3::hash(&bytes.expect("plain data always encodes"));
         let hash = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));

@@ -280,6 +280,10 @@ impl Wallet {
             preview.total_fee = kept.map(|kept| Units(kept + i128::from(fee)));
         }
         preview.agreed.total_fee = preview.total_fee;
+        if let (Action::Bump(id), Item::New { .. }) = (action, &plan.item) {
+            preview.total_fee =
+                self.fees_with_children(*id).map(|paid| Units(paid + i128::from(fee)));
+        }
         preview.agreed.stops.clone_from(&plan.stops);
         preview
     }
@@ -445,7 +449,7 @@ impl Agreed {
         if let Some(fee) = self.fee.filter(|&fee| now.fee > fee) {
             return changed("the fee", now.fee, fee, Asset::COIN);
         }
-        match (now.total_fee, self.total_fee) {
+        match (now.agreed.total_fee, self.total_fee) {
             (Some(is), Some(was)) if is > was => {
                 return changed("the item's fees", is, was, Asset::COIN);
             }

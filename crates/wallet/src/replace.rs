@@ -1,6 +1,8 @@
 //! Speeding up, and what a replacement must pay. A new version spends what the old one did, so that
 //! at most one of them is ever mined. Where there can be no new version, a child pays for its parent.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{OutPoint, TxOut, Txid};
 use kestrel_ledger::Payload;
 
@@ -167,6 +169,19 @@ impl Wallet {
              change, and pays the higher fee for it."
         )];
         Ok(Plan { warnings, ..Plan::new(Kind::Send, None, funded, 0, 0) })
+    }
+
+    /// The fees of an item and of the children that pay for it, which have no output but their change.
+    pub(crate) fn fees_with_children(&self, id: u64) -> Option<i128> {
+        let (_, txid) = self.assess(self.activities.get(id).ok()?);
+        let family = self.held_with(txid?).into_iter().map(|txid| &self.graph.txs[&txid]);
+        let children = family.filter_map(|known| {
+            let is_all_change = payments(known, known.made.as_ref()?).next().is_none();
+            self.purpose(known).filter(|(_, role)| is_all_change && *role == Role::Deal)
+        });
+        let ids = BTreeSet::from_iter(children.map(|(child, _)| child).chain([id]));
+        let items = ids.into_iter().flat_map(|id| self.activities.get(id));
+        items.flat_map(|item| self.counted(item)).map(|known| self.fee(known)).sum()
     }
 
     /// The open transactions that spend one of `inputs`.

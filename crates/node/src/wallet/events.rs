@@ -39,11 +39,13 @@ async fn events(
     headers: HeaderMap,
     resume: Result<Query<Resume>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let header = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into());
+    let header =
+        headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into());
     let after = header.or(resume.map_err(bad_request)?.0.after);
     let start = purse.serve(move |wallet, _| {
         let Some(after) = after.as_deref().map(str::trim) else { return Ok(wallet.cursor()) };
-        let cursor: Cursor = after.parse().map_or_else(|_| after.parse(), |number| wallet.cursor_at(number))?;
+        let cursor: Cursor =
+            after.parse().map_or_else(|_| after.parse(), |number| wallet.cursor_at(number))?;
         wallet.events_after(cursor).map(|_| cursor)
     });
     // If a client falls too far behind, the stream ends, and its next try is told why.

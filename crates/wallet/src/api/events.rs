@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
-use super::{Block, Kind, State, Units};
 use super::Activity;
+use super::{Block, Kind, State, Units};
 use crate::Error;
 
 /// A place in one history of events, written `NUMBER-HASH`.
@@ -75,10 +75,7 @@ pub enum Change {
         item: Option<Summary>,
     },
     /// The chain no longer holds `from`. Events for the items that this touches follow.
-    Reorganisation {
-        from: BlockId,
-        to: BlockId,
-    },
+    Reorganisation { from: BlockId, to: BlockId },
 }
 
 /// An item's amounts as they are when an event is sent, which may be after further changes.
@@ -96,7 +93,6 @@ impl From<Activity> for Summary {
         Self { kind, tokens, coin, fee, quote }
     }
 }
-
 
 /// An `activity` has `id`, `state`, `block`, and its item's kind and amounts as they are when the
 /// event is sent. A `reorganisation` has `from` and `to`.

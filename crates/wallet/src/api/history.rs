@@ -5,7 +5,7 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Cursor, Block, Units};
+use super::{Block, Cursor, Units};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -149,4 +149,3 @@ pub struct History {
     /// Pass this as `before` for the next page.
     pub next: Option<u64>,
 }
-

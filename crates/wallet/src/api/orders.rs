@@ -201,6 +201,7 @@ pub struct Preview {
     /// For a change of a quote, how many swaps the quote has had. Pass it back with the change.
     pub fills: Option<usize>,
     /// For a bump or a cancellation, what the item will then have cost in fees, `fee` included.
+    /// That counts the children that pay for it.
     pub total_fee: Option<Units>,
 }
 

@@ -89,6 +89,19 @@ fn a_preview_tells_what_an_item_will_have_cost_in_all() {
 }
 
 #[test]
+fn the_fees_in_all_count_every_child_that_pays_for_an_item_and_no_other_payment() {
+    let (mut world, mut payer, _) = market();
+    let [bill, _] = [1, 2].map(|to| payer.place(&mut world, send(&stranger(to).0, 1_000)));
+    let mut paid = bill.fee.unwrap().0;
+    for _ in 0..3 {
+        let (shown, child) = agree(&mut payer, &mut world, Action::Bump(bill.id));
+        assert_ne!(child.id, bill.id);
+        paid += child.fee.unwrap().0;
+        assert_eq!(shown.total_fee, Some(Units(paid)));
+    }
+}
+
+#[test]
 fn a_bump_that_was_previewed_as_a_replacement_adds_no_child() {
     let (mut world, mut payer, _) = market();
     deposits(&mut world, &mut payer, 11, COIN);
