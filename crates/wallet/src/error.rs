@@ -82,7 +82,9 @@ pub enum Error {
         "the coin that this idempotency key names is gone for good, so its order was never mined and can't be; preview the order anew"
     )]
     KeyExpired,
-    #[error("this wallet no longer keeps that event, or never had it; read the history and resume from its `cursor`")]
+    #[error(
+        "this wallet no longer keeps that event, or never had it; read the history and resume from its `cursor`"
+    )]
     EventsExpired,
     #[error("the wallet file can't be used: {0}")]
     BadFile(String),

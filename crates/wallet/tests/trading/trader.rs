@@ -398,6 +398,8 @@ impl Trader {
     pub fn audit(&mut self, world: &mut World) -> (i128, i128) {
         self.sync(world);
         self.audit_events();
+        let reopened = Wallet::open(world.network, &self.writes).unwrap();
+        reopened.events_after(self.wallet.cursor()).expect("a restart keeps the events' cursors");
         let (shown, scripts) = (world.shown(), self.scripts());
         let Balance { block, tokens, coin, .. } = self.balance(world);
         let coin_total = coin.total.unwrap_or_else(|| panic!("{:?}", coin.unknown));
