@@ -121,10 +121,10 @@ fn a_node_cancels_again_when_a_cancellation_is_lost() {
     rival.balance();
     let won = rival.ok("/take", take.clone());
     eventually(|| rival.mempool().contains(&won["txid"]).then_some(()).ok_or("not sent".into()));
-    // Told that its purchase is accepted, the trader pays for the cancellation with the change.
+    // Told that its purchase is accepted, the trader adds its change to the offer's reserve.
     switch.set(Some(Lying { lies: vec![Lie::DropSwaps], toward: 1.0, together: false, plot: 1 }));
     let lost = trader.ok("/take", json!({ "offer": take["offer"], "fee_rate": 1.0 }));
-    let first = trader.ok(&format!("/history/{}/cancel", own["id"]), json!({}));
+    let first = trader.ok(&format!("/history/{}/cancel", own["id"]), json!({ "fee_rate": 20.0 }));
     rival.confirm(&won);
     assert_eq!(trader.state(&lost), "conflicted");
     switch.set(None);
