@@ -1,5 +1,7 @@
 //! Why the wallet refuses.
 
+use std::borrow::Cow;
+
 use crate::Asset;
 use crate::api::{AddressKind, Units};
 
@@ -77,7 +79,7 @@ pub enum Error {
     #[error(
         "that idempotency key can't be used now, because {0}; repeat the order after a block, or preview it anew if no other copy of the wallet was given this key"
     )]
-    KeyUndecided(&'static str),
+    KeyUndecided(Cow<'static, str>),
     #[error(
         "the coin that this idempotency key names is gone for good, so its order was never mined and can't be; preview the order anew"
     )]

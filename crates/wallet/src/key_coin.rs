@@ -6,6 +6,7 @@
 //! So two attempts at one order always conflict, directly or through an ancestor, whatever their
 //! signers knew. `tests/key_rules.rs` checks the rule.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Script, Transaction, Txid};
@@ -182,7 +183,7 @@ impl Wallet {
             Some(coin) => Ok(Some(coin)),
             None if self.has_line_ended(named) => Err(Error::KeyExpired),
             None if self.own_key(&named).is_none() => Err(Error::KeyUndecided(
-                "this copy of the wallet has not seen the coin that it names",
+                "this copy of the wallet has not seen the coin that it names".into(),
             )),
             None => Err(COIN_IS_BUSY),
         }
@@ -211,5 +212,6 @@ impl Wallet {
     }
 }
 
-pub(crate) const COIN_IS_BUSY: Error =
-    Error::KeyUndecided("the coin that it names is in another transaction, or waits for a block");
+pub(crate) const COIN_IS_BUSY: Error = Error::KeyUndecided(Cow::Borrowed(
+    "the coin that it names is in another transaction, or waits for a block",
+));

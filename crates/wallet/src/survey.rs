@@ -91,12 +91,14 @@ impl Wallet {
             && self.graph.mined_spender(&input.from).is_none()
     }
 
-    /// Refuses a key whose order a provider lists.
+    /// Refuses a key whose order a provider lists. That order does not count as placed, since this
+    /// wallet's next one may replace it.
     pub(crate) fn require_unlisted(&self, key: &str) -> Result<(), Error> {
         let tagger = self.tagger(key);
         self.listed_inputs().find(|input| tagger.matches(input)).map_or(Ok(()), |input| {
-            let order = format!("transaction {}, which is not yet mined", input.txid);
-            Err(Error::KeyUsedElsewhere(order))
+            let cause =
+                format!("another copy's transaction {} has it, and is not yet mined", input.txid);
+            Err(Error::KeyUndecided(cause.into()))
         })
     }
 

@@ -129,7 +129,7 @@ fn a_wallet_that_never_stopped_refuses_the_bare_key_of_its_copys_unmined_order()
     let order = json!({ "to": order["to"], "amount": "999999999999" });
     eventually(|| {
         let refusal = first.post("/send", Some("rent"), order.clone()).1;
-        (refusal["code"] == "key_used_elsewhere").then_some(()).ok_or(refusal.to_string())
+        (refusal["code"] == "key_undecided").then_some(()).ok_or(refusal.to_string())
     });
 }
 
@@ -216,7 +216,7 @@ fn a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers() {
             (500.., reply) => Err(reply.to_string()),
             (_, reply) => Ok(reply),
         });
-        assert_eq!(reply["code"], "key_used_elsewhere", "after {failures} failures: {reply}");
+        assert_eq!(reply["code"], "key_undecided", "after {failures} failures: {reply}");
     }
 }
 

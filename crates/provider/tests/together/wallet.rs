@@ -241,7 +241,7 @@ fn an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool() {
     copy.ok("/only-copy", json!({}));
     for (key, txid) in orders {
         let (status, reply) = copy.post("/send", Some(key), rent.clone());
-        assert_eq!((status, &reply["code"]), (409, &json!("key_used_elsewhere")), "{reply}");
+        assert_eq!((status, &reply["code"]), (409, &json!("key_undecided")), "{reply}");
         assert!(reply["message"].as_str().unwrap().contains(txid.as_str().unwrap()), "{reply}");
     }
     bench.mine(Order::extend(1, LOAD));

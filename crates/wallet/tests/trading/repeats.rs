@@ -184,7 +184,12 @@ fn outnumbered(seconds: u64) -> Line {
 }
 
 #[track_caller]
-pub fn assert_used((checked, _): (Result<(), Error>, u64)) {
+pub fn assert_undecided((checked, _): (Result<(), Error>, u64)) {
+    assert!(matches!(checked, Err(Error::KeyUndecided(_))), "{checked:?}");
+}
+
+#[track_caller]
+fn assert_used((checked, _): (Result<(), Error>, u64)) {
     assert!(matches!(checked, Err(Error::KeyUsedElsewhere(_))), "{checked:?}");
 }
 
@@ -198,7 +203,9 @@ fn a_key_holds_though_its_order_is_not_yet_mined() {
     world.mine_only(Vec::from_iter(world.transaction(paid).cloned()));
     payer.put_back(&world, &older);
     payer.sync(&mut world);
-    let refusal = Error::KeyUsedElsewhere(format!("transaction {first}, which is not yet mined"));
+    let refusal = Error::KeyUndecided(
+        format!("another copy's transaction {first} has it, and is not yet mined").into(),
+    );
     assert_eq!(check(&world, &mut outnumbered(2), &mut payer, &rent).0, Err(refusal.clone()));
     assert_eq!(payer.order(&mut world, rent), Err(refusal));
     world.mine(1);
@@ -216,7 +223,7 @@ fn a_key_holds_though_its_order_spends_the_change_of_other_unmined_ones() {
         payer.place(&mut world, order.clone());
     }
     let mut line = outnumbered(2);
-    orders.iter().for_each(|order| assert_used(check(&world, &mut line, &mut image, order)));
+    orders.iter().for_each(|order| assert_undecided(check(&world, &mut line, &mut image, order)));
     let next = keyed("next", orders[0].action.clone());
     assert_eq!(check(&world, &mut line, &mut image, &next).0, Ok(()));
 }
@@ -354,7 +361,7 @@ fn a_key_holds_once_its_quote_has_a_fill() {
         let (_, psbt) = taker.wallet.propose(&shown, 0, terms, &share, None).unwrap();
         maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
         maker.flush(&mut world);
-        assert_used(check(&world, &mut outnumbered(2), &mut early, &keyed("k", sell(5, 900))));
+        assert_undecided(check(&world, &mut outnumbered(2), &mut early, &keyed("k", sell(5, 900))));
         for copy in older_copies(&mut world, older) {
             assert_eq!(copy.wallet.recall(Some("k"), &()), Err(used_for_newest(&copy)));
         }
@@ -389,7 +396,7 @@ fn a_copy_does_not_replace_the_unmined_order_of_a_later_one() {
         payer.place(&mut world, rent.clone());
         let (mut line, bill) = (outnumbered(2), |amount| at(50.0, send(&stranger(1).0, amount)));
         if is_repeated_first {
-            assert_used(check(&world, &mut line, &mut copy, &rent));
+            assert_undecided(check(&world, &mut line, &mut copy, &rent));
         }
         assert_eq!(
             check(&world, &mut line, &mut copy, &keyed("bill", bill(9_000).action)).0,
@@ -410,7 +417,7 @@ fn a_key_is_free_again_once_a_block_has_shut_its_listed_order_out() {
     let (cheat, back) = (Cheat::new(&payer), payer.wallet.receive(true).coin_script);
     let rival = cheat.sign(&world, build(&[cheat.coin(&world)], vec![output(COIN / 2, &back)]));
     orders.iter().for_each(|order| _ = payer.place(&mut world, order.clone()));
-    orders.iter().for_each(|order| assert_used(check(&world, &mut line, &mut copy, order)));
+    orders.iter().for_each(|order| assert_undecided(check(&world, &mut line, &mut copy, order)));
     world.mine_only(vec![rival]);
     copy.sync(&mut world);
     copy.wallet.declare_only_copy(&world.shown()).unwrap();
@@ -517,7 +524,7 @@ fn a_key_holds_for_the_purchase_of_an_offer() {
     let (older, mut early) =
         ((buyer.copied(&world), buyer.backed_up(&world)), buyer.copied(&world));
     buyer.place(&mut world, take.clone());
-    assert_used(check(&world, &mut outnumbered(2), &mut early, &take));
+    assert_undecided(check(&world, &mut outnumbered(2), &mut early, &take));
     for mut copy in older_copies(&mut world, older) {
         let refusal = used_for_newest(&copy);
         assert_eq!(copy.order(&mut world, take.clone()), Err(refusal));
@@ -557,8 +564,8 @@ fn both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled() {
         let change = keyed("change", action(payer.place(&mut world, rent()).id));
         payer.place(&mut world, change.clone());
         let orders = [rent(), change];
-        assert_used(check(&world, &mut outnumbered(2), &mut early, &orders[0]));
-        assert_used((early.order(&mut world, orders[1].clone()).map(drop), 0));
+        assert_undecided(check(&world, &mut outnumbered(2), &mut early, &orders[0]));
+        assert_undecided((early.order(&mut world, orders[1].clone()).map(drop), 0));
         for mut copy in older_copies(&mut world, older) {
             for order in &orders {
                 let repeat = copy.order(&mut world, order.clone());
@@ -603,7 +610,7 @@ fn a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another() {
         buyer.sync(&mut world);
         let (mut copy, mut line) = (buyer.copied(&world), Line::to([Provider::honest()]));
         buyer.place(&mut world, take.clone());
-        assert_used(check(&world, &mut line, &mut copy, &take));
+        assert_undecided(check(&world, &mut line, &mut copy, &take));
         copy.save();
         world.base.forget_pending();
         seller.place(&mut world, Action::Cancel(id));
@@ -649,7 +656,7 @@ fn a_copy_refuses_the_key_of_a_purchase_whose_offer_a_fork_has_put_back_in_the_m
     world.reorganise(1, Vec::new());
     world.base.forget_pending();
     both.into_iter().for_each(|tx| world.send(tx).unwrap());
-    assert_used(check(&world, &mut Line::to([Provider::honest()]), &mut copy, &take));
+    assert_undecided(check(&world, &mut Line::to([Provider::honest()]), &mut copy, &take));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use kestrel_wallet::{Action, Order};
 
 use crate::providers::{Line, Provider};
-use crate::repeats::{NAP, assert_used, check, dear_bill, keyed, mute, rent};
+use crate::repeats::{NAP, assert_undecided, check, dear_bill, keyed, mute, rent};
 use crate::replacing::at;
 use crate::steps::{deposit, signed, stranger};
 use crate::trader::{COIN, market, sell, send};
@@ -23,7 +23,7 @@ fn a_running_wallet_refuses_the_key_of_an_order_that_another_copy_has_sent_since
         payer.sync(&mut world);
         payer.place(&mut world, rent());
         line.now += NAP;
-        assert_used(check(&world, &mut line, &mut idle, &rent()));
+        assert_undecided(check(&world, &mut line, &mut idle, &rent()));
     }
 }
 
