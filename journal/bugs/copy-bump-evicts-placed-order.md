@@ -1,7 +1,7 @@
 # copy-bump-evicts-placed-order: a restored backup refuses a key as placed, and its `bump` of an older payment evicts that order
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_bump_its_own_parent_of_an_order_whose_key_it_has_refused`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced`
 - **Found by:** a model that tested the clients
 
 A backup had an unmined payment, and lacked the rent that spent its change. The restored wallet refused the rent's key, and then bumped the payment, which evicted the rent. The key was still refused 8 blocks later.
@@ -11,3 +11,5 @@ A backup had an unmined payment, and lacked the rent that spent its change. The 
 **Fix.** An order that would spend a withheld output or replace its parent gets `wrong_state`. A cancellation is signed with a warning, since no provider's list may keep an offer open. An order ends with its parent, and its key is then free.
 
 **The cost.** Such a copy can't raise the parent's fee while the rent is in a mempool.
+
+**Since then.** Withheld coins went with the move to [keys that the chain enforces](../idempotency-keys.md). A copy [may replace such an order](unwaiting-order-replaces-lost-one.md), but no longer calls it placed before it is mined.

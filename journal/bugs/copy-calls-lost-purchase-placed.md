@@ -1,6 +1,6 @@
 # copy-calls-lost-purchase-placed: a copy refuses the key of a purchase that a rival has won
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_a_purchase_placed_once_its_offer_has_gone_to_another`
 - **Found by:** a model that tested the fixes for keys, and for market orders by one that tested the clients
 
@@ -11,4 +11,6 @@ A copy saw a keyed `take` or market order in a mempool. A block then gave the of
 **What failed.** The repeat of a `take` names the offer, so the lists were made not to count for its key if the ledger lacked that offer. But the ledger also lacks an offer whose opening [a fork has put back in the mempool](fork-calls-pooled-purchase-unknown.md).
 That bug was worse, so the fix was undone. It had not covered market orders either.
 
-**What is left to try.** Providers would have to list the other side's inputs too, and prove a mined rival for one. That is a change of the wire.
+**What was not tried.** Providers would have to list the other side's inputs too, and prove a mined rival for one. That is a change of the wire.
+
+**Fix.** A provider's list no longer counts as proof that an order is placed. The key is undecided while its order is listed. After that it is free, and [bound to that order's coin](../idempotency-keys.md).

@@ -1,7 +1,7 @@
 # copy-replaces-parent-of-placed-order: an older folder refuses a key as placed, and then replaces that order's parent
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_parent_of_an_order_whose_key_it_has_refused`, `crates/wallet/tests/trading/repeats.rs::a_copy_withholds_every_coin_if_the_list_with_a_refused_order_is_full`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced`
 - **Found by:** a model that tested the fixes
 
 This is the rest of [copy-replaces-order-it-calls-placed](copy-replaces-order-it-calls-placed.md). A rent spent the change of an earlier unmined payment, and an older folder was put back. It refused the rent's key.
@@ -15,3 +15,5 @@ Its next payment, at a higher fee, replaced the earlier one, so the landlord got
 A restart no longer frees the coins; [copy-waits-for-evicted-order](copy-waits-for-evicted-order.md) says what does.
 
 **What is left.** If a liar shows the order first and leaves its ancestors out, those are withheld only once an honest provider has answered. Only an order without a key can be signed before then.
+
+**Since then.** Withheld coins went with the move to [keys that the chain enforces](../idempotency-keys.md). A copy [may replace such an order](unwaiting-order-replaces-lost-one.md), but no longer calls it placed before it is mined.

@@ -1,7 +1,7 @@
 # copy-waits-for-evicted-order: an older folder holds coins for an order that has left every mempool
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_gets_its_coin_back_once_no_mempool_holds_the_order_whose_key_it_has_refused`, `crates/wallet/tests/trading/repeats.rs::a_refused_order_keeps_its_coin_while_one_provider_that_is_heard_lists_it`, `crates/wallet/tests/trading/repeats.rs::a_refused_order_has_its_coin_again_if_a_fork_removes_its_block`
+- **Test:** `crates/wallet/tests/trading/standby.rs::the_repeat_of_an_evicted_order_shuts_that_out`
 - **Found by:** a model that tested the fixes
 
 A copy refused the key of an unmined order, which then left every mempool. Its coins were still `waiting` 300 blocks later, and the key was still refused as if the order were on its way.
@@ -14,3 +14,5 @@ The key stays refused until a block shuts its order out, and the refusal now say
 
 **The cost.** One more call to each provider for each block. A provider that is heard, and that goes on listing an evicted order or never answers that call, keeps the coins waiting until the roster drops it or the wallet is restored from its words.
 Its answers are those of the one honest provider whose mempool still has the order.
+
+**Since then.** Withheld coins went with the move to [keys that the chain enforces](../idempotency-keys.md).

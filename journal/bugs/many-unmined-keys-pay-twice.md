@@ -1,7 +1,7 @@
 # many-unmined-keys-pay-twice: an older folder repeats keyed payments if over 1,024 are unmined
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_takes_no_new_key_while_its_unmined_orders_are_more_than_a_list_holds`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`
 - **Found by:** a model that tested the fixes
 
 With 1,100 keyed payments in the mempool, a folder that was put back signed 76 of them again. A provider lists at most 1,024 tags for the [survey](put-back-folder-forgets-an-unmined-order.md), and the wallet took a full list for a whole one.
@@ -9,3 +9,5 @@ With 1,100 keyed payments in the mempool, a folder that was put back signed 76 o
 A full list still refuses the keys that it has, but no longer counts as the provider's answer. A copy therefore takes no new key until enough of those payments are mined.
 
 **What is left.** A full list counts as silence. So a disk image goes on after 5 s, and a copy 45 s after a liar has given a short list.
+
+**Since then.** A known copy [refuses new bare keys](../idempotency-keys.md), and so has no survey of its own.

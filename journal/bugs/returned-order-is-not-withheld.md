@@ -1,7 +1,7 @@
 # returned-order-is-not-withheld: a copy replaced a refused order that had come back to the mempools
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/repeats.rs::a_refused_order_has_its_coin_again_if_it_returns_to_a_mempool`
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced`
 - **Found by:** a model that tested the fixes for keys
 
 A copy refused a rent's key. The rent left the mempools, so the copy [freed its coin](copy-waits-for-evicted-order.md). The rent was sent again, and the copy's next payment replaced it.
@@ -14,3 +14,5 @@ The finder also feared that the key would be accepted. That did not repeat, sinc
 **The cost.** The call to each provider at each block goes on until a block spends the order's coin. The journal has a new record, `Returned`.
 
 **What is left.** The wallet learns of a return at the next block. A payment before then can replace the order, whose key then gets `wrong_state` and is free after a block. No promise breaks: the manual withholds the coins again only at a later block, and the order is paid once.
+
+**Since then.** Withheld coins went with the move to [keys that the chain enforces](../idempotency-keys.md). A copy [may replace such an order](unwaiting-order-replaces-lost-one.md), but no longer calls it placed before it is mined.

@@ -1,7 +1,7 @@
 # unkeyed-payment-replaces-lost-order: a restored wallet's payment with no key replaced an unmined one
 
-- **State:** fixed
-- **Test:** `crates/provider/tests/together/keys.rs::an_order_with_no_key_spares_the_coin_of_another_copys_order`
+- **State:** no fix possible
+- **Test:** `crates/wallet/tests/trading/preview_keys.rs::previews_that_name_one_coin_are_each_carried_out_once`
 - **Found by:** a model that tested the fixes for keys
 
 A rent with a key waited in the mempool, and the wallet was restored. A payment with no key took the rent's coin at a higher fee, although another coin was free.
@@ -13,3 +13,5 @@ A rent with a key waited in the mempool, and the wallet was restored. A payment 
 **The cost.** Each such order takes 20 s until the survey ends. That is 45 s if one provider stalls, and for as long as none shows its mempool.
 
 **What is left.** [Some orders don't wait](unwaiting-order-replaces-lost-one.md). The [limits of sparing](copy-replaces-order-it-calls-placed.md) stay: a payment still takes a listed coin if no other will do.
+
+**Since then.** That wait was removed with the move to [keys that the chain enforces](../idempotency-keys.md), so this can happen again. It is part of [a stated limit](unwaiting-order-replaces-lost-one.md), which the wait narrowed and could not close.

@@ -1,7 +1,7 @@
 # unshown-order-is-repeated: an older copy of a wallet repeats a keyed order that no block and no provider shows
 
-- **State:** no fix possible
-- **Test:** None, since the two worlds give the node the same bytes
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/preview_keys.rs::a_repeat_shuts_out_an_order_that_no_provider_shows`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`
 - **Found by:** a model that fixed the rest of the bug
 
 The [survey](put-back-folder-forgets-an-unmined-order.md) can't see an order that no provider shows in its time. It may have reached only a miner, a liar or a slower provider, have left their mempools, or be a live swap that its maker has yet to sign.
@@ -12,3 +12,7 @@ and searched up to that block, the lost order would be either found or shut out,
 It is a price that a known copy could pay. A disk image would have to pay it at each start. It has not been built, and no test shows the fault.
 
 Two more cases are choices. A disk image gives a provider that it hears 5 s, where a known copy gives 45 s. And its keyed `cancel` or `bump` does not wait for the survey at all, although a provider could show the first one.
+
+**Fix.** With [keys that the chain enforces](../idempotency-keys.md) a copy need not know of the order, and a known copy refuses new bare keys. The sweep above would not have been enough, since a fork can bring a deposit back.
+
+**The limit.** The two worlds stand for a bare key in a disk image, and in a copy whose owner has wrongly declared it the only one.
