@@ -22,7 +22,7 @@ bumps by a copy that lacks the key, bumps by other software that drop the tag, a
 | The key names a coin for each swap | Buys too much, since copies divide the order differently |
 | The key passes to its spender's last output, unless that spender has the tag | Safe in 671,205 worlds, until other software bumps the order |
 | Spend the named coin or nothing | Safe in 601,456 worlds |
-| **The key passes to its spender's last output, unless that spender has the tag or pays the payee** | **Safe in 681,957 worlds** |
+| **The key passes to its spender's last output, unless that spender has the tag or pays the payee** | **Safe in 681,957 worlds**, and once in 58,138,459 with five signed transactions |
 
 ## Why the key passes on
 
@@ -49,6 +49,8 @@ The heir is the *last output*, and not the wallet's last output. Two copies that
 
 - The first draft let a key pass any spender that lacked its tag. Other software that bumps a payment can drop the tag, and the repeat would then have paid from the bump's change. The model confirmed it.
 - The first draft still answered `key_used_elsewhere` for a bare key whose order was only in a mempool. With no coins withheld, the next payment could replace an order that the client counted as placed. It is `key_undecided` now.
+- Passing the key on was expected to serve all previews that share a coin. But a payment may not spend an unconfirmed purchase's change, so `kestrel send` beside `kestrel buy` was refused with eleven coins free.
+  A command whose key nobody else has seen now goes on without it, and the page shows a new preview. Other clients get `key_undecided`.
 - The page orders only the tokens that its preview found. That is another request, so it asks for a second key when the book is short.
 
 ## The cost

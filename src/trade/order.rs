@@ -76,12 +76,23 @@ impl Consent {
             (None, None) => "see `kestrel history` before you repeat it".into(),
         };
         let key = self.key.clone().or(previewed.map(String::from));
-        client.order(path, key.as_deref(), body).map_err(|error| {
-            match error.is::<ApiError>() && !is_refusal(&error, &Error::InDoubt(String::new())) {
-                true => error,
-                false => error.context(format!("the order may have been placed, so {advice}")),
-            }
-        })
+        let error = match client.order(path, key.as_deref(), body) {
+            Err(error) => error,
+            placed => return placed,
+        };
+        // Another order may have taken the key's coin since the preview, while other coins are free.
+        // Nobody else has seen this key, so after a clear refusal the order can do without it.
+        let may_be_the_keys =
+            [Error::KeyUndecided("".into()), Error::KeyExpired, Error::Changed(String::new())];
+        if previewed.is_some_and(|key| key.names_coin())
+            && may_be_the_keys.iter().any(|kind| is_refusal(&error, kind))
+        {
+            return self.order(client, path, None, body);
+        }
+        match error.is::<ApiError>() && !is_refusal(&error, &Error::InDoubt(String::new())) {
+            true => Err(error),
+            false => Err(error.context(format!("the order may have been placed, so {advice}"))),
+        }
     }
 
     /// Shows a preview, and gives it back once the trader has agreed. An order with a key may be a
