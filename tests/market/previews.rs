@@ -137,3 +137,33 @@ fn a_restore_from_words_knows_its_own_listings_in_the_book() {
     found.holdings();
     assert!(found.text("buy 100 --dry-run").unwrap_err().contains("nothing in the book"));
 }
+
+#[test]
+fn the_keys_that_dry_runs_print_hold_in_a_restored_copy() {
+    let floor = Floor::new();
+    let [payer, payee] = floor.traders(["payer", "payee"]);
+    let copy = floor.newcomer("copy");
+    let backup = payer.get::<Value>("/v1/wallet/backup").unwrap()["backup"].take();
+    copy.post::<Value>(
+        "/v1/wallet/restore",
+        serde_json::json!({ "backup": backup, "passphrase": "" }),
+    );
+    let pay = format!("send {} 5", payee.run::<Addresses>("receive").token_address);
+    let [keyed_payment, keyed_quote] =
+        [&pay, "sell 100 --for 0.0002 --live --fee-budget 0"].map(|order| {
+            let preview = payer.text(&format!("{order} --dry-run")).unwrap();
+            format!("{order} {}", preview.split_once("at most once: ").unwrap().1.trim())
+        });
+    let paid: Activity = payer.run(&keyed_payment);
+    floor.await_mempool(1);
+    floor.mine(1);
+    assert_eq!(copy.holdings(), payer.holdings());
+    assert_eq!(copy.run::<Activity>(&keyed_payment).txid, paid.txid);
+
+    assert_eq!(payer.run::<Activity>(&keyed_quote).id, payer.run::<Activity>(&keyed_quote).id);
+    assert!(copy.text(&keyed_quote).unwrap_err().contains("from another node"));
+    let bare = format!("{pay} --yes --key rent");
+    assert!(copy.text(&bare).unwrap_err().contains("kestrel wallet only-copy"));
+    copy.text("wallet only-copy").unwrap();
+    assert_ne!(copy.run::<Activity>(&bare).txid, paid.txid);
+}
