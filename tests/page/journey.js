@@ -287,6 +287,10 @@ export function journey(world, browser) {
     await other.review("restore");
     await other.press("Restore");
     await holds(tokens, other);
+    await other.visit("Wallet");
+    await other.sees("This wallet was restored or copied");
+    await other.pressOnceSearched("This is the only copy", "/v1/wallet/only-copy");
+    await other.button("This is the only copy").waitFor({ state: "detached" });
     await other.page.close();
   });
 
