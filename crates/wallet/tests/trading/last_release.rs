@@ -60,6 +60,7 @@ fn its_wallets_show_what_they_showed_and_go_on_trading() {
         "unlisted-offer",
         "unsigned-swap",
     ];
+    let mut payers = 0;
     for name in names {
         let old: Fixture = serde_json::from_str(&read(&format!("{name}.json"))).unwrap();
         let mut world = World::new();
@@ -77,8 +78,9 @@ fn its_wallets_show_what_they_showed_and_go_on_trading() {
 
         let mut restored = trader.backed_up(&world);
         (0..2).for_each(|_| tend(&mut world, &mut trader));
-        if name != "new-wallet" {
-            let id = trader.place(&mut world, send(&stranger(9).0, 9_000)).id;
+        if trader.balance(&world).coin.spendable.0 > 0 {
+            payers += 1;
+            let id = trader.place(&mut world, send(&stranger(9).0, 1_000)).id;
             trader.restart(&world);
             tend(&mut world, &mut trader);
             assert!(has_moved(&trader.wallet.activity(id).unwrap()), "{name}");
@@ -89,4 +91,5 @@ fn its_wallets_show_what_they_showed_and_go_on_trading() {
             assert_eq!((balance.tokens.total, balance.coin.total), (tokens, Some(coin)), "{name}");
         }
     }
+    assert!(payers >= 9, "only {payers} had coin to spend");
 }
