@@ -104,6 +104,13 @@ impl Activities {
         self.items.get((id as usize).wrapping_sub(1)).ok_or(Error::NotFound(id))
     }
 
+    /// A transaction's item, and its role there.
+    pub fn purpose(&self, txid: Txid, known: &Known) -> Option<(u64, Role)> {
+        let id = known.activity?;
+        let (_, role) = self.get(id).ok()?.txs.iter().find(|(linked, _)| *linked == txid)?;
+        Some((id, *role))
+    }
+
     pub fn edit(&mut self, id: u64) -> Option<&mut Activity> {
         let activity = self.items.get_mut((id as usize).wrapping_sub(1))?;
         self.stale.insert(id);
@@ -171,6 +178,7 @@ impl Wallet {
     /// Announces the changes of every item that is still under way.
     pub(crate) fn restate_unsettled(&mut self) {
         self.graph.bury();
+        self.view.take();
         self.unsettle_open();
         self.restate();
     }
@@ -188,6 +196,9 @@ impl Wallet {
         self.review_quotes();
         self.restate_stale();
         self.save_verdicts();
+        if !self.graph.open.is_empty() {
+            self.compare_views();
+        }
     }
 
     fn restate_stale(&mut self) {
@@ -213,6 +224,11 @@ impl Wallet {
             };
         }
         self.activities.stale.clear();
+    }
+
+    pub(crate) fn assess_anew(&self, item: &Activity) -> (State, Option<Txid>) {
+        let height = self.history_block().map_or(0, |tip| tip.height);
+        self.read(item).state(height, |spender, lot| self.takes(spender, lot))
     }
 
     pub(crate) fn depth(&self, block: BlockId) -> u32 {

@@ -273,6 +273,10 @@ impl Graph {
         })
     }
 
+    pub fn has_mined_child(&self, txid: Txid) -> bool {
+        self.children(txid).any(|child| self.txs[&child].block.is_some())
+    }
+
     pub fn holds(&self, block: BlockId, txid: Txid) -> bool {
         self.txs.get(&txid).is_some_and(|known| known.block == Some(block))
             || self.blocks.get(&block).is_some_and(|contents| contents.txids.contains(&txid))

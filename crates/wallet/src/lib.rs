@@ -60,6 +60,7 @@ mod ring;
 mod scan;
 pub mod searcher;
 mod seed;
+mod shadow;
 mod share;
 mod signing;
 mod stalled;
@@ -70,6 +71,7 @@ mod tags;
 mod terms;
 pub mod typed;
 mod verdicts;
+mod view;
 mod voucher;
 mod wallet;
 

@@ -14,14 +14,7 @@ use crate::activity::{Activity, Role};
 use crate::graph::Known;
 use crate::pending::{ancestry, progeny, txid_of};
 
-/// One way in which an item can still complete.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Threat {
-    /// A version of a payment or a swap, or the opening of an offer.
-    pub txid: Txid,
-    /// For an offer, the output that its signature spends.
-    pub lot: Option<OutPoint>,
-}
+pub(crate) use crate::view::Threat;
 
 impl Wallet {
     /// A transaction's item, and its role there.

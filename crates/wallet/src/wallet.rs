@@ -1,6 +1,7 @@
 //! The wallet's state, and the one path by which it changes: a record is applied, then saved.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::OnceLock;
 
 use bitcoin::Txid;
 
@@ -19,6 +20,7 @@ use crate::search::{Search, trail_of};
 use crate::survey::Survey;
 use crate::verdicts::Verdicts;
 use crate::{Error, Ledger, Network, ProviderKey, Signer, Vault};
+use crate::view::{ItemView, View};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +47,8 @@ pub struct Wallet {
     pub(crate) verdicts: Verdicts,
     /// What is to be sent once all is saved.
     pub(crate) outbox: VecDeque<Txid>,
+    /// Worked out when it is first read, and dropped whenever a fact or an intent changes.
+    pub(crate) view: OnceLock<View>,
     pub(crate) search: Search,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
     pub(crate) reviewed: Option<(u64, Option<u32>)>,
@@ -178,6 +182,7 @@ impl Wallet {
             activities: Activities::default(),
             postings: Postings::default(),
             search: Search::default(),
+            view: OnceLock::new(),
             reviewed: None,
             is_ringed: false,
             requests: Requests::default(),
@@ -221,6 +226,7 @@ impl Wallet {
 
     /// It leaves the coins uncounted. None if the record refers to something that no earlier one made.
     fn apply(&mut self, record: Record) -> Option<()> {
+        self.view.take();
         match record {
             Record::Born(_) => return None,
             Record::WordsBackedUp => self.custody.mark_words_backed_up(),
@@ -329,6 +335,15 @@ impl Wallet {
             }
         }
         Some(())
+    }
+
+    pub(crate) fn view(&self) -> &View {
+        self.view
+            .get_or_init(|| View::of(&self.graph, &self.verdicts, &self.activities, &self.keys))
+    }
+
+    pub(crate) fn read<'a>(&'a self, item: &'a Activity) -> ItemView<'a> {
+        ItemView { item, items: &self.activities, graph: &self.graph, view: self.view() }
     }
 
     pub(crate) fn issue(&mut self, key: KeyId) {

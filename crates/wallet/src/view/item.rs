@@ -1,0 +1,159 @@
+//! What the view says of one item: its state, and what must still be done to cancel it.
+
+use bitcoin::{OutPoint, Txid};
+
+use super::{Doubt, View};
+use crate::activity::{Activities, Activity, Role};
+use crate::api::State;
+use crate::graph::{Graph, Known};
+use crate::limits::FINAL_DEPTH;
+
+/// One way in which an item can still complete.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Threat {
+    /// A version of a payment or a swap, or the opening of an offer.
+    pub txid: Txid,
+    /// For an offer, the output that its signature spends.
+    pub lot: Option<OutPoint>,
+}
+
+impl Activity {
+    /// Its transactions of one role, oldest first.
+    pub fn versions<'a>(
+        &self,
+        graph: &'a Graph,
+        role: Role,
+    ) -> impl Iterator<Item = (Txid, &'a Known)> {
+        let versions = self.txs.iter().filter(move |(_, own)| *own == role);
+        versions.map(|(txid, _)| (*txid, &graph.txs[txid]))
+    }
+
+    /// Whether the owner's last word is to cancel it. A payment or a swap that has been mined since
+    /// then stands, even if a fork removes it again.
+    pub fn is_cancel_asked(&self, graph: &Graph) -> bool {
+        let last = |role| self.versions(graph, role).map(|(_, known)| known.stamp).max();
+        last(Role::Cancel) > last(Role::Deal).filter(|_| self.offers.is_empty())
+    }
+
+    /// The ways in which it can still complete, oldest first.
+    pub fn threats(&self, graph: &Graph) -> Vec<Threat> {
+        if self.offers.is_empty() {
+            let open =
+                self.versions(graph, Role::Deal).filter(|(txid, _)| graph.open.contains(txid));
+            return open.map(|(txid, _)| Threat { txid, lot: None }).collect();
+        }
+        let lots = self.offers.iter().map(|(lot, _)| *lot);
+        let lots =
+            lots.filter(|lot| !graph.txs[&lot.txid].dead && graph.mined_spender(lot).is_none());
+        lots.map(|lot| Threat { txid: lot.txid, lot: Some(lot) }).collect()
+    }
+}
+
+/// An item, with all that is needed to read it.
+pub(crate) struct ItemView<'a> {
+    pub item: &'a Activity,
+    pub items: &'a Activities,
+    pub graph: &'a Graph,
+    pub view: &'a View,
+}
+
+impl<'a> ItemView<'a> {
+    /// The transaction of `role` that is mined, or else the likeliest of those that still can be.
+    pub fn version(&self, role: Role) -> Option<(Txid, &'a Known)> {
+        let mined = self.item.versions(self.graph, role).filter(|(_, known)| known.block.is_some());
+        mined.max_by_key(|(_, known)| known.stamp).or_else(|| self.open_version(role))
+    }
+
+    /// The likeliest of those that have yet to be mined.
+    pub fn open_version(&self, role: Role) -> Option<(Txid, &'a Known)> {
+        let all = self.item.versions(self.graph, role);
+        let open = all.filter_map(|(txid, known)| Some((txid, known, self.view.get(txid)?)));
+        let best = open.max_by_key(|(txid, _, open)| {
+            (self.view.is_leading(*txid), open.inherited.is_empty(), &open.rank)
+        });
+        best.map(|(txid, known, _)| (txid, known))
+    }
+
+    /// The threats that no transaction of this wallet's is sure to race. A later order that has taken
+    /// one of a threat's coins races it like a cancellation, and a new cancellation would stop that order.
+    /// What rests on a doubtful transaction counts only against a threat that does so too.
+    pub fn unanswered(&self) -> Vec<Threat> {
+        let Self { graph, view, .. } = *self;
+        let mut threats = self.item.threats(graph);
+        threats.retain(|threat| {
+            let (order, doubts) = (&graph.txs[&threat.txid], view.doubts([threat.txid]));
+            let spent = threat.lot.map_or_else(|| order.spends().collect(), |lot| vec![lot]);
+            !spent.iter().flat_map(|from| graph.spenders(from)).any(|(txid, rival)| {
+                let Some(open) = view.get(txid) else { return false };
+                if rival.made.is_none() {
+                    // The seller has spent the proceeds of a sale that a fork has removed since.
+                    return threat.lot.is_some() && view.is_leading(txid);
+                }
+                let is_cancellation =
+                    matches!(self.items.purpose(txid, rival), Some((_, Role::Cancel)));
+                (is_cancellation || rival.activity != order.activity && !open.has_ended)
+                    && open.doubt != Some(Doubt::Replaced)
+                    && open.inherited.is_subset(&doubts)
+            })
+        });
+        threats
+    }
+
+    /// Whether it can complete with nothing in its way, though its owner has asked to cancel it. An
+    /// opening that the wallet has replaced has that replacement in its way.
+    pub fn has_lost_cancellation(&self) -> bool {
+        let is_unopposed =
+            |threat: &Threat| threat.lot.is_none() || !self.view.is_replaced(threat.txid);
+        self.item.is_cancel_asked(self.graph) && self.unanswered().iter().any(is_unopposed)
+    }
+
+    /// Its state at a tip of this `height`, and the transaction that decides that. `takes` tells whether
+    /// the spender of an offer's output buys the offer.
+    pub fn state(
+        &self,
+        height: u32,
+        takes: impl Fn(&Known, &OutPoint) -> bool,
+    ) -> (State, Option<Txid>) {
+        let Self { item, graph, view, .. } = *self;
+        let spenders = item.offers.iter().flat_map(|(lot, _)| {
+            let mined = graph.spenders(lot).filter(|(_, known)| !known.dead && known.was_mined);
+            mined.map(|spender| (spender, takes(spender.1, lot)))
+        });
+        let (withdrawn, sold) = match spenders.max_by_key(|((_, known), _)| known.block.is_some()) {
+            Some((spender, true)) => (None, Some(spender)),
+            other => (other.map(|(spender, _)| spender), None),
+        };
+        let deal = sold.or(self.version(Role::Deal));
+        if let Some((txid, &Known { block: Some(block), .. })) = deal {
+            let is_final = height.saturating_sub(block.height) >= FINAL_DEPTH;
+            return (if is_final { State::Final } else { State::Confirmed }, Some(txid));
+        }
+        let (order, cancellation) =
+            (deal.or(self.version(Role::Split)), self.version(Role::Cancel));
+        let is_mined = |(_, known): &(Txid, &Known)| known.block.is_some();
+        let (state, by) = match order {
+            Some((txid, known)) if !item.threats(graph).is_empty() => match () {
+                _ if self.has_lost_cancellation() => (State::Cancelling, None),
+                _ if item.is_cancel_asked(graph) => {
+                    (State::Cancelling, self.open_version(Role::Cancel))
+                }
+                _ if withdrawn.is_some() => (State::Cancelling, withdrawn),
+                _ if item.abandoned && view.is_replaced(txid) => (State::Cancelling, order),
+                _ if deal.is_none() => (State::Signed, order),
+                _ if known.was_mined => (State::Reorged, order),
+                _ if !known.is_complete() => (State::Signed, order),
+                _ if item.has_ended => (State::Reorged, order),
+                _ => (State::Pending, order),
+            },
+            _ => match withdrawn.filter(is_mined).or(cancellation) {
+                Some(cancel) if is_mined(&cancel) => (State::Cancelled, Some(cancel)),
+                // Its fee will be paid, though nothing is left to cancel.
+                Some(cancel) if view.is_leading(cancel.0) => (State::Cancelling, Some(cancel)),
+                _ if item.abandoned => (State::Cancelled, None),
+                _ if item.txs.is_empty() => (State::Negotiating, None),
+                _ => return (State::Conflicted, item.txs.first().map(|(txid, _)| *txid)),
+            },
+        };
+        (state, by.map(|(txid, _)| txid))
+    }
+}

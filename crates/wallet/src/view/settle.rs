@@ -1,0 +1,386 @@
+//! The pass that makes a [`View`]. Each step reads only what the steps before it have found.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Txid};
+use kestrel_messages::Cause;
+
+use super::{Doubt, Footing, Prospect, Standing, View};
+use crate::Table;
+use crate::activity::{Activities, Activity, Role};
+use crate::graph::{Graph, Known};
+use crate::keys::Keychain;
+use crate::pending::cluster;
+use crate::verdicts::Verdicts;
+
+/// The one ranking of conflicting transactions. Earlier fields weigh more, and the greater wins.
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    /// Nothing in its ancestry is missing, ended, or a swap that was refused or has lapsed.
+    is_viable: bool,
+    /// The least in its ancestry.
+    reach: Reach,
+    /// The stamps of its replaced ancestors, and then its own. So the last word wins, and no child can
+    /// carry a parent past that parent's replacement.
+    words: Vec<u64>,
+}
+
+/// How likely mempools are to hold a transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    #[default]
+    Refused,
+    Unsigned,
+    Relayed,
+}
+
+/// An open transaction during the pass.
+struct Node<'a> {
+    txid: Txid,
+    known: &'a Known,
+    purpose: Option<(&'a Activity, Role)>,
+    /// The places of its open parents and children.
+    parents: Vec<usize>,
+    children: Vec<usize>,
+    /// This wallet signed it, and another party has an input in it.
+    is_swap: bool,
+    /// It is, or it underlies, an order of this wallet's that has neither ended nor been refused.
+    is_needed: bool,
+    /// A later word has gone against this very transaction.
+    is_overruled: bool,
+    /// Full nodes have it, as a descendant shows that is mined or that they accept.
+    is_witnessed: bool,
+    found: Prospect,
+}
+
+impl Node<'_> {
+    fn item_as(&self, role: Role) -> Option<&Activity> {
+        self.purpose.filter(|(_, own)| *own == role).map(|(item, _)| item)
+    }
+}
+
+struct Pass<'a> {
+    graph: &'a Graph,
+    verdicts: &'a Verdicts,
+    items: &'a Activities,
+    /// Parents first.
+    nodes: Table<Txid, Node<'a>>,
+}
+
+impl View {
+    /// Settles every conflict among the open transactions.
+    pub fn of(graph: &Graph, verdicts: &Verdicts, items: &Activities, keys: &Keychain) -> Self {
+        let mut pass = Pass { graph, verdicts, items, nodes: Table::default() };
+        parents_first(graph).into_iter().for_each(|txid| pass.add(txid, keys));
+        let places = 0..pass.nodes.len();
+        places.clone().rev().for_each(|at| pass.find_needed(at));
+        places.clone().for_each(|at| pass.find_withdrawn(at));
+        places.clone().rev().for_each(|at| pass.find_witnessed(at));
+        places.clone().for_each(|at| pass.doubt_and_rank(at));
+        pass.settle_conflicts();
+        places.clone().for_each(|at| pass.find_footing(at));
+        places.rev().for_each(|at| pass.drop_unneeded(at));
+        pass.measure_clusters();
+        let view = Self(pass.nodes.into_iter().map(|(txid, node)| (txid, node.found)).collect());
+        view.assert_invariants(graph, items);
+        view
+    }
+}
+
+fn parents_first(graph: &Graph) -> Vec<Txid> {
+    // Each transaction is met twice: first to queue its parents, and again once they are listed.
+    let mut stack = Vec::from_iter(graph.open.iter().map(|&txid| (txid, false)));
+    let (mut seen, mut sorted) = (BTreeSet::new(), Vec::new());
+    while let Some((txid, is_ready)) = stack.pop() {
+        if is_ready {
+            sorted.push(txid);
+        } else if graph.open.contains(&txid) && seen.insert(txid) {
+            stack.push((txid, true));
+            stack.extend(graph.txs[&txid].needs(txid).map(|(from, _)| (from.txid, false)));
+        }
+    }
+    sorted
+}
+
+impl<'a> Pass<'a> {
+    fn add(&mut self, txid: Txid, keys: &Keychain) {
+        let (graph, known, at) = (self.graph, &self.graph.txs[&txid], self.nodes.len());
+        let parents = known.needs(txid).filter_map(|(from, _)| self.nodes.get_index_of(&from.txid));
+        let parents = Vec::from_iter(BTreeSet::from_iter(parents));
+        parents.iter().for_each(|&parent| self.nodes[parent].children.push(at));
+        let is_own =
+            |from| graph.output(&from).and_then(|to| keys.owner(&to.script_pubkey)).is_some();
+        let purpose = self.items.purpose(txid, known);
+        let purpose = purpose.and_then(|(id, role)| Some((self.items.get(id).ok()?, role)));
+        let has_ended = purpose.is_some_and(|(item, role)| self.has_ended(txid, item, role));
+        let node = Node {
+            txid,
+            known,
+            purpose,
+            parents,
+            children: Vec::new(),
+            is_swap: known.made.is_some() && !known.spends().all(is_own),
+            is_needed: false,
+            is_overruled: false,
+            is_witnessed: false,
+            found: Prospect { has_ended: has_ended && known.made.is_some(), ..Prospect::default() },
+        };
+        self.nodes.insert(txid, node);
+    }
+
+    /// The opening of an offer that was cancelled on top of it is part of that cancellation.
+    fn has_ended(&self, txid: Txid, item: &Activity, role: Role) -> bool {
+        let lots = item.offers.iter().map(|(lot, _)| lot).filter(|lot| lot.txid == txid);
+        let mut spenders = lots.flat_map(|lot| self.graph.spenders(lot)).map(|(_, known)| known);
+        item.has_ended
+            && role != Role::Cancel
+            && !spenders.any(|spender| spender.was_mined && spender.made.is_some() && !spender.dead)
+    }
+
+    fn at(&self, places: &[usize]) -> impl Iterator<Item = &Node<'a>> + Clone {
+        places.iter().map(|&at| &self.nodes[at])
+    }
+
+    /// The other open transactions that spend one of the same outputs.
+    fn rivals(&self, node: &Node) -> impl Iterator<Item = &Node<'a>> {
+        let spenders = node.known.spends().flat_map(|from| self.graph.spenders(&from));
+        spenders
+            .filter(|(txid, _)| *txid != node.txid)
+            .filter_map(|(txid, _)| self.nodes.get(&txid))
+    }
+
+    fn is_refused(&self, node: &Node) -> bool {
+        self.verdicts.is_refused(node.txid)
+    }
+
+    /// Such a swap has mostly lost a race. Spending its coins again only makes sure of that.
+    fn is_refused_swap(&self, node: &Node) -> bool {
+        node.is_swap && self.is_refused(node)
+    }
+
+    fn find_needed(&mut self, at: usize) {
+        let node = &self.nodes[at];
+        let is_order = node.known.made.is_some() && !node.found.has_ended && !self.is_refused(node);
+        self.nodes[at].is_needed = is_order || self.at(&node.children).any(|child| child.is_needed);
+    }
+
+    /// The later words against a transaction. What was last signed or mined stands, if this wallet
+    /// signed it or has built on it. But a version that can't be relayed leaves the one before it in force.
+    fn replacements(&self, node: &Node) -> impl Iterator<Item = &Node<'a>> {
+        self.rivals(node).filter(|rival| {
+            let is_futile = rival.known.order > node.known.order && self.is_refused(rival)
+                || node.known.is_complete() && !rival.known.is_complete();
+            let purpose = |of: &Node| self.items.purpose(of.txid, of.known);
+            rival.known.stamp > node.known.stamp
+                && (rival.known.made.is_some() || rival.is_needed)
+                && !(is_futile && purpose(rival) == purpose(node))
+        })
+    }
+
+    /// Decides what the owner still wants sent.
+    fn find_withdrawn(&mut self, at: usize) {
+        let (graph, node) = (self.graph, &self.nodes[at]);
+        let mut replacements = BTreeSet::from_iter(self.replacements(node).map(|rival| rival.txid));
+        let is_overruled = !replacements.is_empty()
+            || node.item_as(Role::Deal).is_some_and(|item| item.is_cancel_asked(graph));
+        let mut is_replaced = is_overruled;
+        for parent in self.at(&node.parents) {
+            is_replaced |= parent.found.is_replaced;
+            replacements.extend(&parent.found.replacements);
+        }
+        let is_needless = self.is_refused(node)
+            && node.item_as(Role::Cancel).is_some_and(|item| item.threats(graph).is_empty());
+        let node = &mut self.nodes[at];
+        node.is_overruled = is_overruled;
+        node.found.is_withdrawn = is_replaced || is_needless || node.found.has_ended;
+        (node.found.is_replaced, node.found.replacements) = (is_replaced, replacements);
+    }
+
+    /// An acceptance counts only while the transaction is sent, since it is not renewed otherwise.
+    fn find_witnessed(&mut self, at: usize) {
+        let node = &self.nodes[at];
+        let is_witness = |child: &Node| {
+            child.is_witnessed || self.verdicts.is_accepted(child.txid) && !child.found.is_withdrawn
+        };
+        self.nodes[at].is_witnessed =
+            self.at(&node.children).any(is_witness) || self.graph.has_mined_child(node.txid);
+    }
+
+    /// Whether the refusal of `child` suggests that providers lack `parent`.
+    fn hints_at_loss(&self, parent: &Node, child: &Node) -> bool {
+        match self.verdicts.cause(child.txid) {
+            None | Some(Cause::Policy) => false,
+            Some(Cause::Other) => true,
+            // A mempool that holds a rival which spends the parent holds the parent too.
+            Some(Cause::Conflict) => {
+                let mut own = self.graph.rivals(child.known).peekable();
+                own.peek().is_none()
+                    || own.any(|rival| rival.spends().all(|from| from.txid != parent.txid))
+            }
+        }
+    }
+
+    fn doubt_and_rank(&mut self, at: usize) {
+        let node = &self.nodes[at];
+        let (is_own, is_unseen) = (node.known.made.is_some(), !node.is_witnessed);
+        let is_unsigned = is_own && is_unseen && !node.known.is_complete();
+        let seems_lost = self.at(&node.children).any(|child| self.hints_at_loss(node, child));
+        let doubts = [
+            (Doubt::Missing, !is_own && is_unseen && seems_lost),
+            (Doubt::Ended, node.found.has_ended && is_unseen),
+            (Doubt::Replaced, node.is_overruled),
+            (Doubt::Refused, self.is_refused(node)),
+            (Doubt::Unsigned, is_unsigned),
+        ];
+        let doubt = doubts.into_iter().find_map(|(doubt, applies)| applies.then_some(doubt));
+        // A taker signs another version of a swap only once the maker has let this one lapse.
+        let is_newer = |rival: &Node| {
+            rival.known.activity == node.known.activity
+                && rival.item_as(Role::Deal).is_some()
+                && rival.known.stamp > node.known.stamp
+        };
+        let has_lapsed = is_unsigned && self.rivals(node).any(is_newer);
+        let is_lost = matches!(doubt, Some(Doubt::Missing | Doubt::Ended))
+            || self.is_refused_swap(node)
+            || has_lapsed;
+        let reach = match self.is_refused(node) && is_unseen || has_lapsed {
+            true => Reach::Refused,
+            false if is_unsigned => Reach::Unsigned,
+            false => Reach::Relayed,
+        };
+        let (mut rank, mut inherited) =
+            (Rank { is_viable: !is_lost, reach, words: Vec::new() }, BTreeSet::new());
+        for Node { txid, found, .. } in self.at(&node.parents) {
+            inherited.extend(found.inherited.iter().chain(found.doubt.and(Some(txid))));
+            rank.is_viable &= found.rank.is_viable;
+            rank.reach = rank.reach.min(found.rank.reach);
+        }
+        let overruled = inherited
+            .iter()
+            .map(|txid: &Txid| &self.nodes[txid])
+            .filter(|above| above.is_overruled);
+        rank.words.extend(overruled.map(|above| above.known.stamp));
+        rank.words.sort_unstable();
+        rank.words.push(node.known.stamp);
+        let found = &mut self.nodes[at].found;
+        (found.doubt, found.inherited, found.rank) = (doubt, inherited, rank);
+    }
+
+    /// From the highest rank down, each transaction takes the outputs that it and its ancestors spend,
+    /// unless another has taken one. What this wallet did not sign goes last, or with its descendants.
+    fn settle_conflicts(&mut self) {
+        let mut places = Vec::from_iter(0..self.nodes.len());
+        places.sort_by_key(|&at| (self.nodes[at].known.made.is_some(), &self.nodes[at].found.rank));
+        // Each taken output has its spender, and the open transaction that needs that spender.
+        let mut taken = BTreeMap::<OutPoint, (Txid, Txid)>::new();
+        let mut has_won = vec![false; places.len()];
+        'candidates: for at in places.into_iter().rev() {
+            let (mut family, mut wanted, mut next) = (BTreeSet::new(), BTreeMap::new(), vec![at]);
+            while let Some(member) = next.pop() {
+                if has_won[member] || !family.insert(member) {
+                    continue;
+                }
+                let Node { txid, known, .. } = self.nodes[member];
+                next.extend(&self.nodes[member].parents);
+                for (from, spender) in known.needs(txid) {
+                    if let Some(&(_, by)) = taken.get(&from).filter(|(other, _)| *other != spender)
+                    {
+                        self.nodes[at].found.standing = Standing::Outranked { by };
+                        continue 'candidates;
+                    }
+                    if wanted.entry(from).or_insert((spender, txid)).0 != spender {
+                        // Its own ancestors conflict, so no chain can hold it.
+                        self.nodes[at].found.rank.is_viable = false;
+                        continue 'candidates;
+                    }
+                }
+            }
+            taken.extend(wanted);
+            family.into_iter().for_each(|member| has_won[member] = true);
+        }
+    }
+
+    /// Whether this is a cancellation that may never be possible, or never be needed.
+    fn is_standby(&self, node: &Node) -> bool {
+        node.item_as(Role::Cancel).is_some_and(|item| {
+            let is_void = |threat: &super::Threat| {
+                self.nodes.get(&threat.txid).is_some_and(|swap| self.is_refused_swap(swap))
+            };
+            !node.found.inherited.is_empty()
+                || self.is_refused(node) && item.threats(self.graph).iter().all(is_void)
+        })
+    }
+
+    fn own_footing(&self, node: &Node) -> Footing {
+        // Whoever holds an offer's text can spend its output.
+        let is_contested =
+            node.is_swap || node.known.spends().any(|from| self.items.listed.contains_key(&from));
+        // Only the other side can complete a swap that lacks its signature or that providers refuse,
+        // and it could replace a contested transaction anyway.
+        let is_threat =
+            |rival: &Node| !is_contested || rival.known.is_complete() && !self.is_refused(rival);
+        let is_steady = node.known.made.is_some()
+            && node.known.is_complete()
+            && node.found.doubt.is_none()
+            && !node.found.is_withdrawn;
+        match is_steady && !self.rivals(node).any(is_threat) {
+            false => Footing::Unsettled,
+            true if is_contested => Footing::Contested,
+            true => Footing::Firm,
+        }
+    }
+
+    fn find_footing(&mut self, at: usize) {
+        let node = &self.nodes[at];
+        let (found, is_standby) = (&node.found, self.is_standby(node));
+        // Nobody sends a replaced transaction again, even if its replacement has lost in turn.
+        let is_evicted = self.replacements(node).any(|rival| rival.found.rank > found.rank);
+        let may_lead = found.standing == Standing::Unlikely
+            && found.rank.is_viable
+            && !is_standby
+            && !is_evicted;
+        let own = may_lead.then(|| self.own_footing(node));
+        let footing =
+            self.at(&node.parents).fold(own, |least, parent| match parent.found.standing {
+                Standing::Leading(footing) => least.min(Some(footing)),
+                _ => least.and(None),
+            });
+        // If an order takes a standby's coin, that is signed anew. But an offer must stay cancelled
+        // whatever else is ordered, unless that could hold coin for good.
+        let guards_offer = |item: &Activity| {
+            item.threats(self.graph).iter().any(|threat| threat.lot.is_some())
+                && found
+                    .inherited
+                    .iter()
+                    .all(|txid| self.nodes[txid].found.doubt != Some(Doubt::Missing))
+        };
+        let holds_inputs = !self.is_refused_swap(node)
+            && (!is_standby || node.item_as(Role::Cancel).is_some_and(guards_offer));
+        let found = &mut self.nodes[at].found;
+        found.standing = footing.map_or(found.standing, Standing::Leading);
+        found.holds_inputs = holds_inputs;
+    }
+
+    /// What this wallet did not sign counts only as the ancestor of a leader, which needs it back.
+    fn drop_unneeded(&mut self, at: usize) {
+        let node = &self.nodes[at];
+        let leads = |node: &Node| matches!(node.found.standing, Standing::Leading(_));
+        if node.known.made.is_none() && !self.at(&node.children).any(leads) {
+            let standing = if leads(node) { Standing::Unlikely } else { node.found.standing };
+            let found = &mut self.nodes[at].found;
+            (found.standing, found.holds_inputs) = (standing, false);
+        }
+    }
+
+    fn measure_clusters(&mut self) {
+        for txid in &self.graph.open {
+            if self.nodes[txid].found.cluster == 0 {
+                let members = cluster(self.graph, [*txid]);
+                let foreign = members.iter().flat_map(|member| &self.graph.txs[member].foreign);
+                let size =
+                    members.len() + BTreeSet::from_iter(foreign.map(|parent| parent.txid)).len();
+                members.iter().for_each(|member| self.nodes[member].found.cluster = size);
+            }
+        }
+    }
+}
