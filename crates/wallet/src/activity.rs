@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::api::{Kind, State};
 use crate::events::EventLog;
 use crate::graph::Known;
-use crate::limits::FINAL_DEPTH;
 use crate::postings::Quoted;
 use crate::record::Record;
 use crate::reserve::Presigned;
@@ -196,25 +195,21 @@ impl Wallet {
         self.review_quotes();
         self.restate_stale();
         self.save_verdicts();
-        if !self.graph.open.is_empty() {
-            self.compare_views();
-        }
     }
 
+    /// Reads the stale items from one view, and reports where that differs from the last report.
     fn restate_stale(&mut self) {
+        let mut reports = Vec::new();
         for id in std::mem::take(&mut self.activities.stale) {
             let activity = self.activities.get(id).expect("only items go stale");
             let (state, _) = self.state_of(activity);
-            let is_live =
-                self.listing(activity).filter(|_| is_on_offer(state) && self.has_entries_at_tip());
-            let is_live = is_live.filter(|_| self.search.horizon().is_none());
-            let is_live = is_live.map(|(lot, _)| self.entries.contains_key(lot));
-            let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));
             if activity.state != Some(state) {
-                self.record(Record::Changed { id, state, block: self.history_block() });
+                reports.push(Record::Changed { id, state, block: self.history_block() });
             }
-            if let Some(is_live) = is_live {
-                self.record(Record::Stocked { id, is_live });
+            if is_on_offer(state) && self.has_entries_at_tip() && self.search.horizon().is_none() {
+                let is_live = self.listing(activity).map(|(lot, _)| self.entries.contains_key(lot));
+                let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));
+                reports.extend(is_live.map(|is_live| Record::Stocked { id, is_live }));
             }
             match state {
                 State::Final | State::Conflicted | State::Cancelled => {
@@ -223,46 +218,18 @@ impl Wallet {
                 _ => self.activities.unsettled.insert(id),
             };
         }
+        reports.into_iter().for_each(|report| self.record(report));
         self.activities.stale.clear();
     }
 
-    pub(crate) fn assess_anew(&self, item: &Activity) -> (State, Option<Txid>) {
+    /// An item's state, and the transaction that decides it.
+    pub(crate) fn assess(&self, item: &Activity) -> (State, Option<Txid>) {
         let height = self.history_block().map_or(0, |tip| tip.height);
         self.read(item).state(height, |spender, lot| self.takes(spender, lot))
     }
 
     pub(crate) fn depth(&self, block: BlockId) -> u32 {
         self.history_block().map_or(0, |tip| tip.height.saturating_sub(block.height))
-    }
-
-    /// The transaction of `role` that is mined, or else the likeliest of those that still can be.
-    pub(crate) fn version(&self, activity: &Activity, role: Role) -> Option<(Txid, &Known)> {
-        self.likeliest(self.versions(activity, role).filter(|(_, known)| !known.dead))
-    }
-
-    /// The likeliest of an item's cancellations that have yet to be mined.
-    pub(crate) fn open_cancellation(&self, activity: &Activity) -> Option<(Txid, &Known)> {
-        let all = self.versions(activity, Role::Cancel);
-        self.likeliest(all.filter(|(txid, _)| self.graph.open.contains(txid)))
-    }
-
-    /// The cancellation whose fee the wallet expects to pay, whether or not the item still needs it.
-    fn expected_cancellation(&self, activity: &Activity) -> Option<(Txid, &Known)> {
-        let all = self.versions(activity, Role::Cancel);
-        self.likeliest(
-            all.filter(|(txid, it)| self.graph.open.contains(txid) && self.is_expected(it)),
-        )
-    }
-
-    fn likeliest<'a>(
-        &self,
-        versions: impl Iterator<Item = (Txid, &'a Known)>,
-    ) -> Option<(Txid, &'a Known)> {
-        versions.max_by_key(|(_, known)| {
-            let is_founded = self.inherited_doubts(known).is_empty();
-            let is_accepted = !self.is_refused(known);
-            (known.block.is_some(), known.is_complete(), is_founded, is_accepted, known.stamp)
-        })
     }
 
     /// The transactions of an item whose fees are paid, are expected to be, or can't be told.
@@ -272,54 +239,9 @@ impl Wallet {
         let all = activity.txs.iter().map(|(txid, _)| (*txid, &self.graph.txs[txid]));
         let counted = all.filter(move |(txid, it)| match is_of_old_chain {
             true => self.listed_block(State::Confirmed, *txid).is_some(),
-            false => it.block.is_some() || self.is_expected(it) || is_unknown(it),
+            false => it.block.is_some() || self.view().is_leading(*txid) || is_unknown(it),
         });
         counted.map(|(_, known)| known)
-    }
-
-    /// An item's state, and the transaction that decides it.
-    pub(crate) fn assess(&self, activity: &Activity) -> (State, Option<Txid>) {
-        let spenders = activity.offers.iter().flat_map(|(lot, _)| {
-            let mined =
-                self.graph.spenders(lot).filter(|(_, known)| !known.dead && known.was_mined);
-            mined.map(move |spender| (spender, self.takes(spender.1, lot)))
-        });
-        let (withdrawn, sold) = match spenders.max_by_key(|((_, known), _)| known.block.is_some()) {
-            Some((spender, true)) => (None, Some(spender)),
-            other => (other.map(|(spender, _)| spender), None),
-        };
-        let deal = sold.or(self.version(activity, Role::Deal));
-        let order = deal.or(self.version(activity, Role::Split));
-        let is_mined = |(_, known): &(Txid, &Known)| known.block.is_some();
-        if let Some((txid, &Known { block: Some(block), .. })) = deal {
-            let is_final = self.depth(block) >= FINAL_DEPTH;
-            return (if is_final { State::Final } else { State::Confirmed }, Some(txid));
-        }
-        let (state, by) = match order {
-            Some((txid, known)) if !self.threats(activity).is_empty() => match () {
-                _ if self.has_lost_cancellation(activity) => (State::Cancelling, None),
-                _ if self.is_called_off(activity) => {
-                    (State::Cancelling, self.open_cancellation(activity))
-                }
-                _ if withdrawn.is_some() => (State::Cancelling, withdrawn),
-                _ if activity.abandoned && self.is_shut_out(txid) => (State::Cancelling, order),
-                _ if deal.is_none() => (State::Signed, order),
-                _ if known.was_mined => (State::Reorged, order),
-                _ if !known.is_complete() => (State::Signed, order),
-                _ if activity.has_ended => (State::Reorged, order),
-                _ => (State::Pending, order),
-            },
-            _ => match withdrawn.filter(is_mined).or(self.version(activity, Role::Cancel)) {
-                Some(cancel) if is_mined(&cancel) => (State::Cancelled, Some(cancel)),
-                _ if let Some(cancel) = self.expected_cancellation(activity) => {
-                    (State::Cancelling, Some(cancel))
-                }
-                _ if activity.abandoned => (State::Cancelled, None),
-                _ if activity.txs.is_empty() => (State::Negotiating, None),
-                _ => return (State::Conflicted, activity.txs.first().map(|(txid, _)| *txid)),
-            },
-        };
-        (state, by.map(|(txid, _)| txid))
     }
 }
 

@@ -10,32 +10,69 @@ use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
 use kestrel_messages::fit_one_answer;
 
-use crate::graph::{Known, Parent};
-use crate::limits::{FINAL_DEPTH, MAX_KEPT_ANCESTOR_BYTES, MAX_WANTED_ANCESTORS};
+use crate::graph::{Fork, Known, Parent};
+use crate::limits::{
+    FINAL_DEPTH, MAX_KEPT_ANCESTOR_BYTES, MAX_TRACED_FORKS, MAX_WANTED_ANCESTORS,
+    TRACED_FORK_BLOCKS,
+};
 use crate::lineage::Lineage;
 use crate::query::Query;
 use crate::record::Record;
 use crate::search::shared_height;
+use crate::view::Doubt;
 use crate::{Ledger, Wallet};
 
-/// An open transaction whose ancestors a fork may have replaced.
-pub(crate) struct Orphan {
-    pub txid: Txid,
-    /// Whether providers refuse it, or what spends it. If not, it has only stayed unmined for long.
-    pub is_refused: bool,
+/// An abandoned branch, which may hold ancestors of an open transaction.
+pub(crate) struct OldBranch<'a> {
+    /// They would be in this block, or below.
+    pub top: BlockId,
+    fork: &'a Fork,
+}
+
+impl OldBranch<'_> {
+    /// A height up to which the chain agrees with this branch.
+    fn shared_height(&self, ledger: &dyn Ledger) -> u32 {
+        shared_height(&self.fork.trail, ledger)
+    }
+
+    /// Whether a walk down this branch has yet to read `block`.
+    pub fn reaches(&self, ledger: &dyn Ledger, block: BlockId) -> bool {
+        ledger.contains(block) != Some(true) && block.height > self.shared_height(ledger)
+    }
 }
 
 impl Wallet {
-    pub(crate) fn orphans(&self) -> impl Iterator<Item = Orphan> {
-        self.graph.open.iter().filter_map(|&txid| {
-            let known = &self.graph.txs[&txid];
-            let fork = self.graph.fork_after(known)?;
-            self.unknown_parents(txid).next()?;
-            let is_refused = self.is_refused(known) || self.is_missing(txid);
-            let due = fork.old_tip.height.saturating_add(FINAL_DEPTH);
-            let is_late = known.was_mined && self.search.tip()?.height >= due;
-            (is_refused || is_late).then_some(Orphan { txid, is_refused })
+    /// The open transactions whose unknown ancestors may have been replaced: providers refuse them or
+    /// what spends them, or they have stayed out of the chain for long after a fork.
+    pub(crate) fn orphans(&self) -> impl Iterator<Item = Txid> {
+        let is_late = |known: &Known| {
+            let fork = self.graph.forks_around(known).1.first().zip(self.search.tip());
+            known.was_mined
+                && fork.is_some_and(|(fork, tip)| {
+                    tip.height >= fork.old_tip.height.saturating_add(FINAL_DEPTH)
+                })
+        };
+        self.graph.open.iter().copied().filter(move |&txid| {
+            (self.verdicts.is_refused(txid)
+                || self.view().doubt(txid) == Some(Doubt::Missing)
+                || is_late(&self.graph.txs[&txid]))
+                && self.unknown_parents(txid).next().is_some()
         })
+    }
+
+    /// Where an orphan's ancestors may be. One that was mined had them all below it. Any other may rest
+    /// on what any fork near its signing sent back to the mempool, even an earlier fork.
+    pub(crate) fn old_branches(&self, txid: Txid) -> Vec<OldBranch<'_>> {
+        let known = &self.graph.txs[&txid];
+        let (earlier, later) = self.graph.forks_around(known);
+        if let Some((top, fork)) = known.left.zip(later.first()) {
+            return vec![OldBranch { top, fork }];
+        }
+        let oldest =
+            self.search.tip().map_or(0, |tip| tip.height.saturating_sub(TRACED_FORK_BLOCKS));
+        let recent = earlier.iter().rev().filter(|fork| fork.old_tip.height >= oldest);
+        let forks = later.iter().take(MAX_TRACED_FORKS).chain(recent.take(MAX_TRACED_FORKS));
+        forks.map(|fork| OldBranch { top: fork.old_tip, fork }).collect()
     }
 
     /// The transactions that this one needs, and of which the wallet has no copy.
@@ -47,35 +84,9 @@ impl Wallet {
         })
     }
 
-    /// A block of the branch on which an orphan had its ancestors. They are in it, or below.
-    pub(crate) fn old_block_of(&self, txid: Txid) -> Option<BlockId> {
-        let known = &self.graph.txs[&txid];
-        known.left.or(self.graph.fork_after(known).map(|fork| fork.old_tip))
-    }
-
     pub(crate) fn ask_for_ancestors(&self, txid: Txid, block: BlockId) -> Query {
         let wanted = BTreeSet::from_iter(self.unknown_parents(txid));
         Query::Ancestors { wanted: wanted.into_iter().take(MAX_WANTED_ANCESTORS).collect(), block }
-    }
-
-    /// A height up to which the chain agrees with an orphan's old branch.
-    fn fork_below(&self, ledger: &dyn Ledger, known: &Known) -> u32 {
-        shared_height(self.graph.fork_after(known).map_or(&[], |fork| &fork.trail), ledger)
-    }
-
-    /// Whether a walk from `block` that has stopped before `next` has abandoned blocks left. Only a
-    /// walk that got somewhere goes on: it has read a block, or the wallet `has_learnt` of more ancestors.
-    pub(crate) fn is_cut_short(
-        &self,
-        ledger: &dyn Ledger,
-        txid: Txid,
-        (block, next): (BlockId, BlockId),
-        has_learnt: bool,
-    ) -> bool {
-        let read = block.height.checked_sub(next.height);
-        read.is_some_and(|read| has_learnt || read > 0)
-            && ledger.contains(next) != Some(true)
-            && next.height > self.fork_below(ledger, &self.graph.txs[&txid])
     }
 
     /// Keeps those of `shown` that are an orphan's ancestors, and gives the bytes of the new ones. If
@@ -99,7 +110,8 @@ impl Wallet {
         if parents.is_empty() || held + bytes > MAX_KEPT_ANCESTOR_BYTES {
             return 0;
         }
-        let oldest = self.fork_below(ledger, orphan) + 1;
+        let shared = self.old_branches(txid).iter().map(|old| old.shared_height(ledger)).min();
+        let oldest = shared.unwrap_or(ledger.block().height) + 1;
         let first = self.search.first().unwrap_or(self.network.genesis_height);
         self.record(Record::Descended { txid, parents });
         self.search.repeat_from(oldest.max(first));

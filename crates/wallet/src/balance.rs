@@ -9,7 +9,6 @@ use crate::api::{Balance, CoinBalance, TokenBalance, Units};
 use crate::coins::{Coins, Line};
 use crate::coverage::Coverage;
 use crate::graph::Coin;
-use crate::pending::ancestry;
 use crate::reach::Reach;
 use crate::{Error, Ledger, Wallet};
 
@@ -124,9 +123,7 @@ impl Wallet {
     /// the wallet has not seen their blocks.
     fn moved_unseen(&self) -> i128 {
         let graph = &self.graph;
-        let has_mined_child =
-            |txid: &Txid| graph.children(*txid).any(|it| graph.txs[&it].block.is_some());
-        let mined = ancestry(graph, graph.open.iter().copied().filter(has_mined_child));
+        let mined = graph.mined_unseen();
         let is_spent = |at: &OutPoint| {
             graph.spenders(at).any(|(txid, it)| it.block.is_some() || mined.contains(&txid))
         };

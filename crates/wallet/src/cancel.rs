@@ -19,7 +19,7 @@ use crate::lineage::Lineage;
 use crate::order::Item;
 use crate::pending::ancestry;
 use crate::plan::Plan;
-use crate::prospects::Threat;
+use crate::view::Threat;
 use crate::{Error, Ledger, Wallet};
 
 /// Prices a cancellation, whose inputs decide what it replaces.
@@ -40,7 +40,7 @@ impl Wallet {
         let plan =
             self.plan_cancel_with(id, &|draft| self.outbid(draft, rate, |_| true)).or_else(|_| {
                 self.plan_cancel_with(id, &|draft| {
-                    self.outbid(draft, rate, |it| !self.is_refused(it))
+                    self.outbid(draft, rate, |txid| !self.verdicts.is_refused(txid))
                 })
             });
         match plan {
@@ -54,9 +54,9 @@ impl Wallet {
     /// For when fees have outgrown an offer's reserve and no coin can make up the rest. A slow
     /// cancellation is better than none.
     fn plan_cancel_from_reserve(&self, id: u64) -> Option<Plan> {
-        let threats = self.unanswered(self.activities.get(id).ok()?);
+        let threats = self.read(self.activities.get(id).ok()?).unanswered();
         let mut lots = threats.into_iter().filter_map(|threat| threat.lot);
-        let funded = self.spend_reserve(lots.find(|lot| self.doubts([lot.txid]).is_empty())?)?;
+        let funded = self.spend_reserve(lots.find(|lot| self.view().is_sound(lot.txid))?)?;
         let warnings = vec![format!(
             "The wallet has no coin to add to what the offer holds, so this pays less than the usual \
              fee rate and may be slow. Raise the fee of item {id} once there is coin."
@@ -73,9 +73,10 @@ impl Wallet {
             State::Cancelling => !self.is_being_cancelled(activity),
             _ => false,
         };
-        let (threats, unanswered) = (self.threats(activity), self.unanswered(activity));
+        let (threats, unanswered) =
+            (activity.threats(&self.graph), self.read(activity).unanswered());
         let role = if activity.offers.is_empty() { Role::Deal } else { Role::Split };
-        let likeliest = self.version(activity, role).map(|(txid, _)| txid);
+        let likeliest = self.read(activity).version(role).map(|(txid, _)| txid);
         let is_own = |it: &&Threat| it.lot.is_some() || self.is_own(&self.graph.txs[&it.txid]);
         let threat = threats.iter().filter(is_own).max_by_key(|it| {
             let frees_coins = it.lot.is_none() && !self.inputs_of(it.txid, Basis::Sound).is_empty();
@@ -106,7 +107,7 @@ impl Wallet {
     /// A child would share the fate of an opening that can't be mined. And another copy's opening that
     /// a fork has dropped may hold an unknown amount, or all the wallet's coin, which no child frees.
     fn must_replace_opening(&self, lot: OutPoint, price: Pricing<'_>) -> bool {
-        let is_doubtful = !self.doubts([lot.txid]).is_empty();
+        let is_doubtful = !self.view().is_sound(lot.txid);
         let opening = &self.graph.txs[&lot.txid];
         if opening.made.is_some() {
             return is_doubtful;
@@ -127,9 +128,9 @@ impl Wallet {
 
     /// Whether a cancellation of this wallet's is on its way, and another could do no more.
     fn is_being_cancelled(&self, activity: &Activity) -> bool {
-        let cancellation = self.open_cancellation(activity);
-        !self.has_lost_cancellation(activity)
-            && cancellation.is_some_and(|it| it.1.made.is_some() && self.doubts([it.0]).is_empty())
+        let cancellation = self.read(activity).open_version(Role::Cancel);
+        !self.read(activity).has_lost_cancellation()
+            && cancellation.is_some_and(|it| it.1.made.is_some() && self.view().is_sound(it.0))
     }
 
     /// Signs a cancellation against each version of an item that has none. They are sent once they
@@ -138,8 +139,8 @@ impl Wallet {
         let unanswered = |wallet: &Self| {
             // What may be spent on a live swap is limited, and so is left to that too.
             let item = wallet.activities.get(id).ok().filter(|it| it.negotiation.is_none());
-            let item = item.filter(|it| wallet.is_called_off(it));
-            item.map_or_else(Vec::new, |item| wallet.unanswered(item))
+            let item = item.filter(|it| it.is_cancel_asked(&wallet.graph));
+            item.map_or_else(Vec::new, |item| wallet.read(item).unanswered())
         };
         if !unanswered(self).is_empty() {
             self.sign_again(ledger, id);
@@ -155,9 +156,13 @@ impl Wallet {
     /// The chain gave it without its signatures. Full nodes mostly still hold it, and a new one would
     /// evict what that copy has built on it. Says whether there was one to sign.
     pub(crate) fn sign_again(&mut self, ledger: &dyn Ledger, id: u64) -> bool {
-        let removed = self.activities.get(id).ok().and_then(|item| self.open_cancellation(item));
+        let removed = self
+            .activities
+            .get(id)
+            .ok()
+            .and_then(|item| self.read(item).open_version(Role::Cancel));
         let removed = removed.filter(|(txid, known)| {
-            known.made.is_none() && self.is_all_own(known) && self.doubts([*txid]).is_empty()
+            known.made.is_none() && self.is_all_own(known) && self.view().is_sound(*txid)
         });
         let plan = removed.and_then(|(txid, known)| {
             let mut psbt = Psbt::from_unsigned_tx(known.tx.clone()).ok()?;
@@ -246,7 +251,7 @@ impl Wallet {
         let later = self.graph.spenders(from).find(|(txid, it)| {
             let is_later =
                 it.made.is_some() && it.stamp > known.stamp && it.activity != known.activity;
-            is_later && !it.dead && self.doubts([*txid]).is_empty()
+            is_later && !it.dead && self.view().is_sound(*txid)
         });
         later?.1.activity
     }
@@ -282,7 +287,7 @@ impl Wallet {
         let is_foreign = |txid: &Txid| self.graph.txs[txid].made.is_none();
         match () {
             _ if recovers && parent.block.is_none() => None,
-            _ if !self.doubts([from.txid]).is_empty() => Some(Basis::Doubtful),
+            _ if !self.view().is_sound(from.txid) => Some(Basis::Doubtful),
             _ if ancestry(&self.graph, [from.txid]).iter().any(is_foreign) => Some(Basis::Removed),
             _ => Some(Basis::Sound),
         }
@@ -298,10 +303,10 @@ impl Wallet {
         for (other, item) in
             touched.iter().filter_map(|&it| Some((it, self.activities.get(it).ok()?)))
         {
-            match self.threats(item).iter().all(|threat| evicted.contains(&threat.txid)) {
-                true if self.is_called_off(item) => {}
+            match item.threats(&self.graph).iter().all(|threat| evicted.contains(&threat.txid)) {
+                true if item.is_cancel_asked(&self.graph) => {}
                 true => stopped.push(other),
-                false if self.is_called_off(item) => redone.push(other),
+                false if item.is_cancel_asked(&self.graph) => redone.push(other),
                 false => slowed.push(other),
             }
         }
@@ -334,7 +339,7 @@ impl Wallet {
     /// A cancellation can't wait for a block, so what its own inputs can't pay comes from the safest
     /// coin there is. That may rest on nothing doubtful, unless the cancellation's other inputs do too.
     fn fund_cancellation(&self, draft: Draft, price: Pricing<'_>) -> Result<Funded, Error> {
-        let doubts = self.doubts(draft.spends().map(|from| from.txid));
+        let doubts = self.view().doubts(draft.spends().map(|from| from.txid));
         let evicted = self.evicted_by(draft.spends());
         let ancestors = Lineage::of(&self.graph, draft.spends(), &[]);
         // The inputs of another copy's order count as free, though the draft has them already.
@@ -343,7 +348,7 @@ impl Wallet {
         let may_join = |from: OutPoint| {
             let lineage = Lineage::of(&self.graph, draft.spends().chain([from]), &[]);
             !used.contains(&from)
-                && self.doubts([from.txid]).is_subset(&doubts)
+                && self.view().doubts([from.txid]).is_subset(&doubts)
                 && !lineage.conflicts(&draft.unfunded())
                 && lineage.transactions().all(|(txid, _)| !evicted.contains(&txid))
         };
@@ -387,7 +392,7 @@ impl Wallet {
                 && self.graph.spenders(from).all(|(txid, it)| {
                     it.dead
                         || evicted.contains(&txid)
-                        || it.block.is_none() && self.is_withdrawn(txid)
+                        || it.block.is_none() && self.view().is_withdrawn(txid)
                 })
         };
         let tied = touched.filter(is_tied);

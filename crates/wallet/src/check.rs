@@ -221,8 +221,10 @@ impl Wallet {
     /// Refuses what full nodes would: a repeat, or one with too many unconfirmed ancestors.
     fn check_relayed(&self, tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
         // Another copy's cancellation comes from the chain unsigned, and may be signed again.
-        let is_unsigned_cancellation =
-            |it: &Known| it.made.is_none() && self.item_with(it, Role::Cancel).is_some();
+        let is_unsigned_cancellation = |it: &Known| {
+            it.made.is_none()
+                && matches!(self.activities.purpose(tx.compute_txid(), it), Some((_, Role::Cancel)))
+        };
         if self.graph.txs.get(&tx.compute_txid()).is_some_and(|it| !is_unsigned_cancellation(it)) {
             return Err(Error::WrongState("the wallet already holds this very transaction".into()));
         }
@@ -236,7 +238,7 @@ impl Wallet {
         let rivals = spends(tx).flat_map(|from| self.graph.spenders(&from)).map(|(txid, _)| txid);
         let evicted = progeny(&self.graph, rivals);
         let staying = |mut kin: Vec<Txid>| {
-            kin.retain(|txid| !evicted.contains(txid) && !self.is_outranked(&self.graph.txs[txid]));
+            kin.retain(|txid| !evicted.contains(txid) && !self.view().is_outranked(*txid));
             kin
         };
         let own_fit = |kin: Vec<Txid>, most| fits(tx, kin.len(), most, self.weigh(&kin).1);

@@ -10,8 +10,8 @@ use crate::api::Units;
 use crate::graph::{Coin, is_pegout};
 use crate::keys::{Branch, KeyId};
 use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS};
-use crate::pending::{Footing, Unmined};
 use crate::reach::Reach;
+use crate::view::{Footing, Prospect, Standing};
 use crate::{Side, Wallet};
 
 /// An output that an order may use.
@@ -118,12 +118,13 @@ impl Coins {
     /// The same, if outputs wait for a block only in a cluster of more than `most`.
     pub fn within(wallet: &Wallet, most: usize) -> Self {
         let (mut coins, coverage) = (Self::default(), wallet.coverage());
-        let unmined = if coverage.is_out_of_step() { Vec::new() } else { wallet.unmined(most) };
-        let inputs = |wanted: fn(&Unmined<'_>) -> bool| -> BTreeSet<_> {
-            unmined.iter().filter(|tx| wanted(tx)).flat_map(|tx| tx.known.spends()).collect()
+        let open = wallet.view().iter().filter(|_| !coverage.is_out_of_step());
+        let inputs = |wanted: fn(&Prospect) -> bool| -> BTreeSet<_> {
+            let wanted = open.clone().filter(|(_, prospect)| wanted(prospect));
+            wanted.flat_map(|(txid, _)| wallet.graph.txs[&txid].spends()).collect()
         };
-        let (spent, held) =
-            (inputs(|tx| tx.footing > Footing::Losing), inputs(|tx| tx.holds_inputs));
+        let spent = inputs(|prospect| matches!(prospect.standing, Standing::Leading(_)));
+        let held = inputs(|prospect| prospect.holds_inputs);
         let reach = Reach::of(wallet);
         let is_searching = coverage.is_far_behind();
         let or_claimed = |outpoint: &OutPoint, key: Option<KeyId>, line| match key {
@@ -168,12 +169,13 @@ impl Coins {
                 coins.tokens.add(line, entry.amount.0);
             }
         }
-        for &Unmined { txid, known, footing, cluster, .. } in &unmined {
+        for (txid, &Prospect { standing, cluster, .. }) in open {
+            let Standing::Leading(footing) = standing else { continue };
+            let known = &wallet.graph.txs[&txid];
             let line = match footing {
-                Footing::Losing => continue,
-                Footing::Unsettled => Line::Waiting,
-                Footing::Contested => Line::Contested,
-                Footing::Firm => Line::Spendable,
+                Footing::Contested if cluster <= most => Line::Contested,
+                Footing::Firm if cluster <= most => Line::Spendable,
+                _ => Line::Waiting,
             };
             let is_recovery = known.moved.as_ref().is_some_and(|moved| moved.is_recovery);
             for (outpoint, to) in known.outpoints(txid).zip(&known.tx.output) {

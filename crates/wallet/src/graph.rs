@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::Table;
 use crate::keys::{Extent, KeyId, Keychain};
+use crate::pending::ancestry;
 
 /// What the wallet knows of a transaction because it signed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -277,6 +278,13 @@ impl Graph {
         self.children(txid).any(|child| self.txs[&child].block.is_some())
     }
 
+    /// The open transactions that must be on the chain, since a descendant is, though the wallet has not
+    /// seen their blocks.
+    pub fn mined_unseen(&self) -> BTreeSet<Txid> {
+        let parents = self.open.iter().copied().filter(|&txid| self.has_mined_child(txid));
+        ancestry(self, parents).into_iter().collect()
+    }
+
     pub fn holds(&self, block: BlockId, txid: Txid) -> bool {
         self.txs.get(&txid).is_some_and(|known| known.block == Some(block))
             || self.blocks.get(&block).is_some_and(|contents| contents.txids.contains(&txid))
@@ -326,9 +334,9 @@ impl Graph {
         self.forks.push(Fork { old_tip, trail, after: self.last_stamp });
     }
 
-    /// The first fork since a transaction was learnt or last joined the chain.
-    pub fn fork_after(&self, known: &Known) -> Option<&Fork> {
-        self.forks.get(self.forks.partition_point(|fork| fork.after < known.stamp))
+    /// The forks before a transaction was learnt or last joined the chain, and those since.
+    pub fn forks_around(&self, known: &Known) -> (&[Fork], &[Fork]) {
+        self.forks.split_at(self.forks.partition_point(|fork| fork.after < known.stamp))
     }
 
     /// Has the blocks above a fork looked for on the chain again.
@@ -415,12 +423,14 @@ impl Graph {
     /// Finds the open transactions that can no longer be mined. Those that a miner made for a block
     /// end with that block.
     pub fn bury(&mut self) {
-        let mut suspects: Vec<Txid> = self.open.iter().copied().collect();
+        let (mut suspects, unseen) =
+            (Vec::from_iter(self.open.iter().copied()), self.mined_unseen());
         while let Some(txid) = suspects.pop() {
             let known = &self.txs[&txid];
             let lost = |(outpoint, by): (OutPoint, Txid)| {
-                self.mined_spender(&outpoint).is_some_and(|(spender, _)| spender != by)
-                    || self.txs.get(&outpoint.txid).is_some_and(|parent| parent.dead)
+                self.spenders(&outpoint).any(|(rival, known)| {
+                    rival != by && (known.block.is_some() || unseen.contains(&rival))
+                }) || self.txs.get(&outpoint.txid).is_some_and(|parent| parent.dead)
             };
             let is_orphaned = known.was_mined && (known.tx.is_coinbase() || is_pegout(&known.tx));
             if self.open.contains(&txid) && (is_orphaned || known.needs(txid).any(lost)) {
@@ -462,16 +472,11 @@ impl Graph {
         pending
     }
 
-    /// The other living transactions that spend one of the same outputs, whoever signed them.
-    pub fn conflicting<'a>(&'a self, known: &'a Known) -> impl Iterator<Item = &'a Known> {
+    /// The other living transactions that spend one of the same outputs, and that this wallet signed.
+    pub fn rivals<'a>(&'a self, known: &'a Known) -> impl Iterator<Item = &'a Known> {
         let spenders = known.spends().flat_map(|outpoint| self.spenders(&outpoint));
         let others = spenders.map(|(_, other)| other).filter(|other| other.order != known.order);
-        others.filter(|other| !other.dead)
-    }
-
-    /// Those of them that this wallet signed.
-    pub fn rivals<'a>(&'a self, known: &'a Known) -> impl Iterator<Item = &'a Known> {
-        self.conflicting(known).filter(|other| other.made.is_some())
+        others.filter(|other| !other.dead && other.made.is_some())
     }
 
     /// Blocks on the chain above height `after` and up to `last`, lowest first.

@@ -67,9 +67,10 @@ impl Wallet {
         let block = txid.and_then(|txid| self.listed_block(state, txid));
         // What providers refuse on the new chain says nothing of an item that has ended on the old one.
         let is_current = self.old_outcome(activity).is_none();
-        let (txid, refusal) = if is_current { self.verdict(activity, txid) } else { (txid, None) };
+        let (txid, refusal) =
+            if is_current { self.refusal_of(activity, txid) } else { (txid, None) };
         let listing = self.listing(activity);
-        let deal = self.version(activity, Role::Deal).map(|(txid, _)| txid);
+        let deal = self.read(activity).version(Role::Deal).map(|(txid, _)| txid);
         let old_deal = txid.filter(|_| !is_current && state != State::Cancelled);
         let deal = old_deal.or(deal);
         let deal = deal.or(activity.txs.first().map(|(txid, _)| *txid));
@@ -78,8 +79,9 @@ impl Wallet {
         let lacks_fee = matches!(state, State::Cancelling | State::Cancelled)
             && txid.is_some_and(|txid| self.graph.txs[&txid].activity.is_none());
         // An opening in pruned blocks is neither mined nor expected once its offer has ended.
-        let is_hidden = |(txid, known)| self.may_lie_in_gap(txid) && !self.is_expected(known);
-        let lacks_fee = lacks_fee || self.version(activity, Role::Split).is_some_and(is_hidden);
+        let is_hidden = |(txid, _)| self.may_lie_in_gap(txid) && !self.view().is_leading(txid);
+        let lacks_fee =
+            lacks_fee || self.read(activity).version(Role::Split).is_some_and(is_hidden);
         let legs = match (listing, deal, &activity.negotiation) {
             (Some((outpoint, offer)), ..) => self.sale_legs(outpoint, offer.as_ref()),
             (_, Some(txid), _) => self.deal_legs(txid),
@@ -161,7 +163,7 @@ impl Wallet {
         &self,
         activity: &'a Activity,
     ) -> Option<&'a (OutPoint, Option<Offer>)> {
-        let split = self.version(activity, Role::Split).map(|(txid, _)| txid);
+        let split = self.read(activity).version(Role::Split).map(|(txid, _)| txid);
         activity.offers.iter().max_by_key(|(outpoint, _)| Some(outpoint.txid) == split)
     }
 

@@ -128,7 +128,7 @@ impl Wallet {
             earlier => earlier,
         };
         let is_cancelled_later = state == State::Cancelled && earlier != State::Cancelling;
-        let order = self.versions(activity, Role::Deal).max_by_key(|(_, known)| known.stamp);
+        let order = activity.versions(&self.graph, Role::Deal).max_by_key(|(_, known)| known.stamp);
         (earlier, if is_cancelled_later { order.map(|(txid, _)| txid) } else { txid })
     }
 
@@ -141,7 +141,8 @@ impl Wallet {
                 let spenders = self.graph.spenders(lot);
                 spenders.filter(move |(_, it)| self.takes(it, lot) == (role == Role::Deal))
             });
-            let mut ends = spenders.chain(self.versions(activity, role)).map(|(txid, _)| txid);
+            let mut ends =
+                spenders.chain(activity.versions(&self.graph, role)).map(|(txid, _)| txid);
             ends.find(|&txid| self.listed_block(state, txid).is_some())
         };
         let txid = match state {

@@ -153,7 +153,7 @@ impl Wallet {
         }
         // Another copy's version of an order has all of its inputs, and adds only the wallet's.
         let item = self.activities.get(known.activity?).ok()?;
-        let (old, made) = self.versions(item, Role::Deal).find_map(|(_, old)| {
+        let (old, made) = item.versions(&self.graph, Role::Deal).find_map(|(_, old)| {
             let is_kept = old.spends().all(|from| known.input_of(&from).is_some());
             Some((old, old.made.as_ref().filter(|_| is_kept)?))
         })?;

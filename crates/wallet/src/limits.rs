@@ -42,6 +42,10 @@ pub(crate) const MAX_INPUTS: usize = 700;
 pub const MAX_SHARE_INPUTS: usize = 12;
 /// The parents that one query for ancestors names.
 pub(crate) const MAX_WANTED_ANCESTORS: usize = 1_000;
+/// The forks before a transaction's signing, and again those after it, whose abandoned blocks are read
+/// for its ancestors. An earlier fork counts for this many blocks, which is about a day.
+pub(crate) const MAX_TRACED_FORKS: usize = 8;
+pub(crate) const TRACED_FORK_BLOCKS: u32 = 1_400;
 /// A wallet takes no more of one transaction's abandoned ancestors from a provider that has added
 /// this many bytes, or has added to them this often. Each time makes it search again.
 pub(crate) const MAX_TRACED_BYTES: usize = 4 * MAX_PARENT_BYTES;

@@ -119,10 +119,13 @@ pub(crate) fn read_parents(
     let shown: Result<Vec<_>, _> =
         raw.iter().map(|it| deserialize::<Transaction>(it).map(Parent::from)).collect();
     let shown = shown.map_err(|_| Error::unsafe_because("a parent is malformed"))?;
-    let foreign = Lineage::of(graph, inputs, &shown)
-        .0
-        .into_iter()
-        .filter(|it| !graph.txs.contains_key(&it.0));
+    let lineage = Lineage::of(graph, inputs, &shown);
+    // Full nodes relay no child of version 2 before such a parent is mined (BIP431).
+    require(
+        lineage.transactions().all(|(_, tx)| tx.version != Version(3)),
+        "the other side's coins rest on an unconfirmed transaction of version 3",
+    )?;
+    let foreign = lineage.0.into_iter().filter(|it| !graph.txs.contains_key(&it.0));
     Ok(foreign.map(|(txid, tx)| Parent { txid, tx: tx.clone() }).collect())
 }
 

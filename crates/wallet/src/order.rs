@@ -335,7 +335,7 @@ impl Wallet {
             (known.made.is_some() || is_foreign && known.block.is_some() && self.spends_own(known))
                 && !known.dead
                 && !self.is_all_own(known)
-                && (known.block.is_some() || !self.is_withdrawn(*txid))
+                && (known.block.is_some() || !self.view().is_withdrawn(*txid))
         });
         takes.find_map(|(_, known)| known.activity)
     }

@@ -34,15 +34,14 @@ impl Wallet {
             let txid = self.outbox.pop_front()?;
             if self.graph.open.contains(&txid)
                 && self.graph.txs[&txid].is_complete()
-                && !self.is_withdrawn(txid)
+                && !self.view().is_withdrawn(txid)
             {
                 let tx = &self.graph.txs[&txid].tx;
                 let heads = self.evictors(txid).into_iter().chain([txid]);
                 let ancestors = Lineage::of(&self.graph, heads.map(|it| OutPoint::new(it, 0)), &[]);
-                let is_given_up =
-                    |txid| self.graph.txs.get(&txid).is_some_and(|it| self.is_given_up(it));
+                let has_ended = |txid| self.view().get(txid).is_some_and(|open| open.has_ended);
                 let ancestors =
-                    ancestors.transactions().filter(|it| it.0 != txid && !is_given_up(it.0));
+                    ancestors.transactions().filter(|it| it.0 != txid && !has_ended(it.0));
                 let ancestors = ancestors.map(|it| it.1);
                 let mut transactions: Vec<_> =
                     ancestors.filter(|it| is_complete(it)).chain([tx]).cloned().collect();
@@ -59,16 +58,13 @@ impl Wallet {
         let rivals = ancestry(graph, graph.rivals(known).map(|it| txid_of(graph, it)));
         let evictors = rivals.iter().flat_map(|rival| graph.rivals(&graph.txs[rival]));
         let earlier = evictors.filter(|it| it.order < known.order && it.block.is_none());
-        earlier.map(|it| txid_of(graph, it)).filter(|it| !self.is_withdrawn(*it)).collect()
+        earlier.map(|it| txid_of(graph, it)).filter(|it| !self.view().is_withdrawn(*it)).collect()
     }
 
     /// Saves the verdicts on what is no longer sent, since no start would learn them again.
     pub(crate) fn save_verdicts(&mut self) {
-        let withdrawn =
-            self.graph.open.iter().filter(|txid| {
-                self.verdicts.unsaved(**txid).is_some() && self.is_withdrawn(**txid)
-            });
-        let records = Vec::from_iter(withdrawn.filter_map(|txid| self.verdicts.unsaved(*txid)));
+        let withdrawn = self.view().iter().filter(|(_, open)| open.is_withdrawn);
+        let records = Vec::from_iter(withdrawn.filter_map(|(txid, _)| self.verdicts.unsaved(txid)));
         records.into_iter().for_each(|record| self.record(record));
     }
 
@@ -116,7 +112,7 @@ impl Wallet {
 
     /// What providers refuse of an item whose state `decisive` decides, and the transaction to show
     /// for it. That is one which they accept, if there is any.
-    pub(crate) fn verdict(
+    pub(crate) fn refusal_of(
         &self,
         activity: &Activity,
         decisive: Option<Txid>,
@@ -130,9 +126,9 @@ impl Wallet {
             (reason, Role::Cancel) => (RefusedPart::Cancellation, reason),
             (reason, _) => (RefusedPart::Order, reason),
         };
-        let uncancelled = self
-            .version(activity, Role::Deal)
-            .filter(|(_, deal)| of == RefusedPart::Cancellation && !self.is_refused(deal));
+        let uncancelled = self.read(activity).version(Role::Deal).filter(|(deal, _)| {
+            of == RefusedPart::Cancellation && !self.verdicts.is_refused(*deal)
+        });
         let shown = uncancelled.map_or(txid, |(deal, _)| deal);
         (Some(shown), reason.map(|reason| Refused { of, reason: reason.reason.clone() }))
     }

@@ -174,7 +174,7 @@ impl Wallet {
             .graph
             .pending()
             .iter()
-            .filter(|(txid, _)| !self.is_withdrawn(*txid))
+            .filter(|(txid, _)| !self.view().is_withdrawn(*txid))
             .filter_map(|(_, known)| match Payload::from_transaction(&known.tx) {
                 Ok(Payload::Recovery { input, proof, .. }) => Some((input, proof.spender)),
                 _ => None,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, TxOut, Txid};
+use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
 
 use crate::activity::Role;
@@ -12,12 +12,10 @@ use crate::check::Net;
 use crate::draft::{Draft, Fee, Replaced, input};
 use crate::error::coin;
 use crate::graph::{Known, Made};
-use crate::keys::Branch;
 use crate::limits::FEE_RATE_KVB;
 use crate::order::Item;
 use crate::pending::{ancestry, progeny, whole_fee};
 use crate::plan::Plan;
-use crate::record::Record;
 use crate::{Error, Ledger, Wallet};
 
 const NEW_TEXT: &str = "Raising this fee gives the offer a new text. Any text that you have copied \
@@ -33,7 +31,7 @@ impl Wallet {
         let activity = self.activities.get(id)?;
         let (state, txid) = self.assess(activity);
         let open = activity.txs.iter().find(|(its, _)| {
-            Some(*its) == txid && self.graph.open.contains(its) && !self.is_withdrawn(*its)
+            Some(*its) == txid && self.graph.open.contains(its) && !self.view().is_withdrawn(*its)
         });
         let own = open.and_then(|&(txid, role)| {
             let known = Some(&self.graph.txs[&txid]).filter(|known| known.is_complete())?;
@@ -83,44 +81,6 @@ impl Wallet {
         Ok(Plan { least, offer, warnings, ..Plan::of(Item::Old(id), role, funded) })
     }
 
-    /// Gives a transaction that another copy of the wallet has signed to the item that it speeds up,
-    /// if there is one. That item has not failed, and must not be ordered again.
-    pub(crate) fn link_version(&mut self, txid: Txid) {
-        let new = &self.graph.txs[&txid];
-        let amounts = |known: &Known| match Payload::from_transaction(&known.tx) {
-            Ok(Payload::Transfer { amounts, .. }) => amounts,
-            _ => Vec::new(),
-        };
-        // A merge of base coin and the cancellation of a plain payment have no output but their change.
-        let is_all_change = matches!(&new.tx.output[..], [only]
-            if self.keys.owner(&only.script_pubkey).is_some_and(|it| it.branch == Branch::CoinChange));
-        let versions = self.graph.rivals(new).filter_map(|old| {
-            let (id, role) = self.purpose(old)?;
-            let (made, is_sweep) = (old.made.as_ref()?, self.activities.get(id).ok()?.is_sweep);
-            let mut paid = payments(old, made).zip(&new.tx.output);
-            let is_same = old.spends().all(|from| new.input_of(&from).is_some())
-                && match payments(old, made).count() {
-                    0 => is_all_change,
-                    count => count <= new.tx.output.len(),
-                }
-                && paid.all(|(was, is)| {
-                    was == is || is_sweep && was.script_pubkey == is.script_pubkey
-                })
-                && amounts(old) == amounts(new);
-            (is_same || self.is_same_order(old, new)).then_some((old.order, id, role))
-        });
-        let item = versions.max_by_key(|(order, ..)| *order).map(|(_, id, role)| (id, role));
-        // If an offer's end was found before its opening, that has an item, which becomes the offer's.
-        let lot = OutPoint::new(txid, 0);
-        let has_ended = self.graph.spenders(&lot).any(|(_, it)| it.activity.is_some());
-        if let Some((id, role)) = item.filter(|(_, role)| *role != Role::Split || !has_ended) {
-            self.record(Record::Linked { id, txid, role });
-            if role == Role::Split {
-                self.record(Record::Listed { id, outpoint: lot, offer: None });
-            }
-        }
-    }
-
     /// A transaction's inputs and payments, without its change and this wallet's signatures.
     fn redraft(&self, ledger: &dyn Ledger, known: &Known, made: &Made) -> Result<Draft, Error> {
         let mut draft = Draft::default();
@@ -133,7 +93,7 @@ impl Wallet {
             }
             draft.inputs.push((new, prevout.clone()));
         }
-        draft.outputs = payments(known, made).cloned().collect();
+        draft.outputs = self.payments(known).into_iter().cloned().collect();
         match Payload::from_transaction(&known.tx) {
             Ok(Payload::Transfer { amounts, .. }) => draft.amounts = amounts,
             payload => draft.recovery = payload.ok(),
@@ -146,7 +106,9 @@ impl Wallet {
     fn plan_child(&self, id: u64, txid: Txid, rate: Option<u64>, why: &str) -> Result<Plan, Error> {
         let family = progeny(&self.graph, [txid]).into_iter().filter(|&txid| {
             let known = &self.graph.txs[&txid];
-            known.is_complete() && !self.is_refused(known) && !self.is_withdrawn(txid)
+            known.is_complete()
+                && !self.verdicts.is_refused(txid)
+                && !self.view().is_withdrawn(txid)
         });
         let outputs = family.flat_map(|txid| self.graph.txs[&txid].outpoints(txid));
         let change = outputs.filter(|outpoint| {
@@ -176,8 +138,10 @@ impl Wallet {
         let (_, txid) = self.assess(self.activities.get(id).ok()?);
         let family = self.held_with(txid?).into_iter().map(|txid| &self.graph.txs[&txid]);
         let children = family.filter_map(|known| {
-            let is_all_change = payments(known, known.made.as_ref()?).next().is_none();
-            self.purpose(known).filter(|(_, role)| is_all_change && *role == Role::Deal)
+            let is_all_change = known.made.is_some() && self.payments(known).is_empty();
+            self.activities
+                .purpose(crate::pending::txid_of(&self.graph, known), known)
+                .filter(|(_, role)| is_all_change && *role == Role::Deal)
         });
         let ids = BTreeSet::from_iter(children.map(|(child, _)| child).chain([id]));
         let items = ids.into_iter().flat_map(|id| self.activities.get(id));
@@ -202,15 +166,12 @@ impl Wallet {
         &self,
         draft: &Draft,
         rate: Option<u64>,
-        may_hold: impl Fn(&Known) -> bool,
+        may_hold: impl Fn(Txid) -> bool,
     ) -> Result<Fee, Error> {
         let is_held = |txid: &Txid| {
             let it = &self.graph.txs[txid];
-            let is_evicted = |txid: &Txid| self.is_outranked(&self.graph.txs[txid]);
-            let ancestors = ancestry(&self.graph, it.spends().map(|from| from.txid));
-            whole_fee(&self.graph, it).is_some()
-                && may_hold(it)
-                && !ancestors.iter().any(is_evicted)
+            let is_evicted = it.spends().any(|from| self.view().is_outranked(from.txid));
+            whole_fee(&self.graph, it).is_some() && may_hold(*txid) && !is_evicted
         };
         let (mut mined_at, mut replaced) = (None, None::<Replaced>);
         for txid in self.conflicts_with(draft.spends()).filter(is_held) {
@@ -229,7 +190,13 @@ impl Wallet {
     /// A transaction and the descendants that a mempool holds with it: of their versions, the leading ones.
     fn held_with(&self, txid: Txid) -> Vec<Txid> {
         let mut family = progeny(&self.graph, [txid]);
-        let is_replaced = |it: &Txid| *it != txid && self.is_outranked(&self.graph.txs[it]);
+        let view = self.view();
+        // Below a transaction that is outranked itself, only their own doubts tell the versions apart.
+        let is_replaced = |member: &Txid| {
+            *member != txid
+                && view.is_outranked(*member)
+                && (!view.is_outranked(txid) || view.doubt(*member).is_some())
+        };
         let evicted = progeny(&self.graph, family.iter().copied().filter(is_replaced));
         family.retain(|it| !evicted.contains(it));
         family
@@ -261,10 +228,4 @@ impl Wallet {
         let fees = known().filter_map(|it| whole_fee(&self.graph, it));
         (fees.sum(), known().map(|it| it.tx.vsize() as u64).sum())
     }
-}
-
-/// The outputs of one of the wallet's transactions, without its payload and its base-coin change.
-fn payments<'a>(known: &'a Known, made: &Made) -> impl Iterator<Item = &'a TxOut> + use<'a> {
-    let kept = &known.tx.output[..known.tx.output.len().saturating_sub(made.change.into())];
-    kept.iter().filter(|output| !output.script_pubkey.is_op_return())
 }

@@ -51,13 +51,13 @@ impl Wallet {
     /// Sees to it that each output of a cancelled offer has a signed cancellation with no other input.
     pub(crate) fn presign_cancellations(&mut self, ledger: &dyn Ledger, id: u64) {
         let item = self.activities.get(id).ok();
-        let Some(item) = item.filter(|item| self.is_called_off(item)) else { return };
+        let Some(item) = item.filter(|item| item.is_cancel_asked(&self.graph)) else { return };
         let lacks_one = |lot: &OutPoint| {
             let sent = self.graph.spenders(lot).filter(|(_, known)| known.made.is_some());
             let kept = item.presigned.iter().map(|kept| &kept.tx);
             !sent.map(|(_, known)| &known.tx).chain(kept).any(|tx| spends(tx).eq([*lot]))
         };
-        let lots = self.threats(item).into_iter().filter_map(|threat| threat.lot);
+        let lots = item.threats(&self.graph).into_iter().filter_map(|threat| threat.lot);
         for funded in Vec::from_iter(lots.filter(lacks_one).flat_map(|lot| self.spend_reserve(lot)))
         {
             // The gate may refuse it while the opening is in too long a chain. The next order tries again.
@@ -78,7 +78,7 @@ impl Wallet {
     /// Sends a cancellation that was kept back, in place of a lost one. Says whether one was of use.
     pub(crate) fn send_presigned(&mut self, id: u64) -> bool {
         let Ok(item) = self.activities.get(id) else { return false };
-        let unanswered = self.unanswered(item);
+        let unanswered = self.read(item).unanswered();
         let is_of_use = |kept: &&Presigned| {
             let lot = kept.tx.input[0].previous_output;
             unanswered.iter().any(|threat| threat.lot == Some(lot))
@@ -95,10 +95,11 @@ impl Wallet {
 
     /// Whether a coin is free, and rests on nothing doubtful that the offer on `lot` does not rest on.
     fn is_as_safe_as(&self, coin: OutPoint, lot: OutPoint) -> bool {
-        let mut spenders = self.graph.spenders(&coin).map(|(_, known)| known);
+        let mut spenders = self.graph.spenders(&coin);
         !self.graph.txs[&coin.txid].dead
-            && self.doubts([coin.txid]).is_subset(&self.doubts([lot.txid]))
-            && spenders
-                .all(|known| known.dead || known.block.is_none() && !self.holds_inputs(known))
+            && self.view().doubts([coin.txid]).is_subset(&self.view().doubts([lot.txid]))
+            && spenders.all(|(txid, known)| {
+                known.dead || self.view().get(txid).is_some_and(|open| !open.holds_inputs)
+            })
     }
 }

@@ -6,12 +6,13 @@ use bitcoin::Txid;
 use crate::activity::{Activity, Role};
 use crate::api::State;
 use crate::draft::Fee;
-use crate::graph::Known;
+
 use crate::limits::FEE_RATE_KVB;
-use crate::pending::{ancestry, txid_of, whole_fee};
+use crate::pending::whole_fee;
 use crate::plan::Plan;
 use crate::postings::Part;
 use crate::record::Record;
+use crate::view::Doubt;
 use crate::{Error, Ledger, Wallet};
 
 /// Why the other side of a live swap could still complete it whenever that suits.
@@ -39,30 +40,28 @@ impl Wallet {
         else {
             return None;
         };
-        let known = &self.graph.txs[&txid];
-        let is_other_item = |it: &Known| {
-            let mut doubts = self.doubts([txid_of(&self.graph, it)]);
+        let (view, swap) = (self.view(), self.view().get(txid)?);
+        let shuts_out = |txid: &Txid| {
+            let known = &self.graph.txs[txid];
             // A payment that providers refuse is sent again, and a cancellation would fare no better.
-            let is_sent = |txid: &Txid| self.is_all_own(it) && !self.is_withdrawn(*txid);
-            doubts.retain(|txid| *txid != txid_of(&self.graph, it) || !is_sent(txid));
-            let is_likely = doubts.is_empty();
-            it.stamp > known.stamp && it.activity != Some(id) && is_likely
+            let is_sent =
+                view.get(*txid).is_some_and(|open| open.inherited.is_empty() && !open.is_withdrawn);
+            known.made.is_some()
+                && known.activity != Some(id)
+                && (view.is_sound(*txid) || is_sent && self.is_all_own(known))
         };
-        let is_replaced = |txid: &Txid| self.graph.rivals(&self.graph.txs[txid]).any(is_other_item);
-        let is_shut_out = || ancestry(&self.graph, [txid]).iter().any(is_replaced);
-        let why = match self.is_refused(known) {
-            _ if !known.is_complete() => Stalled::Unsigned,
-            _ if self.is_written_off(known) => Stalled::Revived,
-            true => Stalled::Refused,
-            false => return None,
-        };
-        (!is_shut_out()).then_some(why)
+        match () {
+            _ if swap.replacements.iter().any(shuts_out) => None,
+            _ if !self.graph.txs[&txid].is_complete() => Some(Stalled::Unsigned),
+            _ if swap.doubt == Some(Doubt::Ended) => Some(Stalled::Revived),
+            _ => self.verdicts.is_refused(txid).then_some(Stalled::Refused),
+        }
     }
 
     /// Why the wallet leaves a maker's refused swap open, if it does.
     pub(crate) fn pause_of_fill(&self, id: u64) -> Option<&'static str> {
         let activity = self.activities.get(id).ok().filter(|it| it.quote.is_some())?;
-        let (swap, _) = self.stall_of(id).and(self.version(activity, Role::Deal))?;
+        let (swap, _) = self.stall_of(id).and(self.read(activity).version(Role::Deal))?;
         matches!(self.plan_cheap_cancel(id, swap), Err(Error::Changed(_))).then_some(
             "the quote's fee budget can't pay to cancel it, so its taker can complete it until you \
              cancel it or spend its coins",
@@ -78,27 +77,34 @@ impl Wallet {
 
     /// The items to cancel again, because they can still complete and no cancellation races them.
     pub fn lost_cancellations(&self) -> Vec<u64> {
-        let is_lost =
-            |id: &u64| self.activities.get(*id).is_ok_and(|it| self.has_lost_cancellation(it));
+        let is_lost = |id: &u64| {
+            self.activities.get(*id).is_ok_and(|it| self.read(it).has_lost_cancellation())
+        };
         self.activities.unsettled.iter().copied().filter(is_lost).collect()
     }
 
     /// What keeps an item from ending, if its owner has ended it or has been told that it had.
     pub(crate) fn pause_of_cancellation(&self, activity: &Activity) -> Option<&'static str> {
-        let threats = self.threats(activity);
-        let is_missing = |txid: &Txid| self.is_missing(*txid);
-        let is_raced = || threats.iter().all(|it| self.is_raced(it.txid));
+        let threats = activity.threats(&self.graph);
+        let view = self.view();
+        let is_missing = |txid: &Txid| view.doubt(*txid) == Some(Doubt::Missing);
+        let is_running = |txid: &Txid| !self.verdicts.is_refused(*txid) && !is_missing(txid);
+        let is_raced = || {
+            threats.iter().all(|threat| {
+                view.get(threat.txid).is_some_and(|open| open.replacements.iter().any(is_running))
+            })
+        };
         let versions = || threats.iter().map(|it| &self.graph.txs[&it.txid]);
         let is_receipt = activity.kind.is_none() && !versions().any(|it| self.is_own(it));
         let is_dropped =
             activity.offers.is_empty() && versions().all(|it| it.made.is_none() && it.was_mined);
-        let is_unopposed = || !self.is_called_off(activity) && !is_raced();
+        let is_unopposed = || !activity.is_cancel_asked(&self.graph) && !is_raced();
         Some(match self.check_unlocked() {
             _ if threats.is_empty() || is_receipt => return None,
-            Ok(()) if self.has_lost_cancellation(activity) => {
+            Ok(()) if self.read(activity).has_lost_cancellation() => {
                 "its cancellation was lost, and is made again once there is coin for the fee"
             }
-            Err(_) if self.has_lost_cancellation(activity) => {
+            Err(_) if self.read(activity).has_lost_cancellation() => {
                 "its cancellation was lost, and is made again once the wallet is unlocked"
             }
             _ if activity.has_ended && is_unopposed() => {
@@ -109,7 +115,7 @@ impl Wallet {
                 "another copy of this wallet signed it, and a reorganisation has removed it; this \
                  copy does not send it, and only a cancellation keeps others from completing it"
             }
-            _ if self.doubts(threats.iter().map(|it| it.txid)).iter().any(is_missing) => {
+            _ if self.view().doubts(threats.iter().map(|it| it.txid)).iter().any(is_missing) => {
                 "it rests on a deposit that a reorganisation removed, and that providers lack; if it \
                  holds other coins, a cancellation frees them"
             }
@@ -131,7 +137,7 @@ impl Wallet {
             return Ok(());
         }
         let activity = self.activities.get(id)?;
-        let plan = match self.version(activity, Role::Deal) {
+        let plan = match self.read(activity).version(Role::Deal) {
             Some((swap, _)) if activity.negotiation.is_some() => {
                 self.plan_cheap_cancel(id, swap)?
             }

@@ -53,7 +53,9 @@ impl Wallet {
     }
 
     pub(crate) fn has_refused_spender(&self, outpoint: &OutPoint) -> bool {
-        self.graph.spenders(outpoint).any(|(_, known)| !known.dead && self.is_refused(known))
+        self.graph
+            .spenders(outpoint)
+            .any(|(txid, known)| !known.dead && self.verdicts.is_refused(txid))
     }
 
     /// The standing offers that buyers can take once their openings are mined.

@@ -108,7 +108,7 @@ impl Wallet {
 
     /// Gives a new version of an item the tag of the earlier ones, whose inputs it spends.
     pub(crate) fn keep_tag(&self, draft: &mut Draft, id: u64) -> Result<(), Error> {
-        let versions = self.versions(self.activities.get(id)?, Role::Deal);
+        let versions = self.activities.get(id)?.versions(&self.graph, Role::Deal);
         let tagged =
             versions.flat_map(|(_, known)| &known.tx.input).filter(|it| is_tag(it.sequence));
         for old in tagged.filter(|it| self.own_key(&it.previous_output).is_some()) {

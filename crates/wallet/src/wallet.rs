@@ -19,8 +19,8 @@ use crate::record::{self, Birth, Record};
 use crate::search::{Search, trail_of};
 use crate::survey::Survey;
 use crate::verdicts::Verdicts;
-use crate::{Error, Ledger, Network, ProviderKey, Signer, Vault};
 use crate::view::{ItemView, View};
+use crate::{Error, Ledger, Network, ProviderKey, Signer, Vault};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
 #[derive(Clone, Copy, Debug)]

@@ -8,25 +8,27 @@ use kestrel_chain::BlockId;
 
 use super::Context;
 use super::Purpose;
-use crate::ancestors::Orphan;
 use crate::limits::{MAX_TRACED_BYTES, MAX_TRACINGS};
 
 #[derive(Default)]
 pub(super) struct Traces(BTreeMap<Txid, Trace>);
 
+#[derive(Default)]
 struct Trace {
-    /// The tip at which the provider was last asked.
-    at: BlockId,
-    is_refused: bool,
-    /// If not, it is asked again at the next tip. That includes an empty answer about a transaction
-    /// which is refused, since the provider may have been on the old branch.
-    is_answered: bool,
-    /// How many of the ancestors the wallet had then.
-    known: usize,
     /// How much of its share the provider has used. No liar can use up an honest provider's.
     added: usize,
-    /// Where its walk is to go on.
-    deeper: Option<BlockId>,
+    /// By the block at which each began. No block is asked for again once the provider has read it.
+    walks: BTreeMap<BlockId, Walk>,
+}
+
+struct Walk {
+    /// The first block that the provider has yet to read.
+    next: BlockId,
+    /// The tip at which it was asked for that block. If it gets no further, as when it is still on the
+    /// old branch, it is asked again at the next tip.
+    asked_at: Option<BlockId>,
+    /// How many of the ancestors the wallet had then.
+    known: usize,
 }
 
 impl Traces {
@@ -37,27 +39,25 @@ impl Traces {
         if !context.is_ready || context.cursor() < tip.height {
             return;
         }
-        let orphans: Vec<_> = context.wallet.orphans().collect();
-        self.0.retain(|txid, _| orphans.iter().any(|it| it.txid == *txid));
-        for Orphan { txid, is_refused } in orphans {
-            let added = self.0.get(&txid).map_or(0, |it| it.added);
-            let block = match self.0.get(&txid) {
-                _ if added >= MAX_TRACED_BYTES => continue,
-                // A further fork may have abandoned more of them.
-                Some(it) if context.ledger.contains(it.at) != Some(false) => match it.deeper {
-                    None if it.is_answered || it.at == tip => continue,
-                    deeper => deeper,
-                },
-                _ => None,
-            };
-            if let Some(block) = block.or_else(|| context.wallet.old_block_of(txid)) {
-                let known = context.wallet.graph.txs[&txid].foreign.len();
-                let trace =
-                    Trace { at: tip, is_refused, is_answered: false, known, added, deeper: None };
-                self.0.insert(txid, trace);
-                let query = context.wallet.ask_for_ancestors(txid, block);
-                context.ask(query, Purpose::Ancestors(txid, block));
+        let (wallet, mut due) = (&*context.wallet, Vec::new());
+        self.0.retain(|txid, _| wallet.graph.open.contains(txid));
+        for txid in wallet.orphans() {
+            let Trace { added, walks } = self.0.entry(txid).or_default();
+            let known = wallet.graph.txs[&txid].foreign.len();
+            for branch in wallet.old_branches(txid).iter().filter(|_| *added < MAX_TRACED_BYTES) {
+                let walk = walks.entry(branch.top).or_insert(Walk {
+                    next: branch.top,
+                    asked_at: None,
+                    known,
+                });
+                if walk.asked_at != Some(tip) && branch.reaches(context.ledger, walk.next) {
+                    (walk.asked_at, walk.known) = (Some(tip), known);
+                    due.push((wallet.ask_for_ancestors(txid, walk.next), txid, walk.next));
+                }
             }
+        }
+        for (query, txid, block) in due {
+            context.ask(query, Purpose::Ancestors(txid, block));
         }
     }
 
@@ -76,9 +76,12 @@ impl Traces {
             0 => {}
             bytes => trace.added += bytes.max(MAX_TRACED_BYTES / MAX_TRACINGS),
         }
-        let has_learnt = wallet.graph.txs[&txid].foreign.len() > trace.known;
-        trace.is_answered |= !trace.is_refused || !shown.is_empty();
-        trace.deeper =
-            wallet.is_cut_short(*ledger, txid, (block, next), has_learnt).then_some(next);
+        let known = wallet.graph.txs[&txid].foreign.len();
+        for walk in trace.walks.values_mut().filter(|walk| walk.next == block) {
+            // A full answer ends before its block does.
+            if next.height < block.height || next == block && known > walk.known {
+                (walk.next, walk.asked_at) = (next, None);
+            }
+        }
     }
 }

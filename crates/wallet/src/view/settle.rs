@@ -19,7 +19,7 @@ pub(super) struct Rank {
     /// Nothing in its ancestry is missing, ended, or a swap that was refused or has lapsed.
     is_viable: bool,
     /// The least in its ancestry.
-    reach: Reach,
+    spread: Spread,
     /// The stamps of its replaced ancestors, and then its own. So the last word wins, and no child can
     /// carry a parent past that parent's replacement.
     words: Vec<u64>,
@@ -27,7 +27,7 @@ pub(super) struct Rank {
 
 /// How likely mempools are to hold a transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Reach {
+enum Spread {
     #[default]
     Refused,
     Unsigned,
@@ -243,17 +243,17 @@ impl<'a> Pass<'a> {
         let is_lost = matches!(doubt, Some(Doubt::Missing | Doubt::Ended))
             || self.is_refused_swap(node)
             || has_lapsed;
-        let reach = match self.is_refused(node) && is_unseen || has_lapsed {
-            true => Reach::Refused,
-            false if is_unsigned => Reach::Unsigned,
-            false => Reach::Relayed,
+        let spread = match self.is_refused(node) && is_unseen || has_lapsed {
+            true => Spread::Refused,
+            false if is_unsigned => Spread::Unsigned,
+            false => Spread::Relayed,
         };
         let (mut rank, mut inherited) =
-            (Rank { is_viable: !is_lost, reach, words: Vec::new() }, BTreeSet::new());
+            (Rank { is_viable: !is_lost, spread, words: Vec::new() }, BTreeSet::new());
         for Node { txid, found, .. } in self.at(&node.parents) {
             inherited.extend(found.inherited.iter().chain(found.doubt.and(Some(txid))));
             rank.is_viable &= found.rank.is_viable;
-            rank.reach = rank.reach.min(found.rank.reach);
+            rank.spread = rank.spread.min(found.rank.spread);
         }
         let overruled = inherited
             .iter()
@@ -311,7 +311,8 @@ impl<'a> Pass<'a> {
         })
     }
 
-    fn own_footing(&self, node: &Node) -> Footing {
+    /// None if providers refuse what another party can replace, which has then mostly happened.
+    fn own_footing(&self, node: &Node) -> Option<Footing> {
         // Whoever holds an offer's text can spend its output.
         let is_contested =
             node.is_swap || node.known.spends().any(|from| self.items.listed.contains_key(&from));
@@ -324,9 +325,10 @@ impl<'a> Pass<'a> {
             && node.found.doubt.is_none()
             && !node.found.is_withdrawn;
         match is_steady && !self.rivals(node).any(is_threat) {
-            false => Footing::Unsettled,
-            true if is_contested => Footing::Contested,
-            true => Footing::Firm,
+            _ if is_contested && self.is_refused(node) => None,
+            false => Some(Footing::Unsettled),
+            true if is_contested => Some(Footing::Contested),
+            true => Some(Footing::Firm),
         }
     }
 
@@ -339,7 +341,7 @@ impl<'a> Pass<'a> {
             && found.rank.is_viable
             && !is_standby
             && !is_evicted;
-        let own = may_lead.then(|| self.own_footing(node));
+        let own = self.own_footing(node).filter(|_| may_lead);
         let footing =
             self.at(&node.parents).fold(own, |least, parent| match parent.found.standing {
                 Standing::Leading(footing) => least.min(Some(footing)),

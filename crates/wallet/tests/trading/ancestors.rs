@@ -407,3 +407,84 @@ fn a_deposit_is_missing_once_the_mempool_that_refused_a_cancellation_has_dropped
     assert!(payer.wallet.activity(slip).unwrap().paused.unwrap().contains("providers lack"));
     assert_eq!(payer.balance(&world).coin.pending, Units(0));
 }
+
+#[test]
+fn a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_replaced() {
+    for later_forks in 0..3 {
+        let (mut world, mut seller, mut taker) = market();
+        let mut maker = Trader::funded(&mut world, 3);
+        seller.sync(&mut world);
+        let first = seller.place(&mut world, sell(100, 9_000));
+        let other_opening = world.transaction(offer_of(&first).outpoint.txid).unwrap().clone();
+        let offer = offer_of(&seller.place(&mut world, Action::Bump(first.id)));
+        wait(&mut world, &mut taker, 1);
+        maker.sync(&mut world);
+        taker.place(&mut world, Action::Take(offer));
+        fork(&mut world, &mut taker, 1, Vec::new());
+        maker.sync(&mut world);
+        swap(&mut world, &mut maker, &mut taker);
+        for _ in 0..later_forks {
+            fork(&mut world, &mut maker, 1, Vec::new());
+        }
+        world.mine_only(vec![other_opening]);
+        trace(&mut world, &mut maker);
+        let fill = maker.items().into_iter().find(|item| item.txid.is_some()).unwrap();
+        assert_eq!(fill.state, State::Conflicted);
+    }
+}
+
+#[test]
+fn a_provider_reads_an_abandoned_branch_once_however_long_an_order_is_refused() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (_, offer) = seller.list(&mut world, 100, 9_000);
+    world.mine(40);
+    buyer.sync(&mut world);
+    world.fee_floor = 50;
+    assert!(attempt(&mut world, &mut buyer, Action::Take(offer)).rejected.is_some());
+    world.reorganise(40, Vec::new());
+    let asked = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = asked.clone();
+    let mut line = Line::to([Provider::new(move |world, query| {
+        count.set(count.get() + usize::from(matches!(query, Query::Ancestors { .. })));
+        world.answer(query)
+    })]);
+    for _ in 0..5 {
+        buyer.observe(&world, &world.shown());
+        line.run((&world, &world.shown()), &mut buyer.wallet, Duration::from_secs(120), |_| {});
+        assert_eq!(asked.get(), 3, "an answer covers 16 blocks");
+        world.mine(1);
+    }
+}
+
+#[test]
+fn a_refusal_that_shows_a_removed_deposit_to_be_in_the_mempool_does_not_make_it_missing() {
+    let errors = [
+        ("TRUC-violation, non-version=3 tx cannot spend from version=3 tx", false),
+        ("too-long-mempool-chain", false),
+        ("bad-txns-inputs-missingorspent", true),
+    ];
+    for (error, is_missing) in errors {
+        let (mut world, mut shop, _) = market();
+        deposit(&mut world, &mut shop, 3 * COIN);
+        let bill = shop.place(&mut world, send(&stranger(1).0, 2 * COIN));
+        fork(&mut world, &mut shop, 1, Vec::new());
+        shop.wallet.submitted(bill.txid.unwrap(), Some(error));
+        assert_eq!(shop.wallet.activity(bill.id).unwrap().paused.is_some(), is_missing, "{error}");
+        assert_eq!(shop.balance(&world).coin.pending == Units(0), is_missing, "{error}");
+    }
+}
+
+#[test]
+fn no_swap_is_signed_on_an_unconfirmed_parent_of_version_3() {
+    let (world, mut maker, mut taker) = market();
+    let ((quote, ask), shown) = (crate::steps::quoted(&world, &mut maker), world.shown());
+    let mut share =
+        maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let coin = output(1_000, &share.inputs[0].1.script_pubkey);
+    let mut parent = build(&[Cheat::new(&maker).coin(&world)], vec![coin.clone()]);
+    parent.version = bitcoin::transaction::Version(3);
+    share.inputs.push((OutPoint::new(parent.compute_txid(), 0), coin));
+    share.parents.push(bitcoin::consensus::serialize(&parent));
+    let refusal = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap_err();
+    assert!(refusal.to_string().contains("version 3"), "{refusal}");
+}

@@ -32,6 +32,7 @@ mod preview_keys;
 mod providers;
 mod quotes;
 mod random;
+mod random_copies;
 mod random_market;
 mod random_payments;
 mod reach;

@@ -258,3 +258,25 @@ fn a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way() {
         assert_eq!(facts(&buyer), (end, Some(fee)));
     }
 }
+
+#[test]
+fn a_payment_that_no_provider_has_answered_for_says_so_and_is_sent_again_while_it_is_wanted() {
+    for is_cancelled in [false, true] {
+        let ((mut world, mut payer, _), (to, payee)) = (market(), crate::steps::stranger(1));
+        payer.wallet.place(&world.shown(), 0, &send(&to, 9_000).into()).unwrap();
+        payer.save();
+        let (id, txid) = (payer.items()[0].id, payer.wallet.poll_send().unwrap().txid);
+        payer.wallet.submitted(txid, kestrel_messages::Verdict::Unanswered);
+        assert!(payer.items()[0].paused.as_ref().unwrap().contains("no provider has answered"));
+        if is_cancelled {
+            payer.place(&mut world, Action::Cancel(id));
+        }
+        payer.flush(&mut world);
+        assert_eq!(
+            (world.transaction(txid).is_none(), &payer.items()[0].paused),
+            (is_cancelled, &None)
+        );
+        world.mine(1);
+        assert_eq!(world.payments_to(&payee), usize::from(!is_cancelled));
+    }
+}

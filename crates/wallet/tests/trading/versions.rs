@@ -1,9 +1,9 @@
 //! Higher fees that another copy of the wallet has signed.
 
 use kestrel_wallet::Action;
-use kestrel_wallet::api::Holding;
+use kestrel_wallet::api::{Holding, State};
 
-use crate::steps::{deposit, stranger, wait};
+use crate::steps::{deposit, fork, stranger, tend, wait};
 use crate::trader::{Trader, market, sell, send};
 
 #[test]
@@ -51,5 +51,25 @@ fn a_merge_or_a_cancellation_that_another_copy_has_sped_up_is_the_same_item_afte
         wait(&mut world, &mut payer, 1);
         assert_eq!(copy.audit(&mut world), payer.audit(&mut world));
         assert_eq!(copy.facts(), payer.facts());
+    }
+}
+
+#[test]
+fn a_restored_wallets_cancelled_offer_stays_cancelled_if_a_fork_mines_its_other_opening() {
+    for first in 0..2 {
+        let (mut world, mut seller, _) = market();
+        let listed = seller.place(&mut world, sell(250, 9_000));
+        let bumped = seller.place(&mut world, Action::Bump(listed.id));
+        let openings = [listed, bumped]
+            .map(|item| world.transaction(item.offer.unwrap().outpoint.txid).unwrap().clone());
+        world.mine_only(vec![openings[first].clone()]);
+        let mut copy = seller.restored(&mut world, 0);
+        let id = copy.items()[0].id;
+        copy.place(&mut world, Action::Cancel(id));
+        wait(&mut world, &mut copy, 1);
+        fork(&mut world, &mut copy, 2, vec![openings[1 - first].clone()]);
+        assert_eq!((copy.items()[0].id, copy.state(id)), (id, State::Cancelling));
+        tend(&mut world, &mut copy);
+        assert_eq!((copy.state(id), copy.balance(&world).tokens.offered.0), (State::Cancelled, 0));
     }
 }

@@ -110,3 +110,30 @@ fn a_cancelled_offer_gives_no_partial_fee_if_its_opening_lies_in_pruned_blocks()
     assert_eq!(item.state, State::Cancelled);
     assert!(item.fee.is_none() || item.fee == truth.fee, "{:?} for {:?}", item.fee, truth.fee);
 }
+
+#[test]
+fn the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks() {
+    for is_sold in [false, true] {
+        let (mut world, mut seller, mut buyer) = market();
+        let item = seller.place(&mut world, sell(100, 9_000));
+        let offer = crate::trader::offer_of(&item);
+        seller.place(&mut world, Action::Bump(item.id));
+        let mut copy = seller.backed_up(&world);
+        world.mine_only(vec![world.transaction(offer.outpoint.txid).unwrap().clone()]);
+        world.mine(40);
+        let (ender, action) = if is_sold {
+            (&mut buyer, Action::Take(offer))
+        } else {
+            (&mut seller, Action::Cancel(item.id))
+        };
+        ender.sync(&mut world);
+        ender.place(&mut world, action);
+        world.mine(1);
+        seller.sync(&mut world);
+        copy.skip(&world);
+        pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
+        let [truth, shown] = [seller, copy].map(|trader| trader.wallet.activity(item.id).unwrap());
+        assert_eq!((shown.state, shown.offer), (truth.state, truth.offer));
+        assert!(shown.fee.is_none() || shown.fee == truth.fee, "{:?}", shown.fee);
+    }
+}

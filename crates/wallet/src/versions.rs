@@ -1,0 +1,82 @@
+//! Recognising the versions of an order by what they spend and pay, whichever copy of the wallet
+//! signed them. An order whose other version is mined has not failed, and must not be placed again.
+
+use bitcoin::{OutPoint, TxOut, Txid};
+use kestrel_ledger::{Payload, Tokens};
+
+use crate::Wallet;
+use crate::activity::Role;
+use crate::graph::Known;
+use crate::keys::Branch;
+use crate::record::Record;
+
+impl Wallet {
+    /// Gives a transaction from the chain to the item that has another version of it, if there is one.
+    pub(crate) fn link_version(&mut self, txid: Txid) {
+        let new = &self.graph.txs[&txid];
+        let rivals = new.spends().flat_map(|from| self.graph.spenders(&from));
+        let versions = rivals.filter_map(|(rival, old)| {
+            let (id, role) = self.activities.purpose(rival, old)?;
+            let is_version = self.is_version(old, new, self.activities.get(id).ok()?.is_sweep)
+                || old.made.is_some() && self.is_same_order(old, new);
+            is_version.then_some(((!old.dead, old.order), id, role))
+        });
+        let Some((_, id, role)) = versions.max_by_key(|(preference, ..)| *preference) else {
+            return;
+        };
+        let lot = OutPoint::new(txid, 0);
+        if role != Role::Split {
+            self.record(Record::Linked { id, txid, role });
+        } else if self.graph.spenders(&lot).all(|(_, end)| end.activity.is_none()) {
+            // If an offer's end was found before its opening, that has an item, which becomes the offer's.
+            self.record(Record::Linked { id, txid, role });
+            self.record(Record::Listed { id, outpoint: lot, offer: None });
+        }
+    }
+
+    /// Whether two transactions with an input in common are the wallet's, and differ only in their fees.
+    /// A sweep's fee comes out of its payment.
+    fn is_version(&self, old: &Known, new: &Known, is_sweep: bool) -> bool {
+        let paid = self.payments(old);
+        let pays_alike = match &new.tx.output[..] {
+            // A merge of base coin and the cancellation of a plain payment have only their inputs to go by.
+            [only] if paid.is_empty() => {
+                self.is_change(only) && old.spends().all(|from| new.input_of(&from).is_some())
+            }
+            outputs => {
+                (1..=outputs.len()).contains(&paid.len())
+                    && self.payments(new).len() <= paid.len()
+                    && paid.iter().zip(outputs).all(|(was, is)| {
+                        was.script_pubkey == is.script_pubkey && (is_sweep || was.value == is.value)
+                    })
+            }
+        };
+        // A higher fee only adds inputs, and two copies may have added different ones.
+        let is_own = self.is_own(old) || self.looks_own(old);
+        is_own
+            && old.spends().next() == new.spends().next()
+            && pays_alike
+            && amounts(old) == amounts(new)
+    }
+
+    fn is_change(&self, output: &TxOut) -> bool {
+        self.keys.owner(&output.script_pubkey).is_some_and(|key| key.branch == Branch::CoinChange)
+    }
+
+    /// The outputs of one of the wallet's transactions, without its payload and its base-coin change.
+    pub(crate) fn payments<'a>(&self, known: &'a Known) -> Vec<&'a TxOut> {
+        let mut outputs = Vec::from_iter(&known.tx.output);
+        outputs.pop_if(|last| {
+            known.made.as_ref().map_or_else(|| self.is_change(last), |made| made.change)
+        });
+        outputs.retain(|output| !output.script_pubkey.is_op_return());
+        outputs
+    }
+}
+
+fn amounts(known: &Known) -> Vec<(u32, Tokens)> {
+    match Payload::from_transaction(&known.tx) {
+        Ok(Payload::Transfer { amounts, .. }) => amounts,
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,197 @@
+//! Three running copies of one wallet pay, offer, bump and cancel at random, among forks and restores.
+//!
+//! Every copy's totals are the chain's. A payment is made at most once, and its item reads as mined just
+//! when a version of it is, whichever copy signed that. No copy sends a payment, or shows an offer as open,
+//! once it has reported that as cancelled.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{ScriptBuf, Transaction};
+use kestrel_wallet::api::{Kind, State};
+use kestrel_wallet::{Action, Error, Order};
+use proptest::prelude::*;
+
+use crate::orders::preview;
+use crate::steps::stranger;
+use crate::trader::{Trader, sell, send};
+use crate::truth::{Truth, has_moved};
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug)]
+enum Move {
+    Pay,
+    Sell,
+    Bump,
+    Cancel,
+    Deposit,
+    Mine,
+    /// A miner takes any transaction that was ever sent and is valid.
+    MineAny,
+    Reorganise,
+    ForgetMempool,
+    Restart,
+    /// These three put a new copy of another copy in this one's place.
+    FromWords,
+    FromBackup,
+    FromFolder,
+}
+
+fn moves() -> impl Strategy<Value = Vec<(Move, usize, u64)>> {
+    use Move::*;
+    let orders = prop::sample::select(vec![Pay, Sell, Bump, Cancel]);
+    let events = prop::sample::select(vec![
+        Deposit,
+        Mine,
+        MineAny,
+        MineAny,
+        Reorganise,
+        Reorganise,
+        ForgetMempool,
+    ]);
+    let restores = prop::sample::select(vec![Restart, FromWords, FromBackup, FromFolder]);
+    let any = prop_oneof![3 => orders, 2 => events, 1 => restores];
+    prop::collection::vec((any, 0..3usize, 1..300u64), 10..40)
+}
+
+struct Running {
+    trader: Trader,
+    /// The payees of the payments that it has reported as ended.
+    ended: BTreeSet<ScriptBuf>,
+    /// The tokens of the offers that it has reported as cancelled. No two offers have the same.
+    cancelled: BTreeSet<i128>,
+}
+
+impl From<Trader> for Running {
+    fn from(trader: Trader) -> Self {
+        Self { trader, ended: BTreeSet::new(), cancelled: BTreeSet::new() }
+    }
+}
+
+struct Desk {
+    world: World,
+    copies: [Running; 3],
+    /// Each payment's address and script, which no other pays.
+    payees: BTreeMap<String, ScriptBuf>,
+    offers: u64,
+}
+
+impl Desk {
+    fn order(&mut self, who: usize, action: Action) -> Result<(), Error> {
+        let trader = &mut self.copies[who].trader;
+        let agreed = preview(trader, &self.world, action.clone())?.agreed;
+        trader.order(&mut self.world, Order { agreed, ..action.into() }).map(drop)
+    }
+
+    fn mine_any(&mut self, draw: u64) {
+        let world = &mut self.world;
+        let is_valid = |tx: &&Transaction| {
+            tx.input.iter().all(|input| world.base.utxo(&input.previous_output, false).is_some())
+        };
+        let valid = BTreeMap::from_iter(
+            world.offered.iter().filter(is_valid).map(|tx| (tx.compute_txid(), tx.clone())),
+        );
+        let chosen = valid.iter().cycle().nth(draw as usize);
+        let unsent = chosen.filter(|(txid, _)| world.transaction(**txid).is_none());
+        world.sent.extend(unsent.map(|(_, tx)| tx.clone()));
+        world.mine_only(Vec::from_iter(chosen.map(|(_, tx)| tx.clone())));
+    }
+
+    fn play(&mut self, (what, who, size): (Move, usize, u64)) -> Result<(), Error> {
+        let Self { world, copies, payees, offers } = self;
+        let open = copies[who].trader.wallet.history(None, usize::MAX, true).items.into_iter();
+        let open = open.filter(|item| item.kind != Kind::Receive && !has_moved(item));
+        let chosen = open.cycle().nth(size as usize).map_or(1, |item| item.id);
+        let other = &copies[(who + 1 + size as usize % 2) % 3].trader;
+        match what {
+            Move::Pay => {
+                let (to, script) = stranger(payees.len() as u8);
+                payees.insert(to.clone(), script);
+                self.order(who, send(&to, 330 * size))?;
+            }
+            Move::Sell => {
+                *offers += 1;
+                self.order(who, sell(self.offers, 9_000))?;
+            }
+            Move::Bump => self.order(who, Action::Bump(chosen))?,
+            Move::Cancel => self.order(who, Action::Cancel(chosen))?,
+            Move::Deposit => {
+                world.pay(&copies[who].trader.wallet.receive(false).coin_script, 1_000 * size, 0);
+                world.mine(1);
+            }
+            Move::Mine => world.mine(1),
+            Move::MineAny => self.mine_any(size),
+            Move::Reorganise => {
+                world.reorganise(1 + size as u32 % 3, Vec::new());
+                if size.is_multiple_of(2) {
+                    self.mine_any(size / 2);
+                }
+            }
+            Move::ForgetMempool => world.base.forget_pending(),
+            Move::Restart => copies[who].trader.restart(world),
+            Move::FromWords => copies[who] = other.restored_unsynced(world, 0).into(),
+            Move::FromBackup => copies[who] = other.backed_up(world).into(),
+            Move::FromFolder => copies[who] = other.copied(world).into(),
+        }
+        Ok(())
+    }
+
+    /// Lets a copy do what its node would, and checks what it then shows.
+    fn tend_and_check(&mut self, who: usize) {
+        let (world, Running { trader, ended, cancelled }) =
+            (&mut self.world, &mut self.copies[who]);
+        let before = world.offered.len();
+        trader.sync(world);
+        for id in trader.wallet.lost_cancellations() {
+            let result = trader.wallet.cancel_unattended(&world.shown(), 0, id);
+            assert!(!matches!(result, Err(Error::Unsafe(_))), "{result:?}");
+        }
+        trader.flush(world);
+        let mut paid = world.offered[before..].iter().flat_map(|tx| &tx.output);
+        assert!(paid.all(|to| !ended.contains(&to.script_pubkey)), "an ended payment was sent");
+        trader.audit_events();
+        let (balance, (tokens, coin)) =
+            (trader.balance(world), Truth::of(world, trader).holdings(u32::MAX));
+        assert_eq!((balance.tokens.total, balance.coin.total), (tokens, Some(coin)));
+        for item in trader.items() {
+            if let Some(payee) = item.to.as_ref().map(|to| &self.payees[to]) {
+                assert_eq!(world.payments_to(payee), usize::from(has_moved(&item)), "{item:?}");
+                if matches!(item.state, State::Cancelled | State::Conflicted) {
+                    ended.insert(payee.clone());
+                }
+            }
+            if let Some((offer, tokens)) = item.offer.as_ref().zip(item.tokens) {
+                assert!(!offer.open || !cancelled.contains(&tokens.0), "open again: {item:?}");
+                // An offer that only fell with a cancelled payment may come back with that, and says so.
+                if item.state == State::Cancelled && item.txid.is_some() {
+                    cancelled.insert(tokens.0);
+                }
+            }
+        }
+    }
+}
+
+fn run(moves: &[(Move, usize, u64)]) {
+    let mut world = World::new();
+    let mut first = Trader::funded(&mut world, 1);
+    world.mine(10);
+    first.sync(&mut world);
+    let copies = [first.copied(&world), first.backed_up(&world), first].map(Running::from);
+    let mut desk = Desk { world, copies, payees: BTreeMap::new(), offers: 0 };
+    for &step in moves {
+        desk.tend_and_check(step.1);
+        let outcome = desk.play(step);
+        assert!(!matches!(outcome, Err(Error::Unsafe(_))), "{outcome:?}");
+        desk.tend_and_check(step.1);
+    }
+    desk.world.mine(1);
+    (0..3).for_each(|who| desk.tend_and_check(who));
+}
+
+proptest! {
+    #![proptest_config(crate::random::config())]
+
+    #[test]
+    fn running_copies_agree_with_the_chain_and_keep_their_word(moves in moves()) {
+        run(&moves);
+    }
+}
