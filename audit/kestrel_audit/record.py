@@ -136,6 +136,8 @@ class Call:
     token: str = ""
     # For an order that a trader placed after a dry run: that run's reply.
     preview: Json = None
+    # Whether the key first went to another copy of the wallet.
+    elsewhere: bool = False
 
     @property
     def ok(self) -> bool:

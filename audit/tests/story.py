@@ -224,6 +224,13 @@ class Story:
         self.call(
             "copy's offer", 205, offer.path, offer.reply, 200, offer.body, "again"
         ).host = "copy"
+        for name, order, status, reply in (
+            ("send elsewhere", self.calls["send"], 200, self.calls["send"].reply),
+            ("buy elsewhere", self.calls["buy"], 200, self.calls["buy"].reply),
+            ("quote elsewhere", self.calls["quote"], 409, {"code": "key_unverifiable"}),
+        ):
+            call = self.call(name, 206, order.path, reply, status, order.body, order.key)
+            call.host, call.elsewhere = "copy", True
         self.lines += [
             replace(line, host="copy", opened=200, got=210)
             for line in self.lines

@@ -88,8 +88,24 @@ def pay_twice(story: Story) -> None:
 
 
 def pay_after_a_refusal(story: Story) -> None:
-    for call in ("send", "send again"):
+    for call in ("send", "send again", "send elsewhere"):
         answer(call, 422, {"code": "insufficient_coin"})(story)
+
+
+def pay_again_elsewhere(story: Story) -> None:
+    reply("send elsewhere", txid=story.items[3]["txid"])(story)
+
+
+def buy_more_elsewhere(story: Story) -> None:
+    story.calls["buy"].body["tokens"] = "69"
+    reply("buy elsewhere", "fills", 0, "item", txid=story.items[4]["txid"])(story)
+
+
+def doubt_a_key_with_no_other_copy(story: Story) -> None:
+    for call in story.calls.values():
+        if call.host == "copy":
+            call.key = None
+    answer("sell", 409, {"code": "key_unverifiable"})(story)
 
 
 def skip_an_event(story: Story) -> None:
@@ -402,6 +418,12 @@ FORGERIES: dict[str, list[Forgery]] = {
         answer("send again", 409, {"code": "key_reused"}),
     ],
     "payments_are_made_once": [pay_twice, pay_after_a_refusal],
+    "keys_hold_across_copies": [pay_again_elsewhere, buy_more_elsewhere],
+    "key_refusals_are_true": [
+        answer("send elsewhere", 409, {"code": "key_expired"}),
+        answer("sell", 409, {"code": "key_used_elsewhere"}),
+        doubt_a_key_with_no_other_copy,
+    ],
     "mined_payments_arrived": [item(2, state="cancelled")],
     "nothing_is_done_unasked": [item(7, to=address(BANK))],
     "fills_keep_to_the_limit": [

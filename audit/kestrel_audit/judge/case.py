@@ -71,7 +71,7 @@ class Purse:
     calls: list[Call] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     views: list[View] = field(default_factory=list)
-    # Every attempt at each order, by its key.
+    # Every attempt here at each order that first came here, by its key.
     orders: dict[str, list[Call]] = field(default_factory=lambda: defaultdict(list))
 
     @property
@@ -149,6 +149,8 @@ class Case:
         self._purses_on = defaultdict(list)
         for purse in self.purses:
             self._purses_on[purse.wallet.host].append(purse)
+        # Every attempt at each order, in whichever copy of its wallet.
+        self.attempts: dict[str, list[Call]] = defaultdict(list)
         for call in self.calls:
             self._file(call)
         for event in of(Event):
@@ -200,7 +202,9 @@ class Case:
             return
         purse.calls.append(call)
         if call.key:
-            purse.orders[call.key].append(call)
+            self.attempts[call.key].append(call)
+            if not call.elsewhere:
+                purse.orders[call.key].append(call)
         if is_whole_history(call) and (tip := self.tree.find(call.reply["block"])):
             items = {item["id"]: item for item in call.reply["items"]}
             purse.views.append(View(call, tip, self.held(purse, tip), items))

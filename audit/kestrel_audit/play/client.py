@@ -35,13 +35,14 @@ class Client:
         expect: str | None = None,
         headers: Mapping[str, str] = {},
         preview: Json = None,
+        elsewhere: bool = False,
     ) -> Call:
         fields = self.authorization() | ({"Idempotency-Key": key} if key else {}) | dict(headers)
         sent = time.time()
         status, reply = await fetch(self.host.api_port, path, body, fields)
         call = Call(self.host.name, sent, time.time(), path, status, reply, body, key, None, expect)
         call.token = fields.get("Authorization", "")[-_TOKEN_DIGITS:]
-        call.preview = preview
+        call.preview, call.elsewhere = preview, elsewhere
         return self._noted(call)
 
     async def command(

@@ -45,12 +45,22 @@ class Owner:
     def next_key(self) -> str:
         return next(self._keys)
 
+    async def key_for(self, path: str, body: Json, *, previewed: bool = False) -> str:
+        """A preview's key, if that is asked for or the wallet takes no bare one."""
+        info = await self.client.call("/v1/wallet")
+        # An older build knows of no copies, gives no keys, and may carry out a dry run.
+        if info.ok and "other_copy" in info.reply and (previewed or info.reply["other_copy"]):
+            preview = await self.client.call(path, body | {"dry_run": True})
+            if preview.ok:
+                return str(preview.reply["key"])
+        return self.next_key()
+
     def a_stranger(self, prefix: str) -> str:
         return taproot_address(prefix, self._dice.randbytes(32))
 
     async def attempt(self, path: str, body: Json) -> Call:
         """Places an order that may be refused."""
-        return await self.client.call(path, body, key=self.next_key())
+        return await self.client.call(path, body, key=await self.key_for(path, body))
 
     async def order(self, path: str, body: Json) -> Json:
         """Places an order that an act can't do without, and gives its item."""

@@ -15,6 +15,8 @@ from .plain_spend import burn, receiving_key
 _FAUCET_DUST = 546
 # Longer than any outage that a run has. It lets a run end even if the network stops for good.
 _PATIENCE_S = 240
+_NEWEST_ORDERS = 3
+_PREVIEWS_KEY = "kstkey1"
 _PREVIEWED = (
     "/v1/wallet/send",
     "/v1/wallet/sell",
@@ -48,6 +50,8 @@ class Trader:
         self._dice = owner.host.world.dice(f"trader {owner.host.name}")
         # The orders that the present wallet has acknowledged.
         self._placed: list[Order] = []
+        # Those that the wallet acknowledged before it was lost and restored.
+        self._lost: list[Order] = []
 
     async def fund(self) -> None:
         for _ in range(4):
@@ -65,6 +69,8 @@ class Trader:
             self._hit: 5,
             self._amend: 5,
             self._repeat: 3,
+            self._repeat_lost: 3 * self._forgetful,
+            self._declare_only_copy: 0.2 * self._forgetful,
             self._be_paid: 1,
             self._detach: 0.4,
             self._reattach: 1,
@@ -80,7 +86,8 @@ class Trader:
             await self._attempt(order)
 
     async def place(self, order: Order) -> Call:
-        order = replace(order, key=self.owner.next_key())
+        key = await self.owner.key_for(order.path, order.body, previewed=self._dice.random() < 0.5)
+        order = replace(order, key=key)
         if order.path in _PREVIEWED and self._dice.random() < 0.3:
             body, preview = await self.owner.agree(order.path, order.body)
             if preview:
@@ -190,6 +197,17 @@ class Trader:
         if self._placed:
             await self._attempt(self._dice.choice(self._placed))
 
+    async def _repeat_lost(self) -> None:
+        """The newest orders are the likeliest to be unmined, and so unknown to the new copy."""
+        if self._lost:
+            order = self._dice.choice(self._lost[self._dice.choice([0, -_NEWEST_ORDERS]) :])
+            await self._client.call(order.path, order.body, key=order.key, elsewhere=True)
+
+    async def _declare_only_copy(self) -> None:
+        """From then on the manual promises nothing for the lost copy's unmined bare keys."""
+        self._lost = [order for order in self._lost if order.key.startswith(_PREVIEWS_KEY)]
+        await self._client.call("/v1/wallet/only-copy", {})
+
     async def _be_paid(self) -> None:
         if addresses := await self.owner.addresses():
             await self._chain.pay(addresses["coin_script"], sats=self._dice.randint(1000, 10**7))
@@ -210,5 +228,6 @@ class Trader:
 
     async def _lose_wallet(self) -> None:
         origins: list[Origin] = ["words", "backup", "old_folder"]
+        self._lost += self._placed
         self._placed.clear()
         await self.owner.restore(self._dice.choice(origins))

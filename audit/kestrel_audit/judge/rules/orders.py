@@ -92,9 +92,9 @@ def keys_give_the_same_items(case: Case) -> Iterator[Check]:
 
 
 def payments_are_made_once(case: Case) -> Iterator[Check]:
-    """On every fork a payee has nothing or the amount, and nothing if the order was refused."""
+    """On every fork a payee has nothing or the amount, and nothing if every copy refused."""
     for purse in case.purses:
-        for attempts in purse.orders.values():
+        for key, attempts in purse.orders.items():
             payments = [call for call in attempts if call.route == "/v1/wallet/send"]
             for to in {call.body["to"] for call in payments}:
                 script = script_of(to)
@@ -106,6 +106,8 @@ def payments_are_made_once(case: Case) -> Iterator[Check]:
                 standing = [c for c in calls if c.ok] or [
                     c for c in calls[-1:] if c.code in UNSURE_CODES and not is_refused
                 ]
+                elsewhere = (c for c in case.attempts[key] if c.elsewhere and c.body["to"] == to)
+                standing += [c for c in elsewhere if c.ok or c.code in UNSURE_CODES]
                 allowed = {0, *(int(call.body["amount"]) for call in standing[:1])}
                 paid = {
                     (state.tokens if to.startswith("kst") else state.coin_received)[script]

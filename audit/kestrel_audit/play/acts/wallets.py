@@ -3,15 +3,17 @@
 import asyncio
 
 from ...keys import RING_KEYS
+from ...record import Json
 from ..chain import EMPTY
 from ..owner import Owner
 from ..setting import Setting
 from ..stage import Stage, must
-from ..trader import Trader
+from ..trader import Order, Trader
 from .run import Run
 
 # A wallet chains at most 20 unconfirmed transactions.
 _BATCH = 15
+_RACES = 60
 _WATCH_S = 25
 _UNPAID_ADDRESSES = 15
 
@@ -53,6 +55,49 @@ async def payments_are_undone(stage: Stage) -> None:
     await first.come_back()
     await asyncio.sleep(_WATCH_S)
     await _trade(stage, first, second)
+
+
+async def copies_race_for_keys(stage: Stage) -> None:
+    """Two copies of a wallet run at once. Each key goes to both at one moment, and later again."""
+    await stage.upgrade()
+    dice = stage.world.dice("racing copies")
+    left = await stage.guest_wallet("left", tokens=[20_000] * 3)
+    right = stage.guest_owner("right")
+    right.words = left.words
+    await right.restore("words")
+    await must("the second copy's search", right.has_searched)
+    await left.host.stop("stop")
+    await left.come_back()
+    sent: list[tuple[Owner, Order]] = []
+
+    async def send(first: Owner, order: Order) -> None:
+        await asyncio.gather(
+            *(
+                copy.client.call(order.path, order.body, key=order.key, elsewhere=copy is not first)
+                for copy in (left, right)
+            )
+        )
+
+    for _ in range(_RACES):
+        await asyncio.gather(left.unlock(), right.unlock())
+        first, tokens = dice.choice([left, right]), dice.randint(20, 400)
+        orders: list[tuple[str, Json]] = [
+            ("/v1/wallet/send", {"to": first.a_stranger("kst"), "amount": str(tokens)}),
+            ("/v1/wallet/send", {"to": first.a_stranger("bcrt"), "amount": str(tokens * 1000)}),
+            ("/v1/wallet/sell", {"tokens": str(tokens), "price": str(tokens * 1100)}),
+            ("/v1/market/buy", {"tokens": str(tokens), "limit": str(tokens * 1300)}),
+            ("/v1/market/sell", {"tokens": str(tokens), "limit": str(tokens * 750)}),
+        ]
+        path, body = dice.choice(orders)
+        preview = await first.client.call(path, body | {"dry_run": True})
+        if preview.ok:
+            sent.append((first, Order(path, body, key=preview.reply["key"])))
+            await send(*sent[-1])
+        await asyncio.sleep(dice.uniform(0, 2))
+        if sent:
+            await send(*dice.choice(sent))
+    for first, order in sent:
+        await send(first, order)
 
 
 async def addresses_outlast_the_ring(stage: Stage) -> None:
@@ -122,6 +167,6 @@ async def old_folder_returns(stage: Stage) -> None:
     await _trade(stage, seller)
 
 
-TWINS = Run("twins", Setting(acts_upgrade=True), [payments_are_undone])
+TWINS = Run("twins", Setting(acts_upgrade=True), [payments_are_undone, copies_race_for_keys])
 RING = Run("ring", Setting(acts_upgrade=True), [addresses_outlast_the_ring])
 OLD_FOLDERS = Run("old_folders", Setting(acts_upgrade=True), [old_folder_returns])

@@ -1,0 +1,70 @@
+"""Idempotency keys that go to several copies of one wallet."""
+
+from collections.abc import Iterator
+
+from ...bitcoin import shown
+from ...record import Call
+from ..case import SIGNING, Case, Purse, placed_items
+from ..rule import Check
+from ..terms import QUOTES, lot
+from ..tree import Link
+
+# A node may answer from a chain that was the best this long ago.
+_NEWS_S = 20
+
+
+def keys_hold_across_copies(case: Case) -> Iterator[Check]:
+    """No fork mines more of an order than was asked, whichever copies have signed for its key."""
+    leaves = [link for link in case.tree.links.values() if link.valid and not link.children]
+    for purse in case.purses:
+        for key, (first, *_) in purse.orders.items():
+            if first.route in SIGNING and any(call.elsewhere for call in case.attempts[key]):
+                for leaf in leaves:
+                    mined = _mined(case, purse, key, leaf)
+                    is_once = len(mined) <= 1
+                    if first.route.startswith("/v1/market"):
+                        is_once = sum(mined.values()) <= int(first.body["tokens"])
+                    yield Check(is_once, case.attempts[key][-1], (leaf.height, first.body, mined))
+
+
+def key_refusals_are_true(case: Case) -> Iterator[Check]:
+    """An expired key's order is not mined, and a key that was used elsewhere went to two copies.
+
+    A key is unverifiable only if it is a quote's, or the wallet has been in another place.
+    """
+    for purse in case.purses:
+        is_alone = purse.is_original and not any(
+            other is not purse
+            and other.wallet.words == purse.wallet.words
+            and other.wallet.host != purse.wallet.host
+            and any(call.key for call in other.calls)
+            for other in case.purses
+        )
+        for call in purse.calls:
+            if not call.key:
+                continue
+            if call.code == "key_expired":
+                tips = case.tree.best(call.sent - _NEWS_S, call.got)
+                holds = not all(_mined(case, purse, call.key, tip) for tip in tips)
+            elif call.code == "key_used_elsewhere":
+                holds = any(attempt.elsewhere for attempt in case.attempts[call.key])
+            elif call.code == "key_unverifiable":
+                holds = call.route.startswith(QUOTES) or not is_alone
+            else:
+                continue
+            yield Check(holds, call, call.reply)
+
+
+def _mined(case: Case, purse: Purse, key: str, tip: Link) -> dict[str, int]:
+    """The transactions on a chain that any reply to a key has named, and the tokens of each."""
+    moves = case.held(purse, tip).moves
+    named = {txid for call in case.attempts[key] if call.ok for txid in _txids(call)}
+    return {txid: abs(moves[txid].tokens) for txid in named & moves.keys()}
+
+
+def _txids(call: Call) -> Iterator[str]:
+    """A standing offer is carried out by the transaction that makes its lot."""
+    for item in placed_items(call):
+        is_offer = call.route == "/v1/wallet/sell"
+        if not is_offer or item["offer"]:
+            yield shown(lot(item)[0]) if is_offer else item["txid"]
