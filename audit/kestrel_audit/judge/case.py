@@ -166,6 +166,12 @@ class Case:
     def held(self, purse: Purse, link: Link) -> Holdings:
         return self.truth.states[link].wallets[purse.wallet.words]
 
+    def signed_elsewhere(self, order: Call) -> set[str]:
+        """The txids that other copies had given for an order's key before this attempt."""
+        others = (call for call in self.attempts[order.key or ""] if call.ok and call.elsewhere)
+        items = (item for call in others if call.got < order.sent for item in placed_items(call))
+        return {item["txid"] for item in items if item["txid"]}
+
     def last_purses(self) -> list[Purse]:
         return [purses[-1] for purses in self._purses_on.values() if purses]
 

@@ -80,6 +80,7 @@ def own_items_are_exact(case: Case) -> Iterator[Check]:
             for call in purse.acknowledged()
             if call.route in (*SIGNING, "/v1/market/quotes")
             for item in placed_items(call)
+            if item["txid"] not in case.signed_elsewhere(call)
         }
         for view in purse.views if signed else ():
             vague = [

@@ -1,8 +1,9 @@
 """Idempotency keys that go to several copies of one wallet."""
 
+import re
 from collections.abc import Iterator
 
-from ...bitcoin import shown
+from ...bitcoin import shown, unshown
 from ...record import Call
 from ..case import SIGNING, Case, Purse, placed_items
 from ..rule import Check
@@ -30,7 +31,8 @@ def keys_hold_across_copies(case: Case) -> Iterator[Check]:
 def key_refusals_are_true(case: Case) -> Iterator[Check]:
     """An expired key's order is not mined, and a key that was used elsewhere went to two copies.
 
-    A key is unverifiable only if it is a quote's, or the wallet has been in another place.
+    A key is unverifiable only if it is a quote's, if the wallet has been in another place, or if
+    the refusal names a spend that other software made with the wallet's words.
     """
     for purse in case.purses:
         is_alone = purse.is_original and not any(
@@ -49,10 +51,17 @@ def key_refusals_are_true(case: Case) -> Iterator[Check]:
             elif call.code == "key_used_elsewhere":
                 holds = any(attempt.elsewhere for attempt in case.attempts[call.key])
             elif call.code == "key_unverifiable":
-                holds = call.route.startswith(QUOTES) or not is_alone
+                holds = call.route.startswith(QUOTES) or not is_alone or _names_burn(case, call)
             else:
                 continue
             yield Check(holds, call, call.reply)
+
+
+def _names_burn(case: Case, refusal: Call) -> bool:
+    """Only the player's other software makes transactions whose outputs hold nothing."""
+    named = map(unshown, re.findall("[0-9a-f]{64}", refusal.reply.get("message", "")))
+    txs = (case.truth.txs.get(txid) for txid in named)
+    return any(tx and not any(output.value for output in tx.outputs) for tx in txs)
 
 
 def _mined(case: Case, purse: Purse, key: str, tip: Link) -> dict[str, int]:

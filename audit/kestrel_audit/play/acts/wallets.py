@@ -34,6 +34,7 @@ async def payments_are_undone(stage: Stage) -> None:
     await first.host.stop("stop")
     async with chain.turn:
         fork = await chain.height()
+        await stage.await_synced(payer.host, has_wallet=True)
         receipt = await payer.pay((await second.addresses())["token_address"], 1000)
         await stage.mine_for(second)
         for _ in range(3):
