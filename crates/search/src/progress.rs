@@ -102,7 +102,7 @@ pub struct Search {
     position: Position,
     findings: Findings,
     completeness: Completeness,
-    /// The same three as the file has them. Releases up to 7457b59 did not save the last.
+    /// The same three as the file has them. A file may lack the last.
     saved: (Position, Findings, Option<Completeness>),
     /// The height of the highest block that the wallet has ever followed.
     peak: u32,
@@ -204,9 +204,9 @@ impl Search {
         (providers != self.enrolled && !providers.is_empty()).then_some(providers)
     }
 
-    /// The first of the blocks that the file's release may have counted as searched without
-    /// searching them. Releases up to 7457b59 did so from a wallet's making to its first sync.
-    pub fn unsearched_by_old_release(&self) -> Option<u32> {
+    /// The first of the blocks that a file with no completeness may count as searched, though
+    /// they were not.
+    pub fn skipped_unnoted(&self) -> Option<u32> {
         self.skipped_from.filter(|_| self.saved.2.is_none())
     }
 
@@ -368,7 +368,7 @@ impl Search {
             fork = fork_of(&self.made_on, ledger);
             position.front = position.front.min(height);
             if position.first.is_none() {
-                // Releases up to 7457b59 did not note the chain on which a wallet was made.
+                // The file does not name the chain on which the wallet was made.
                 let front = position.front.saturating_sub(FINAL_DEPTH);
                 position.front = front.max(ledger.genesis_height());
             }
@@ -439,7 +439,7 @@ impl Search {
         }
     }
 
-    /// For a file that release 5b2e521 wrote, which has no findings.
+    /// For a file that has no findings.
     pub fn presume(&mut self, gap: Option<Gap>) {
         self.findings.gap = gap;
     }

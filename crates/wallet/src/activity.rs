@@ -249,7 +249,7 @@ impl Wallet {
 mod tests {
     use super::*;
 
-    /// Release 7457b59 saved these states, and no change of the flag between them.
+    /// A file may have these states, and no change of the flag between them.
     #[test]
     fn an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again() {
         let mut offer = Activity { is_live: Some(true), ..Activity::default() };

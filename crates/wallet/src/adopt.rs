@@ -111,14 +111,8 @@ impl Wallet {
         }
     }
 
-    /// Takes back the offers that earlier releases read into recoveries and strangers' payments.
-    pub(crate) fn unlist_invented_offers(&mut self) {
-        let openings: Vec<_> = self.activities.listed.keys().map(|lot| lot.txid).collect();
-        openings.into_iter().for_each(|txid| self.unlist_if_foreign(txid));
-    }
-
     /// Takes back an offer's item if its transaction has turned out to be no opening of the wallet's.
-    fn unlist_if_foreign(&mut self, txid: Txid) {
+    pub(crate) fn unlist_if_foreign(&mut self, txid: Txid) {
         let known = &self.graph.txs[&txid];
         let is_foreign = || !self.is_transfer(txid) || self.is_own_opening(known) == Some(false);
         let listed = known.outpoints(txid).find_map(|lot| self.activities.listed.get(&lot));

@@ -31,7 +31,7 @@ impl Copies {
 impl Wallet {
     /// Notes that the file is a copy, or may be.
     pub fn mark_as_copy(&mut self) {
-        self.record(Record::Copied(true));
+        self.record(Record::Copied);
     }
 
     /// Takes the owner's word that every other copy is gone, and has no order left to be mined.

@@ -152,7 +152,7 @@ impl Wallet {
                 && self.listed_block(State::Confirmed, lot.txid).is_none();
             return is_live && !is_unopened;
         }
-        // Release 0.1.0 did not save that. Its search may have yet to find the sale.
+        // The file does not say, and the search may have yet to find the sale.
         let is_searched = self.search.rescanning_from().is_none();
         self.graph.coins.contains_key(lot)
             && self.amount_on(lot).map_or(is_searched, |amount| amount > Tokens::ZERO)

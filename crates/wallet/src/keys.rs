@@ -94,7 +94,7 @@ impl Extent {
 /// Every script that the wallet knows as its own.
 pub(crate) struct Keychain {
     public: [Xpub; 5],
-    /// Of the master key. Release 5b2e521 did not save it, so its wallets lack it until unlocked.
+    /// Of the master key. A converted wallet lacks it until it is unlocked.
     pub fingerprint: Option<Fingerprint>,
     branches: [Keys; 5],
     owners: Arc<Table<OutputKey, KeyId>>,

@@ -17,6 +17,7 @@ mod balance;
 mod cancel;
 mod check;
 mod coins;
+mod convert;
 mod copies;
 mod coverage;
 mod custody;

@@ -28,7 +28,7 @@ pub struct Network {
     pub dust: u64,
     /// How many keys each branch has in its ring. Only tests change it, and never to under 50.
     pub ring_keys: u32,
-    /// How many more a wallet knows if release 5b2e521 may have used its seed.
+    /// How many more a wallet knows if its seed may have been used without rings.
     pub far_keys: u32,
     prefix: Hrp,
     /// The first bytes of Base58 addresses: for a key hash, for a script hash, and for a script hash

@@ -130,7 +130,7 @@ impl Wallet {
             true => Ok(self.served(key, &(action, order.fee_rate)).unwrap_or(None)),
             false => self.recall(key, &(action, order.fee_rate)),
         };
-        // Release 0.1.0 saved keys with the address as it was typed.
+        // A saved key may stand for the address as it was typed.
         let own = recall(&action).or_else(|_| recall(&order.action))?;
         let elsewhere = self.items_elsewhere(key, &action, |known| {
             !action.may_only_take_back() && self.only_takes_back(known)

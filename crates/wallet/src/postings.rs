@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Terms;
 
-/// The part of a quote that its item shows. Release 5b2e521 saved nothing else.
+/// The part of a quote that its item shows.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Quoted {
     pub rate: Terms,

@@ -509,7 +509,7 @@ impl Wallet {
         let item = self.activities.get(id)?;
         match self.quote_of(id) {
             Ok(quote) => self.end_quote(quote),
-            // It had ended under release 5b2e521, so the upgrade did not take it over.
+            // It had ended before its file was converted, and so was never posted.
             Err(_) if item.was_quoted && item.quote.is_none() => {}
             Err(error) => return Err(error),
         }
@@ -545,20 +545,6 @@ impl Wallet {
         self.record(Record::Withdrawn { quote });
         if self.is_negotiating(id) {
             self.record(Record::Abandoned { id });
-        }
-    }
-
-    /// Takes over the open quotes of release 5b2e521. Their makers agreed to no fees.
-    pub(crate) fn upgrade_quotes(&mut self) {
-        let old = (1..=self.activities.last_id()).filter_map(|id| {
-            let negotiation = self.activities.get(id).ok()?.negotiation.as_ref()?;
-            let is_old = self.is_negotiating(id) && self.postings.of_item(id).is_none();
-            Some((id, negotiation.quoted.filter(|_| is_old)?, negotiation.terms.tokens))
-        });
-        for (quote, quoted, tokens) in old.collect::<Vec<_>>() {
-            let (quota, least) = (Quota { first_fill: 0, tokens }, quoted.least);
-            let settings = Settings { quoted, quota, least, least_fee_rate: None, fee_budget: 0 };
-            self.record(Record::Posted { quote, settings });
         }
     }
 }

@@ -1,7 +1,5 @@
 //! The wallet's file: a list of writes, each a list of records. Replaying them gives the wallet.
 
-use std::collections::BTreeMap;
-
 use bitcoin::bip32::Xpub;
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_chain::BlockId;
@@ -16,9 +14,9 @@ use crate::keys::{Branch, KeyId, OutputKey};
 use crate::postings::{Part, Settings};
 use crate::reserve::Presigned;
 use crate::search::{Completeness, Findings, Position};
-use crate::{Error, Offer, ProviderKey, Tagged, Vault};
+use crate::{Error, Offer, ProviderKey, Vault, convert};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The first record. Add variants and fields to these types only at the end, or raise the version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,14 +98,11 @@ pub(crate) enum Record {
         id: u64,
         is_live: bool,
     },
-    /// Only release 5b2e521 wrote this. The position says as much.
-    Missed(bool),
     /// From here on the wallet keeps far keys.
     ReachedFar,
     /// The owner has the seed's words.
     WordsBackedUp,
-    /// From here on the wallet hands out only the keys of its rings. Release 5b2e521 can't read
-    /// this, and so can't take the wallet past them.
+    /// From here on the wallet hands out only the keys of its rings.
     Ringed,
     Reviewed(Findings),
     /// What looked like an offer has turned out to be a stranger's payment.
@@ -149,18 +144,13 @@ pub(crate) enum Record {
     Doubted {
         txid: Txid,
     },
-    /// It goes with every position, except those that releases up to 7457b59 wrote.
+    /// It goes with a position.
     Completed(Completeness),
     /// The seed has a BIP39 extension.
     Extended,
     /// Events count from just after this number, the earlier ones too.
     Renumbered {
         base: u64,
-    },
-    /// Providers' last verdict on a transaction that is no longer sent, and so gets no other.
-    Judged {
-        txid: Txid,
-        refusal: Option<String>,
     },
     /// The providers that the next position speaks of.
     Enrolled(Vec<ProviderKey>),
@@ -178,24 +168,8 @@ pub(crate) enum Record {
     },
     /// The output on which the wallet's quotes are listed, if they are.
     Staked(Option<OutPoint>),
-    /// Only release a42652a4 wrote this, and it is ignored.
-    Recounted {
-        revision: u64,
-    },
     /// The serial of the newest listing of the wallet's quotes.
     Serial(u64),
-    /// Only release a42652a4 wrote this, and it is ignored.
-    Unheard(BTreeMap<ProviderKey, u64>),
-    /// The file has been restored or copied. `false` is no longer written, and means nothing.
-    Copied(bool),
-    /// This and the next three are no longer written, and mean nothing.
-    Refused(Tagged),
-    Withheld {
-        provider: ProviderKey,
-        inputs: Vec<Tagged>,
-    },
-    Released,
-    Returned,
     /// Some blocks of the chain that the node had when it made the seed, the newest first.
     MadeOn(Vec<BlockId>),
     /// Providers' last verdict on a transaction that is no longer sent, and so gets no other.
@@ -205,7 +179,7 @@ pub(crate) enum Record {
     },
     /// The owner was given this key's address. Keys that it skips are still unpaid.
     HandedOut(KeyId),
-    /// The blocks that an earlier release searched for too few keys are searched again.
+    /// The blocks that were searched for too few keys are searched again.
     RingSearched,
     /// From here on a rescan searches for every key that the wallet knows.
     LookedFurther,
@@ -213,6 +187,8 @@ pub(crate) enum Record {
     OnlyCopy {
         height: u32,
     },
+    /// The file has been restored or copied.
+    Copied,
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {
@@ -220,8 +196,12 @@ pub(crate) fn encode(records: &[Record]) -> Vec<u8> {
 }
 
 pub(crate) fn decode(write: &[u8]) -> Result<Vec<Record>, Error> {
-    let records = write.strip_prefix(&[VERSION]).ok_or_else(newer)?;
-    postcard::from_bytes(records).map_err(|_| newer())
+    let records = match write {
+        [VERSION, records @ ..] => postcard::from_bytes(records).ok(),
+        [1, records @ ..] => convert::read_version_1(records).ok(),
+        _ => None,
+    };
+    records.ok_or_else(newer)
 }
 
 /// Writes are checksummed where they are kept, so one that can't be read is not damaged.

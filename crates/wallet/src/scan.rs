@@ -23,18 +23,6 @@ impl Wallet {
         self.entries.distrust_seen();
     }
 
-    /// Mends a file in which an earlier release counted blocks as searched that were not, or not for
-    /// all the keys that count.
-    pub(crate) fn search_skipped_blocks(&mut self) {
-        if let Some(height) = self.search.unsearched_by_old_release() {
-            self.rescan(height);
-        }
-        if self.keys.is_ring_unsearched || self.keys.lacks_watched_keys() {
-            self.record(Record::RingSearched);
-            self.rescan_all();
-        }
-    }
-
     /// Searches every block that can hold something of the wallet's again.
     pub(crate) fn rescan_all(&mut self) {
         self.rescan(self.search.start(self.network.genesis_height) + 1);

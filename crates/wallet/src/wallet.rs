@@ -8,7 +8,6 @@ use bitcoin::Txid;
 use crate::activity::{Activities, Activity};
 use crate::api::{Change, Info};
 use crate::copies::Copies;
-use crate::coverage::Gap;
 use crate::custody::Custody;
 use crate::entries::Entries;
 use crate::graph::Graph;
@@ -52,8 +51,8 @@ pub struct Wallet {
     pub(crate) search: Search,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
     pub(crate) reviewed: Option<(u64, Option<u32>)>,
-    /// False only while a file that release 5b2e521 wrote is being opened.
-    is_ringed: bool,
+    /// False only until a file is [converted](crate::convert).
+    pub(crate) is_ringed: bool,
     pub(crate) fee_rates: BTreeMap<ProviderKey, u64>,
     pub(crate) unsaved: Vec<Record>,
 }
@@ -71,7 +70,7 @@ impl Wallet {
             Origin::Restored => {
                 // Words don't say which release has used them.
                 wallet.record(Record::ReachedFar);
-                wallet.record(Record::Copied(true));
+                wallet.record(Record::Copied);
                 Search::restoring(network.genesis_height)
             }
         };
@@ -89,8 +88,8 @@ impl Wallet {
         Self::reopen(network, writes, None)
     }
 
-    /// The same, with the keys of an `earlier` copy that could not be saved. An upgrade from release
-    /// 5b2e521 takes seconds to derive them.
+    /// The same, with the keys of an `earlier` copy that could not be saved. Converting a file
+    /// can take seconds to derive them.
     pub fn reopen(
         network: Network,
         writes: &[Vec<u8>],
@@ -118,15 +117,9 @@ impl Wallet {
             }
         }
         wallet.recount_all();
-        if !wallet.is_ringed {
-            wallet.upgrade(earlier);
-        }
-        wallet.search_skipped_blocks();
-        wallet.derive();
         wallet.graph.bury();
-        wallet.unlist_invented_offers();
+        wallet.convert(earlier);
         wallet.activities.unsettle_all();
-        wallet.upgrade_quotes();
         wallet.restate();
         if !wallet.vault().is_encrypted() {
             wallet.unlock(Signer::new(&wallet.vault().open("")?, network.coin_type))?;
@@ -144,28 +137,11 @@ impl Wallet {
         self.keys.share_with(&copy.keys);
     }
 
-    /// Takes over a wallet of release 5b2e521. It may be an old copy of one that went past the ring.
-    fn upgrade(&mut self, earlier: Option<&DerivedKeys>) {
-        self.record(Record::Ringed);
-        self.record(Record::ReachedFar);
-        if let Some(earlier) = earlier {
-            self.add_keys(|keys, branch| keys.lacking(branch, earlier));
-        }
-        self.derive();
-        if self.search.first() > Some(self.network.genesis_height) {
-            // That release believed the height of a restore.
-            self.search.presume(Some(Gap::Unfound));
-            self.rescan(0);
-        } else {
-            self.search.presume(self.find_gap());
-        }
-    }
-
     /// Opens a backup. The wallet may have been used since, so it signs nothing until it has caught up.
     pub fn restore(network: Network, writes: &[Vec<u8>]) -> Result<Self, Error> {
         let mut wallet = Self::open(network, writes)?;
         wallet.rescan(u32::MAX);
-        wallet.record(Record::Copied(true));
+        wallet.record(Record::Copied);
         // No block tells whether a quote has since been withdrawn, or how much of it is left.
         wallet.withdraw_all();
         // The listing is another node's, which may still be running.
@@ -259,7 +235,6 @@ impl Wallet {
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
             Record::Held(change) => self.entries.load(change),
             Record::Dated { id, time } => self.activities.edit(id)?.filled_at = Some(time),
-            Record::Missed(_) => {}
             Record::ReachedFar => self.keys.keep_far_keys(),
             Record::Ringed => self.is_ringed = true,
             Record::Opened { kind, time, to } => {
@@ -298,15 +273,11 @@ impl Wallet {
                 self.postings.attach(quote, id, part)?;
             }
             Record::Staked(stake) => self.postings.stake = stake,
-            Record::Recounted { .. } | Record::Unheard(_) => {}
             Record::Serial(serial) => self.postings.serial = serial,
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,
             Record::Proven { block, outpoint, proof } => {
                 self.graph.keep_coin_proof(block, outpoint, proof)
-            }
-            Record::Judged { txid, refusal } => {
-                self.verdicts.load(txid, refusal.as_deref().map(Into::into))
             }
             Record::Answered { txid, refusal } => self.verdicts.load(txid, refusal),
             Record::SignedAhead { id, cancellation } => {
@@ -317,13 +288,8 @@ impl Wallet {
             Record::Keyed { key, request, id } => {
                 self.requests.insert(key, request, id, self.postings.get(id).is_some())
             }
-            Record::Copied(true) => self.copies.note_copy(),
+            Record::Copied => self.copies.note_copy(),
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
-            Record::Copied(false)
-            | Record::Refused(_)
-            | Record::Withheld { .. }
-            | Record::Released
-            | Record::Returned => {}
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.set_state(state);

@@ -1,0 +1,137 @@
+//! Takes over the files of earlier releases. No other module knows which release wrote what.
+//!
+//! | Release | What its files lack or have wrong |
+//! |---|---|
+//! | 5b2e521 | Rings of keys, findings of the search, the master fingerprint, quotes' settings, and whether an offer was live. Idempotency keys stand for addresses as they were typed |
+//! | Up to 7457b59 | The chain on which a wallet was made, and the blocks from there to its first sync. Some strangers' payments read as offers |
+//! | Up to a42652a4 | Writes have version 1, with records that have since been retired |
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Txid};
+use serde::Deserialize;
+
+use crate::coverage::Gap;
+use crate::keys::DerivedKeys;
+use crate::postings::{Quota, Settings};
+use crate::record::Record;
+use crate::{ProviderKey, Wallet};
+
+/// The records of version 1 that [`Record`] lacks. All others have kept their order and their fields.
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "most are read only to be skipped")]
+enum Retired {
+    Missed(bool),
+    Judged(Txid, Option<String>),
+    Recounted(u64),
+    Unheard(BTreeMap<ProviderKey, u64>),
+    Copied(bool),
+    Refused(Tagged),
+    Withheld(ProviderKey, Vec<Tagged>),
+    Released,
+    Returned,
+}
+
+/// Their numbers in version 1.
+const RETIRED: [u8; 9] = [17, 34, 40, 42, 43, 44, 45, 46, 47];
+
+/// An input of another copy's order, as version 1 saved it.
+type Tagged = (Txid, OutPoint, u32);
+
+/// Reads a list of records. Each begins with its number, in one byte.
+pub(crate) fn read_version_1(bytes: &[u8]) -> postcard::Result<Vec<Record>> {
+    let (count, rest) = postcard::take_from_bytes::<usize>(bytes)?;
+    let (mut bytes, mut left, mut records) = (rest.to_vec(), rest.len(), Vec::new());
+    for _ in 0..count {
+        let next = &mut bytes[rest.len() - left..];
+        let number = next.first_mut().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        let (record, after) = match RETIRED.binary_search(number) {
+            Ok(place) => {
+                *number = place as u8;
+                let (retired, after) = postcard::take_from_bytes::<Retired>(next)?;
+                (retired.successor(), after)
+            }
+            Err(retired_below) => {
+                *number -= retired_below as u8;
+                postcard::take_from_bytes(next).map(|(record, after)| (Some(record), after))?
+            }
+        };
+        records.extend(record);
+        left = after.len();
+    }
+    Ok(records)
+}
+
+impl Retired {
+    fn successor(self) -> Option<Record> {
+        match self {
+            Self::Judged(txid, error) => {
+                Some(Record::Answered { txid, refusal: error.as_deref().map(Into::into) })
+            }
+            Self::Copied(true) => Some(Record::Copied),
+            _ => None,
+        }
+    }
+}
+
+impl Wallet {
+    /// Brings a file that has just been replayed up to date. It adds nothing to a current one.
+    pub(crate) fn convert(&mut self, earlier: Option<&DerivedKeys>) {
+        if !self.is_ringed {
+            self.put_on_rings(earlier);
+        }
+        self.search_skipped_blocks();
+        self.derive();
+        self.unlist_invented_offers();
+        self.upgrade_quotes();
+    }
+
+    /// Takes over a wallet of release 5b2e521. It may be an old copy of one that went past the ring.
+    fn put_on_rings(&mut self, earlier: Option<&DerivedKeys>) {
+        self.record(Record::Ringed);
+        self.record(Record::ReachedFar);
+        if let Some(earlier) = earlier {
+            self.add_keys(|keys, branch| keys.lacking(branch, earlier));
+        }
+        self.derive();
+        if self.search.first() > Some(self.network.genesis_height) {
+            // That release believed the height of a restore.
+            self.search.presume(Some(Gap::Unfound));
+            self.rescan(0);
+        } else {
+            self.search.presume(self.find_gap());
+        }
+    }
+
+    /// Mends a file in which an earlier release counted blocks as searched that were not, or not for
+    /// all the keys that count.
+    fn search_skipped_blocks(&mut self) {
+        if let Some(height) = self.search.skipped_unnoted() {
+            self.rescan(height);
+        }
+        if self.keys.is_ring_unsearched || self.keys.lacks_watched_keys() {
+            self.record(Record::RingSearched);
+            self.rescan_all();
+        }
+    }
+
+    /// Takes back the offers that earlier releases read into recoveries and strangers' payments.
+    fn unlist_invented_offers(&mut self) {
+        let openings: Vec<_> = self.activities.listed.keys().map(|lot| lot.txid).collect();
+        openings.into_iter().for_each(|txid| self.unlist_if_foreign(txid));
+    }
+
+    /// Takes over the open quotes of release 5b2e521. Their makers agreed to no fees.
+    fn upgrade_quotes(&mut self) {
+        let old = (1..=self.activities.last_id()).filter_map(|id| {
+            let negotiation = self.activities.get(id).ok()?.negotiation.as_ref()?;
+            let is_old = self.is_negotiating(id) && self.postings.of_item(id).is_none();
+            Some((id, negotiation.quoted.filter(|_| is_old)?, negotiation.terms.tokens))
+        });
+        for (quote, quoted, tokens) in old.collect::<Vec<_>>() {
+            let (quota, least) = (Quota { first_fill: 0, tokens }, quoted.least);
+            let settings = Settings { quoted, quota, least, least_fee_rate: None, fee_budget: 0 };
+            self.record(Record::Posted { quote, settings });
+        }
+    }
+}
