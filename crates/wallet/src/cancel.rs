@@ -295,7 +295,7 @@ impl Wallet {
 
     /// The other items that a cancellation of item `id` stops, and what to tell of all that it evicts.
     fn side_effects(&self, id: u64, draft: &Draft) -> (Vec<u64>, Vec<String>) {
-        let evicted = self.evicted_by(draft.spends());
+        let evicted = self.graph.evicted_by(draft.spends());
         let own = evicted.iter().map(|txid| &self.graph.txs[txid]).filter(|it| self.is_own(it));
         let touched: BTreeSet<_> =
             own.filter_map(|it| it.activity).filter(|it| *it != id).collect();
@@ -340,7 +340,7 @@ impl Wallet {
     /// coin there is. That may rest on nothing doubtful, unless the cancellation's other inputs do too.
     fn fund_cancellation(&self, draft: Draft, price: Pricing<'_>) -> Result<Funded, Error> {
         let doubts = self.view().doubts(draft.spends().map(|from| from.txid));
-        let evicted = self.evicted_by(draft.spends());
+        let evicted = self.graph.evicted_by(draft.spends());
         let ancestors = Lineage::of(&self.graph, draft.spends(), &[]);
         // The inputs of another copy's order count as free, though the draft has them already.
         let used = ancestors.transactions().flat_map(|(_, tx)| spends(tx)).chain(draft.spends());

@@ -241,7 +241,7 @@ impl Wallet {
             kin.retain(|txid| !evicted.contains(txid) && !self.view().is_outranked(*txid));
             kin
         };
-        let own_fit = |kin: Vec<Txid>, most| fits(tx, kin.len(), most, self.weigh(&kin).1);
+        let own_fit = |kin: Vec<Txid>, most| fits(tx, kin.len(), most, self.graph.weigh(&kin).1);
         let ancestors = || lineage.transactions().map(|(txid, _)| txid);
         let is_relayed = own_fit(staying(cluster(&self.graph, ancestors())), MAX_RELAYED_CLUSTER)
             && ancestors()

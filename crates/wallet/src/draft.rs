@@ -295,7 +295,7 @@ impl Wallet {
 
     /// What some open transactions together lack for a rate.
     pub(crate) fn owed_for(&self, txids: &[Txid], rate: u64) -> u64 {
-        let (paid, vbytes) = self.weigh(txids);
+        let (paid, vbytes) = self.graph.weigh(txids);
         Fee::at(rate).of(vbytes).saturating_sub(paid)
     }
 

@@ -273,7 +273,7 @@ impl Wallet {
             ..Preview::new(ledger.block(), tokens, coin, fee.into())
         };
         if let Item::Old(id) = plan.item {
-            let evicted = self.evicted_by(spends(&plan.funded.psbt.unsigned_tx));
+            let evicted = self.graph.evicted_by(spends(&plan.funded.psbt.unsigned_tx));
             let counted = self.activities.get(id).into_iter().flat_map(|item| self.counted(item));
             let kept = counted.filter(|known| !evicted.contains(&txid_of(&self.graph, known)));
             let kept = kept.map(|known| self.fee(known)).sum::<Option<i128>>();
@@ -414,7 +414,7 @@ impl Wallet {
         self.record(Record::Linked { id, txid, role });
         // It may supersede what other items rest on.
         self.unsettle_open();
-        self.send(txid);
+        self.outbox.push(txid);
         txid
     }
 

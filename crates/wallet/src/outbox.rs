@@ -1,16 +1,19 @@
 //! Transactions on their way to the providers, and the providers' verdicts on them.
 
+use std::collections::VecDeque;
+
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_messages::Verdict;
 
 use crate::Wallet;
 use crate::activity::{Activity, Role};
 use crate::api::{Refused, RefusedPart};
-use crate::graph::is_complete;
+use crate::graph::{Graph, is_complete};
 use crate::limits::MAX_PARCEL_TRANSACTIONS;
 use crate::lineage::Lineage;
 use crate::pending::{ancestry, progeny, txid_of};
 use crate::query::Query;
+use crate::view::View;
 
 /// A transaction, after its unconfirmed ancestors and whatever clears its way. A provider may have
 /// missed or dropped those, and parcels overtake each other.
@@ -26,39 +29,54 @@ impl Parcel {
     }
 }
 
+/// The transactions to send, oldest first. Each leaves only if the view still wants it sent then.
+#[derive(Default)]
+pub(crate) struct Outbox(VecDeque<Txid>);
+
+impl Outbox {
+    pub fn push(&mut self, txid: Txid) {
+        if !self.0.contains(&txid) {
+            self.0.push_back(txid);
+        }
+    }
+
+    fn pop(&mut self, graph: &Graph, view: &View) -> Option<Parcel> {
+        let is_sent = |txid: &Txid| view.get(*txid).is_some_and(|open| !open.is_withdrawn);
+        let mut queued = std::iter::from_fn(|| self.0.pop_front());
+        let txid = queued.find(|txid| is_sent(txid) && graph.txs[txid].is_complete())?;
+        let heads = evictors(graph, txid).filter(is_sent).chain([txid]);
+        let lineage = Lineage::of(graph, heads.map(|head| OutPoint::new(head, 0)), &[]);
+        let ancestors = lineage.transactions().filter(|&(ancestor, tx)| {
+            ancestor != txid
+                && is_complete(tx)
+                && view.get(ancestor).is_none_or(|open| !open.has_ended)
+        });
+        let mut transactions =
+            Vec::from_iter(ancestors.map(|(_, tx)| tx).chain([&graph.txs[&txid].tx]).cloned());
+        transactions.drain(..transactions.len().saturating_sub(MAX_PARCEL_TRANSACTIONS));
+        Some(Parcel { txid, transactions })
+    }
+}
+
+/// The wallet's earlier transactions that clear the way for this one, by evicting a rival of its.
+fn evictors(graph: &Graph, txid: Txid) -> impl Iterator<Item = Txid> {
+    let known = &graph.txs[&txid];
+    let rivals = ancestry(graph, graph.rivals(known).map(|rival| txid_of(graph, rival)));
+    let evictors = rivals.into_iter().flat_map(|rival| graph.rivals(&graph.txs[&rival]));
+    evictors.filter(|evictor| evictor.order < known.order).map(|evictor| txid_of(graph, evictor))
+}
+
 impl Wallet {
     /// The next parcel for every provider. There is none while anything is unsaved, so no crash
     /// can leave a transaction in the world that the wallet does not know.
     pub fn poll_send(&mut self) -> Option<Parcel> {
-        while self.unsaved.is_empty() {
-            let txid = self.outbox.pop_front()?;
-            if self.graph.open.contains(&txid)
-                && self.graph.txs[&txid].is_complete()
-                && !self.view().is_withdrawn(txid)
-            {
-                let tx = &self.graph.txs[&txid].tx;
-                let heads = self.evictors(txid).into_iter().chain([txid]);
-                let ancestors = Lineage::of(&self.graph, heads.map(|it| OutPoint::new(it, 0)), &[]);
-                let has_ended = |txid| self.view().get(txid).is_some_and(|open| open.has_ended);
-                let ancestors =
-                    ancestors.transactions().filter(|it| it.0 != txid && !has_ended(it.0));
-                let ancestors = ancestors.map(|it| it.1);
-                let mut transactions: Vec<_> =
-                    ancestors.filter(|it| is_complete(it)).chain([tx]).cloned().collect();
-                transactions.drain(..transactions.len().saturating_sub(MAX_PARCEL_TRANSACTIONS));
-                return Some(Parcel { txid, transactions });
-            }
+        if !self.unsaved.is_empty() || self.outbox.0.is_empty() {
+            return None;
         }
-        None
-    }
-
-    /// The wallet's earlier transactions that clear the way for this one, by evicting a rival of its.
-    fn evictors(&self, txid: Txid) -> Vec<Txid> {
-        let (graph, known) = (&self.graph, &self.graph.txs[&txid]);
-        let rivals = ancestry(graph, graph.rivals(known).map(|it| txid_of(graph, it)));
-        let evictors = rivals.iter().flat_map(|rival| graph.rivals(&graph.txs[rival]));
-        let earlier = evictors.filter(|it| it.order < known.order && it.block.is_none());
-        earlier.map(|it| txid_of(graph, it)).filter(|it| !self.view().is_withdrawn(*it)).collect()
+        let mut outbox = std::mem::take(&mut self.outbox);
+        let parcel = outbox.pop(&self.graph, self.view());
+        self.outbox = outbox;
+        parcel
     }
 
     /// Saves the verdicts on what is no longer sent, since no start would learn them again.
@@ -70,15 +88,8 @@ impl Wallet {
 
     /// Queues every pending transaction again. Opening the wallet and each new block do this.
     pub fn resend(&mut self) {
-        self.outbox = self.graph.pending().into_iter().map(|(txid, _)| txid).collect();
+        self.outbox.0 = self.graph.pending().into_iter().map(|(txid, _)| txid).collect();
         self.verdicts.retain(|txid| self.graph.open.contains(txid));
-    }
-
-    /// Queues a transaction. It leaves after the next save, if it is still wanted then.
-    pub(crate) fn send(&mut self, txid: Txid) {
-        if !self.outbox.contains(&txid) {
-            self.outbox.push_back(txid);
-        }
     }
 
     /// Notes what has come of a parcel.
@@ -104,7 +115,7 @@ impl Wallet {
             }
             Verdict::Refused(_) => Vec::new(),
         };
-        again.into_iter().for_each(|txid| self.send(txid));
+        again.into_iter().for_each(|txid| self.outbox.push(txid));
         if is_news {
             self.restate_unsettled();
         }

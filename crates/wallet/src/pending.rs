@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, Txid};
 
 use crate::draft::{SIGNATURE_VBYTES, value_of};
 use crate::graph::{Graph, Known};
@@ -59,4 +59,33 @@ fn reach(
     let mut found = Vec::from_iter(found);
     found.sort_by_cached_key(|txid| graph.txs[txid].order);
     found
+}
+
+impl Graph {
+    /// The open transactions that spend one of `inputs`.
+    pub fn conflicts_with(
+        &self,
+        inputs: impl Iterator<Item = OutPoint>,
+    ) -> impl Iterator<Item = Txid> {
+        let spenders = inputs.flat_map(|from| self.spenders(&from)).map(|(txid, _)| txid);
+        spenders.filter(|txid| self.open.contains(txid))
+    }
+
+    /// Those, and their descendants.
+    pub fn evicted_by(&self, inputs: impl Iterator<Item = OutPoint>) -> Vec<Txid> {
+        progeny(self, self.conflicts_with(inputs))
+    }
+
+    /// The fee rate of some transactions together.
+    pub fn rate_of(&self, txids: &[Txid]) -> u64 {
+        let (paid, vbytes) = self.weigh(txids);
+        (paid * 1000).div_ceil(vbytes)
+    }
+
+    /// The fees and the virtual bytes of some transactions. A fee that is not known counts as none.
+    pub fn weigh(&self, txids: &[Txid]) -> (u64, u64) {
+        let known = || txids.iter().map(|txid| &self.txs[txid]);
+        let fees = known().filter_map(|known| whole_fee(self, known));
+        (fees.sum(), known().map(|known| known.tx.vsize() as u64).sum())
+    }
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::Txid;
 use kestrel_ledger::Payload;
 
 use crate::activity::Role;
@@ -123,7 +123,8 @@ impl Wallet {
                  providers accept to pay for it with; wait, or cancel it"
             ))
         })?;
-        let rate = self.rate_above(self.rate_of(&ancestry(&self.graph, [outpoint.txid])), rate)?;
+        let rate =
+            self.rate_above(self.graph.rate_of(&ancestry(&self.graph, [outpoint.txid])), rate)?;
         let draft = Draft { inputs: vec![(input(outpoint), prevout.clone())], ..Draft::default() };
         let funded = self.fund(draft, self.funds().coin, Fee::at(rate))?;
         let warnings = vec![format!(
@@ -148,17 +149,6 @@ impl Wallet {
         items.flat_map(|item| self.counted(item)).map(|known| self.fee(known)).sum()
     }
 
-    /// The open transactions that spend one of `inputs`.
-    fn conflicts_with(&self, inputs: impl Iterator<Item = OutPoint>) -> impl Iterator<Item = Txid> {
-        let spenders = inputs.flat_map(|from| self.graph.spenders(&from)).map(|(txid, _)| txid);
-        spenders.filter(|txid| self.graph.open.contains(txid))
-    }
-
-    /// Those, and their descendants.
-    pub(crate) fn evicted_by(&self, inputs: impl Iterator<Item = OutPoint>) -> Vec<Txid> {
-        progeny(&self.graph, self.conflicts_with(inputs))
-    }
-
     /// A fee with which full nodes take a draft in place of those of the wallet's transactions that
     /// conflict with it and that they `may_hold`. A mempool holds only one of several versions, so
     /// the dearest counts.
@@ -174,13 +164,13 @@ impl Wallet {
             whole_fee(&self.graph, it).is_some() && may_hold(*txid) && !is_evicted
         };
         let (mut mined_at, mut replaced) = (None, None::<Replaced>);
-        for txid in self.conflicts_with(draft.spends()).filter(is_held) {
-            let own_rate = self.rate_of(&[txid]);
+        for txid in self.graph.conflicts_with(draft.spends()).filter(is_held) {
+            let own_rate = self.graph.rate_of(&[txid]);
             // What it paid to make up for its ancestors is no part of the rate at which it is mined.
-            mined_at =
-                mined_at.max(Some(own_rate.min(self.rate_of(&ancestry(&self.graph, [txid])))));
+            mined_at = mined_at
+                .max(Some(own_rate.min(self.graph.rate_of(&ancestry(&self.graph, [txid])))));
             let dearest = replaced.get_or_insert_default();
-            dearest.fee = dearest.fee.max(self.weigh(&self.held_with(txid)).0);
+            dearest.fee = dearest.fee.max(self.graph.weigh(&self.held_with(txid)).0);
             dearest.rate = dearest.rate.max(own_rate);
         }
         let usual = Ok(rate.unwrap_or(self.fee_estimate()));
@@ -214,18 +204,5 @@ impl Wallet {
             Some(rate) => Ok(rate),
             None => Ok(self.fee_estimate().max(least + least / 4).min(*FEE_RATE_KVB.end())),
         }
-    }
-
-    /// The fee rate of some transactions together.
-    fn rate_of(&self, txids: &[Txid]) -> u64 {
-        let (paid, vbytes) = self.weigh(txids);
-        (paid * 1000).div_ceil(vbytes)
-    }
-
-    /// The fees and the virtual bytes of some transactions. A fee that is not known counts as none.
-    pub(crate) fn weigh(&self, txids: &[Txid]) -> (u64, u64) {
-        let known = || txids.iter().map(|txid| &self.graph.txs[txid]);
-        let fees = known().filter_map(|it| whole_fee(&self.graph, it));
-        (fees.sum(), known().map(|it| it.tx.vsize() as u64).sum())
     }
 }

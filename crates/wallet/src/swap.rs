@@ -389,7 +389,7 @@ impl Wallet {
         fully_signed(&signed, &made.prevouts)?;
         if !self.graph.txs[&txid].is_complete() {
             self.record(Record::Transaction { tx: signed, made: None });
-            self.send(txid);
+            self.outbox.push(txid);
             self.restate_unsettled();
         }
         Ok(())

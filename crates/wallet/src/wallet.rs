@@ -1,9 +1,7 @@
 //! The wallet's state, and the one path by which it changes: a record is applied, then saved.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
-
-use bitcoin::Txid;
 
 use crate::activity::{Activities, Activity};
 use crate::api::{Change, Info};
@@ -13,6 +11,7 @@ use crate::entries::Entries;
 use crate::graph::Graph;
 use crate::idempotency::Requests;
 use crate::keys::{DerivedKeys, KeyId, Keychain};
+use crate::outbox::Outbox;
 use crate::postings::{Part, Postings};
 use crate::record::{self, Birth, Record};
 use crate::search::{Search, trail_of};
@@ -44,8 +43,7 @@ pub struct Wallet {
     pub(crate) survey: Survey,
     pub(crate) copies: Copies,
     pub(crate) verdicts: Verdicts,
-    /// What is to be sent once all is saved.
-    pub(crate) outbox: VecDeque<Txid>,
+    pub(crate) outbox: Outbox,
     /// Worked out when it is first read, and dropped whenever a fact or an intent changes.
     pub(crate) view: OnceLock<View>,
     pub(crate) search: Search,
@@ -167,7 +165,7 @@ impl Wallet {
             entries: Entries::default(),
             fee_rates: BTreeMap::new(),
             verdicts: Verdicts::default(),
-            outbox: VecDeque::new(),
+            outbox: Outbox::default(),
             unsaved: Vec::new(),
         }
     }
