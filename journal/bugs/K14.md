@@ -1,6 +1,6 @@
 # K14: a taker can pay for a cancellation although its maker is at work
 
-- **State:** open
+- **State:** no fix possible
 - **Test:** `crates/market/tests/market/trading/faults/races.rs::a_taker_pays_nothing_if_its_signed_swap_comes_after_the_quote_has_ended`
 - **Found by:** a model that read the project's journal and docs
 
@@ -30,5 +30,5 @@ free requests would hold up its quote, its withdrawal and its lock. If it shut o
 
 The taker can't save the cancellation either. In one world the maker has dropped its signed swap, and in the other it keeps that as an option. Both send the same refusal, and only a transaction ends the option.
 
-**Why it is open.** An [independent reading](../changed-checks.md) found two parts that this leaves out, and neither has been tried. A maker that crashes and is back within 10 s refuses only because it kept its shares in memory.
-And shutting out more than three slow takers has a price, but is not impossible.
+**Why it is a limit.** In an exchange of two signatures, whoever signs last has an option, and only a transaction takes that away. An [independent reading](../changed-checks.md) found two parts that this leaves out, and neither has been tried. A maker that crashes and is back within 10 s refuses only because it kept its shares in memory.
+And shutting out more than three slow takers has a price, but is not impossible. Either would make the cancellation rarer, and neither would remove it: the maker can stay down for 11 s, or a thirteenth taker can be slow.

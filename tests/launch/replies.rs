@@ -130,6 +130,8 @@ impl Transcript<'_> {
         self.ask("one pending", "getrawmempool", json!([]));
         self.ask("pending", "getrawtransaction", json!([id]));
         self.ask("pending, verbose", "getrawtransaction", json!([id, true]));
+        self.ask("pending", "getmempoolentry", json!([id]));
+        self.ask("mined", "getmempoolentry", json!([txid]));
         self.ask("pending", "gettxout", json!([id, 0]));
         self.ask("pending, without the mempool", "gettxout", json!([id, 0, false]));
         self.ask("being spent", "gettxout", json!([txid, vout]));

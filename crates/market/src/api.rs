@@ -42,7 +42,8 @@ impl Book {
     pub fn read(gossip: &Gossip, ledger: &dyn Ledger, page: Range<usize>, now: Duration) -> Self {
         let mut hasher = blake3::Hasher::new();
         let [(ask_count, asks), (bid_count, bids)] = [Side::Sell, Side::Buy].map(|side| {
-            let rows = gossip.known_rows(side, now);
+            let mut rows = gossip.known_rows(side, now);
+            rows.retain(|row| !gossip.vetting.hides(row));
             for row @ crate::Row { id, rate, least, most, is_own, .. } in &rows {
                 let fee_rate = row.least_fee_rate();
                 hasher.update(&encode(&(

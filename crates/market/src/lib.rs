@@ -25,6 +25,7 @@ mod row;
 mod spends;
 mod trade;
 mod trading;
+mod vetting;
 mod wish;
 
 pub use book::Book;

@@ -36,6 +36,8 @@ pub(crate) const RESTAKE_TIME: Duration = ms(3_000);
 pub(crate) const UNSTAKED_SHEETS: usize = 1_024;
 /// How long a listing that could not be traded with is left out. Each further failure doubles it.
 pub(crate) const SHUN_BLOCKS: u32 = 2;
+/// The most blocks between two questions about an offer whose output providers call gone.
+pub(crate) const LONGEST_VETTING_GAP: u32 = 64;
 /// Failures are forgotten this long after that.
 pub(crate) const CLEAN_BLOCKS: u32 = 30;
 /// A maker's new sheet is tried at once after up to this many failures. A stalled swap counts as more.

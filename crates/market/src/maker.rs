@@ -17,7 +17,7 @@ use bitcoin::consensus::serialize;
 use bitcoin::{OutPoint, Psbt, TxOut};
 use kestrel_protocol::{Allowance, Now};
 use kestrel_wallet::limits::MAX_QUERY_OUTPUTS;
-use kestrel_wallet::{Bond, Error, Ledger, Quote, Reserved, Share, Terms, Wallet};
+use kestrel_wallet::{Bond, Error, Ledger, Quote, Reserved, Share, TakersInputs, Terms, Wallet};
 
 use crate::limits::{
     BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, MAX_DISPLACED, REQUEST_BURST, REQUEST_INTERVAL,
@@ -69,8 +69,9 @@ pub enum Step {
 pub struct Settlement {
     ticket: Ticket,
     proposal: Psbt,
-    /// The taker's. A swap with a false one would use up the quote and trade nothing.
-    pub inputs: Vec<(OutPoint, TxOut)>,
+    /// A swap with a false one would use up the quote and trade nothing. One with cheap ancestors
+    /// would linger, as a free option for its taker.
+    pub inputs: TakersInputs,
 }
 
 pub struct Maker {
@@ -272,13 +273,10 @@ impl Maker {
         let is_open = |it: &&mut Firm| it.standing != Standing::Void && now < it.given + FIRM_FOR;
         let firm = self.firms.iter_mut().find(|firm| firm.ticket == ticket).filter(is_open);
         let firm = firm.ok_or(Refusal::Lapsed)?;
-        let all = proposal.unsigned_tx.input.iter().zip(&proposal.inputs);
-        let theirs = all.filter(|(input, _)| !firm.share.spends(&input.previous_output));
-        let inputs: Option<Vec<_>> = theirs
-            .map(|(input, about)| Some((input.previous_output, about.witness_utxo.clone()?)))
-            .collect();
-        let inputs =
-            inputs.filter(|inputs| inputs.len() <= MAX_QUERY_OUTPUTS).ok_or(Refusal::Unsound)?;
+        let inputs = TakersInputs::of(&proposal, &firm.share);
+        let inputs = inputs
+            .filter(|inputs| inputs.outputs.len() <= MAX_QUERY_OUTPUTS)
+            .ok_or(Refusal::Unsound)?;
         firm.until = firm.until.max(now + SETTLE_TIME);
         Ok(Step::Settle(Settlement { ticket, proposal, inputs }.into()))
     }
@@ -290,7 +288,7 @@ impl Maker {
         ledger: &dyn Ledger,
         now: Now,
         Settlement { ticket, proposal, .. }: Settlement,
-        inputs_exist: bool,
+        are_inputs_sound: bool,
     ) -> Reply {
         // A repeat of this proposal may have been signed meanwhile.
         if let Some(signed) = wallet.accepted(&proposal) {
@@ -307,7 +305,7 @@ impl Maker {
             share.outpoints().all(|outpoint| !others.outputs.contains(&outpoint))
                 && share.terms.tokens.0.saturating_add(others.tokens) <= wallet.room_for(share).0
         };
-        let signed = match inputs_exist {
+        let signed = match are_inputs_sound {
             false => Err(Refusal::Unsound),
             true if !firm.is_held() && !is_free() => Err(Refusal::Lapsed),
             true => wallet.accept(ledger, now.unix.as_secs(), share, proposal).map_err(refusal),

@@ -6,6 +6,7 @@ mod digest;
 pub mod filter;
 pub mod limits;
 pub mod lookup;
+pub mod outspend;
 pub mod proofs;
 pub mod query;
 pub mod relay;

@@ -1,12 +1,13 @@
 //! What wallets ask of providers and relays. No answer is trusted: each is proven, or only ever adds work.
 
-use bitcoin::{BlockHash, OutPoint, TxOut, Txid};
+use bitcoin::{BlockHash, Txid};
 use kestrel_chain::{BlockId, Header};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::filter::FilterHash;
 use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
+use crate::outspend::{OutspendQuery, Outspends};
 use crate::proofs::Proofs;
 use crate::{Annex, Excerpt, ProviderKey, Tagged};
 
@@ -32,8 +33,7 @@ pub enum Query {
         annex: Annex,
         depth: u8,
     },
-    /// Whether all of these outputs are as described, and unspent in the chain and the mempool.
-    Unspent(Vec<(OutPoint, TxOut)>),
+    Outspends(OutspendQuery),
     Lookup(Lookup),
     /// The `wanted` transactions and their ancestors in `block` and below, as far as the provider's
     /// chain lacks those blocks.
@@ -61,7 +61,7 @@ pub enum Answer {
         proofs: Proofs,
         next: Option<u32>,
     },
-    Unspent(bool),
+    Outspends(Outspends),
     Excerpt(Excerpt),
     /// The provider's full node has deleted the first block asked for, and all others below `first`.
     Pruned {

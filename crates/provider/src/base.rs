@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bitcoin::consensus::encode::{deserialize, deserialize_hex};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use kestrel_chain::{BlockHash, BlockId, Header};
 use kestrel_messages::limits::FALLBACK_FEE_KVB;
+use kestrel_messages::outspend::{MempoolEntry, Outspend, OutspendQuery, Outspends, shortfall};
 use kestrel_network::Network;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::limits::MAX_WEIGHED_ANCESTORS;
 use crate::{Rpc, RpcError};
 
 #[derive(Clone, Debug)]
@@ -111,6 +115,62 @@ impl BaseNode {
     /// Each of these outputs, unless it is unknown or spent. The mempool counts, both ways.
     pub fn unspent(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<TxOut>>, RpcError> {
         self.outputs(outpoints, true)
+    }
+
+    pub fn outspends(&self, query: &OutspendQuery) -> Result<Outspends, RpcError> {
+        // No transaction has so many outputs, and the full node would fail a call for a higher index.
+        let bounded = |at: &OutPoint| OutPoint::new(at.txid, at.vout.min(i32::MAX as u32));
+        let outpoints: Vec<_> = query.outputs.iter().map(|(at, _)| bounded(at)).collect();
+        let unspent = self.unspent(&outpoints)?;
+        let missing = outpoints.iter().zip(&unspent).filter(|(_, found)| found.is_none());
+        let mut mined =
+            self.outputs(&Vec::from_iter(missing.map(|(at, _)| *at)), false)?.into_iter();
+        let outputs = query.outputs.iter().zip(&unspent).map(|((_, claimed), found)| {
+            let in_chain = if found.is_none() { mined.next().flatten() } else { None };
+            Outspend::of(claimed, found.as_ref(), in_chain.as_ref())
+        });
+        let shortfall = match query.least_fee_rate() {
+            0 => Some(0),
+            // An `rpcwhitelist` that was written for an earlier Kestrel may forbid this call.
+            rate => self.shortfall(outpoints.iter().map(|at| at.txid).collect(), rate).ok(),
+        };
+        Ok(Outspends { outputs: outputs.collect(), shortfall })
+    }
+
+    /// What those of these transactions that are in the mempool lack for `rate`, with their ancestors.
+    fn shortfall(&self, mut wanted: BTreeSet<Txid>, rate: u64) -> Result<u64, RpcError> {
+        #[derive(Deserialize)]
+        struct Fees {
+            #[serde(with = "bitcoin::amount::serde::as_btc")]
+            base: Amount,
+        }
+        #[derive(Deserialize)]
+        struct Entry {
+            vsize: u64,
+            fees: Fees,
+            depends: Vec<Txid>,
+        }
+        let mut found = BTreeMap::new();
+        while !wanted.is_empty() {
+            let calls = wanted.iter().map(|txid| json!([txid]));
+            let replies = self.rpc.batch::<Entry>("getmempoolentry", calls)?;
+            for (txid, reply) in std::mem::take(&mut wanted).into_iter().zip(replies) {
+                let Entry { vsize, fees, depends } = match reply {
+                    Err(error) if error.is_not_found() => continue,
+                    reply => reply?,
+                };
+                wanted.extend(&depends);
+                found.insert(
+                    txid,
+                    MempoolEntry { fee: fees.base.to_sat(), vbytes: vsize, parents: depends },
+                );
+            }
+            if found.len() > MAX_WEIGHED_ANCESTORS {
+                return Ok(u64::MAX);
+            }
+            wanted.retain(|txid| !found.contains_key(txid));
+        }
+        Ok(shortfall(found, rate))
     }
 
     fn outputs(

@@ -68,3 +68,6 @@ pub(crate) const OFFER_CHECK: Duration = Duration::from_secs(1);
 pub const ARCHIVE_CHECK: Duration = Duration::from_secs(24 * 60 * 60);
 /// It tries again sooner if it could not get a block back.
 pub const ARCHIVE_RETRY: Duration = Duration::from_secs(60 * 60);
+
+/// No full node relays a transaction with more unconfirmed ancestors, whatever it pays.
+pub(crate) const MAX_WEIGHED_ANCESTORS: usize = 64;

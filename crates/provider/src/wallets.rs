@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_messages::filter::{self, Indexed};
 use kestrel_messages::limits::{
     MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
 };
 use kestrel_messages::lookup::Lookup;
+use kestrel_messages::outspend::{OutspendQuery, Purpose};
 use kestrel_messages::query::{self, Answer, Query};
 use kestrel_messages::{Ancestors, Annex, Digest, Excerpt};
 use kestrel_node::fair::{Tasks, Turns};
@@ -54,7 +54,11 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
             let Some(query) = query::decode::<Query>(&std::mem::take(&mut call.body)) else {
                 continue;
             };
-            let queue = if matches!(query, Query::Submit(_) | Query::Unspent(_)) {
+            let queue = if matches!(
+                query,
+                Query::Submit(_)
+                    | Query::Outspends(OutspendQuery { purpose: Purpose::Swap { .. }, .. })
+            ) {
                 &submissions
             } else {
                 &searches
@@ -111,7 +115,7 @@ impl Caller {
     async fn answer(&self, query: Query) -> Option<Answer> {
         match query {
             Query::Submit(transactions) => self.submit(transactions).await,
-            Query::Unspent(outputs) => self.unspent(outputs).await,
+            Query::Outspends(query) => self.outspends(query).await,
             Query::Hashes(blocks) => {
                 let oldest = blocks.first().copied();
                 let hashes: Vec<_> = self.filters(blocks).await.iter().map(|it| it.hash).collect();
@@ -213,18 +217,16 @@ impl Caller {
         }
     }
 
-    async fn unspent(&self, outputs: Vec<(OutPoint, TxOut)>) -> Option<Answer> {
-        if outputs.len() > MAX_QUERY_OUTPUTS || !self.can_judge() {
+    async fn outspends(&self, query: OutspendQuery) -> Option<Answer> {
+        if query.outputs.len() > MAX_QUERY_OUTPUTS || !self.can_judge() {
             return None;
         }
-        // No transaction has so many outputs, and the full node would fail the call.
-        if outputs.iter().any(|(outpoint, _)| i32::try_from(outpoint.vout).is_err()) {
-            return Some(Answer::Unspent(false));
-        }
-        let (outpoints, claimed): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
-        let look_up = move |desk: &Desk| desk.base.unspent(&outpoints);
-        let found = self.in_turn(&self.desk.submitting, look_up).await.ok()?;
-        Some(Answer::Unspent(found.into_iter().eq(claimed.into_iter().map(Some))))
+        let turns = match query.purpose {
+            Purpose::Swap { .. } => &self.desk.submitting,
+            Purpose::Book => &self.desk.indexing,
+        };
+        let look_up = move |desk: &Desk| desk.base.outspends(&query);
+        self.in_turn(turns, look_up).await.ok().map(Answer::Outspends)
     }
 
     /// The filters of as many of `blocks` as the full node has and the time allows.

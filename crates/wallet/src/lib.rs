@@ -97,7 +97,7 @@ pub use seed::{Seed, Vault};
 pub use share::{Reserved, Share};
 pub use signing::Signer;
 pub use stalled::Stalled;
-pub use swap::FeeLimit;
+pub use swap::{FeeLimit, TakersInputs};
 pub use terms::{Side, Terms};
 pub use voucher::{Bond, Voucher};
 pub use wallet::{Origin, Wallet};

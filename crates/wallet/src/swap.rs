@@ -18,14 +18,14 @@
 
 use bitcoin::psbt::raw::ProprietaryKey;
 use bitcoin::sighash::SighashCache;
-use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
+use bitcoin::{OutPoint, Psbt, Transaction, TxOut, Witness};
 use kestrel_ledger::{Tokens, View};
 
 use crate::activity::{Negotiation, Role};
 use crate::api::State;
 use crate::check::{Checked, is_signed, require};
 use crate::coins::{Coins, Funds, Spendable};
-use crate::draft::{Draft, Fee, choose_tokens, output, value_of};
+use crate::draft::{Draft, Fee, OUTPUT_VBYTES, choose_tokens, output, value_of};
 use crate::graph::spends;
 use crate::keys::Branch;
 use crate::limits::{
@@ -50,6 +50,30 @@ pub struct FeeLimit {
 impl From<Option<f64>> for FeeLimit {
     fn from(rate: Option<f64>) -> Self {
         Self { rate, most: None }
+    }
+}
+
+/// What a taker brings to a swap. Both sides ask providers about that before they sign.
+#[derive(Clone, Debug)]
+pub struct TakersInputs {
+    pub outputs: Vec<(OutPoint, TxOut)>,
+    pub least_fee_rate: u64,
+    /// What the swap pays beyond that rate, and so towards the outputs' unconfirmed ancestors.
+    pub surplus: u64,
+}
+
+impl TakersInputs {
+    /// None if the proposal does not say what it spends.
+    pub fn of(proposal: &Psbt, share: &Share) -> Option<Self> {
+        let mut signed = proposal.unsigned_tx.clone();
+        let prevouts = proposal.inputs.iter().map(|input| input.witness_utxo.clone());
+        let prevouts: Vec<_> = prevouts.collect::<Option<_>>()?;
+        let fee = value_of(&prevouts).saturating_sub(value_of(&signed.output));
+        signed.input.iter_mut().for_each(|input| input.witness = Witness::from_slice(&[[0; 64]]));
+        let surplus = fee.saturating_sub(Fee::at(share.least_fee_rate).of(signed.vsize() as u64));
+        let outputs =
+            spends(&signed).zip(prevouts).filter(|(from, _)| !share.spends(from)).collect();
+        Some(Self { outputs, least_fee_rate: share.least_fee_rate, surplus })
     }
 }
 
@@ -157,13 +181,17 @@ impl Wallet {
         (earlier, key): (Option<u64>, Option<&str>),
         theirs: &Share,
         fees: FeeLimit,
-    ) -> Result<Vec<(OutPoint, TxOut)>, Error> {
+    ) -> Result<TakersInputs, Error> {
         let (terms, fee) = (theirs.terms.mirrored(), self.proposal_fee(earlier, key, fees)?);
         let (mut draft, coin) = self.draft_proposal(ledger, earlier, terms, theirs, fee)?;
-        self.fund_coin(&mut draft, coin, 0, fee)?;
+        let ((paid, _), least_fee_rate) =
+            (self.fund_coin(&mut draft, coin, 0, fee)?, theirs.least_fee_rate);
+        let surplus =
+            paid.saturating_sub(Fee::at(least_fee_rate).of(draft.vbytes() + OUTPUT_VBYTES));
         let inputs = draft.inputs.into_iter().map(|(input, from)| (input.previous_output, from));
         let is_unconfirmed = |at: &OutPoint| self.graph.open.contains(&at.txid);
-        Ok(inputs.filter(|(at, _)| !theirs.spends(at) && is_unconfirmed(at)).collect())
+        let outputs = inputs.filter(|(at, _)| !theirs.spends(at) && is_unconfirmed(at)).collect();
+        Ok(TakersInputs { outputs, least_fee_rate, surplus })
     }
 
     /// A new version spends all that the `earlier` one did, and so has the key's coin already.

@@ -29,6 +29,10 @@ impl Mempool {
         self.pending.get(txid).map(|pending| &pending.tx)
     }
 
+    pub fn fee(&self, txid: &Txid) -> Option<Amount> {
+        self.pending.get(txid).map(|pending| pending.fee)
+    }
+
     pub fn txids(&self) -> impl Iterator<Item = Txid> + '_ {
         self.pending.keys().copied()
     }

@@ -6,6 +6,7 @@ use bitcoin::consensus::deserialize;
 use bitcoin::{BlockHash, OutPoint, Transaction, Txid};
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain, Header, HeaderError, MAX_FUTURE_S};
+use kestrel_messages::outspend::{MempoolEntry, Outspend, OutspendQuery, Outspends, shortfall};
 use kestrel_traffic::{Block, Faucet, FaucetError, History, Payment, Tx, World};
 use serde::{Deserialize, Serialize};
 
@@ -211,6 +212,36 @@ impl FullNode {
 
     pub fn pending(&self, txid: &Txid) -> Option<&Transaction> {
         self.mempool.get(txid)
+    }
+
+    pub fn mempool_entry(&self, txid: &Txid) -> Option<MempoolEntry> {
+        let (tx, fee) = (self.mempool.get(txid)?, self.mempool.fee(txid)?.to_sat());
+        let parents = tx.input.iter().map(|input| input.previous_output.txid);
+        let parents = parents.filter(|parent| self.mempool.get(parent).is_some()).collect();
+        Some(MempoolEntry { fee, vbytes: tx.vsize() as u64, parents })
+    }
+
+    /// What an honest provider beside this full node answers, for hosts that have no RPC.
+    pub fn outspends(&self, query: &OutspendQuery) -> Outspends {
+        let outputs = query.outputs.iter().map(|(at, claimed)| {
+            let [unspent, mined] =
+                [true, false].map(|with_mempool| Some(self.utxo(at, with_mempool)?.output));
+            Outspend::of(claimed, unspent.as_ref(), mined.as_ref())
+        });
+        let mut ancestors = std::collections::BTreeMap::new();
+        let mut wanted: Vec<_> = query.outputs.iter().map(|(at, _)| at.txid).collect();
+        while let Some(txid) = wanted.pop() {
+            if let Some(entry) =
+                self.mempool_entry(&txid).filter(|_| !ancestors.contains_key(&txid))
+            {
+                wanted.extend(&entry.parents);
+                ancestors.insert(txid, entry);
+            }
+        }
+        Outspends {
+            outputs: outputs.collect(),
+            shortfall: Some(shortfall(ancestors, query.least_fee_rate())),
+        }
     }
 
     /// An unspent output of the best chain, as the mempool would leave it if `with_mempool`.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use kestrel_messages::limits::MAX_QUERY_BLOCKS;
+use kestrel_messages::outspend::{Outspend, Outspends};
 use kestrel_messages::query::{self, Answer, Query};
 use kestrel_messages::{Digest, Excerpt};
 use kestrel_protocol::Annex;
@@ -25,7 +26,10 @@ pub fn annex(plot: &Plot, honest: Annex) -> Annex {
 pub fn answer(plot: &Plot, body: &[u8]) -> Option<Bytes> {
     let answer = match query::decode(body)? {
         Query::Submit(_) if plot.tells(Lie::DropSwaps) => Answer::Accepted,
-        Query::Unspent(_) if plot.tells(Lie::DropSwaps) => Answer::Unspent(false),
+        Query::Outspends(query) if plot.tells(Lie::DropSwaps) => {
+            let outputs = vec![Outspend::Gone; query.outputs.len()];
+            Answer::Outspends(Outspends { outputs, shortfall: Some(u64::MAX) })
+        }
         // An empty filter is well formed, and hides every deposit.
         Query::Hashes(blocks) if plot.tells(Lie::Truncate) => {
             let hashes = vec![kestrel_messages::filter::hash(&[0]); blocks.len()];

@@ -26,6 +26,7 @@ use crate::expected::Expected;
 use crate::limits::{AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, QUORUM};
 use crate::message::Note;
 use crate::row::better;
+use crate::vetting::Vetting;
 use crate::{Book, Coverage, Listing, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +56,7 @@ impl Link {
 }
 
 pub struct Gossip {
+    pub(crate) vetting: Vetting,
     book: Book,
     expected: Expected,
     /// The block at which those were last looked for in the ledger.
@@ -86,6 +88,7 @@ impl Gossip {
         let (wants, (interest, patience, best, block)) = (carries, Default::default());
         Self {
             book,
+            vetting: Vetting::default(),
             expected: Expected::default(),
             expected_at: None,
             carries,

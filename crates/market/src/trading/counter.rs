@@ -147,10 +147,10 @@ impl Counter {
                 self.checking.push((inquiry, settlement, check));
                 continue;
             };
-            let (now, exist) = (turn.situation.now, verdict == Verdict::Unspent);
+            let (now, is_sound) = (turn.situation.now, verdict == Verdict::Unspent);
             let reply = match verdict {
                 Verdict::Unknown => Reply::Refused(Refusal::Wait),
-                _ => self.maker.settle(turn.wallet, turn.ledger, now, *settlement, exist),
+                _ => self.maker.settle(turn.wallet, turn.ledger, now, *settlement, is_sound),
             };
             if matches!(reply, Reply::Signed(_)) {
                 self.note_sending(turn);
@@ -197,7 +197,7 @@ impl Counter {
         match self.maker.answer(turn.wallet, turn.ledger, turn.situation.now, request) {
             Step::Reply(reply) => self.reply(turn, inquiry, &reply),
             Step::Settle(settlement) => {
-                let check = UnspentCheck::begin(turn, settlement.inputs.clone());
+                let check = UnspentCheck::with_ancestors(turn, settlement.inputs.clone());
                 self.checking.push((inquiry, settlement, check));
             }
         }

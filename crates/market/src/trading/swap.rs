@@ -22,6 +22,8 @@ use crate::row::better;
 
 const LOST_PARENT: &str = "the swap would spend an unconfirmed transaction of this wallet that providers \
     do not have; try again after the next block";
+const CHEAP_PARENT: &str = "the swap would spend unconfirmed coins of this wallet whose transactions pay \
+    less than the maker's least fee rate; name a higher fee rate, or wait until they are mined";
 
 pub(super) struct Swap {
     stall: Stall,
@@ -116,8 +118,8 @@ impl Swap {
                 let order = (self.signed.as_ref().map(|signed| signed.id), self.key.as_deref());
                 let has_own = own.poll(turn, firm, order, self.fees);
                 let (verdict, firm) = (ready!(check.poll(turn)), firm.clone());
-                if verdict == Verdict::Unspent && !ready!(has_own) {
-                    return Poll::Ready(Err(Failure::Own(Error::WrongState(LOST_PARENT.into()))));
+                if verdict == Verdict::Unspent {
+                    ready!(has_own)?;
                 }
                 if verdict == Verdict::Unspent
                     && !turn.wallet.sees_tokens_of(turn.ledger, &firm.share)
@@ -215,7 +217,7 @@ impl Swap {
                     "providers say that the maker's coins are spent".into(),
                 ));
             }
-            Verdict::Unknown => return Err(Failure::Unchecked),
+            Verdict::Unknown | Verdict::Underpaid => return Err(Failure::Unchecked),
         }
         if share.least_fee_rate > turn.wallet.fee_rate(self.fees.rate)? {
             return Err(Failure::FeeRate(share.least_fee_rate));
@@ -280,35 +282,44 @@ struct OwnCheck {
 }
 
 impl OwnCheck {
-    /// False if providers deny the coins for as long as the firm allows.
+    /// It fails if providers deny the coins for as long as the firm allows, or find their ancestors too cheap.
     fn poll(
         &mut self,
         turn: &mut Turn,
         firm: &Firm,
         order: (Option<u64>, Option<&str>),
         fees: FeeLimit,
-    ) -> Poll<bool> {
+    ) -> Poll<Result<(), Failure>> {
         while !self.has_passed {
             let Some(check) = &mut self.check else {
                 match self.again {
-                    Some(at) if at > firm.asked + BLOCK_WAIT => return Poll::Ready(false),
+                    Some(at) if at > firm.asked + BLOCK_WAIT => {
+                        return Poll::Ready(Err(Failure::Own(Error::WrongState(
+                            LOST_PARENT.into(),
+                        ))));
+                    }
                     Some(at) if !turn.has_reached(at) => return Poll::Pending,
                     _ => {}
                 }
                 // Signing reports whatever keeps the wallet from funding the swap.
                 let own = turn.wallet.unconfirmed_inputs(turn.ledger, order, &firm.share, fees);
-                let own = own.ok().filter(|own| (1..=MAX_QUERY_OUTPUTS).contains(&own.len()));
-                self.check = own.map(|own| UnspentCheck::begin(turn, own));
+                let own =
+                    own.ok().filter(|own| (1..=MAX_QUERY_OUTPUTS).contains(&own.outputs.len()));
+                self.check = own.map(|own| UnspentCheck::with_ancestors(turn, own));
                 self.has_passed = self.check.is_none();
                 continue;
             };
-            self.has_passed = ready!(check.poll(turn)) != Verdict::Spent;
+            let verdict = ready!(check.poll(turn));
+            if verdict == Verdict::Underpaid {
+                return Poll::Ready(Err(Failure::Short(Error::WrongState(CHEAP_PARENT.into()))));
+            }
+            self.has_passed = verdict != Verdict::Spent;
             self.check = None;
             if !self.has_passed && self.again.replace(turn.now() + RIVAL_PAUSE).is_none() {
                 turn.wallet.resend();
             }
         }
-        Poll::Ready(true)
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -1,4 +1,5 @@
-//! Asks providers whether another party's coins exist, before the wallet signs for them.
+//! Asks providers whether a swap's coins exist, and whether its fee makes up for their ancestors,
+//! before the wallet signs it.
 //!
 //! One provider's yes is enough, so liars can't stop a trade that an honest one vouches for. Without
 //! a yes nothing is signed. A no ends the wait early only if it outnumbers those still to answer, since
@@ -10,7 +11,9 @@ use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, TxOut, Txid};
+use kestrel_messages::outspend::{Outspend, OutspendQuery, Outspends, Purpose};
 use kestrel_protocol::{Callee, Service};
+use kestrel_wallet::TakersInputs;
 use kestrel_wallet::query::{self, Answer, Query};
 
 use super::Turn;
@@ -22,34 +25,59 @@ pub(super) enum Verdict {
     Unspent,
     /// Or they never existed.
     Spent,
+    /// They are unspent, but their ancestors would keep the swap below its least fee rate.
+    Underpaid,
     /// Too few have answered.
     Unknown,
 }
 
 pub(super) struct UnspentCheck {
     calls: Vec<u64>,
+    outputs: usize,
+    /// What the swap pays towards its inputs' ancestors.
+    surplus: u64,
     assents: usize,
     denials: usize,
+    /// The providers that have the outputs, and name a shortfall above the surplus, or can name none.
+    underpaid: usize,
+    unweighed: usize,
     deadline: Duration,
 }
 
 impl UnspentCheck {
     pub fn begin(turn: &mut Turn, outputs: Vec<(OutPoint, TxOut)>) -> Self {
-        let body = query::encode(&Query::Unspent(outputs));
+        Self::with_ancestors(turn, TakersInputs { outputs, least_fee_rate: 0, surplus: u64::MAX })
+    }
+
+    pub fn with_ancestors(turn: &mut Turn, inputs: TakersInputs) -> Self {
+        let TakersInputs { outputs, least_fee_rate, surplus } = inputs;
+        let query = OutspendQuery { outputs, purpose: Purpose::Swap { least_fee_rate } };
+        let outputs = query.outputs.len();
+        let body = query::encode(&Query::Outspends(query));
         let calls = turn
             .situation
             .providers()
             .map(|provider| turn.ask(Callee::Provider(provider), Service::Wallet, body.clone()))
             .collect();
-        Self { calls, assents: 0, denials: 0, deadline: turn.now() + UNSPENT_TIMEOUT }
+        let (deadline, [assents, denials, underpaid, unweighed]) =
+            (turn.now() + UNSPENT_TIMEOUT, [0; 4]);
+        Self { calls, outputs, surplus, assents, denials, underpaid, unweighed, deadline }
     }
 
     fn count(&mut self, turn: &mut Turn) {
         for body in turn.answers(&mut self.calls) {
-            match query::decode(&body) {
-                Some(Answer::Unspent(true)) => self.assents += 1,
-                Some(Answer::Unspent(false)) => self.denials += 1,
-                _ => {}
+            let Some(Answer::Outspends(Outspends { outputs, shortfall })) = query::decode(&body)
+            else {
+                continue;
+            };
+            match shortfall {
+                _ if outputs.len() != self.outputs => {}
+                _ if outputs.iter().any(|outspend| *outspend != Outspend::Unspent) => {
+                    self.denials += 1
+                }
+                Some(shortfall) if shortfall > self.surplus => self.underpaid += 1,
+                Some(_) => self.assents += 1,
+                None => self.unweighed += 1,
             }
         }
     }
@@ -59,12 +87,17 @@ impl UnspentCheck {
         if self.assents > 0 {
             return Poll::Ready(Verdict::Unspent);
         }
-        let is_denied = self.denials > self.calls.len();
-        if is_denied {
+        let is_denied = self.denials + self.underpaid > self.calls.len();
+        if is_denied || self.unweighed > 0 {
             self.deadline = self.deadline.min(turn.now() + UNSPENT_DOUBT);
         }
         let is_over = self.calls.is_empty() || turn.has_reached(self.deadline);
-        let verdict = if is_denied { Verdict::Spent } else { Verdict::Unknown };
+        let verdict = match () {
+            _ if self.unweighed >= self.underpaid.max(1) => Verdict::Unspent,
+            _ if !is_denied => Verdict::Unknown,
+            _ if self.underpaid >= self.denials => Verdict::Underpaid,
+            _ => Verdict::Spent,
+        };
         if is_over { Poll::Ready(verdict) } else { Poll::Pending }
     }
 

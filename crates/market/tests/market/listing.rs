@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kestrel_market::limits::{OFFER_BLOCKS, RENEWAL_BLOCKS};
-use kestrel_market::{Book, Gossip, Listing, WholeBlock};
+use kestrel_market::{Book, Gossip, Listing, WholeBlock, api};
+use kestrel_messages::outspend::{Outspend, OutspendQuery, Purpose};
 use kestrel_wallet::{Ledger, Side};
 
 use crate::cheat::{Cheat, build, output, prevout};
@@ -106,7 +107,6 @@ fn proof_of_a_plain_spend_drops_an_offer_for_as_long_as_its_block_stands() {
 }
 
 #[test]
-#[should_panic(expected = "open bug large-spend-leaves-offer-listed")]
 fn an_offer_that_a_large_transaction_has_spent_is_not_shown() {
     let (mut world, mut seller, _) = market();
     let ((_, offer), cheat) = (seller.list(&mut world, 400, 50_000), Cheat::new(&seller));
@@ -120,5 +120,39 @@ fn an_offer_that_a_large_transaction_has_spent_is_not_shown() {
         WholeBlock::new(&world.base.raw_block(&tip.hash).unwrap(), tip.height, world.network.mark);
     let proof = gossip.book().spends_in(&block.unwrap()).remove(0);
     gossip.publish(proof, &shown, Duration::ZERO);
-    assert!(asks(&mut gossip, &shown).is_empty(), "open bug large-spend-leaves-offer-listed");
+    assert_eq!(shown_asks(&gossip, &shown), 1, "the proof is too large for the book");
+    let outputs = gossip.take_unvetted(0..50, tip.height, Duration::ZERO);
+    let query = OutspendQuery { outputs, purpose: Purpose::Book };
+    let answer = world.base.outspends(&query).outputs;
+    gossip.vet(query.outputs, &[answer], 1, tip.height);
+    assert_eq!(shown_asks(&gossip, &shown), 0);
+}
+
+fn shown_asks(gossip: &Gossip, ledger: &dyn Ledger) -> usize {
+    api::Book::read(gossip, ledger, 0..50, Duration::ZERO).ask_count
+}
+
+#[test]
+fn an_offer_is_hidden_only_if_most_providers_lack_its_output_and_none_has_it() {
+    use Outspend::{Gone, SpentInMempool, Unspent};
+    let (mut world, mut seller, _) = market();
+    let (_, offer) = seller.list(&mut world, 400, 50_000);
+    let (shown, mut gossip) = (world.shown(), gossip(100));
+    gossip.publish(Listing::offer(offer, shown.block().height), &shown, Duration::ZERO);
+    assert_eq!(gossip.take_unvetted(1..50, 10, Duration::ZERO), []);
+    // The offers that are shown after five providers were asked, if they were.
+    let mut hear = |height, said: &[Outspend]| {
+        let lots = gossip.take_unvetted(0..50, height, Duration::ZERO);
+        let was_asked = !lots.is_empty();
+        gossip.vet(lots, &Vec::from_iter(said.iter().map(|one| vec![*one])), 5, height);
+        assert_eq!(asks(&mut gossip, &shown).len(), 1, "orders still have it");
+        was_asked.then(|| shown_asks(&gossip, &shown))
+    };
+    assert_eq!(hear(10, &[Gone; 2]), Some(1));
+    assert_eq!(hear(10, &[Gone; 5]), None);
+    assert_eq!(hear(11, &[Gone, Gone, Gone, Gone, Unspent]), Some(1));
+    assert_eq!(hear(12, &[SpentInMempool; 5]), Some(1));
+    let asked = (100..300).filter(|&height| hear(height, &[Gone; 3]) == Some(0));
+    assert_eq!(Vec::from_iter(asked), [100, 101, 102, 104, 108, 116, 132, 164, 228, 292]);
+    assert_eq!(hear(400, &[Unspent]), Some(1));
 }

@@ -9,6 +9,7 @@ use kestrel_market::api::Order;
 use kestrel_market::limits::SHORTLIST_ROWS;
 use kestrel_market::message::{Call, Shortlist, decode, encode};
 use kestrel_market::{Book, Effect, Gossip, Listing, Situation, Trading};
+use kestrel_messages::outspend::{Outspend, Outspends};
 use kestrel_protocol::{Callee, Now, Service};
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Ledger, Side};
@@ -95,9 +96,14 @@ impl Scene {
                 let (call, body) = match effect {
                     Effect::Traded { result, .. } => return result.unwrap().price.0,
                     Effect::Ask { call, service: Service::Wallet, body, .. } => {
-                        let Some(Query::Unspent(asked)) = query::decode(&body) else { panic!() };
-                        assert!(!self.has_book || !self.taken.contains(&asked[0].0), "it is taken");
-                        (call, query::encode(&Answer::Unspent(true)))
+                        let Some(Query::Outspends(asked)) = query::decode(&body) else { panic!() };
+                        assert!(
+                            !self.has_book || !self.taken.contains(&asked.outputs[0].0),
+                            "it is taken"
+                        );
+                        let answer =
+                            Outspends { outputs: vec![Outspend::Unspent], shortfall: Some(0) };
+                        (call, query::encode(&Answer::Outspends(answer)))
                     }
                     Effect::Ask { call, to: Callee::Provider(id), .. } if id < liars => {
                         (call, encode(lie))

@@ -15,6 +15,7 @@ use kestrel_market::message::{Call, Note, Reply, Slot, decode, encode};
 use kestrel_market::{
     Book, Effect, Gossip, Listing, OrderError, Situation, Switchboard, Switched, Trading,
 };
+use kestrel_messages::outspend::Outspend;
 use kestrel_protocol::{Callee, Now, Origin, PeerId, Service, Target};
 use kestrel_wallet::api::{Holding, Kind, Requote, State, Units};
 use kestrel_wallet::query::{self, Answer, Query};
@@ -57,6 +58,8 @@ enum Habit {
     Honest,
     Silent,
     Garbling,
+    /// A provider that names this shortfall for any coins.
+    Misweighing(Option<u64>),
 }
 
 /// A maker, its takers, three hosts and one honest provider.
@@ -251,17 +254,23 @@ impl Floor {
                     || !matches!(decode(&body), Some(Call::Forward(..))) =>
             {
                 let habit = self.nodes[index].providers[usize::from(provider)];
-                let Some(Query::Unspent(outputs)) = query::decode(&body)
+                let Some(Query::Outspends(asked)) = query::decode(&body)
                     .filter(|_| service == Service::Wallet && habit != Habit::Silent)
                 else {
                     return self.nodes[index].trading.answered(call, None);
                 };
-                let exist = habit == Habit::Garbling
-                    || outputs.iter().all(|(at, _)| self.world.base.utxo(at, true).is_some());
+                let mut answer = self.world.base.outspends(&asked);
+                match habit {
+                    Habit::Garbling => answer.outputs.fill(Outspend::Unspent),
+                    Habit::Misweighing(shortfall) if asked.least_fee_rate() > 0 => {
+                        answer.shortfall = shortfall
+                    }
+                    _ => {}
+                }
                 self.nodes[index].provider_calls += 1;
                 self.nodes[index]
                     .trading
-                    .answered(call, Some(query::encode(&Answer::Unspent(exist))));
+                    .answered(call, Some(query::encode(&Answer::Outspends(answer))));
             }
             Effect::Ask { call, to, body, .. } => {
                 let host = match to {
@@ -276,7 +285,7 @@ impl Floor {
                 match &mut self.hosts[host] {
                     (board, Habit::Honest) => board.called(caller, peer, Origin::own(1), &body),
                     (_, Habit::Garbling) => self.nodes[index].trading.answered(call, Some(body)),
-                    (_, Habit::Silent) => {}
+                    (_, Habit::Silent | Habit::Misweighing(_)) => {}
                 }
             }
             Effect::Reply { caller, body } => {

@@ -9,6 +9,7 @@ mod routes;
 mod trades;
 mod trading;
 mod under_way;
+mod vetting;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

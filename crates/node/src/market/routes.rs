@@ -63,6 +63,7 @@ async fn book(
     let deadline = Instant::now() + wait.map_or(USUAL_POLL, Duration::from_secs).min(LONGEST_POLL);
     loop {
         let view = handle.view();
+        market.vet(page.clone()).await;
         let book = market.page(page.clone()).await;
         if after.as_ref() != Some(&book.cursor) || Instant::now() >= deadline {
             return Ok(Json(book));

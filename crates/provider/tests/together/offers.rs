@@ -10,13 +10,15 @@ use kestrel_basechain::Order;
 use kestrel_ledger::Tokens;
 use kestrel_market::Listing;
 use kestrel_market::message::{Call, Shortlist, decode, encode};
+use kestrel_messages::outspend::{Outspend, OutspendQuery, Purpose};
 use kestrel_node::Node;
 use kestrel_node::folder::read_token;
 use kestrel_protocol::{Callee, Service};
+use kestrel_provider::BaseNode;
 use kestrel_traffic::Payment;
 use kestrel_wallet::{Network, Offer};
 
-use crate::bench::{Bench, LOAD, call, eventually};
+use crate::bench::{Bench, LOAD, call, eventually, rpc};
 
 #[test]
 fn an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown() {
@@ -52,9 +54,24 @@ fn expect_spent_offer_to_go(is_listed_first: bool) {
     );
     let signature = secp.sign_schnorr_no_aux_rand(&digest.unwrap().into(), &key);
     plain.input[0].witness = Witness::from_slice(&[signature.serialize()]);
+    let outspends = || {
+        let outputs = [
+            (spent, 50_000),
+            (OutPoint::new(plain.compute_txid(), 0), 40_000),
+            (OutPoint::new(txid, u32::MAX), 1),
+        ];
+        let outputs = outputs.map(|(at, sats)| (at, holding(sats))).into();
+        let query = OutspendQuery { outputs, purpose: Purpose::Swap { least_fee_rate: 100_000 } };
+        let answer = BaseNode::new(rpc(&bench.base)).outspends(&query).unwrap();
+        (answer.outputs, answer.shortfall)
+    };
     let spend = || {
+        use Outspend::{Gone, SpentInMempool, Unspent};
         bench.base.client().send_transaction(&plain).unwrap();
+        let lacking = 100 * plain.vsize() as u64 - 10_000;
+        assert_eq!(outspends(), (vec![SpentInMempool, Unspent, Gone], Some(lacking)));
         bench.mine(Order::extend(40, LOAD));
+        assert_eq!(outspends(), (vec![Gone, Unspent, Gone], Some(0)));
     };
     if !is_listed_first {
         spend();
@@ -118,6 +135,12 @@ fn an_offer_that_misstates_its_outputs_value_is_in_no_shortlist() {
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     runtime.block_on(market.publish(offers.to_vec()));
+    let token = format!("Bearer {}", read_token(&bench.config("seller").folder).unwrap());
+    eventually(|| {
+        let book = call(&seller, "/v1/market/book", &[("authorization", &token)]).1;
+        let is_right = book["ask_count"] == 1 && book["asks"][0]["id"] == format!("{txid}:1");
+        is_right.then_some(()).ok_or(book.to_string())
+    });
     // The second round comes after the first verdict has lapsed.
     for _ in 0..2 {
         eventually(|| {

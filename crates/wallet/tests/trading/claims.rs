@@ -9,7 +9,7 @@ use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::making::back_out;
 use crate::quotes::{post, share, swap};
 use crate::trader::{COIN, Trader, market};
-use crate::world::{MARK, World};
+use crate::world::World;
 
 const ASK: Terms = Terms { side: Side::Sell, tokens: Tokens(500), price: 50_000 };
 
@@ -201,29 +201,6 @@ fn a_maker_that_lacks_the_block_with_the_takers_tokens_waits_for_it() {
     assert_eq!(maker.wallet.accept(&old, 0, &given, psbt.clone()), Err(Error::Unsynced));
     maker.sync(&mut world);
     maker.wallet.accept(&world.shown(), 0, &given, psbt).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "open bug K15")]
-fn a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent() {
-    let (mut world, mut maker, mut taker) = market();
-    let posting = Posting { least_fee_rate: Some(50.0), ..Posting::new(ASK, Tokens(1), 60) };
-    let (shown, quote) = (world.shown(), maker.wallet.quote(&world.shown(), 0, &posting).unwrap());
-    let given = share(&mut maker, &world, 0, quote, 100).unwrap();
-    let (_, fair) =
-        taker.wallet.propose(&shown, 0, given.terms.mirrored(), &given, Some(50.0)).unwrap();
-
-    let (cheat, mut swap) = (Cheat::new(&taker), fair.unsigned_tx);
-    let pocket = prevout(&world, cheat.coin(&world)).script_pubkey;
-    let mut outputs = vec![output(COIN - 100_000, &pocket)];
-    outputs.extend(vec![output(400, &pocket); 200]);
-    let parent = cheat.sign(&world, build(&[cheat.coin(&world)], outputs));
-    world.send(parent.clone()).unwrap();
-    swap.input[1].previous_output = bitcoin::OutPoint::new(parent.compute_txid(), 0);
-    swap.output.last_mut().unwrap().value -= Amount::from_sat(100_010);
-    kestrel_ledger::find_nonce(&mut swap, MARK).unwrap();
-    let accepted = maker.wallet.accept(&shown, 0, &given, cheat.propose(&world, swap));
-    assert!(accepted.is_err(), "open bug K15");
 }
 
 #[test]

@@ -85,6 +85,13 @@ fn read(node: &FullNode, method: &str, params: &Params) -> Reply {
                 _ => json!({"txid": tx.compute_txid(), "vsize": tx.vsize(), "hex": hex}),
             }
         }
+        "getmempoolentry" => {
+            let entry = node.mempool_entry(&params.required(0)?);
+            let entry = entry
+                .ok_or_else(|| RpcError::new(RpcError::NOT_FOUND, "Transaction not in mempool"))?;
+            let fee = bitcoin::Amount::from_sat(entry.fee).to_btc();
+            json!({"vsize": entry.vbytes, "fees": {"base": fee}, "depends": entry.parents})
+        }
         "gettxout" => {
             let outpoint = OutPoint::new(params.required(0)?, params.required(1)?);
             json!(node.utxo(&outpoint, params.optional(2)?.unwrap_or(true)).map(|utxo| json!({

@@ -95,11 +95,8 @@ impl Director<'_> {
     pub(super) fn consult_full_node(&mut self, at: Nanos, provider: HostId, call: FullNodeCall) {
         let FullNodeCall { run, peer, call, query } = call;
         let (answer, accepted) = match query {
-            Query::Unspent(outputs) => {
-                let found = |outpoint| Some(self.miners.full_node.utxo(outpoint, true)?.output);
-                let are_unspent =
-                    outputs.iter().all(|(at, output)| found(at).as_ref() == Some(output));
-                (Some(Answer::Unspent(are_unspent)), None)
+            Query::Outspends(query) => {
+                (Some(Answer::Outspends(self.miners.full_node.outspends(&query))), None)
             }
             Query::Submit(mut raw) => {
                 let send = |raw: &Vec<u8>| Some(self.send_transaction(at, deserialize(raw).ok()?));

@@ -137,7 +137,7 @@ impl Process {
             Event::Asked { peer, call, service: Service::Wallet, body, .. }
                 if host.full_node.is_some()
                     && self.market.is_some()
-                    && let Some(query @ (Query::Submit(_) | Query::Unspent(_))) =
+                    && let Some(query @ (Query::Submit(_) | Query::Outspends(_))) =
                         query::decode(&body) =>
             {
                 let call = FullNodeCall { run: host.sockets.run(), peer, call, query };

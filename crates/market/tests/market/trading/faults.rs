@@ -1,5 +1,6 @@
 //! Trading under faults. This file has what the subjects share.
 
+mod ancestors;
 mod blocks;
 mod hosts;
 mod liars;
