@@ -120,6 +120,7 @@ fn a_copy_answers_a_key_with_the_item_of_its_mined_order() {
 #[test]
 fn previews_that_name_one_coin_are_each_carried_out_once() {
     let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 2 * COIN);
     let mut copy = payer.copied(&world);
     let orders = [(); 3].map(|()| with_key(&world, &mut payer, rent()));
     orders.iter().for_each(|order| _ = payer.place(&mut world, order.clone()));
@@ -135,6 +136,21 @@ fn previews_that_name_one_coin_are_each_carried_out_once() {
     }
     world.mine(1);
     assert_eq!(rents_paid(&world), 3);
+}
+
+#[test]
+fn other_coins_make_up_for_a_keys_coin_that_is_not_worth_its_fee() {
+    let (mut world, mut payer, _) = market();
+    for value in [11_000, 30_000] {
+        deposit(&mut world, &mut payer, value);
+    }
+    let [first, second] = [(); 2].map(|()| with_key(&world, &mut payer, rent()));
+    payer.place(&mut world, first);
+    // At some of these rates, the second deposit is only just too small.
+    for rate in 80..120 {
+        let order = Order { fee_rate: Some(rate.into()), ..second.clone() };
+        assert_eq!(preview(&mut payer, &world, order).unwrap().coin.0, -9_000);
+    }
 }
 
 #[test]
