@@ -77,7 +77,12 @@ pub enum RowKind {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Row {
+    /// A live quote's changes when a block spends the output that it is listed on. Orders still find
+    /// the quote by its old id for a few blocks.
     pub id: String,
+    /// A name for the row that stays the same when its `id` changes, until its maker restarts.
+    #[serde(default)]
+    pub lasting_id: String,
     pub kind: RowKind,
     /// The most and the least that one swap can trade.
     pub tokens: Units,
@@ -99,6 +104,12 @@ impl From<&crate::Row<'_>> for Row {
     fn from(row: &crate::Row<'_>) -> Self {
         Self {
             id: row.id.to_string(),
+            lasting_id: match (row.source, row.id.quote) {
+                (Source::Live(stall), Some(quote)) => {
+                    format!("{:016x}/{quote}", u64::from_be_bytes(stall.maker()))
+                }
+                _ => row.id.to_string(),
+            },
             kind: row.source.kind(),
             tokens: row.most.0.into(),
             least: row.least.0.into(),

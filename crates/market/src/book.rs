@@ -14,7 +14,7 @@ use crate::limits::{
     CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, FORGIVEN_MISSES, IDS_PER_SUM, MISS_GAP,
     RESTAKE_TIME, SHUN_BLOCKS, SLOT_BYTES,
 };
-use crate::listing::{Flaw, slots};
+use crate::listing::{Flaw, MakerId, slots};
 use crate::message::Claim;
 use crate::row::Rate;
 use crate::{Fill, Id, Listing, Source, Stall};
@@ -33,6 +33,8 @@ pub(crate) struct Held {
     pub is_own: bool,
     /// Who signed it, if it is a sheet.
     signer: Option<Box<Owner>>,
+    /// The key of the last sheet on this entry that had quotes.
+    pub maker: Option<MakerId>,
     /// The height and the elapsed time at which its entry was found to have left the ledger.
     dormant_since: Option<(u32, Duration)>,
     /// When it came, in elapsed time.
@@ -63,6 +65,7 @@ impl Held {
             slots: 0,
             is_own: false,
             signer: None,
+            maker: None,
             dormant_since: None,
             received,
             announced: None,
@@ -197,9 +200,13 @@ impl Book {
         })
     }
 
-    /// The listing on an entry, even if it is dormant.
+    /// What the book has on an entry, even if that is dormant.
+    pub(crate) fn kept(&self, outpoint: &OutPoint) -> Option<&Held> {
+        self.held.get(outpoint).map(Box::as_ref)
+    }
+
     pub(crate) fn kept_at(&self, outpoint: &OutPoint) -> Option<&Listing> {
-        self.held.get(outpoint).map(|held| &held.listing)
+        self.kept(outpoint).map(|held| &held.listing)
     }
 
     /// A listing that this node may have named to a peer.
@@ -234,11 +241,13 @@ impl Book {
                 return Ok(false);
             }
         }
-        let entry = listing.entry(ledger).filter(|_| !listing.has_expired(ledger.block().height));
-        let entry = entry.ok_or(Flaw::Stale)?;
+        if listing.has_expired(ledger.block().height) {
+            return Err(Flaw::Stale);
+        }
+        let Some(entry) = listing.entry(ledger) else { return self.withdraw_dormant(listing, id) };
         let stake = (entry.amount.0 / slots as u64).max(1);
         let Some(evicted) = self.room_for(outpoint, stake, slots) else { return Ok(false) };
-        listing.verify(&entry, &self.network)?;
+        listing.verify(&entry.owner, &self.network)?;
 
         let old = self.remove(&outpoint);
         evicted.iter().for_each(|outpoint| drop(self.remove(outpoint)));
@@ -249,6 +258,7 @@ impl Book {
         let is_forgiven = matches!(listing, Listing::Sheet(_)) && failures <= FORGIVEN_FAILURES;
         self.insert(Box::new(Held {
             signer: matches!(listing, Listing::Sheet(_)).then(|| entry.owner.into()),
+            maker: listing.maker().or(old.as_ref().and_then(|old| old.maker)),
             stake,
             slots: slots as u8,
             is_own: is_own || old.is_some_and(|old| old.is_own),
@@ -258,6 +268,25 @@ impl Book {
             shunned_until: if is_forgiven { 0 } else { shunned_until },
             ..Held::new(listing, id, now)
         }));
+        Ok(true)
+    }
+
+    /// Takes the withdrawal of a dormant sheet, whose signer the book still knows. A fork that brings
+    /// the stake back then lists nothing, even if the maker has stopped.
+    fn withdraw_dormant(&mut self, withdrawal: Listing, id: Id) -> Result<bool, Flaw> {
+        let outpoint = withdrawal.outpoint();
+        let held = self.held.get(&outpoint).filter(|held| {
+            held.dormant_since.is_some()
+                && matches!(&withdrawal, Listing::Sheet(sheet) if sheet.stall == Stall::default())
+                && held.listing.maker().is_some()
+                && held.listing.rank() < withdrawal.rank()
+                && withdrawal.measure().1 <= held.bytes()
+        });
+        let signer = held.and_then(|held| held.signer.as_ref()).ok_or(Flaw::Stale)?;
+        // On the sender's chain the entry may have another owner.
+        withdrawal.verify(signer, &self.network).map_err(|_| Flaw::Stale)?;
+        let old = self.remove(&outpoint).expect("it was just found");
+        self.insert(Box::new(Held { listing: withdrawal, amended: None, id, ..*old }));
         Ok(true)
     }
 

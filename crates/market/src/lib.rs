@@ -9,6 +9,7 @@
 //!   answer the takers of its live quotes. A relay's [`Switchboard`] passes their calls on.
 //! - [`Trade`] reads swaps from the chain.
 
+mod agreement;
 pub mod api;
 mod book;
 pub mod channel;

@@ -135,6 +135,9 @@ pub(crate) const REMEMBERED_REPLIES: usize = 256;
 /// An order starts no further swap after this long, or after passing over this many rows.
 pub(crate) const ORDER_TIME: Duration = ms(15_000);
 pub(crate) const MAX_SKIPPED: usize = 24;
+/// An order whose maker has been silent for this long pings up to this many of the next best.
+pub(crate) const ROLL_CALL_AFTER: Duration = ms(1_000);
+pub(crate) const ROLL_CALL_MAKERS: usize = 12;
 /// The rows in a provider's shortlist, and how long most providers have to give one.
 pub const SHORTLIST_ROWS: usize = 32;
 pub(crate) const SHORTLIST_TIMEOUT: Duration = ms(1_500);

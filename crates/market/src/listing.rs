@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
-use kestrel_ledger::{Entry, SpendProof};
+use kestrel_ledger::{Entry, Owner, SpendProof};
 use kestrel_wallet::limits::MAX_QUOTES;
 use kestrel_wallet::{Ledger, Network, Offer, Quote, Voucher, Wallet};
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,9 @@ pub struct Stall {
     pub quotes: Vec<Quote>,
 }
 
+/// The start of a stall's key. It names a maker on any stake, until its node restarts.
+pub(crate) type MakerId = [u8; 8];
+
 /// A node that passes requests on to the maker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
@@ -105,6 +108,10 @@ impl Stall {
             && self.quotes.iter().all(Quote::is_sound)
     }
 
+    pub(crate) fn maker(&self) -> MakerId {
+        *self.key.first_chunk().expect("32 bytes")
+    }
+
     pub fn quote(&self, id: u64) -> Option<&Quote> {
         self.quotes.iter().find(|quote| quote.id == id)
     }
@@ -124,9 +131,9 @@ impl Sheet {
         Some(Self { stall, until, serial, voucher })
     }
 
-    fn is_sound(&self, entry: &Entry, network: &Network) -> bool {
+    fn is_sound(&self, owner: &Owner, network: &Network) -> bool {
         let Self { stall, until, serial, voucher } = self;
-        stall.is_sound() && voucher.is_by(&entry.owner, network, &encode(&(stall, until, serial)))
+        stall.is_sound() && voucher.is_by(owner, network, &encode(&(stall, until, serial)))
     }
 }
 
@@ -144,6 +151,12 @@ impl Listing {
             Self::Sheet(sheet) => sheet.voucher.outpoint,
             Self::Spent { outpoint, .. } => *outpoint,
         }
+    }
+
+    /// None unless it is a sheet with quotes.
+    pub(crate) fn maker(&self) -> Option<MakerId> {
+        let Self::Sheet(sheet) = self else { return None };
+        (!sheet.stall.quotes.is_empty()).then(|| sheet.stall.maker())
     }
 
     /// Its id, and its length in bytes.
@@ -195,13 +208,13 @@ impl Listing {
     }
 
     /// The costly check, whose result no block changes.
-    pub(crate) fn verify(&self, entry: &Entry, network: &Network) -> Result<(), Flaw> {
+    pub(crate) fn verify(&self, owner: &Owner, network: &Network) -> Result<(), Flaw> {
         let is_sound = match self {
             Self::Offer { offer, until } => {
                 until % RENEWAL_BLOCKS == phase(&offer.outpoint)
                     && offer.verify_signature(network).is_ok()
             }
-            Self::Sheet(sheet) => sheet.is_sound(entry, network),
+            Self::Sheet(sheet) => sheet.is_sound(owner, network),
             Self::Spent { .. } => true,
         };
         is_sound.then_some(()).ok_or(Flaw::Forged)

@@ -104,6 +104,7 @@ impl Maker {
             Request::Share { ticket, quote, terms, bond } => {
                 self.stand_by(wallet, ledger, now, (ticket, *bond), (quote, terms)).map(Step::Reply)
             }
+            Request::Ping => Ok(Step::Reply(Reply::Pong)),
             Request::Settle { ticket, proposal } => {
                 self.receive(wallet, now.elapsed, ticket, &proposal)
             }

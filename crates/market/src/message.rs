@@ -111,13 +111,8 @@ pub enum Request {
     Share { ticket: Ticket, quote: u64, terms: Terms, bond: Box<Bond> },
     /// The swap as a PSBT, with the taker's signatures and unconfirmed parents.
     Settle { ticket: Ticket, proposal: Vec<u8> },
-}
-
-impl Request {
-    pub fn ticket(&self) -> Ticket {
-        let (Self::Share { ticket, .. } | Self::Settle { ticket, .. }) = self;
-        *ticket
-    }
+    /// Asks only whether the maker is there.
+    Ping,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +124,7 @@ pub enum Reply {
     /// The whole swap, in the base chain's encoding.
     Signed(Vec<u8>),
     Refused(Refusal),
+    Pong,
 }
 
 /// It has no text, so that a maker gives away nothing about its wallet and can put nothing in a log.

@@ -107,6 +107,17 @@ impl Book {
         self.shown().flat_map(|held| held.rows(side, now)).collect()
     }
 
+    /// The id that a row has now. A quote gets another when its maker lists on another stake.
+    pub(crate) fn present_id(&self, row: RowId) -> RowId {
+        let maker = self.kept(&row.outpoint).and_then(|held| held.maker);
+        let has_quote = |held: &&Held| {
+            let stall = held.stall().filter(|stall| Some(stall.maker()) == maker);
+            stall.zip(row.quote).is_some_and(|(stall, quote)| stall.quote(quote).is_some())
+        };
+        let sheet = self.standing(&row.outpoint).into_iter().chain(self.shown()).find(has_quote);
+        sheet.map_or(row, |sheet| RowId { outpoint: sheet.listing.outpoint(), ..row })
+    }
+
     /// The entries of the best `count` rows that a taker of `tokens` could trade with, and the rate of
     /// the next such row. It looks at few listings beyond those, however large the book is.
     pub(crate) fn best(
@@ -148,9 +159,7 @@ impl Book {
 
 /// Less if a taker would prefer `a`. Both are as their makers see them, on one side.
 pub(crate) fn better(a: Terms, b: Terms) -> Ordering {
-    let times = |terms: Terms, other: Terms| u128::from(terms.price) * u128::from(other.tokens.0);
-    let cheaper = times(a, b).cmp(&times(b, a));
-    if a.side == Side::Sell { cheaper } else { cheaper.reverse() }
+    a.cmp_for_taker(b)
 }
 
 /// The dearest ask that counts as tied with this one.

@@ -8,6 +8,7 @@ use kestrel_ledger::Tokens;
 use kestrel_wallet::api::Units;
 use kestrel_wallet::{Error, Intent, Ledger, Quote, Side, Terms, Wallet};
 
+use crate::agreement::Agreement;
 use crate::api::{Order, Tranche};
 use crate::limits::{LIVE_VBYTES, MAX_CHANGES, MAX_FILLS, STANDING_VBYTES};
 use crate::row::{better, near_tie};
@@ -20,10 +21,7 @@ pub struct Wish {
     tokens: Tokens,
     /// Base units for all of the tokens. Every fill must meet it pro rata, so their sum does too.
     limit: Option<u64>,
-    /// The swaps of the preview that the trader has agreed to, as their makers see them.
-    agreed: Vec<Terms>,
-    /// The tokens and the price of the fills so far.
-    traded: (u128, u128),
+    agreed: Option<Agreement>,
     /// Whether the last choice found no row, and only because of `agreed`.
     has_worsened: bool,
     only: Option<RowId>,
@@ -74,7 +72,8 @@ impl Wish {
         if agreed.len() > MAX_FILLS {
             return Err(Error::BadRequest(format!("`agreed` has at most {MAX_FILLS} swaps")));
         }
-        let previewed = agreed.iter().map(|it| it.tokens.0).reduce(u64::saturating_add);
+        let agreed = Agreement::new(agreed);
+        let left = agreed.as_ref().map_or(tokens, |agreed| tokens.min(agreed.tokens()));
         let only = order.row.as_deref().map(str::parse).transpose()?;
         let fee_rate = wallet.fee_rate(order.fee_rate)?;
         wallet.ready_to_sign(ledger)?;
@@ -87,12 +86,11 @@ impl Wish {
             tokens,
             limit,
             agreed,
-            traded: (0, 0),
             has_worsened: false,
             only,
             fee_rate,
             usual_fee_rate: wallet.usual_least_fee_rate(),
-            left: previewed.map_or(tokens, |previewed| tokens.min(Tokens(previewed))),
+            left,
             fills: 0,
             worst: None,
             tried: BTreeSet::new(),
@@ -118,9 +116,10 @@ impl Wish {
         let is_new = |id: RowId| !self.tried.contains(&id) && !self.passed.contains(&id.outpoint);
         let listed = rows.into_iter().filter(|row| is_new(row.id));
         let rows = listed.chain(self.changed.iter().map(|(id, stall)| changed_row(*id, stall)));
-        let fits = rows.filter_map(|row| Some((row, self.fit(&row)?)));
-        let (fits, worse): (Vec<_>, Vec<_>) =
-            fits.partition(|(_, (terms, _))| self.is_agreed(*terms));
+        let rows: Vec<_> = rows.filter(|row| self.fit(row, self.left).is_some()).collect();
+        let fits: Vec<_> =
+            rows.iter().filter_map(|row| Some((*row, self.agreed_fit(row)?))).collect();
+        let has_worse = fits.len() < rows.len();
         let wants = |row: &Row<'_>| {
             row.id.quote.map(|_| row.least_fee_rate().unwrap_or(self.usual_fee_rate))
         };
@@ -131,7 +130,7 @@ impl Wish {
             dear.iter().filter(|it| best.is_none_or(|best| better(it.1.0, best.1.0).is_lt()));
         let wanted = missed.filter_map(|(row, _)| wants(row));
         self.wanted_fee_rate = wanted.chain(self.wanted_fee_rate).min();
-        self.has_worsened = best.is_none() && (self.has_worsened || !worse.is_empty());
+        self.has_worsened = best.is_none() && (self.has_worsened || has_worse);
         let best = best?;
         let is_tied = |(row, fit): &&(Row<'_>, (Terms, u64))| {
             // Another amount could leave a rest that no lot fits.
@@ -150,6 +149,12 @@ impl Wish {
         self.tried.insert(fill.row);
         self.changed.retain(|(id, _)| *id != fill.row);
         Some(fill)
+    }
+
+    /// Keeps an order for one row on that row, whose id changes when its maker lists on another stake.
+    pub(crate) fn track_row(&mut self, book: &Book) {
+        self.only =
+            self.only.map(|row| if self.tried.is_empty() { book.present_id(row) } else { row });
     }
 
     /// The tokens that it still wants, if it is a purchase from whichever rows are best.
@@ -194,19 +199,10 @@ impl Wish {
         limit.is_none_or(|limit| better(terms, limit).is_le())
     }
 
-    /// Whether the order, with this fill, does no worse than its preview did for as many tokens. A
-    /// limit can't say that, since it must allow the preview's worst swap and so allows it for all.
-    fn is_agreed(&self, fill: Terms) -> bool {
-        let (mut tokens, price) =
-            (self.traded.0 + u128::from(fill.tokens.0), self.traded.1 + u128::from(fill.price));
-        let part = |swap: &Terms| {
-            let part = tokens.min(swap.tokens.0.into());
-            tokens -= part;
-            u128::from(swap.part(Tokens(part as u64)).price)
-        };
-        let agreed: u128 = self.agreed.iter().map(part).sum();
-        self.agreed.is_empty()
-            || if self.side == Side::Buy { price <= agreed } else { price >= agreed }
+    /// As [`Wish::fit`], trimmed to what the trader has agreed to.
+    fn agreed_fit(&self, row: &Row<'_>) -> Option<(Terms, u64)> {
+        let Some(agreed) = &self.agreed else { return self.fit(row, self.left) };
+        self.fit(row, self.left.min(agreed.room_at(row.rate))).filter(|fit| agreed.allows(fit.0))
     }
 
     /// Whether the order ended short because the rows that are left are worse than was agreed.
@@ -220,8 +216,8 @@ impl Wish {
         let Source::Live(stall) = &fill.source else { return false };
         let id = RowId { quote: Some(quote.id), ..fill.row };
         let stall = Stall { quotes: vec![quote], ..stall.clone() };
-        let fits = self.changes < MAX_CHANGES
-            && self.fit(&changed_row(id, &stall)).is_some_and(|(terms, _)| self.is_agreed(terms));
+        let fits =
+            self.changes < MAX_CHANGES && self.agreed_fit(&changed_row(id, &stall)).is_some();
         if fits {
             self.changes += 1;
             self.tried.insert(id);
@@ -233,11 +229,11 @@ impl Wish {
         fits
     }
 
-    /// The maker's terms for as much of the row as is wanted, and the fee.
-    fn fit(&self, row: &Row<'_>) -> Option<(Terms, u64)> {
-        let terms = row.rate.part(row.most.min(self.left));
+    /// The maker's terms for as much of the row as is `wanted`, and the fee.
+    fn fit(&self, row: &Row<'_>, wanted: Tokens) -> Option<(Terms, u64)> {
+        let terms = row.rate.part(row.most.min(wanted));
         let fits = self.fills < MAX_FILLS
-            && row.least <= self.left
+            && row.least <= wanted
             && !row.is_own
             && terms.price > 0
             && self.only.is_none_or(|only| only == row.id)
@@ -248,7 +244,7 @@ impl Wish {
     /// The worst terms that the order allows for the tokens of a fill.
     pub fn worst_for(&self, fill: &Fill) -> Terms {
         let whole = |price| Terms { side: self.side, tokens: self.tokens, price };
-        let limit = self.limit.filter(|_| self.agreed.is_empty());
+        let limit = self.limit.filter(|_| self.agreed.is_none());
         limit.map_or(fill.terms, |price| whole(price).part(fill.terms.tokens))
     }
 
@@ -256,8 +252,7 @@ impl Wish {
     pub fn filled(&mut self, fill: &Fill) {
         self.left.0 -= fill.terms.tokens.0;
         self.fills += 1;
-        self.traded.0 += u128::from(fill.terms.tokens.0);
-        self.traded.1 += u128::from(fill.terms.price);
+        self.agreed.iter_mut().for_each(|agreed| agreed.count(fill.terms.mirrored()));
         self.worst =
             self.worst.into_iter().chain([fill.terms.mirrored()]).max_by(|a, b| better(*a, *b));
     }

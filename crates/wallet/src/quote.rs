@@ -27,6 +27,7 @@ const QUOTE_WARNING: &str = "Others can take any part at this price, and your no
 const RESTARTED: &str = "the node has restarted, and the quote is listed again only when you resume \
     it, on the page or with `kestrel offer resume`";
 const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
+const SHARED_STOCK: &str = "your quotes that takers would choose first need all that is free";
 const CHEAP_PARENT: &str =
     "what it trades comes from a transaction with a low fee, which has to be mined first";
 const NO_STAKE: &str = "the wallet has no confirmed output that it can list a quote against, until a \
@@ -103,7 +104,25 @@ impl Wallet {
         posting: &Posting,
     ) -> Result<Preview, Error> {
         let settings = self.plan_quote(ledger, time, posting)?;
-        self.describe_quote(ledger, &settings, posting.terms.tokens, 0)
+        let mut preview = self.describe_quote(ledger, &settings, posting.terms.tokens, 0)?;
+        if self.would_share_stock(time, posting.terms) {
+            preview.advice.warn(
+                "With your other quotes, this one needs more than the wallet has free. The best \
+                 prices are listed first, and the others for what is left."
+                    .into(),
+            );
+        }
+        Ok(preview)
+    }
+
+    fn would_share_stock(&self, time: u64, terms: Terms) -> bool {
+        let others = self.quotes(time).filter(|quote| quote.rate.side == terms.side);
+        let others = others.map(|quote| self.cost_of(quote.rate.part(quote.most)));
+        let free = Coins::of(self).free_soon().of_side(terms.side);
+        let free: u64 = free.iter().map(|output| output.worth(terms.side)).sum();
+        others
+            .reduce(u64::saturating_add)
+            .is_some_and(|others| others.saturating_add(self.cost_of(terms)) > free)
     }
 
     /// Changes the quote of item `id` in one write, and gives the item that now stands for it.
@@ -369,8 +388,8 @@ impl Wallet {
         }
     }
 
-    /// Ends the quotes that have expired, and gives the others, each for as much as one swap could
-    /// trade now. That is nothing until it is resumed, and while the wallet is locked or its stock
+    /// Ends the quotes that have expired, and gives the others, each for as much as it could
+    /// trade now beside the rest. That is nothing until it is resumed, and while the wallet is locked or its stock
     /// waits for a block.
     pub fn open_quotes(&mut self, time: u64) -> Vec<Quote> {
         let expired =
@@ -383,19 +402,26 @@ impl Wallet {
             return open;
         }
         let funds = self.custody.signer().map(|_| self.likely_stock()).unwrap_or_default();
+        let allotted = self.allot(open.iter().map(|quote| quote.id), &funds);
         for Quote { id, most, .. } in &mut open {
-            *most =
-                self.postings.get(*id).filter(|_| self.is_active(*id)).map_or(Tokens::ZERO, |it| {
-                    self.tradable(it, &self.without_cheap_parents(&it.settings, &funds))
-                });
+            *most = allotted.get(id).copied().unwrap_or_default();
         }
         open
     }
 
+    /// The quotes that have neither ended nor been filled, with their items.
+    fn negotiating(&self) -> impl Iterator<Item = (u64, &Posted)> {
+        self.postings.running().filter(|(_, posted)| self.is_negotiating(posted.item))
+    }
+
+    /// The items of the open quotes, oldest first.
+    pub fn quote_items(&self) -> Vec<u64> {
+        self.negotiating().map(|(_, posted)| posted.item).collect()
+    }
+
     /// The open quotes, each for all that is left of it.
     pub(crate) fn quotes(&self, time: u64) -> impl Iterator<Item = Quote> {
-        let open = self.postings.running().filter(|(_, posted)| self.is_negotiating(posted.item));
-        let quotes = open.map(move |(id, posted)| {
+        let quotes = self.negotiating().map(move |(id, posted)| {
             let Settings { quoted, quota, least_fee_rate, .. } = posted.settings;
             let (most, seconds) =
                 (self.tally(posted, quota).left(), seconds_left(&posted.settings, time));
@@ -414,8 +440,7 @@ impl Wallet {
 
     /// Whether [`Wallet::quotes`] leaves out an open quote's item as one too many.
     fn is_beyond_limit(&self, id: u64) -> bool {
-        let items = self.postings.running().map(|(_, posted)| posted.item);
-        items.filter(|&item| self.is_negotiating(item)).skip(MAX_QUOTES).any(|item| item == id)
+        self.negotiating().skip(MAX_QUOTES).any(|(_, posted)| posted.item == id)
     }
 
     /// The quote for which an item stands, if that is open.
@@ -457,7 +482,12 @@ impl Wallet {
         } else {
             let least = least.min(self.tally(posted, quota).left());
             let is_short = |stock: &Funds| self.tradable(posted, stock) < least;
-            self.shortage(&posted.settings, &self.likely_stock(), is_short)
+            let stock = self.likely_stock();
+            self.shortage(&posted.settings, &stock, is_short).or_else(|| {
+                let open = self.negotiating().take(MAX_QUOTES).map(|(quote, _)| quote);
+                let allotted = *self.allot(open, &stock).get(&self.postings.of_item(id)?)?;
+                (allotted < least).then_some(SHARED_STOCK)
+            })
         }
     }
 
@@ -518,8 +548,7 @@ impl Wallet {
 
     /// Ends every quote in one write, and gives the items of those that were open.
     pub fn withdraw_all(&mut self) -> Vec<u64> {
-        let items = self.postings.running().map(|(_, posted)| posted.item);
-        let items = items.filter(|&id| self.is_negotiating(id)).collect();
+        let items = self.quote_items();
         self.running_quotes().into_iter().for_each(|quote| self.end_quote(quote));
         items
     }

@@ -278,11 +278,15 @@ impl Wallet {
     /// The most tokens that one swap can trade at a rate.
     pub(crate) fn capacity(&self, funds: &Funds, rate: Terms) -> Tokens {
         let outputs = self.largest(rate.side, funds.of_side(rate.side));
-        let most = outputs.iter().map(|output| output.worth(rate.side)).sum::<u64>();
+        self.affordable(outputs.iter().map(|output| output.worth(rate.side)).sum(), rate)
+    }
+
+    /// The most tokens that stock of this `worth` can trade at a rate.
+    pub(crate) fn affordable(&self, worth: u64, rate: Terms) -> Tokens {
         if rate.side == Side::Sell {
-            return Tokens(most);
+            return Tokens(worth);
         }
-        let coin = most.saturating_sub(self.cost_of(Terms { price: 0, ..rate }));
+        let coin = worth.saturating_sub(self.cost_of(Terms { price: 0, ..rate }));
         let affordable = u128::from(coin) * u128::from(rate.tokens.0) / u128::from(rate.price);
         Tokens(affordable.try_into().unwrap_or(u64::MAX))
     }

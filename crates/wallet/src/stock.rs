@@ -4,11 +4,11 @@
 //! ancestor that its taker replaces. So a maker's stock is split into outputs that each start a short
 //! chain of their own. `journal/market-making.md` has the figures.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use kestrel_ledger::View;
+use kestrel_ledger::{Tokens, View};
 
 use crate::api::State;
 use crate::coins::{Coins, Funds};
@@ -16,7 +16,7 @@ use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES};
 use crate::limits::{BUDGET_SHARE, BUDGET_SPLITS, FILLS_PER_OUTPUT, STOCK_OUTPUTS};
 use crate::lineage::{Lineage, WithPending};
 use crate::plan::Plan;
-use crate::postings::{Part, Posted};
+use crate::postings::{Part, Posted, Quoted};
 use crate::record::Record;
 use crate::{Error, Ledger, Offer, Quote, Side, Terms, Wallet};
 
@@ -43,6 +43,41 @@ impl Wallet {
     /// The same as far as it can be told without the ledger, which is near enough for a listing.
     pub(crate) fn likely_stock(&self) -> Funds {
         self.without_blocked(Coins::of(self).for_swap())
+    }
+
+    /// How much each of the active ones among `quotes` is listed for. They share the stock, so it goes to
+    /// them in the order in which takers would come, and the book shows no token or coin twice.
+    pub(crate) fn allot(
+        &self,
+        quotes: impl Iterator<Item = u64>,
+        stock: &Funds,
+    ) -> BTreeMap<u64, Tokens> {
+        let active = quotes.filter(|&quote| self.is_active(quote));
+        let mut active: Vec<_> =
+            active.filter_map(|quote| Some((quote, self.postings.get(quote)?))).collect();
+        active.sort_by(|(_, a), (_, b)| {
+            let (a, b) = (a.settings.quoted.rate, b.settings.quoted.rate);
+            (a.side == Side::Buy).cmp(&(b.side == Side::Buy)).then_with(|| a.cmp_for_taker(b))
+        });
+        let (mut tokens_taken, mut coin_taken) = (0, 0);
+        let allot = |(quote, posted): (u64, &Posted)| {
+            let Quoted { rate, least, .. } = posted.settings.quoted;
+            let taken = if rate.side == Side::Sell { &mut tokens_taken } else { &mut coin_taken };
+            let usable = self.without_cheap_parents(&posted.settings, stock);
+            let worth: u64 =
+                usable.of_side(rate.side).iter().map(|output| output.worth(rate.side)).sum();
+            let most = self
+                .tradable(posted, &usable)
+                .min(self.affordable(worth.saturating_sub(*taken), rate));
+            // A quote that gets less than its least part is not listed.
+            if most > Tokens::ZERO
+                && most >= least.min(self.tally(posted, posted.settings.quota).left())
+            {
+                *taken += self.cost_of(rate.part(most));
+            }
+            (quote, most)
+        };
+        active.into_iter().map(allot).collect()
     }
 
     /// Providers may have refused a swap because other people's transactions have filled its

@@ -54,6 +54,13 @@ impl Terms {
         Self { tokens, price: price.try_into().unwrap_or(u64::MAX), ..self }
     }
 
+    /// Less if a taker would prefer these to `other`. Both are as their makers see them, on one side.
+    pub fn cmp_for_taker(self, other: Self) -> std::cmp::Ordering {
+        let times = |a: Self, b: Self| u128::from(a.price) * u128::from(b.tokens.0);
+        let cheaper = times(self, other).cmp(&times(other, self));
+        if self.side == Side::Sell { cheaper } else { cheaper.reverse() }
+    }
+
     /// The same check as [`Terms::new`] makes.
     pub fn check(self) -> Result<Self, Error> {
         Self::new(self.side, self.tokens.0.into(), self.price.into())

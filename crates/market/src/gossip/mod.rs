@@ -327,7 +327,7 @@ impl Gossip {
             }
             Note::Stop => link.watches = false,
             Note::Have { height, ids } if self.wants => {
-                let new = ids.into_iter().filter(|id| self.book.get(id).is_none());
+                let new = ids.into_iter().filter(|id| self.book.named(id).is_none());
                 link.supply.offer(height, new, false);
             }
             Note::Differences { height, ids, more, is_sure } if self.wants => {

@@ -26,7 +26,7 @@ pub(super) struct News {
 impl Gossip {
     pub(super) fn add_news(&mut self, outpoint: OutPoint) {
         let waiting = &mut self.news.waiting;
-        waiting.extend(self.book.standing(&outpoint).map(|held| (Reverse(held.stake), outpoint)));
+        waiting.extend(self.book.kept(&outpoint).map(|held| (Reverse(held.stake), outpoint)));
         if waiting.len() > BOOK_SLOTS {
             waiting.pop_last();
         }
@@ -38,7 +38,7 @@ impl Gossip {
         if !waiting.is_empty() && *next <= now {
             *next = now + NEWS_GAP;
             waiting.retain(|(_, outpoint)| {
-                let Some(held) = self.book.standing(outpoint) else { return false };
+                let Some(held) = self.book.kept(outpoint) else { return false };
                 let goes = ids.len() < HAVE_IDS
                     && held.announced.is_none_or(|at| at + ENTRY_GAP <= now)
                     && pace.take(now, 1, BOOK_SLOTS as u32, NEWS_INTERVAL);
@@ -53,7 +53,7 @@ impl Gossip {
         let mut batch = Vec::new();
         if !for_leaves.is_empty() && *next_for_leaves <= now {
             (batch, *next_for_leaves) = (std::mem::take(for_leaves), now + LEAF_NEWS_GAP);
-            batch.retain(|id| self.book.get(id).is_some());
+            batch.retain(|id| self.book.named(id).is_some());
         }
         let deadlines = [
             (!waiting.is_empty()).then_some(*next),

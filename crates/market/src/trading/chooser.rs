@@ -38,6 +38,7 @@ impl Chooser {
             ready!(self.shortlists.get_or_insert_with(begin).poll(turn));
         }
         find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
+        wish.track_row(turn.gossip.book());
         let (next, fill) = self.best(turn, wish);
         let listed = self.shortlists.as_ref().map_or(Coverage::Unknown, Shortlists::coverage);
         let known = turn.gossip.coverage(self.side).or_further(listed);

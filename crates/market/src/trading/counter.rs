@@ -170,7 +170,7 @@ impl Counter {
         let inquiry = Inquiry { hash, exchange, callers: vec![caller] };
         match request {
             Request::Share { .. } => self.probing.push((inquiry, request)),
-            Request::Settle { .. } => self.answer(turn, inquiry, request),
+            Request::Settle { .. } | Request::Ping => self.answer(turn, inquiry, request),
         }
     }
 

@@ -15,6 +15,7 @@ mod line;
 mod order;
 mod own;
 mod publisher;
+mod roll_call;
 mod shortlist;
 mod swap;
 mod turn;

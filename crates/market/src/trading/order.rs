@@ -12,11 +12,12 @@ use kestrel_wallet::{
 use serde::Serialize;
 
 use super::chooser::{Choice, Chooser};
+use super::roll_call::RollCall;
 use super::swap::{Milestone, Swap};
 use super::unspent::{UnspentCheck, Verdict};
 use super::{Effect, Turn};
 use crate::api::{self, Traded};
-use crate::limits::{MAX_FILLS, MAX_SKIPPED, ORDER_TIME};
+use crate::limits::{MAX_FILLS, MAX_SKIPPED, ORDER_TIME, ROLL_CALL_AFTER, ROLL_CALL_MAKERS};
 use crate::{Fill, Source, Wish};
 
 const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
@@ -56,6 +57,9 @@ pub(super) enum Failure {
     Stale(String),
     #[error("the maker now quotes {}", priced(.0.rate.part(.0.most)))]
     Changed(Quote),
+    /// It has not answered a ping, which hides it from this order alone.
+    #[error("the maker can't be reached")]
+    Absent,
     #[error("no provider said whether its coins are unspent")]
     Unchecked,
     #[error("a maker wants a fee rate of at least {}", *.0 as f64 / 1000.0)]
@@ -270,6 +274,8 @@ impl Entry {
                     chooser,
                     deadline,
                     began: turn.now(),
+                    roll_call: RollCall::default(),
+                    has_called_ahead: false,
                     stage,
                 })
             }
@@ -287,8 +293,8 @@ impl Entry {
     }
 }
 
-/// An order at work. A dry run takes the same steps, short of calling makers and signing, so that it
-/// refuses what the order would.
+/// An order at work. A dry run takes the same steps, but only pings makers and signs nothing, so that
+/// it refuses what the order would.
 struct Filling {
     wish: Wish,
     done: Progress,
@@ -300,11 +306,16 @@ struct Filling {
     deadline: Duration,
     /// When it began on the present row.
     began: Duration,
+    roll_call: RollCall,
+    /// Whether it has pinged the next makers while waiting for the present one.
+    has_called_ahead: bool,
     stage: Stage,
 }
 
 enum Stage {
     Choosing,
+    /// It waits for the outcome of a ping, if the row's maker has been sent one.
+    Calling(Fill),
     /// Another buyer may have got there first, which the ledger won't show until the next block.
     Taking(Fill, UnspentCheck),
     Swapping(Fill, Box<Swap>),
@@ -312,13 +323,56 @@ enum Stage {
 
 impl Filling {
     fn poll(&mut self, turn: &mut Turn, ticket: &Ticket) -> Poll<Result<(), Error>> {
+        let outcome = self.advance(turn, ticket);
+        let is_unanswered = match &self.stage {
+            Stage::Calling(_) => true,
+            Stage::Swapping(_, swap) => swap.is_unanswered(),
+            Stage::Choosing | Stage::Taking(..) => false,
+        };
+        if is_unanswered && !self.has_called_ahead && turn.has_reached(self.began + ROLL_CALL_AFTER)
+        {
+            self.call_ahead(turn);
+        }
+        if outcome.is_pending() {
+            self.roll_call.poll(turn);
+        }
+        outcome
+    }
+
+    /// Pings the makers that the order would try next, so that their time-outs run together.
+    fn call_ahead(&mut self, turn: &mut Turn) {
+        let mut wish = self.wish.clone();
+        let next = std::iter::from_fn(|| wish.next(turn.gossip.book(), turn.now()));
+        let next: Vec<_> = next.take(MAX_SKIPPED).collect();
+        next.iter()
+            .filter(|fill| self.roll_call.call(turn, fill))
+            .take(ROLL_CALL_MAKERS)
+            .for_each(drop);
+        self.has_called_ahead = true;
+    }
+
+    fn advance(&mut self, turn: &mut Turn, ticket: &Ticket) -> Poll<Result<(), Error>> {
         loop {
             let (fill, made) = match &mut self.stage {
                 Stage::Choosing => {
                     let Some(fill) = ready!(self.choose(turn)) else {
                         return Poll::Ready(Ok(()));
                     };
-                    match self.begin(turn, ticket, &fill) {
+                    if ticket.order.dry_run {
+                        self.roll_call.call(turn, &fill);
+                    }
+                    (self.began, self.has_called_ahead) = (turn.now(), false);
+                    self.stage = Stage::Calling(fill);
+                    continue;
+                }
+                Stage::Calling(fill) => {
+                    let (is_absent, fill) =
+                        (ready!(self.roll_call.is_absent(turn, fill)), fill.clone());
+                    match if is_absent {
+                        Err(Failure::Absent)
+                    } else {
+                        self.begin(turn, ticket, &fill)
+                    } {
                         Ok(true) => continue,
                         ended => (fill, ended.map(|_| None)),
                     }
@@ -377,7 +431,6 @@ impl Filling {
 
     /// Starts on a row, and says whether that is under way. A dry run is done with a live row at once.
     fn begin(&mut self, turn: &mut Turn, ticket: &Ticket, fill: &Fill) -> Result<bool, Failure> {
-        self.began = turn.now();
         self.stage = match &fill.source {
             Source::Standing(offer) => {
                 let check = UnspentCheck::begin(turn, vec![(offer.outpoint, offer.prevout())]);
@@ -492,7 +545,7 @@ impl Filling {
                 }
                 match failure {
                     Failure::Short(error) => _ = self.done.shortfall.get_or_insert(error),
-                    Failure::Unchecked | Failure::FeeRate(_) => {}
+                    Failure::Absent | Failure::Unchecked | Failure::FeeRate(_) => {}
                     Failure::Changed(quote) => {
                         turn.gossip.book_mut().amend(fill, quote, turn.situation.now.elapsed)
                     }

@@ -30,9 +30,9 @@ pub(super) struct Publisher {
     published: Duration,
     /// The empty sheet that withdraws it, signed ahead for when the wallet is locked.
     withdrawal: Option<Sheet>,
-    /// The withdrawals of the sheets on earlier stakes, until those sheets expire. Books list such a
-    /// sheet again if a block brings its stake back, and take its withdrawal only then.
-    abandoned: Vec<Sheet>,
+    /// The withdrawal of the sheet on the last stake. It waits for the new sheet, since orders wait
+    /// for that only while they have the old one.
+    abandoned: Option<Sheet>,
     /// The serial of the sheet at whose renewal the hosts were last rotated.
     rotated: Option<u64>,
     /// The restored offers for whose prices the book has been fetched, and how long that is awaited.
@@ -66,9 +66,7 @@ impl Publisher {
     /// Empties the sheet of a node that is stopping, and says whether it had quotes. The wallet keeps
     /// the stake, so that the next start repeats a withdrawal that did not get out.
     pub fn withdraw(&mut self, turn: &mut Turn) -> bool {
-        let Some(withdrawal) = self.withdrawal.take() else { return false };
-        turn.emit(Effect::Publish(Listing::Sheet(withdrawal.into())));
-        true
+        publish(turn, self.withdrawal.take().or(self.abandoned.take()))
     }
 
     pub fn poll(&mut self, turn: &mut Turn, counter: &Counter) {
@@ -100,12 +98,15 @@ impl Publisher {
         });
         let stock = kept.unwrap_or_else(|| {
             let (quotes, expires, stake) = self.take_stock(turn);
-            self.withdraw_abandoned(turn, stake);
+            self.leave_stake(stake);
             Stock { basis: basis(turn), taken: turn.now(), expires, quotes, stake }
         });
         stock.expires.map(|at| turn.has_reached(at));
         if let Some(stake) = stock.stake {
             self.advertise(turn, counter, stake, &stock);
+        }
+        if self.sheet.is_some() || stock.quotes.is_empty() || stock.stake.is_none() {
+            publish(turn, self.abandoned.take());
         }
         self.stock = Some(stock);
         let obstacle = self.obstacle(turn);
@@ -171,18 +172,10 @@ impl Publisher {
         (quotes, lasts.map(|lasts| turn.now() + lasts), stake)
     }
 
-    /// Gives up the last sheet if it is not on `stake`, and empties each that was given up and stands.
-    fn withdraw_abandoned(&mut self, turn: &mut Turn, stake: Option<OutPoint>) {
-        let has_moved = |last: &mut Sheet| stake.is_some_and(|it| it != last.voucher.outpoint);
-        if let Some(last) = self.sheet.take_if(has_moved) {
-            // A sheet with no withdrawal is one itself.
-            self.abandoned.push(self.withdrawal.take().unwrap_or(last));
-        }
-        self.abandoned.retain(|withdrawal| turn.height() <= withdrawal.until);
-        for withdrawal in &self.abandoned {
-            if withdrawal.voucher.entry(turn.ledger).is_some() {
-                turn.emit(Effect::Publish(Listing::Sheet(withdrawal.clone().into())));
-            }
+    /// Gives up the last sheet if it is not on `stake`.
+    fn leave_stake(&mut self, stake: Option<OutPoint>) {
+        if self.sheet.take_if(|last| stake != Some(last.voucher.outpoint)).is_some() {
+            self.abandoned = self.withdrawal.take();
         }
     }
 
@@ -234,4 +227,9 @@ impl Publisher {
             turn.emit(Effect::Publish(Listing::Sheet(sheet.into())));
         }
     }
+}
+
+/// Says whether there was a sheet.
+fn publish(turn: &mut Turn, sheet: Option<Sheet>) -> bool {
+    sheet.map(|sheet| turn.emit(Effect::Publish(Listing::Sheet(sheet.into())))).is_some()
 }

@@ -51,7 +51,7 @@ struct Signed {
 
 enum Stage {
     Starting,
-    Sharing(Asking),
+    Sharing(Ticket, Asking),
     Checking {
         firm: Firm,
         check: UnspentCheck,
@@ -90,6 +90,12 @@ impl Swap {
         Self { stall, quote, terms, limit, fees, key, signed: None, stage: Stage::Starting }
     }
 
+    /// Whether the maker has yet to give any answer.
+    pub fn is_unanswered(&self) -> bool {
+        self.signed.is_none()
+            && matches!(&self.stage, Stage::Sharing(_, asking) if asking.waits == 0)
+    }
+
     /// It fails only while nothing is signed.
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<Result<Milestone, Failure>> {
         loop {
@@ -109,9 +115,9 @@ impl Swap {
     fn step(&mut self, turn: &mut Turn) -> Poll<Result<Option<Milestone>, Failure>> {
         Poll::Ready(match &mut self.stage {
             Stage::Starting => self.ask_for_share(turn).map(|()| None),
-            Stage::Sharing(asking) => {
+            Stage::Sharing(ticket, asking) => {
                 let reply = ready!(asking.poll(turn, &self.stall));
-                let (ticket, asked) = (asking.request.ticket(), asking.asked);
+                let (ticket, asked) = (*ticket, asking.asked);
                 self.take_share(turn, reply, ticket, asked).map(|()| None)
             }
             Stage::Checking { firm, check, own } => {
@@ -152,7 +158,7 @@ impl Swap {
         let (quote, terms) = (self.quote, self.terms.mirrored());
         let request = Request::Share { ticket, quote, terms, bond: bond.into() };
         connect(turn);
-        self.stage = Stage::Sharing(Asking::new(request, 1, turn.now() + SHARE_TIME));
+        self.stage = Stage::Sharing(ticket, Asking::new(request, 1, turn.now() + SHARE_TIME));
         Ok(())
     }
 

@@ -115,6 +115,11 @@ impl Turn<'_> {
         self.agenda.resumed >= Some(time)
     }
 
+    /// The same, but not if it was the turn at `time` that came late.
+    pub fn was_paused_after(&self, time: Duration) -> bool {
+        self.agenda.resumed > Some(time)
+    }
+
     /// Whether the wallet will lock before a swap that began now would have to be over.
     pub fn is_about_to_lock(&mut self) -> bool {
         let locks_at = self.situation.locks_at;

@@ -133,7 +133,6 @@ fn a_listing_that_only_others_books_have_no_room_for_reads_paused() {
 fn after_a_restart_a_maker_replaces_or_empties_its_old_listing() {
     for withdraws in [false, true] {
         let mut floor = Floor::new();
-        floor.settle();
         let pocket = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
         floor.world.pay(&pocket, 546, 5_000);
         floor.mine();
@@ -190,6 +189,7 @@ impl Floor {
     fn with_unmined_stake() -> Self {
         let mut floor = Floor::new();
         floor.nodes[MAKER].trader.wallet.withdraw_all();
+        floor.settle();
         let pocket = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
         floor.world.pay(&pocket, 546, 5_000);
         floor.mine();
@@ -229,7 +229,6 @@ fn a_sheet_does_not_return_when_a_fork_undoes_the_spend_of_its_stake() {
 }
 
 #[test]
-#[should_panic(expected = "open bug fork-relists-stopped-makers-quote")]
 fn a_withdrawn_quote_does_not_return_with_its_stake_after_its_maker_has_restarted() {
     let mut floor = Floor::with_unmined_stake();
     floor.nodes[MAKER].trader.wallet.withdraw_all();
@@ -237,5 +236,73 @@ fn a_withdrawn_quote_does_not_return_with_its_stake_after_its_maker_has_restarte
     assert_eq!(floor.asks(), 0);
     floor.nodes[MAKER].trading = Trading::new([99; 32]);
     floor.mine();
-    assert_eq!(floor.asks(), 0, "open bug fork-relists-stopped-makers-quote");
+    assert_eq!(floor.asks(), 0);
+}
+
+#[test]
+fn quotes_that_share_a_stock_show_it_once_and_trade_what_their_preview_showed() {
+    for (side, prices) in [(Side::Sell, [60_000, 36_000, 48_000]), (Side::Buy, [5, 7, 6])] {
+        let mut floor = Floor::new();
+        let (maker, shown) = (&mut floor.nodes[MAKER].trader, floor.world.shown());
+        maker.wallet.withdraw_all();
+        let tenth = maker.balance(&floor.world).coin.total.unwrap().0 as u64 / 10;
+        let [worst, ..] = prices.map(|price| {
+            let (tokens, price) =
+                if side == Side::Sell { (600, price) } else { (100, price * tenth) };
+            let posting =
+                Posting::new(Terms { side, tokens: Tokens(tokens), price }, Tokens(10), 600);
+            maker
+                .wallet
+                .quote(&shown, 0, &Posting { fee_budget: Some(Units(0)), ..posting })
+                .unwrap()
+        });
+        floor.settle();
+        let rows = floor.sheets.book().sorted_rows(side, floor.now);
+        let depth: Vec<_> = rows.iter().map(|row| row.most.0).collect();
+        assert_eq!(depth, if side == Side::Sell { [600, 400] } else { [100, 49] });
+        let paused = floor.nodes[MAKER].trader.wallet.activity(worst).unwrap().paused;
+        assert!(paused.unwrap().contains("choose first"));
+
+        let mut trade = |order| {
+            floor.nodes[TAKER].trading.order(side.opposite(), order, None);
+            floor.run(seconds(30.0));
+            floor.results.pop().unwrap().unwrap()
+        };
+        let order = Order { tokens: Units(1_800), ..Order::default() };
+        let preview = trade(Order { dry_run: true, ..order.clone() });
+        let done = trade(Order { limit: Some(preview.limit), agreed: preview.agreed, ..order });
+        assert_eq!((done.tokens, done.price), (depth.iter().sum::<u64>().into(), preview.price));
+    }
+}
+
+#[test]
+fn a_quote_is_found_by_its_old_id_after_a_block_has_spent_its_stake() {
+    let mut floor = Floor::new();
+    let row = |floor: &Floor| {
+        kestrel_market::api::Row::from(&floor.sheets.book().rows(Side::Sell, floor.now)[0])
+    };
+    let old = row(&floor);
+    floor.order(purchase(100, 10_000)).unwrap();
+    floor.mine();
+    assert!(row(&floor).id != old.id && row(&floor).lasting_id == old.lasting_id);
+    let traded = floor.order(Order { row: Some(old.id), ..purchase(100, 10_000) });
+    assert_eq!(traded.unwrap().tokens, Units(100));
+}
+
+#[test]
+fn an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_others() {
+    let posting = |price| Posting {
+        fee_budget: Some(Units(0)),
+        ..Posting::new(Terms { price, ..ASK }, Tokens(10), 600)
+    };
+    let mut floor = Floor::with(2, posting(30_001));
+    for price in [33_001, 36_001] {
+        floor.nodes[MAKER].trader.wallet.quote(&floor.world.shown(), 0, &posting(price)).unwrap();
+    }
+    floor.settle();
+    let preview = floor.order(Order { dry_run: true, ..purchase(800, 100_000) }).unwrap();
+    floor.nodes[TAKER + 1].trading.order(Side::Buy, purchase(10, 1_001), None);
+    floor.run(seconds(5.0));
+    let traded = floor.order(Order { agreed: preview.agreed, ..purchase(800, 100_000) }).unwrap();
+    assert_eq!(Vec::from_iter(traded.fills.iter().map(|fill| fill.tokens.0)), [290, 300, 200]);
 }

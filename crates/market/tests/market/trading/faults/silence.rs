@@ -19,6 +19,15 @@ impl Floor {
         assert_eq!(floor.asks(), 3 + prices.len());
         floor
     }
+
+    /// The taker's node stands still for all of the order's time, while it waits for the first maker.
+    fn order_with_a_pause(&mut self, order: Order) -> Result<Box<Traded>, OrderError> {
+        self.nodes[TAKER].trading.order(Side::Buy, order, None);
+        self.run(seconds(2.0));
+        self.now += seconds(15.0);
+        self.run(seconds(30.0));
+        self.results.pop().unwrap()
+    }
 }
 
 #[test]
@@ -71,24 +80,33 @@ fn an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left() {
     assert!(matches!(outcome, Err(OrderError::NoMatch(Some(_)))), "{outcome:?}");
 
     let mut floor = Floor::with_sleepers(&[10_500]);
-    let refusal = floor.order(purchase(100, 11_000)).unwrap_err().to_string();
+    let refusal = floor.order_with_a_pause(purchase(100, 11_000)).unwrap_err().to_string();
     assert!(refusal.contains("has left rows untried"), "{refusal}");
     assert_eq!(floor.order(purchase(100, 11_000)).unwrap().price, Units(10_500));
 }
 
 #[test]
-#[should_panic(expected = "open bug sleeping-makers-use-up-first-order")]
 fn a_first_order_gets_past_three_sleeping_makers() {
-    let outcome = Floor::with_sleepers(&[10_500]).order(purchase(100, 11_000));
-    let has_given_up = matches!(outcome, Err(OrderError::GaveUp(_)));
-    assert!(!has_given_up, "open bug sleeping-makers-use-up-first-order");
-    assert_eq!(outcome.unwrap().price, Units(10_500));
+    for dry_run in [true, false] {
+        let mut floor = Floor::with_sleepers(&[10_500]);
+        floor.nodes[TAKER].trading.order(
+            Side::Buy,
+            Order { dry_run, ..purchase(100, 11_000) },
+            None,
+        );
+        floor.run(seconds(7.0));
+        let traded = floor.results.pop().unwrap().unwrap();
+        let absent = traded.skipped.iter().filter(|cause| cause.contains("can't be reached"));
+        assert_eq!((traded.price, absent.count()), (Units(10_500), 3));
+        // The silence may have been the taker's own, so it hides only the maker that was asked to trade.
+        assert_eq!(floor.asks(), if dry_run { 4 } else { 2 });
+    }
 }
 
 #[test]
 fn an_order_that_gives_up_after_a_fill_says_that_it_left_rows_untried() {
     let mut floor = Floor::with_sleepers(&[5_000, 10_500]);
-    let traded = floor.order(purchase(200, 22_000)).unwrap();
+    let traded = floor.order_with_a_pause(purchase(200, 22_000)).unwrap();
     assert_eq!(traded.price, Units(5_000));
     assert!(traded.skipped.last().unwrap().contains("ran out of time"), "{:?}", traded.skipped);
 }
