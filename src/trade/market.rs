@@ -18,6 +18,9 @@ pub struct Live {
     /// Post a live quote, of which others may trade any part while this node is online and unlocked
     #[arg(long, conflicts_with_all = ["fee_rate", "row"], requires = "price")]
     pub live: bool,
+    /// List at this price even if the other side of the book has a better one
+    #[arg(long)]
+    pub allow_crossing: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -64,6 +67,9 @@ pub struct Change {
     /// Change only the rate, to that of these amounts, and trade no more than is left
     #[arg(long)]
     rate_only: bool,
+    /// List at this price even if the other side of the book has a better one
+    #[arg(long)]
+    allow_crossing: bool,
     #[command(flatten)]
     settings: Settings,
     #[command(flatten)]
@@ -82,6 +88,7 @@ impl Change {
             seconds: settings.minutes.map(|minutes| minutes * 60),
             least_fee_rate: settings.least_fee_rate,
             fee_budget: settings.fee_budget()?,
+            allow_crossing: self.allow_crossing,
             ..Requote::default()
         };
         let (client, path) = (context.client()?, format!("/v1/market/quotes/{id}/change"));
@@ -180,6 +187,7 @@ impl Deal {
             seconds: Some(minutes * 60),
             least_fee_rate: live.settings.least_fee_rate,
             fee_budget: live.settings.fee_budget()?,
+            allow_crossing: live.allow_crossing,
             ..Quote::new(self.side, self.tokens, price)
         };
         let describe =

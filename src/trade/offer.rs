@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use kestrel_market::api::{Resumed, Withdrawn};
+use kestrel_market::api::{Resume, Resumed, Withdrawn};
 use kestrel_wallet::api::{Options, Take};
 
 use super::history::Amend;
@@ -30,6 +30,9 @@ pub enum Command {
     Resume {
         /// Only the quote with this number in the history
         id: Option<u64>,
+        /// List at this price even if the other side of the book has a better one
+        #[arg(long)]
+        allow_crossing: bool,
     },
     /// End all of this wallet's live quotes, for free
     WithdrawAll,
@@ -49,12 +52,15 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         }
         Command::Cancel(amend) => amend.run("cancel", context),
         Command::Change(change) => change.run(context),
-        Command::Resume { id: Some(id) } => {
-            let item = context.client()?.post(&format!("/v1/market/quotes/{id}/resume"), &())?;
+        Command::Resume { id: Some(id), allow_crossing } => {
+            let item = context
+                .client()?
+                .post(&format!("/v1/market/quotes/{id}/resume"), &Resume { allow_crossing })?;
             context.show(&item, super::text::item)
         }
-        Command::Resume { id: None } => {
-            let resumed = context.client()?.post("/v1/market/quotes/resume", &())?;
+        Command::Resume { id: None, allow_crossing } => {
+            let resumed =
+                context.client()?.post("/v1/market/quotes/resume", &Resume { allow_crossing })?;
             context.show(&resumed, |Resumed { items }| match items.is_empty() {
                 true => "No live quote was waiting to be resumed.".into(),
                 false => items.iter().map(super::text::item).collect(),

@@ -38,6 +38,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             |Options { fee_rate, dry_run, agreed }| Sell {
                 tokens: deal.tokens,
                 price,
+                allow_crossing: args.live.allow_crossing,
                 fee_rate,
                 dry_run,
                 agreed,

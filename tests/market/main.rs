@@ -4,6 +4,7 @@
 #[allow(dead_code)]
 #[path = "../../crates/provider/tests/together/bench.rs"]
 mod bench;
+mod crossing;
 mod floor;
 mod guards;
 mod limits;

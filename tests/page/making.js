@@ -89,10 +89,30 @@ export function making(world, browser) {
     const legs = (await quotes()).map((quote) => [quote.id, quote.tokens, quote.coin]);
     assert.deepEqual(legs, [[id, "-40", "12000000"]]);
 
+    await tab.press(`Reprice quote ${id}`);
+    await tab.dialog.getByLabel("Price").fill("0.000001");
+    await tab.press("Preview", tab.dialog);
+    await tab.sees("under a bid", tab.dialog);
+    await tab.press("Confirm and sign", tab.dialog);
+    assert.equal(await tab.dialog.getByLabel("List at this price").isChecked(), false);
+    assert.equal((await quotes())[0].coin, "12000000");
+    await tab.press("Close");
+
     await node.call("/v1/market/quotes", { side: "buy", tokens: "20", price: "400" });
     await tab.visit("Wallet");
     await tab.press("Withdraw all");
     await tab.confirm("Quotes withdrawn", "Withdraw them");
     assert.deepEqual(await quotes(), []);
+  });
+
+  it("resumes quotes with one click after a restart", async () => {
+    await node.call("/v1/market/quotes", { side: "buy", tokens: "20", price: "400" });
+    await node.stop();
+    await node.start();
+    await tab.close();
+    tab = await Tab.open(await browser, node.link);
+    await tab.sees("because the node has restarted");
+    await tab.press("Resume quotes");
+    await eventually(async () => (await quotes())[0].live?.needs_resume === false);
   });
 }

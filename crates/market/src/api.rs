@@ -318,6 +318,9 @@ pub struct Quote {
     /// swaps that full nodes refuse. A dry run shows the default, which is at most a twentieth of `price`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fee_budget: Option<Units>,
+    /// List it even if the other side of the book has a better price. It is otherwise refused with `crossed`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_crossing: bool,
     /// Reply with a preview, and post nothing.
     #[serde(default)]
     pub dry_run: bool,
@@ -326,7 +329,17 @@ pub struct Quote {
 impl Quote {
     pub fn new(side: Side, tokens: Units, price: Units) -> Self {
         let (least, seconds, least_fee_rate, fee_budget, dry_run) = Default::default();
-        Self { side, tokens, price, least, seconds, least_fee_rate, fee_budget, dry_run }
+        Self {
+            side,
+            tokens,
+            price,
+            least,
+            seconds,
+            least_fee_rate,
+            fee_budget,
+            allow_crossing: false,
+            dry_run,
+        }
     }
 
     /// As [`Order::identity`].
@@ -348,6 +361,20 @@ impl Quote {
             fee_budget: self.fee_budget,
         })
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct OpenQuotes {
+    /// Oldest first, with those that are paused.
+    pub items: Vec<Activity>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Resume {
+    /// List it even if the other side of the book has a better price. It is otherwise refused with `crossed`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_crossing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

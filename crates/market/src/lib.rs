@@ -14,6 +14,7 @@ pub mod api;
 mod book;
 pub mod channel;
 mod coverage;
+mod crossing;
 mod expected;
 mod gossip;
 mod host;
@@ -31,6 +32,7 @@ mod wish;
 
 pub use book::Book;
 pub use coverage::Coverage;
+pub use crossing::BestRows;
 pub use gossip::{Gossip, Output};
 pub use host::{Switchboard, Switched};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};

@@ -21,7 +21,7 @@ use kestrel_wallet::{Bond, Error, Ledger, Quote, Reserved, Share, TakersInputs, 
 
 use crate::limits::{
     BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, MAX_DISPLACED, REQUEST_BURST, REQUEST_INTERVAL,
-    SETTLE_TIME,
+    SETTLE_TIME, SWAP_TIME,
 };
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::row::better;
@@ -35,6 +35,8 @@ struct Firm {
     given: Duration,
     /// When it is forgotten. A proposal that came in time puts that off while providers are asked.
     until: Duration,
+    /// By the wall clock, which also counts the time for which a virtual machine is paused.
+    over_by_unix: Duration,
     standing: Standing,
 }
 
@@ -99,7 +101,7 @@ impl Maker {
         now: Now,
         request: Request,
     ) -> Step {
-        self.expire(wallet, now.elapsed);
+        self.expire(wallet, now);
         let step = match request {
             Request::Share { ticket, quote, terms, bond } => {
                 self.stand_by(wallet, ledger, now, (ticket, *bond), (quote, terms)).map(Step::Reply)
@@ -109,13 +111,13 @@ impl Maker {
                 self.receive(wallet, now.elapsed, ticket, &proposal)
             }
         };
-        self.expire(wallet, now.elapsed);
+        self.expire(wallet, now);
         step.unwrap_or_else(|refusal| Step::Reply(Reply::Refused(refusal)))
     }
 
     /// Forgets the firms that have lapsed, and tells the wallet which outputs the others promise.
-    pub fn expire(&mut self, wallet: &mut Wallet, now: Duration) {
-        self.firms.retain(|firm| now < firm.until);
+    pub fn expire(&mut self, wallet: &mut Wallet, Now { elapsed: now, unix }: Now) {
+        self.firms.retain(|firm| now < firm.until && unix < firm.over_by_unix);
         let open = self.firms.iter().filter(|firm| firm.is_held() || firm.is_young(now));
         wallet.set_promised(open.flat_map(|firm| firm.share.outpoints()).collect());
         wallet.set_bound_until(self.all_over_at());
@@ -178,7 +180,15 @@ impl Maker {
         });
         let (share, given) = (share.ok_or(Refusal::Wait)?, now.elapsed);
         let (reply, standing) = (Reply::Firm(share.clone().into()), Standing::New);
-        self.firms.push(Firm { ticket, share, bond, given, until: given + FIRM_FOR, standing });
+        self.firms.push(Firm {
+            ticket,
+            share,
+            bond,
+            given,
+            until: given + FIRM_FOR,
+            over_by_unix: now.unix + SWAP_TIME,
+            standing,
+        });
         Ok(reply)
     }
 
@@ -295,7 +305,7 @@ impl Maker {
         if let Some(signed) = wallet.accepted(&proposal) {
             return Reply::Signed(serialize(&signed));
         }
-        self.expire(wallet, now.elapsed);
+        self.expire(wallet, now);
         let is_open = |firm: &Firm| firm.ticket == ticket && firm.standing != Standing::Void;
         let Some(at) = self.firms.iter().position(is_open) else {
             return Reply::Refused(Refusal::Lapsed);
@@ -316,7 +326,7 @@ impl Maker {
             Err(Refusal::Unsound) => self.firms[at].standing = Standing::Void,
             _ => drop(self.firms.remove(at)),
         }
-        self.expire(wallet, now.elapsed);
+        self.expire(wallet, now);
         signed.map_or_else(Reply::Refused, |signed| Reply::Signed(serialize(&signed)))
     }
 }

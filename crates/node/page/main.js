@@ -11,6 +11,7 @@ import { chart } from "./views/chart.js";
 import { alarm, condition, masthead } from "./views/frame.js";
 import { fullHistory, recentHistory } from "./views/history.js";
 import { network } from "./views/network.js";
+import { ownQuotes, resumeReminder } from "./views/own-quotes.js";
 import { forgetSeed, seedReminder } from "./views/seed.js";
 import { ticket } from "./views/ticket.js";
 import { walletView } from "./views/wallet.js";
@@ -25,7 +26,7 @@ const VIEWS = {
       "div.desk",
       {},
       h("div.stack", {}, balance(), ticket()),
-      h("div.stack", {}, chart(), book(), recentHistory()),
+      h("div.stack", {}, chart(), book(), ownQuotes(), recentHistory()),
     ),
   history: fullHistory,
   network,
@@ -55,7 +56,7 @@ function draw() {
   const reminder = state.view !== "wallet" && seedReminder();
   const attributes = { key: state.view, tabindex: -1, class: isSynced() ? "stack" : "stack stale" };
   const top = h("div.top", {}, masthead(Object.keys(VIEWS)), alarm(), ordersUnderWay());
-  patch(app, [top, h("main", attributes, reminder, content)]);
+  patch(app, [top, h("main", attributes, reminder, resumeReminder(), content)]);
   drawDialog();
   document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;
 }

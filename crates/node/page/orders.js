@@ -40,6 +40,7 @@ export function walletOrder(title, path, body, done = "Order placed", moved = []
         ["Checked at", blockTag(preview.block)],
       ],
       warnings: preview.warnings,
+      crosses: preview.crosses,
       summary: summarise(preview),
       receipt: (item) => ({ title: done, items: [item] }),
       preview,
@@ -218,6 +219,7 @@ export function liveQuote(quote) {
       key: preview.key,
       terms: [...quoteTerms(preview, quote), ["Lasts", duration(quote.seconds)]],
       warnings: preview.warnings,
+      crosses: preview.crosses,
       summary: summarise(preview),
       receipt: (item) => ({ title: "Quote posted", items: [item] }),
       unlockS: quote.seconds,
@@ -257,9 +259,11 @@ export function quoteChange(quote, subject, lot) {
         ...preview.warnings,
         UNDER_WAY,
       ],
+      crosses: preview.crosses,
       summary: summarise(preview),
       receipt: (item) => ({ title: "Quote changed", items: [item] }),
       subject,
+      mayPrecedeUnlock: true,
       unlockS: Math.ceil((expires ?? 0) - Date.now() / 1000),
     };
   };

@@ -22,7 +22,8 @@ const UNCERTAIN = ["unreachable", "failed", "stopping", "in_progress", "outcome_
 
 const IN_DOUBT =
   "This order may or may not be placed. Confirming again here is safe: it is placed only once. If you close this, look at the history before ordering again.";
-const RESUMES = "Unlocking also resumes all of your paused quotes, at their present prices.";
+const RESUMES =
+  "Unlocking also resumes the quotes that the lock has paused, at their present prices.";
 const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.";
 
 /**
@@ -38,6 +39,8 @@ const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.
  * @property {(reply: any) => Receipt} receipt
  * @property {import("./state.js").Feed<Activity>} [subject] The item that the order amends.
  * @property {string} [unsigned] The button's label, for an order that signs nothing.
+ * @property {boolean} [crosses] Whether the trader must also agree to a price that the book beats.
+ * @property {boolean} [mayPrecedeUnlock] Whether the node may take the order from a locked wallet.
  * @property {number} [unlockS] How long the order needs the wallet to stay unlocked.
  */
 
@@ -71,7 +74,8 @@ export function reviewFromButton(order) {
  */
 export async function review(order, onPlaced, outdated) {
   const [plan, hasQuotes] = await Promise.all([order(outdated !== undefined), mayHaveQuotes()]);
-  const { title, path, body, key, terms, warnings, subject, unsigned } = plan;
+  const { title, path, key, terms, warnings, subject, unsigned } = plan;
+  const body = plan.crosses ? { ...plan.body, allow_crossing: true } : plan.body;
   // Amending or withdrawing can't trade twice, and must never have to wait.
   if (underWay.size > 0 && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
   const task = new Task();
@@ -87,6 +91,10 @@ export async function review(order, onPlaced, outdated) {
   /** @param {string | undefined} passphrase */
   const submit = async (passphrase) => {
     if (passphrase !== undefined) {
+      // Unlocking lists a quote's old price again. The repeat below gives this call's outcome.
+      if (plan.mayPrecedeUnlock && feeds.wallet.value?.locked) {
+        await post(path, body, key).catch(() => {});
+      }
       feeds.wallet.set(await post("/v1/wallet/unlock", { passphrase, seconds: unlockS, holder }));
     }
     try {
@@ -136,6 +144,13 @@ export async function review(order, onPlaced, outdated) {
       subject && progress(subject),
       facts(redrawn(terms)),
       warnings.map((warning) => warning && note(warning)),
+      plan.crosses &&
+        h(
+          "label.check",
+          {},
+          h("input", { type: "checkbox", name: "crossing", required: true }),
+          "List at this price, although the book has a better one",
+        ),
       hasQuotes &&
         !isBrief &&
         (feeds.wallet.value?.locked || feeds.wallet.value?.held) &&
@@ -149,11 +164,11 @@ export async function review(order, onPlaced, outdated) {
   show();
 }
 
-/** Whether the wallet has a live quote. It is true too if the node's first page leaves that open. */
+/** Whether the wallet has a live quote. It is true too if the node does not say. */
 async function mayHaveQuotes() {
-  /** @type {{ items: Activity[], next: number | null } | undefined} */
-  const open = await get("/v1/wallet/history?open=true&limit=200").catch(() => {});
-  return !open || open.next !== null || open.items.some(({ live }) => live);
+  /** @type {{ items: Activity[] } | undefined} */
+  const open = await get("/v1/market/quotes").catch(() => {});
+  return open?.items.length !== 0;
 }
 
 /** Closing its dialog does not stop an order, so every view names those that are under way. */

@@ -102,6 +102,8 @@ export const feeds = {
     },
     ({ items }) => items.length === 0 && state.historyTrail.pop() !== undefined,
   ),
+  /** @type {Feed<{ items: Activity[] }>} */
+  quotes: new Feed(() => "/v1/market/quotes"),
   /** @type {Feed<Book>} */
   book: new Feed(
     () => `/v1/market/book?limit=${BOOK_ROWS}&offset=${state.bookPage * BOOK_ROWS}`,

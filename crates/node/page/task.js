@@ -36,7 +36,7 @@ export class Task {
       await work();
     } catch (cause) {
       const code = cause instanceof Refusal ? cause.code : "";
-      const [message, until] = [explain(cause), Date.now() + READING_MS];
+      const [message, until] = [explain(cause), performance.now() + READING_MS];
       this.#failure = { message, code, grounds: groundsOf(code), visit: state.visit, until };
     }
     this.busy = false;
@@ -53,7 +53,7 @@ export class Task {
   get error() {
     if (!this.#failure) return "";
     const { code, grounds, visit, until } = this.#failure;
-    const hasLapsed = grounds !== groundsOf(code) && Date.now() >= until;
+    const hasLapsed = grounds !== groundsOf(code) && performance.now() >= until;
     if (hasLapsed || visit !== state.visit) this.#failure = undefined;
     return this.#failure?.message ?? "";
   }

@@ -108,6 +108,7 @@ interface Preview extends Advice {
   agreed: object;
   key: string;
   fee_budget: Units | null;
+  crosses: boolean;
   fills: number | null;
   total_fee: Units | null;
 }
@@ -139,7 +140,7 @@ interface Activity {
   refusal: { of: "order" | "bump" | "cancellation"; reason: string } | null;
   paused: string | null;
   quote: number | null;
-  live: { least: Units; least_fee_rate: number; fee_budget: Units } | null;
+  live: { least: Units; least_fee_rate: number; fee_budget: Units; needs_resume: boolean } | null;
 }
 
 interface Output {
@@ -171,6 +172,7 @@ interface BookRow {
   least: Units;
   price: Units;
   unit_price: number;
+  lasting_id: string;
   own: boolean;
   least_fee_rate: number | null;
 }

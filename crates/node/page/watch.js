@@ -19,7 +19,7 @@ const FEEDS_OF_VIEW = {
 
 /** All that the present view and its dialog show, but for the wallet's own description. */
 function inSight() {
-  return [feeds.balance, ...(FEEDS_OF_VIEW[state.view] ?? []), ...dialogFeeds()];
+  return [feeds.balance, feeds.quotes, ...(FEEDS_OF_VIEW[state.view] ?? []), ...dialogFeeds()];
 }
 
 export async function refresh() {

@@ -51,6 +51,7 @@ const FILES: &[(&str, &str)] = files![
     "views/item.js",
     "views/network.js",
     "views/outputs.js",
+    "views/own-quotes.js",
     "views/quotes.js",
     "views/receive.js",
     "views/seed.js",

@@ -57,6 +57,10 @@ pub enum Error {
     TooManyInputs,
     #[error("nothing was signed, because {0}; preview the order and agree to that")]
     Changed(String),
+    #[error(
+        "{0}; to list at that price all the same, use --allow-crossing, or `allow_crossing` in the API"
+    )]
+    Crossed(String),
     #[error("refused to sign: {0}")]
     Unsafe(String),
     #[error(
@@ -117,6 +121,7 @@ impl Error {
             Self::InsufficientCoin { .. } | Self::NoCoinToBump { .. } => "insufficient_coin",
             Self::TooManyInputs => "too_many_inputs",
             Self::Changed(_) => "changed",
+            Self::Crossed(_) => "crossed",
             Self::Unsafe(_) => "unsafe",
             Self::NoFreshAddress { .. } => "no_fresh_address",
             Self::NotFound(_) => "not_found",

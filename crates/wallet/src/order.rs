@@ -124,7 +124,7 @@ impl Wallet {
     }
 
     /// The item that an order's key has already made, in this copy of the wallet or another.
-    fn item_of_key(&self, order: &Order) -> Result<Option<u64>, Error> {
+    pub fn item_of_key(&self, order: &Order) -> Result<Option<u64>, Error> {
         let (key, action) = (order.key.as_deref(), order.action.tidied());
         let recall = |action: &Action| match order.dry_run {
             true => Ok(self.served(key, &(action, order.fee_rate)).unwrap_or(None)),

@@ -4,32 +4,25 @@
 //! cancelling it is free. Each partial fill is a new item and shrinks the quote; the last fill takes
 //! over its item.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+mod pauses;
+mod session;
 
-use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Advice, LiveQuote, Preview, Requote, State, Units};
+use crate::api::{Advice, LiveQuote, Preview, Requote, Units};
 use crate::check::Net;
 use crate::coins::{Coins, Funds, Line};
 use crate::error::coin;
 use crate::limits::{CLOCK_STEP_SECONDS, MAX_COIN, MAX_QUOTES, QUOTE_SECONDS};
 use crate::order::{amount, fee_rate};
-use crate::postings::{Posted, Quota, QuoteSession, Quoted, Settings};
+use crate::postings::{Posted, Quota, Quoted, Settings};
 use crate::record::Record;
 use crate::{Error, Ledger, Side, Terms, Wallet};
 
 const QUOTE_WARNING: &str = "Others can take any part at this price, and your node signs without \
     asking again. The quote is paused while the node is off or the wallet is locked, and after a \
     restart until you resume it.";
-const RESTARTED: &str = "the node has restarted, and the quote is listed again only when you resume \
-    it, on the page or with `kestrel offer resume`";
-const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
-const SHARED_STOCK: &str = "your quotes that takers would choose first need all that is free";
-const CHEAP_PARENT: &str =
-    "what it trades comes from a transaction with a low fee, which has to be mined first";
 const NO_STAKE: &str = "the wallet has no confirmed output that it can list a quote against, until a \
     small payment to it is mined. The node makes one if the fee budget allows, and so does `kestrel \
     outputs split 2 --coin`";
@@ -135,7 +128,10 @@ impl Wallet {
         change: &Requote,
     ) -> Result<u64, Error> {
         let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
-        self.check_unlocked()?;
+        // Unlocking lists the old price again, so a maker must be able to back off before that.
+        if !self.only_backs_off(quote, &settings) {
+            self.check_unlocked()?;
+        }
         let before = self.last_event();
         if change.seconds.is_some() {
             self.postings.session.deadlines.remove(&quote);
@@ -146,6 +142,49 @@ impl Wallet {
             self.announce_again(item);
         }
         Ok(item)
+    }
+
+    /// Whether new settings give takers nothing that the present ones don't.
+    fn only_backs_off(&self, quote: u64, new: &Settings) -> bool {
+        self.postings.get(quote).is_some_and(|posted @ Posted { settings: old, .. }| {
+            new.quoted.rate.cmp_for_taker(old.quoted.rate).is_ge()
+                && self.tally(posted, new.quota).left() <= self.tally(posted, old.quota).left()
+                && new.quoted.expires <= old.quoted.expires
+                && (new.least, new.least_fee_rate) == (old.least, old.least_fee_rate)
+                && new.fee_budget <= old.fee_budget
+        })
+    }
+
+    /// What a change would newly put on the book. That is nothing if it moves an active quote's price
+    /// away from takers, since refusing it would leave a worse price standing.
+    pub fn listed_by_change(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        id: u64,
+        change: &Requote,
+    ) -> Result<Option<Terms>, Error> {
+        let (quote, Settings { quoted: Quoted { rate, .. }, quota, .. }) =
+            self.plan_requote(ledger, time, id, change)?;
+        let posted = self.posted(quote)?;
+        let is_listed = self.is_active(quote) && self.is_negotiating(posted.item);
+        let retreats = is_listed && rate.cmp_for_taker(posted.settings.quoted.rate).is_gt();
+        Ok((!retreats).then(|| rate.part(self.tally(posted, quota).left())))
+    }
+
+    /// What is left of the wallet's active quotes and its standing offers.
+    pub fn listed_terms(&self) -> Vec<Terms> {
+        let active = self.negotiating().filter(|(quote, _)| self.is_active(*quote));
+        let quotes = active.map(|(_, posted @ Posted { settings, .. })| {
+            settings.quoted.rate.part(self.tally(posted, settings.quota).left())
+        });
+        let offers = self.open_offers().into_iter().chain(self.coming_offers());
+        let offers = offers.map(|offer| Terms {
+            side: Side::Sell,
+            tokens: offer.tokens,
+            price: offer.price,
+        });
+        quotes.chain(offers).collect()
     }
 
     /// What the changed quote would do if all that is left of it were taken.
@@ -333,61 +372,6 @@ impl Wallet {
         }
     }
 
-    /// Lists the open quote of item `id` again after a restart, and gives the item that stands for it.
-    pub fn resume(&mut self, time: u64, id: u64) -> Result<u64, Error> {
-        let quote = self.quote_of(id)?;
-        let Posted { item, settings, .. } = *self.posted(quote)?;
-        if !self.is_negotiating(item) || seconds_left(&settings, time) == 0 {
-            return Err(Error::WrongState(format!(
-                "the quote of item {id} has ended, or is filled"
-            )));
-        }
-        if self.postings.session.active.insert(quote) {
-            self.announce_again(item);
-        }
-        Ok(item)
-    }
-
-    /// Resumes every open quote that a restart has paused, and gives their items.
-    pub fn resume_all(&mut self, time: u64) -> Vec<u64> {
-        let paused = self.running_quotes().into_iter().filter(|&quote| !self.is_active(quote));
-        let paused: Vec<_> = paused.collect();
-        paused.into_iter().filter_map(|quote| self.resume(time, quote).ok()).collect()
-    }
-
-    /// Whether the owner has posted, changed or resumed a quote since the node started.
-    pub(crate) fn is_active(&self, quote: u64) -> bool {
-        self.postings.session.active.contains(&quote)
-    }
-
-    pub fn quote_session(&self) -> &QuoteSession {
-        &self.postings.session
-    }
-
-    /// Takes over from the wallet that this one replaces after a failed save, which is no restart.
-    pub fn continue_quote_session(&mut self, session: QuoteSession) {
-        self.postings.session = session;
-    }
-
-    /// Brings the quotes' expiries forward by as much as the wall clock has been set back. Call it
-    /// after each change of a quote, and before any taker is answered.
-    ///
-    /// A step forward is not undone, since it may be a sleep that the elapsed time has missed.
-    pub fn time_quotes(&mut self, elapsed: Duration, unix: Duration) {
-        for quote in self.running_quotes() {
-            let Some(&Posted { mut settings, .. }) = self.postings.get(quote) else { continue };
-            let end = elapsed + Duration::from_secs(settings.quoted.expires).saturating_sub(unix);
-            let deadline = self.postings.session.deadlines.entry(quote).or_insert(end);
-            *deadline = end.min(*deadline);
-            let step = (end - *deadline).as_secs();
-            if step > 0 && end > elapsed {
-                settings.quoted.expires = settings.quoted.expires.saturating_sub(step);
-                self.record(Record::Posted { quote, settings });
-                self.restate();
-            }
-        }
-    }
-
     /// Ends the quotes that have expired, and gives the others, each for as much as it could
     /// trade now beside the rest. That is nothing until it is resumed, and while the wallet is locked or its stock
     /// waits for a block.
@@ -457,69 +441,6 @@ impl Wallet {
         let owner = owner.map_or(String::new(), |quote| format!(", but belongs to quote {quote}"));
         let no_quote = || Error::WrongState(format!("item {id} is no live quote{owner}"));
         self.postings.of_item(id).ok_or_else(no_quote)
-    }
-
-    /// Why takers can't trade with an open quote or find an offer, or a refused fill is not cancelled.
-    pub(crate) fn pause_of(&self, id: u64) -> Option<&'static str> {
-        let Some(posted) = self.open_quote(id) else {
-            return self.pause_of_fill(id).or_else(|| self.pause_of_offer(id));
-        };
-        let Settings { quoted: Quoted { least, .. }, quota, .. } = posted.settings;
-        if self.custody.is_locked() {
-            Some("the wallet is locked")
-        } else if self.needs_resume(id) {
-            Some(RESTARTED)
-        } else if !self.postings.is_synced || !self.has_entries_at_tip() {
-            Some("the node is not synced")
-        } else if self.coverage().is_far_behind() {
-            Some("the wallet is still searching the chain")
-        } else if self.is_beyond_limit(id) {
-            Some("a failed swap has brought back an older quote, and only 8 can be listed")
-        } else if self.postings.obstacle.is_some() {
-            self.postings.obstacle
-        } else if self.stake(None).is_none() {
-            Some(NO_STAKE)
-        } else {
-            let least = least.min(self.tally(posted, quota).left());
-            let is_short = |stock: &Funds| self.tradable(posted, stock) < least;
-            let stock = self.likely_stock();
-            self.shortage(&posted.settings, &stock, is_short).or_else(|| {
-                let open = self.negotiating().take(MAX_QUOTES).map(|(quote, _)| quote);
-                let allotted = *self.allot(open, &stock).get(&self.postings.of_item(id)?)?;
-                (allotted < least).then_some(SHARED_STOCK)
-            })
-        }
-    }
-
-    fn needs_resume(&self, id: u64) -> bool {
-        self.postings.of_item(id).is_some_and(|quote| !self.is_active(quote))
-    }
-
-    /// Why a quote has too little of the stock to trade from, if it has.
-    fn shortage(
-        &self,
-        settings: &Settings,
-        stock: &Funds,
-        is_short: impl Fn(&Funds) -> bool,
-    ) -> Option<&'static str> {
-        is_short(&self.without_cheap_parents(settings, stock))
-            .then(|| if is_short(stock) { NO_FUNDS } else { CHEAP_PARENT })
-    }
-
-    fn pause_of_offer(&self, id: u64) -> Option<&'static str> {
-        let item = self.activities.get(id).ok().filter(|it| it.state == Some(State::Signed))?;
-        let is_left_out = self.postings.left_out.contains(&self.listing(item)?.0);
-        is_left_out.then_some("the book is full, and only a buyer who has its text can take it")
-    }
-
-    /// Names the standing offers that the book has no room for, for the history to show.
-    pub fn set_left_out(&mut self, offers: BTreeSet<OutPoint>) {
-        self.postings.left_out = offers;
-    }
-
-    /// Says why takers can't find or reach the quotes, for the history to show.
-    pub fn set_obstacle(&mut self, obstacle: Option<&'static str>) {
-        self.postings.obstacle = obstacle;
     }
 
     /// The settings of an item, if it is an open quote.

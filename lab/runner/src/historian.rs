@@ -58,8 +58,9 @@ impl Desk {
         }
         let (info, history) = (self.read("/v1/wallet").await?, self.read(WHOLE_HISTORY).await?);
         self.record_holdings(sent, &info, &history);
-        // A restart has paused them.
-        self.exchange("POST", "/v1/market/quotes/resume", None, "").await?;
+        // A restart has paused them. With no price to compare, the node need not be synced yet.
+        self.exchange("POST", "/v1/market/quotes/resume", None, r#"{"allow_crossing":true}"#)
+            .await?;
         Ok(())
     }
 

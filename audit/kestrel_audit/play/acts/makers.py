@@ -90,7 +90,7 @@ class _Market:
             await owner.host.stop(self._stage.faults.any_ending(owner.host))
             await owner.host.start()
             await owner.unlock()
-            await owner.client.call("/v1/market/quotes/resume", {})
+            await owner.client.call("/v1/market/quotes/resume", {"allow_crossing": True})
 
     @asynccontextmanager
     async def in_full_swing(self, *more: _Step) -> AsyncIterator[None]:

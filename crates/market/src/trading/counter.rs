@@ -94,7 +94,7 @@ impl Counter {
     }
 
     pub fn poll(&mut self, turn: &mut Turn) {
-        self.maker.expire(turn.wallet, turn.situation.now.elapsed);
+        self.maker.expire(turn.wallet, turn.situation.now);
         self.answer_requests(turn);
         self.check_bonds(turn);
         self.draining.retain_mut(|(waiter, began)| {

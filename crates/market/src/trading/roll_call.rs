@@ -12,19 +12,19 @@ use super::line::MakerCall;
 use crate::message::Request;
 use crate::{Fill, Source, Stall};
 
-/// A maker's pings are told apart by their sheets, since any sheet can name another maker's key.
+/// There is one ping for each sheet, since any sheet can name another maker's key.
 #[derive(Default)]
 pub(super) struct RollCall(BTreeMap<bitcoin::OutPoint, Ping>);
 
 enum Ping {
-    Open { call: MakerCall, stall: Stall, began: Duration },
+    Open { call: Box<MakerCall>, stall: Stall, began: Duration },
     Ended { is_answered: bool },
 }
 
 impl Ping {
     fn begin(turn: &mut Turn, stall: Stall) -> Self {
         Self::Open {
-            call: MakerCall::begin(turn, &stall, &Request::Ping),
+            call: MakerCall::begin(turn, &stall, &Request::Ping).into(),
             stall,
             began: turn.now(),
         }

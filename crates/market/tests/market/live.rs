@@ -267,7 +267,9 @@ fn callers_who_never_finish_hold_at_most_half_the_stock_and_keep_nobody_out() {
         flood(&mut table);
         assert_eq!(table.share(100).err(), Some(Reply::Refused(Refusal::Wait)));
         table.linger(exist);
-        table.counter.expire(&mut table.maker.wallet, table.elapsed);
+        table
+            .counter
+            .expire(&mut table.maker.wallet, Now { elapsed: table.elapsed, unix: Duration::ZERO });
         flood(&mut table);
 
         // An honest taker gets all that is not held, however many have just asked for it.

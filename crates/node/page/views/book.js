@@ -80,7 +80,7 @@ function line(side, row) {
       ? reviewFromButton(
           marketOrder(side, { tokens: row.tokens }, { row: row.id, fee_rate: feeRateFor(row) }),
         )
-      : askPart(side, verb, row.id);
+      : askPart(side, verb, row);
   const cancel = () => reviewFromButton(async () => amendment("cancel", await itemOf(row))(false));
   const terms = `${isWhole ? "" : "up to "}${amount(row.tokens, "token")} for ${amount(row.price, "coin")}`;
   const attributes = { class: "small", disabled: !canTrade() };
@@ -131,18 +131,18 @@ async function itemOf(row) {
  * Asks how much of a live quote to take, and follows the quote meanwhile.
  * @param {Side} side
  * @param {string} verb
- * @param {string} id
+ * @param {BookRow} chosen
  */
-function askPart(side, verb, id) {
+function askPart(side, verb, { id, lasting_id: lasting }) {
   const task = new Task();
   const find = () =>
-    feeds.book.value?.[side === "buy" ? "asks" : "bids"].find((it) => it.id === id);
+    feeds.book.value?.[side === "buy" ? "asks" : "bids"].find((row) => row.lasting_id === lasting);
   const preview = async (/** @type {Record<string, string>} */ { part }) =>
     review(
       marketOrder(
         side,
         { tokens: await readAmount(part, "token") },
-        { row: id, fee_rate: feeRateFor(find()) },
+        { row: find()?.id ?? id, fee_rate: feeRateFor(find()) },
       ),
     );
   openDialog(`${verb} part of a quote`, () => {

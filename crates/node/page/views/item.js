@@ -62,7 +62,8 @@ function actions(feed, task) {
   const amend = (/** @type {string} */ label, /** @type {"cancel" | "bump"} */ verb) =>
     button(label, () => task.run(() => review(amendment(verb, feed))), {
       key: verb,
-      disabled: !canTrade(),
+      // Withdrawing a quote signs nothing.
+      disabled: !canTrade() && state !== "negotiating",
     });
   return h(
     "div.actions",

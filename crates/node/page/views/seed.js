@@ -13,7 +13,7 @@ const CHECKED_WORDS = 3;
 const SHOWN_MS = 15 * 60_000;
 
 const task = new Task();
-/** @type {{ words: string[], hasExtension: boolean, asked: number[], hidden: boolean, until: number } | undefined} */
+/** @type {{ words: string[], hasExtension: boolean, asked: number[], hidden: boolean, shownAt: number[] } | undefined} */
 let seed;
 
 /** @param {Seed} reply */
@@ -24,7 +24,12 @@ export function showSeed({ words: text, has_extension: hasExtension }) {
     { length: CHECKED_WORDS },
     (_, index) => index * part + Math.floor(Math.random() * part),
   );
-  seed = { words, hasExtension, asked, hidden: false, until: Date.now() + SHOWN_MS };
+  seed = { words, hasExtension, asked, hidden: false, shownAt: clocks() };
+}
+
+/** The first can be set back, and the second may stand still during a sleep. */
+function clocks() {
+  return [Date.now(), performance.now()];
 }
 
 export function forgetSeed() {
@@ -33,7 +38,7 @@ export function forgetSeed() {
 
 /** It takes the place of the view while the words are out. */
 export function seedStep() {
-  if (seed && Date.now() > seed.until) forgetSeed();
+  if (seed?.shownAt.some((then, index) => clocks()[index] > then + SHOWN_MS)) forgetSeed();
   if (state.unreachable) return undefined;
   return seed && (seed.hidden ? checkCopy(seed) : writeDown(seed));
 }

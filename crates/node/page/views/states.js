@@ -92,14 +92,15 @@ const REFUSALS = {
  * @param {Activity} item
  * @returns {Description}
  */
-export function describeState({ state, offer, refusal, paused, expires, txid }) {
+export function describeState({ state, offer, refusal, paused, expires, txid, live }) {
   if (paused !== null && state !== "negotiating") {
     const usual = refusal ? REFUSALS[refusal.of] : STATES[state];
     return { ...usual, meaning: `It can still go through, because ${paused}.` };
   }
   if (refusal) return REFUSALS[refusal.of];
   if (paused !== null) {
-    const meaning = `Nobody can take it now, because ${paused}. It goes on by itself after that.`;
+    const after = live?.needs_resume ? "" : " It goes on by itself after that.";
+    const meaning = `Nobody can take it now, because ${paused}.${after}`;
     return { tone: "warn", label: "Paused", meaning };
   }
   if (state === "cancelled" && expires !== null && txid === null) {

@@ -19,7 +19,9 @@ use std::time::Duration;
 use bitcoin::{OutPoint, TxOut};
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, api, find_own};
+use kestrel_market::{
+    BestRows, Book, Coverage, Gossip, Listing, Output, WholeBlock, api, find_own,
+};
 use kestrel_protocol::{Now, PeerId, Service};
 use kestrel_wallet::{Error, Ledger, Side, Wallet};
 use tokio::sync::{Notify, mpsc, watch};
@@ -175,6 +177,19 @@ impl Market {
                 return;
             }
         }
+    }
+
+    /// The rows that a new listing's price is compared with.
+    async fn best_rows(&self) -> BestRows {
+        self.look(1).await;
+        // The order itself reports a wallet that can't be used.
+        let _ = self.with_wallet(|wallet, _, gossip| gossip.book_mut().mark_own(wallet)).await;
+        self.read(|gossip, _, now| BestRows::read(gossip, now)).await
+    }
+
+    /// The same, unless the trader has allowed the listing to cross. A preview still warns of that.
+    async fn rows_to_compare(&self, allow_crossing: bool, dry_run: bool) -> Option<BestRows> {
+        if allow_crossing && !dry_run { None } else { Some(self.best_rows().await) }
     }
 
     /// Finds the wallet's own listings and reads `page` in one step, so that none comes in between. A

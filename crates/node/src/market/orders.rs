@@ -5,8 +5,9 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
+use kestrel_market::BestRows;
 use kestrel_wallet::api::{Merge, Options, Outcome, Sell, Send, Split, Take};
-use kestrel_wallet::{Action, Order};
+use kestrel_wallet::{Action, Order, Side, Terms};
 use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -33,19 +34,21 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
 struct Desk {
     market: Market,
     key: Option<String>,
+    /// What the price of a new offer is compared with.
+    rows: Option<BestRows>,
 }
 
 impl FromRequestParts<Market> for Desk {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, market: &Market) -> Result<Self, ApiError> {
-        Ok(Self { market: market.clone(), key: idempotency_key(&parts.headers)? })
+        Ok(Self { market: market.clone(), key: idempotency_key(&parts.headers)?, rows: None })
     }
 }
 
 impl Desk {
     async fn place(self, action: Action, options: Options) -> Reply<Outcome> {
-        let (Self { market, key }, Options { fee_rate, dry_run, agreed }) = (self, options);
+        let (Self { market, key, rows }, Options { fee_rate, dry_run, agreed }) = (self, options);
         let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
         purse.let_search_catch_up().await;
         let key = order.key.clone().filter(|_| !dry_run);
@@ -58,8 +61,18 @@ impl Desk {
         let order = Order { dry_run: dry_run || is_unheard, ..order };
         let time = purse.time();
         let key = order.key.clone().filter(|_| !order.dry_run);
-        let place =
-            purse.reply_to_order(key, move |wallet, ledger| wallet.place(ledger, time, &order));
+        let place = purse.reply_to_order(key, move |wallet, ledger| {
+            let (Some(rows), &Action::Sell { tokens, price }) = (&rows, &order.action) else {
+                return wallet.place(ledger, time, &order);
+            };
+            if !order.dry_run && wallet.item_of_key(&order)?.is_none() {
+                rows.check(wallet, Terms::new(Side::Sell, tokens, price)?)?;
+            }
+            Ok(match wallet.place(ledger, time, &order)? {
+                Outcome::Preview(preview) => rows.advise(wallet, preview),
+                placed => placed,
+            })
+        });
         let outcome = place.await?;
         if is_unheard {
             return Err(kestrel_wallet::Error::Unsynced.into());
@@ -87,11 +100,14 @@ async fn send(desk: Desk, Body(body): Body<Send>) -> Reply<Outcome> {
     responses((status = OK, body = Outcome), Refusal))]
 async fn sell(desk: Desk, Body(body): Body<Sell>) -> Reply<Outcome> {
     let action = Action::Sell { tokens: body.tokens, price: body.price };
-    desk.place(
-        action,
-        Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },
-    )
-    .await
+    desk.market.0.purse.let_search_catch_up().await;
+    let rows = desk.market.rows_to_compare(body.allow_crossing, body.dry_run).await;
+    Desk { rows, ..desk }
+        .place(
+            action,
+            Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },
+        )
+        .await
 }
 
 /// Buys all of a standing offer.

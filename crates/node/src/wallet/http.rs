@@ -26,7 +26,7 @@ impl From<Error> for ApiError {
             NoWallet | NotFound(_) => StatusCode::NOT_FOUND,
             WalletExists | WrongState(_) | Changed(_) | KeyReused | KeyUsedElsewhere(_)
             | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired => StatusCode::CONFLICT,
-            NoFreshAddress { .. } => StatusCode::CONFLICT,
+            NoFreshAddress { .. } | Crossed(_) => StatusCode::CONFLICT,
             EventsExpired => StatusCode::GONE,
             OfferUnknown
             | InsufficientTokens { .. }

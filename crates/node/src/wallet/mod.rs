@@ -319,7 +319,7 @@ impl Purse {
     }
 
     fn lock_if_due(&self, file: &mut WalletFile) {
-        let now = self.0.handle.clock().elapsed();
+        let now = crate::clock::now(self.0.handle.clock());
         if self.0.unlocking.send_if_modified(|unlocking| unlocking.expire(now)) {
             file.lock();
         }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_protocol::Now;
+
 /// The wallet stays unlocked until the last of these ends. Times are the node's elapsed time.
 #[derive(Default)]
 pub(super) struct Unlocking {
@@ -10,6 +12,7 @@ pub(super) struct Unlocking {
     ends: BTreeMap<Option<u64>, Duration>,
     /// Swaps that were under way at the last change keep it unlocked until then at most.
     closes_at: Option<Duration>,
+    checked: Option<Now>,
 }
 
 impl Unlocking {
@@ -36,8 +39,16 @@ impl Unlocking {
         self.ends.is_empty() && self.closes_at.is_some()
     }
 
-    /// True if the last unlocking has just run out.
-    pub fn expire(&mut self, now: Duration) -> bool {
+    /// True if the last unlocking has just run out. Time that only the wall clock has counted shortens
+    /// an unlocking too, since a paused virtual machine loses elapsed time.
+    pub fn expire(&mut self, now: Now) -> bool {
+        let missed = self.checked.replace(now).map_or(0, |last| {
+            now.gap_since(last).saturating_sub(now.elapsed.saturating_sub(last.elapsed)).as_secs()
+        });
+        for end in self.ends.values_mut().filter(|end| **end != Duration::MAX) {
+            *end = end.saturating_sub(Duration::from_secs(missed));
+        }
+        let now = now.elapsed;
         let was_unlocked = self.end().is_some();
         self.ends.retain(|_, end| *end > now);
         self.closes_at.take_if(|at| *at <= now);
@@ -61,5 +72,26 @@ impl Unlocking {
     /// Whether only holders or swaps keep it unlocked, so that it may lock at any moment.
     pub fn is_held(&self) -> bool {
         self.end().is_some() && !self.ends.contains_key(&None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timed_unlocking_ends_once_either_clock_has_counted_its_time() {
+        let at = |elapsed, unix| Now {
+            elapsed: Duration::from_secs(elapsed),
+            unix: Duration::from_secs(unix),
+        };
+        for (now, ends) in
+            [(at(59, 1_059), false), (at(59, 0), false), (at(60, 0), true), (at(1, 1_060), true)]
+        {
+            let mut unlocking = Unlocking::default();
+            unlocking.grant(None, Duration::ZERO, Some(60));
+            assert!(!unlocking.expire(at(0, 1_000)));
+            assert_eq!(unlocking.expire(now), ends, "{now:?}");
+        }
     }
 }

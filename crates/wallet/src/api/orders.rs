@@ -33,6 +33,9 @@ pub struct Sell {
     pub tokens: Units,
     /// Base coin for the whole lot.
     pub price: Units,
+    /// List it even if the other side of the book has a better price. It is otherwise refused with `crossed`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_crossing: bool,
     pub fee_rate: Option<f64>,
     #[serde(default)]
     pub dry_run: bool,
@@ -104,6 +107,9 @@ pub struct Requote {
     /// has traded since.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fills: Option<usize>,
+    /// List it even if the other side of the book has a better price. It is otherwise refused with `crossed`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_crossing: bool,
     /// Reply with a preview, and change nothing.
     #[serde(default)]
     pub dry_run: bool,
@@ -112,7 +118,7 @@ pub struct Requote {
 impl Requote {
     /// What makes a repeat with the same key the same change. Wallets keep its hash for good.
     pub fn identity(&self) -> impl Serialize + use<> {
-        Self { fills: None, ..self.clone() }
+        Self { fills: None, allow_crossing: false, ..self.clone() }
     }
 }
 
@@ -198,6 +204,9 @@ pub struct Preview {
     pub psbt: Option<String>,
     /// For a live quote, the most that the node may spend on splitting its stock and cancelling refused swaps.
     pub fee_budget: Option<Units>,
+    /// Whether an offer or a quote at this price needs `allow_crossing`. A warning says why.
+    #[serde(default)]
+    pub crosses: bool,
     /// For a change of a quote, how many swaps the quote has had. Pass it back with the change.
     pub fills: Option<usize>,
     /// For a bump or a cancellation, what the item will then have cost in fees, `fee` included.
@@ -222,6 +231,7 @@ impl Preview {
             key: Some(PreviewKey::default()),
             psbt,
             fee_budget,
+            crosses: false,
             fills,
             total_fee,
         }

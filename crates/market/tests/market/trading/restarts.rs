@@ -235,3 +235,33 @@ fn an_older_folder_does_not_repeat_an_order_of_which_only_the_second_swap_went_t
     let refusal = floor.buy(seconds(5.0)).unwrap().unwrap_err();
     assert!(matches!(refusal, OrderError::Wallet(Error::KeyUsedElsewhere(_))), "{refusal}");
 }
+
+#[test]
+fn a_locked_wallet_takes_only_a_change_that_gives_takers_less() {
+    let mut floor = Floor::new();
+    floor.use_lockable_maker();
+    let (wallet, shown) = (&mut floor.nodes[MAKER].trader.wallet, floor.world.shown());
+    let id = wallet.quote_items()[0];
+    wallet.lock();
+    let at = |price| Requote { price: Units(price), per: Some(Units(1)), ..Requote::default() };
+    let (more, longer) = (
+        Requote { tokens: Some(Units(301)), ..at(120) },
+        Requote { seconds: Some(601), ..at(120) },
+    );
+    for change in [at(99), more, longer] {
+        assert_eq!(wallet.requote(&shown, 0, id, &change), Err(Error::Locked));
+    }
+    assert_eq!(wallet.requote(&shown, 0, id, &at(120)), Ok(id));
+}
+
+#[test]
+fn a_share_lapses_during_a_pause_that_only_the_wall_clock_counts() {
+    for (pause, tokens) in [(0.0, 900), (700.0, 1_000)] {
+        let mut floor = Floor::new();
+        floor.nodes[TAKER].delay = seconds(1.0);
+        assert_eq!(floor.buy(seconds(2.5)), None);
+        floor.nodes[MAKER].lead = seconds(pause);
+        floor.run(seconds(30.0));
+        assert_eq!(floor.tokens()[MAKER], tokens);
+    }
+}

@@ -1,0 +1,117 @@
+//! Keeps a trader from listing at a price that the other side of the book already beats.
+//!
+//! Nothing matches listings with each other. So whoever takes both sides of a crossed book keeps the
+//! difference, at the cost of the trader who listed last.
+
+use std::time::Duration;
+
+use kestrel_ledger::Tokens;
+use kestrel_wallet::api::{Outcome, Preview, Units};
+use kestrel_wallet::{Asset, Error, Side, Terms, Wallet};
+
+use crate::limits::{BEST_LISTINGS, LIVE_VBYTES};
+use crate::{Gossip, coins_each};
+
+const UNKNOWN: &str = "The node has not heard the book yet, and can't compare your price with it.";
+
+/// Other traders' best rows on both sides, copied so that they can be used without the book's lock.
+#[derive(Clone, Debug)]
+pub struct BestRows {
+    levels: Vec<Level>,
+    is_known: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Level {
+    /// As its maker sees it.
+    rate: Terms,
+    least: Tokens,
+    most: Tokens,
+    is_own: bool,
+}
+
+impl Level {
+    /// The base coin that listing on `terms` gives away, for the tokens that this row would trade.
+    fn loss(&self, terms: Terms) -> u64 {
+        let tokens =
+            if self.least <= terms.tokens { self.most.min(terms.tokens) } else { Tokens::ZERO };
+        self.rate.part(tokens).price.abs_diff(terms.part(tokens).price)
+    }
+}
+
+struct Crossing {
+    text: String,
+    /// Whether the loss is more than a swap's fee. A crumb at a fine price must not block a listing.
+    is_costly: bool,
+}
+
+impl BestRows {
+    pub fn read(gossip: &Gossip, now: Duration) -> Self {
+        let side = |side| {
+            let rows = gossip.book().sorted_rows(side, now).into_iter().filter(|row| !row.is_own);
+            rows.take(BEST_LISTINGS).map(|row| Level {
+                rate: row.rate,
+                least: row.least,
+                most: row.most,
+                is_own: false,
+            })
+        };
+        let levels = side(Side::Sell).chain(side(Side::Buy)).collect();
+        Self { levels, is_known: gossip.knows_best(1, now) }
+    }
+
+    /// Refuses a listing on `terms` that would give away more than a swap's fee.
+    pub fn check(&self, wallet: &Wallet, terms: Terms) -> Result<(), Error> {
+        let costly = self.crossing(wallet, terms).filter(|crossing| crossing.is_costly);
+        costly.map_or(Ok(()), |crossing| Err(Error::Crossed(crossing.text)))
+    }
+
+    /// Adds to the preview of a listing what [`BestRows::check`] would say, and any smaller crossing.
+    pub fn advise(&self, wallet: &Wallet, mut preview: Preview) -> Outcome {
+        let side = if preview.tokens.0 > 0 { Side::Buy } else { Side::Sell };
+        let terms = Terms::new(side, Units(preview.tokens.0.abs()), Units(preview.coin.0.abs()));
+        match terms.ok().and_then(|terms| self.crossing(wallet, terms)) {
+            Some(Crossing { text, is_costly }) => {
+                preview.advice.warn(format!("Check the price: {text}."));
+                preview.crosses = is_costly;
+            }
+            None if !self.is_known => preview.advice.warn(UNKNOWN.into()),
+            None => {}
+        }
+        Outcome::Preview(preview)
+    }
+
+    fn crossing(&self, wallet: &Wallet, terms: Terms) -> Option<Crossing> {
+        // The book may not have the wallet's own listings yet, or may still have their old prices.
+        let own = wallet.listed_terms().into_iter();
+        let own = own.map(|rate| Level { rate, least: Tokens(1), most: rate.tokens, is_own: true });
+        let is_crossed = |level: &Level| {
+            level.rate.side != terms.side
+                && level.rate.price > 0
+                && level.rate.cmp_for_taker(terms.mirrored()).is_lt()
+        };
+        let crossed = self.levels.iter().copied().chain(own).filter(is_crossed);
+        let level = crossed.rev().max_by_key(|level| level.loss(terms))?;
+
+        let each = |terms: Terms| coins_each(terms.price as f64 / terms.tokens.0 as f64);
+        let (deal, way, row) = match (terms.side, level.is_own) {
+            (Side::Sell, false) => ("selling", "under", "a bid"),
+            (Side::Sell, true) => ("selling", "under", "your own bid"),
+            (Side::Buy, false) => ("buying", "over", "an ask"),
+            (Side::Buy, true) => ("buying", "over", "your own ask"),
+        };
+        let loss = level.loss(terms);
+        let sum = Units::from(loss).named(Asset::COIN);
+        let effect = match (loss, level.is_own) {
+            (0, _) => String::new(),
+            (_, true) => format!(", so anyone could take both and keep {sum}"),
+            (_, false) => format!(", and {deal} at once would leave you {sum} more before the fee"),
+        };
+        let (ours, theirs) = (each(terms), each(level.rate));
+        let fee = wallet.fee_rate(None).unwrap_or(0).saturating_mul(LIVE_VBYTES) / 1000;
+        Some(Crossing {
+            text: format!("{deal} at {ours} coin per KST is {way} {row} of {theirs}{effect}"),
+            is_costly: loss > fee,
+        })
+    }
+}

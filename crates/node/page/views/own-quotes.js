@@ -1,0 +1,63 @@
+// The wallet's open quotes, however many fills have come since, and resuming them after a restart.
+
+import { post } from "../api.js";
+import { h } from "../dom.js";
+import { amount } from "../format.js";
+import { canTrade, feeds, itemFeed } from "../state.js";
+import { Task } from "../task.js";
+import { refresh } from "../watch.js";
+import { badge, button, card, note } from "../widgets.js";
+import { inspect } from "./item.js";
+import { askChange } from "./quotes.js";
+import { describeState } from "./states.js";
+
+const resuming = new Task();
+
+export function ownQuotes() {
+  const quotes = feeds.quotes.value?.items ?? [];
+  return quotes.length > 0 && card("Your live quotes", null, quotes.map(line));
+}
+
+/** @param {Activity} quote */
+function line(quote) {
+  const { tone, label } = describeState(quote);
+  const size = (/** @type {Units | null} */ leg) => (leg ?? "0").replace("-", "");
+  const terms = `${amount(size(quote.tokens), "token")} for ${amount(size(quote.coin), "coin")}`;
+  const named = (/** @type {string} */ name) => ({
+    class: "small",
+    "aria-label": `${name} quote ${quote.id}`,
+  });
+  return h(
+    "div.actions",
+    { key: `quote-${quote.id}` },
+    h("span", {}, `${quote.kind === "buy" ? "Buying" : "Selling"} ${terms}`),
+    badge(tone, label),
+    button("Reprice", () => askChange(quote, itemFeed(quote)), {
+      ...named("Reprice"),
+      disabled: !canTrade(),
+    }),
+    button("Show", () => inspect(quote), named("Show")),
+  );
+}
+
+export function resumeReminder() {
+  const resume = async () => {
+    await post("/v1/market/quotes/resume", {});
+    await refresh();
+  };
+  return (
+    feeds.quotes.value?.items.some(({ live }) => live?.needs_resume) &&
+    h(
+      "div.stack",
+      { key: "resume" },
+      note([
+        "Your live quotes are paused, because the node has restarted. ",
+        button("Resume quotes", () => resuming.run(resume), {
+          class: "small",
+          disabled: !canTrade(),
+        }),
+      ]),
+      resuming.problem(),
+    )
+  );
+}

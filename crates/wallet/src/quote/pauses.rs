@@ -1,0 +1,84 @@
+//! Why a quote or an offer is not on the book, in words for its owner.
+
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
+
+use super::NO_STAKE;
+use crate::Wallet;
+use crate::api::State;
+use crate::coins::Funds;
+use crate::limits::MAX_QUOTES;
+use crate::postings::{Quoted, Settings};
+
+const RESTARTED: &str = "the node has restarted, and the quote is listed again only when you resume \
+    it, on the page or with `kestrel offer resume`";
+const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
+const SHARED_STOCK: &str = "your quotes that takers would choose first need all that is free";
+const CHEAP_PARENT: &str =
+    "what it trades comes from a transaction with a low fee, which has to be mined first";
+
+impl Wallet {
+    /// Why takers can't trade with an open quote or find an offer, or a refused fill is not cancelled.
+    pub(crate) fn pause_of(&self, id: u64) -> Option<&'static str> {
+        let Some(posted) = self.open_quote(id) else {
+            return self.pause_of_fill(id).or_else(|| self.pause_of_offer(id));
+        };
+        let Settings { quoted: Quoted { least, .. }, quota, .. } = posted.settings;
+        if self.custody.is_locked() {
+            Some("the wallet is locked")
+        } else if self.needs_resume(id) {
+            Some(RESTARTED)
+        } else if !self.postings.is_synced || !self.has_entries_at_tip() {
+            Some("the node is not synced")
+        } else if self.coverage().is_far_behind() {
+            Some("the wallet is still searching the chain")
+        } else if self.is_beyond_limit(id) {
+            Some("a failed swap has brought back an older quote, and only 8 can be listed")
+        } else if self.postings.obstacle.is_some() {
+            self.postings.obstacle
+        } else if self.stake(None).is_none() {
+            Some(NO_STAKE)
+        } else {
+            let least = least.min(self.tally(posted, quota).left());
+            let is_short = |stock: &Funds| self.tradable(posted, stock) < least;
+            let stock = self.likely_stock();
+            self.shortage(&posted.settings, &stock, is_short).or_else(|| {
+                let open = self.negotiating().take(MAX_QUOTES).map(|(quote, _)| quote);
+                let allotted = *self.allot(open, &stock).get(&self.postings.of_item(id)?)?;
+                (allotted < least).then_some(SHARED_STOCK)
+            })
+        }
+    }
+
+    pub(super) fn needs_resume(&self, id: u64) -> bool {
+        self.postings.of_item(id).is_some_and(|quote| !self.is_active(quote))
+    }
+
+    /// Why a quote has too little of the stock to trade from, if it has.
+    pub(super) fn shortage(
+        &self,
+        settings: &Settings,
+        stock: &Funds,
+        is_short: impl Fn(&Funds) -> bool,
+    ) -> Option<&'static str> {
+        is_short(&self.without_cheap_parents(settings, stock))
+            .then(|| if is_short(stock) { NO_FUNDS } else { CHEAP_PARENT })
+    }
+
+    fn pause_of_offer(&self, id: u64) -> Option<&'static str> {
+        let item = self.activities.get(id).ok().filter(|it| it.state == Some(State::Signed))?;
+        let is_left_out = self.postings.left_out.contains(&self.listing(item)?.0);
+        is_left_out.then_some("the book is full, and only a buyer who has its text can take it")
+    }
+
+    /// Names the standing offers that the book has no room for, for the history to show.
+    pub fn set_left_out(&mut self, offers: BTreeSet<OutPoint>) {
+        self.postings.left_out = offers;
+    }
+
+    /// Says why takers can't find or reach the quotes, for the history to show.
+    pub fn set_obstacle(&mut self, obstacle: Option<&'static str>) {
+        self.postings.obstacle = obstacle;
+    }
+}
