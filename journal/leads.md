@@ -11,7 +11,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - In a restored wallet, the page's order goes on after 20 s, though the survey may take 45 s. Its `cancel` waits those 20 s if a provider is dead.
 - With one of three providers dead, a restored wallet's base-coin total once stood still for over 70 s, where the manual says 45 s.
 - A wallet asks for the tags of at most 16,384 keys, which one from 5b2e521 can exceed.
-- A quote can't be repriced while its wallet is locked, and an unlock first lists the old price again.
 - A taker that was paused for 4 s during an order got `no_match` in 9 of 23 runs, with a note that it had not heard all of the book. It signed nothing.
 - In recorded loads, some dead deposits read `reorged` for 18 to 22 blocks before they read `conflicted`. In two later loads, orders that rested on a replaced ancestor or a removed coinbase still read `pending`, `reorged` or `cancelling` eight tips on.
 - If a synced node hears no current provider for 30 s, a keyed repeat of `sell` or `take` is only tried, and could get a refusal in place of its item. A node that hears none was always unsynced first.
@@ -20,7 +19,6 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - For about 6 ms after a start, a preview used the fallback fee rate. A slow line may widen that.
 - After forks of 20 blocks, on a loaded machine, two busy makers took up to 5.9 s to give a balance or a history.
 - In one recorded load, 19 of 308 checks found a node with an honest provider in `awaiting_providers`. Those that were read came about 20 s into the load, three blocks behind.
-- In `conflict` the page can withdraw all quotes, but not a single one.
 - With an eightieth of a core, and a fiercer form of the test's QUIC flood, a provider did not get a connected node from the flood's own address through 122 blocks in 90 s, in 9 of 10 runs. In the tenth, only 9 handshakes ended. The node's connection stayed open in the log that was read. The flood's handshakes probably left the provider few turns for the bundles. It was not tried on separate processes.
 - Once, a demo that was stopped on a loaded machine reported that five nodes showed a block "which nobody mined", all in its last moments. Its checker may not have read that block yet, or the machine's clock may have jumped.
 - With one provider paused and two full nodes at 3 s a call, a start took 17 s. Two balance calls took 3.7 s just after an upgrade, on a loaded machine.

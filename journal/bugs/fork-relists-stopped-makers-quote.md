@@ -1,6 +1,6 @@
 # fork-relists-stopped-makers-quote: a fork can list a withdrawn quote again if its maker has stopped
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/market/tests/market/trading/faults/listings.rs::a_withdrawn_quote_does_not_return_with_its_stake_after_its_maker_has_restarted`
 - **Found by:** the model that fixed [fork-relists-withdrawn-quote](fork-relists-withdrawn-quote.md), of which this is the rest
 
@@ -9,5 +9,6 @@ Nobody can trade with it, and orders pass it over as they do any silent maker's,
 
 **Cause.** A book takes a withdrawal only while the stake is in its ledger. So the maker must publish it when the stake returns, and it keeps it only in memory.
 
-**What is left to try.** Saving the withdrawals in the wallet's journal would cover a restart. For a maker that stays away, books would have to take and pass on the withdrawal of a dormant sheet, whose signer they still know. Neither has been built.
+**Fix.** Books take and pass on the withdrawal of a dormant sheet, whose signer they still know, and a maker publishes it as soon as it has listed on another stake. That costs one empty sheet for each move.
+Saving the withdrawals in the wallet's journal would have covered only a restart. A maker that crashes before it sees the block still leaves its sheet, as any crashed maker does.
 Never listing a dormant sheet again is not enough, since a node that missed the fork would spread it anew.

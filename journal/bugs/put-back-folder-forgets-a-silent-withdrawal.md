@@ -1,7 +1,7 @@
 # put-back-folder-forgets-a-silent-withdrawal: a disk image that is put back lists a quote whose withdrawal no provider holds
 
-- **State:** no fix possible
-- **Test:** `crates/market/tests/market/trading/restarts.rs::a_withdrawal_that_reached_no_provider_outlasts_a_folder_that_is_put_back`
+- **State:** fixed
+- **Test:** `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote`
 - **Found by:** a model that fixed the market
 
 This is the rest of [put-back-folder-forgets-a-withdrawal](put-back-folder-forgets-a-withdrawal.md). The known cases in which the node could reach an honest provider are fixed, as [sheets-lose-a-withdrawal](sheets-lose-a-withdrawal.md) and [old-folder-counts-past-a-withdrawal](old-folder-counts-past-a-withdrawal.md) tell.
@@ -15,3 +15,6 @@ A copy of the folder [is noticed](put-back-folder-skips-events.md) and ends its 
 
 In the first world of each pair the quote must be listed, since quotes survive a restart and a provider's outage. Refusing a withdrawal that can't be announced would leave a quote open against
 its owner's will. The quote expires within a day.
+
+Revisions and stamps have since been removed. [A restart pauses quotes](../paused-quotes.md), so no folder lists one by itself.
+The argument above failed in its premise, that a quote must be listed after a restart.

@@ -1,7 +1,7 @@
 # sheets-lose-a-withdrawal: a data folder that is put back lists a quote that was withdrawn with the providers in reach
 
 - **State:** fixed
-- **Test:** `crates/market/tests/market/trading/restarts.rs::a_locked_wallets_withdrawal_outlasts_a_folder_that_is_put_back`, `crates/market/tests/market/trading/restarts.rs::a_slow_providers_answer_still_ends_the_quotes_of_an_old_folder`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_the_output_that_its_quote_was_listed_on`, `crates/market/tests/market/trading/restarts.rs::a_withdrawal_outlasts_a_new_quote_from_a_still_older_folder`, `crates/market/tests/market/trading/restarts.rs::an_old_folders_quotes_end_even_if_the_first_save_of_that_fails`, `tests/market/providers.rs::a_provider_that_has_restarted_still_knows_of_a_withdrawal`
+- **Test:** `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote`
 - **Found by:** a model that judged the changed checks, and one that fixed the market
 
 The revision of a maker's quotes travelled in its sheets, and providers kept the last sheet on each output in memory. That lost a withdrawal in six ways:
@@ -25,3 +25,5 @@ The costs:
 - Whoever has all of a wallet's descriptors can end its quotes, or raise the revision so far that no older folder is noticed. They can sign no swap.
 
 What is left is [put-back-folder-forgets-a-silent-withdrawal](put-back-folder-forgets-a-silent-withdrawal.md).
+
+Revisions and stamps have since been removed. [A restart pauses quotes](../paused-quotes.md), so no folder lists one by itself.

@@ -1,6 +1,6 @@
 # sleeping-makers-use-up-first-order: an order that meets three sleeping makers first trades nothing
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/market/tests/market/trading/faults/silence.rs::a_first_order_gets_past_three_sleeping_makers`
 - **Found by:** a model that tested the market
 
@@ -13,3 +13,5 @@ Three ways to make the first order trade were weighed and not built. Each can co
 - Turning to standing offers once the time is up would let three silent quotes steer every buyer past better live ones.
 - An order whose maker is silent could call the next several at once, and hide those that are silent too. But an outage of 6 s on the taker's own line would then hide all of the best makers, where it now hides one,
   and the next order would pay more without a warning. The calls would also queue ahead of signed swaps at a host that those makers share.
+
+**Fix.** The third way, but with no memory: a maker that does not answer a ping is passed over by that order alone, which says so. See [the design](../tradable-book.md#sleeping-makers).

@@ -1,7 +1,7 @@
 # unopenable-index-file-freezes-totals: an index file that one provider can't open holds wallets' base-coin totals
 
 - **State:** fixed
-- **Test:** `crates/provider/src/index/tests.rs::a_file_that_cannot_be_opened_or_removed_is_made_again`, `crates/node/src/market/stamps.rs::a_file_that_cannot_be_opened_is_replaced_by_the_first_write`
+- **Test:** `crates/provider/src/index/tests.rs::a_file_that_cannot_be_opened_or_removed_is_made_again`
 - **Found by:** a model that tested the operator's tools
 
 One run of a provider under `sudo` left a file of the index that its own user could not open. The provider was `synced`, and never answered a lookup again. Every returning wallet kept an old base-coin total, and every restored one had none.
