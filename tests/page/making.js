@@ -107,7 +107,7 @@ export function making(world, browser) {
 
   it("resumes quotes with one click after a restart", async () => {
     await node.call("/v1/market/quotes", { side: "buy", tokens: "20", price: "400" });
-    await node.stop();
+    await node.kill();
     await node.start();
     await tab.close();
     tab = await Tab.open(await browser, node.link);
