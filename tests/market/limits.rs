@@ -71,11 +71,12 @@ fn a_restore_takes_the_backup_of_a_swollen_wallet() {
 #[test]
 fn a_preview_warns_of_an_order_that_is_under_way() {
     let floor = Floor::new();
-    let [maker, taker] = floor.traders(["maker", "taker"]);
+    let [maker, bidder, taker] = floor.traders(["maker", "bidder", "taker"]);
     maker.run::<Activity>("sell 400 --for 0.004 --live --fee-budget 0 --yes");
-    taker.expect_book(&[(400, 400_000)], &[]);
+    bidder.run::<Activity>("buy 400 --for 0.002 --live --fee-budget 0 --yes");
+    taker.expect_book(&[(400, 400_000)], &[(400, 200_000)]);
     let is_warned = || {
-        let plan: Value = taker.post("/v1/market/buy", json!({"tokens": "200", "dry_run": true}));
+        let plan: Value = taker.post("/v1/market/sell", json!({"tokens": "200", "dry_run": true}));
         serde_json::from_value::<Traded>(plan).is_ok_and(|plan| {
             plan.advice.warning.is_some_and(|it| it.contains("to buy 200 KST, was still under way"))
         })
