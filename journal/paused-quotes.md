@@ -22,6 +22,7 @@ The set of active quotes is kept in memory only, so there is nothing that a fold
 - An owner who resumes an old image's quotes without looking still lists a withdrawn one.
 
 Eighteen tests of stamps went with them. The tests that replace them require that an old folder lists nothing, with no help from any provider.
+Two older end-to-end scripts expected a quote to trade after a restart: the one for a maker's long absence, and the one for a folder that is put back after a fill. They now resume after every start, also after the put-back, and check the same outcomes.
 
 ## Two clocks
 

@@ -12,6 +12,9 @@ use crate::bench::{LOAD, eventually};
 use crate::floor::{CATCH_UP, COIN, Floor, TOKENS, Trader};
 use crate::programs::Running;
 
+/// The calls that a command's purchase makes to its maker before the signed swap.
+const PING_AND_SHARE: usize = 2;
+
 #[test]
 fn a_buyer_finds_the_offers_of_a_seller_who_is_offline() {
     let floor = Floor::new();
@@ -110,7 +113,7 @@ fn a_maker_that_falls_silent_after_the_takers_signature_gets_no_free_option() {
     let [maker, taker] = floor.traders(["maker", "taker"]);
     maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
     taker.expect_book(&[(400, 400_000)], &[]);
-    maker.hearing.store(1, Ordering::SeqCst);
+    maker.hearing.store(PING_AND_SHARE, Ordering::SeqCst);
     let receipt = taker.text("buy 30 --for 0.0003 --yes").unwrap();
     for words in ["cancelling", "did not answer", "30 KST is undecided"] {
         assert!(receipt.contains(words), "{receipt}");
@@ -132,7 +135,7 @@ fn change_lock_during_a_swap(change: impl FnOnce(&Trader, &dyn Fn())) {
     let [maker] = floor.funded([maker]);
     maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
     taker.expect_book(&[(400, 400_000)], &[]);
-    maker.hearing.store(1, Ordering::SeqCst);
+    maker.hearing.store(PING_AND_SHARE, Ordering::SeqCst);
     std::thread::scope(|scope| {
         let purchase = scope.spawn(|| taker.run::<Traded>("buy 30 --for 0.0003 --yes"));
         eventually(|| taker.get::<Activity>("/v1/wallet/history/2"));
@@ -197,7 +200,7 @@ fn a_node_that_is_stopped_during_a_swap_first_completes_it() {
     maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
     taker.expect_book(&[(400, 400_000)], &[]);
     let hearing = maker.hearing.clone();
-    hearing.store(1, Ordering::SeqCst);
+    hearing.store(PING_AND_SHARE, Ordering::SeqCst);
     std::thread::scope(|scope| {
         let purchase = scope.spawn(|| taker.run::<Traded>("buy 30 --for 0.0003 --yes"));
         eventually(|| taker.get::<Activity>("/v1/wallet/history/2"));
@@ -215,7 +218,7 @@ fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
     let [maker, mut taker] = floor.traders(["maker", "taker"]);
     maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
     taker.expect_book(&[(400, 400_000)], &[]);
-    maker.hearing.store(1, Ordering::SeqCst);
+    maker.hearing.store(PING_AND_SHARE, Ordering::SeqCst);
     let order = "buy 30 --for 0.0003 --yes --key once";
     let _call =
         Running(taker.command(order).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
