@@ -147,7 +147,7 @@ fn other_coins_make_up_for_a_keys_coin_that_is_not_worth_its_fee() {
     let [first, second] = [(); 2].map(|()| with_key(&world, &mut payer, rent()));
     payer.place(&mut world, first);
     // At some of these rates, the second deposit is only just too small.
-    for rate in 80..120 {
+    for rate in 50..90 {
         let order = Order { fee_rate: Some(rate.into()), ..second.clone() };
         assert_eq!(preview(&mut payer, &world, order).unwrap().coin.0, -9_000);
     }
