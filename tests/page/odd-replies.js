@@ -248,6 +248,22 @@ export function oddReplies(world, browser) {
     await tab.sees("nothing outside its rings", tab.dialog);
   });
 
+  it("says when an address is reused, and renews one kind once the other has run out", async () => {
+    await tab.page.route("**/v1/wallet/receive", async (route) => {
+      const { fresh, only } = route.request().postDataJSON();
+      const error = { code: "no_fresh_address", message: "all addresses are still unpaid" };
+      if (fresh && !only) return route.fulfill({ status: 409, json: { error } });
+      const real = await (await route.fetch()).json();
+      return route.fulfill({ json: { ...real, token_reused: only === "token" } });
+    });
+    await tab.press("Receive");
+    await tab.sees("For KST");
+    await tab.press("New addresses");
+    await tab.sees("still unpaid");
+    await tab.press("New KST address only");
+    await tab.sees("has been paid before");
+  });
+
   it("fetches and draws one page of 10,000 offers or 100,000 items", async () => {
     /** @type {(query: URLSearchParams) => number[]} */
     const places = (query) => [...Array(Number(query.get("limit"))).keys()];
