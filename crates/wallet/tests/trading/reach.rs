@@ -134,6 +134,24 @@ fn a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_
 }
 
 #[test]
+fn a_file_that_never_had_the_lookahead_is_searched_again_for_it() {
+    let mut world = World::new();
+    // With half the ring, a wallet derives and watches just the keys that earlier releases did.
+    world.network.ring_keys /= 2;
+    let mut old = Trader::new(&mut world, 1);
+    for index in [20, 55] {
+        world.pay(&script_at(&old, COIN_CHAIN, index), 1_000, 0);
+        world.mine(10);
+    }
+    assert_eq!(totals(&mut old, &mut world), (0, 1_000));
+    old.wallet.receive(true);
+    old.save();
+    world.network.ring_keys *= 2;
+    old.restart(&world);
+    assert_eq!(totals(&mut old, &mut world), (0, 2_000));
+}
+
+#[test]
 fn copies_agree_after_random_payments_to_any_index_and_forks() {
     for seed in 0..40u32 {
         let mut stream = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
