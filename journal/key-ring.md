@@ -56,6 +56,8 @@ keys grew. They are gone. What remains is one blunt step for the rare wallet who
 
 ## Wallets of 5b2e521
 
+This section is as it was first built. Copies could still disagree, and [a later rule](counted-keys.md) says which far keys count.
+
 Neither words nor an old folder say whether that release went past the ring. So a restore from words and an upgraded wallet both derive the far keys,
 and keep them. Checking them once and forgetting them would miss a second laptop that still runs the old release, and addresses that it gave out.
 

@@ -252,7 +252,7 @@ export function oddReplies(world, browser) {
     await tab.page.route("**/v1/wallet/receive", async (route) => {
       const { fresh, only } = route.request().postDataJSON();
       const error = { code: "no_fresh_address", message: "all addresses are still unpaid" };
-      if (fresh && !only) return route.fulfill({ status: 409, json: { error } });
+      if (fresh && !only) return route.fulfill({ status: 409, json: error });
       const real = await (await route.fetch()).json();
       return route.fulfill({ json: { ...real, token_reused: only === "token" } });
     });

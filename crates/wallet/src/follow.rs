@@ -312,10 +312,6 @@ impl Wallet {
                 paid.extend(held.first().map(|_| key));
                 entries.extend(held);
             }
-            if paid.iter().any(|&key| !watched.covers(key)) {
-                // The search may have passed the transaction that made such an entry.
-                self.rescan_all();
-            }
             paid.into_iter().for_each(|key| self.keys.mark_used(key));
             self.entries.replace(ledger.block(), entries);
             // An entry on a far key may lead to more keys, which voids the lookup.

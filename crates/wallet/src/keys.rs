@@ -106,6 +106,8 @@ pub(crate) struct Keychain {
     /// The first release made this wallet, and searched only a lookahead past the last key paid.
     pub is_ring_unsearched: bool,
     pub has_looked_further: bool,
+    /// The keys that were watched when an entry outside the rings last made the search start again.
+    pub searched_anew_for: Extent,
 }
 
 impl Keychain {
@@ -120,6 +122,7 @@ impl Keychain {
             has_unknown_past: false,
             is_ring_unsearched: false,
             has_looked_further: false,
+            searched_anew_for: Extent::default(),
         }
     }
 

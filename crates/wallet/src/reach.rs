@@ -42,15 +42,18 @@ impl<'a> Reach<'a> {
     /// outside its rings: no other's token balance depends on the search.
     pub fn awaits_search(&self) -> bool {
         let (wallet, coverage) = (self.wallet, self.wallet.coverage());
-        let is_decided = |entry| match self.height(entry) {
-            _ if self.key_outside_ring(entry).is_none() => true,
-            Some(height) => {
-                self.counts(entry) || height <= coverage.whole && !coverage.is_rescanning
-            }
-            None => wallet.search.lost_below().is_some(),
-        };
+        let is_searched = |height| height <= coverage.whole && !coverage.is_rescanning;
+        let is_decided = |entry| self.counts(entry) || self.height(entry).is_some_and(is_searched);
         let is_restoring = coverage.is_rescanning && coverage.first.is_some();
-        wallet.keys.has_left_ring() && (is_restoring || !wallet.entries.keys().all(is_decided))
+        wallet.keys.has_left_ring()
+            && (is_restoring || self.lacks_far_parent() || !wallet.entries.keys().all(is_decided))
+    }
+
+    /// Whether a search has yet to find the block of some entry outside the rings.
+    pub fn lacks_far_parent(&self) -> bool {
+        let Wallet { keys, search, entries, .. } = self.wallet;
+        let lacks = |entry| self.key_outside_ring(entry).is_some() && self.height(entry).is_none();
+        keys.has_left_ring() && search.lost_below().is_none() && entries.keys().any(lacks)
     }
 
     /// What this copy has found on keys that are out of reach.

@@ -13,6 +13,7 @@ use crate::limits::{
 };
 use crate::lookup::Fingerprint;
 use crate::proofs::Proofs;
+use crate::reach::Reach;
 use crate::record::Record;
 use crate::{Ledger, ProviderKey, Wallet};
 
@@ -21,6 +22,20 @@ impl Wallet {
     pub fn rescan(&mut self, from_height: u32) {
         self.search.rescan(from_height.max(self.network.genesis_height));
         self.entries.distrust_seen();
+    }
+
+    /// Searches again if the search has ended without the transaction of an entry outside the rings,
+    /// since it may have passed that block before it watched that key.
+    fn search_for_far_entries(&mut self) {
+        let (watched, coverage) = (self.keys.watched_extent(), self.coverage());
+        if self.keys.searched_anew_for != watched
+            && coverage.lag() == 0
+            && self.has_entries_at_tip()
+            && Reach::of(self).lacks_far_parent()
+        {
+            self.keys.searched_anew_for = watched;
+            self.rescan_all();
+        }
     }
 
     /// Searches every block that can hold something of the wallet's again.
@@ -279,6 +294,7 @@ impl Subject for Wallet {
         // Only now can it be told whose the inputs in these blocks are.
         self.adopt_searched(corroborated, self.coverage().corroborated().min(before));
         self.release_history();
+        self.search_for_far_entries();
         self.review();
         self.restate();
         lead

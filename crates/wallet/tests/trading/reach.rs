@@ -153,7 +153,9 @@ fn a_file_that_never_had_the_lookahead_is_searched_again_for_it() {
 
 #[test]
 fn copies_agree_after_random_payments_to_any_index_and_forks() {
-    for seed in 0..40u32 {
+    let count = std::env::var("REACH_SEEDS").map_or(40, |count| count.parse().unwrap());
+    // In seed 1036 a wallet comes to watch a key whose entry its search has passed.
+    for seed in (0..count).chain([1_036u32]) {
         let mut stream = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
         let mut draw = |bound: u32| {
             let mut bytes = [0; 4];

@@ -1,0 +1,64 @@
+# Which keys count
+
+## The problem
+
+[The ring](key-ring.md) was meant to make every copy of a wallet count the same keys, but far keys undid that. A restore knew 10,500 keys on each chain, and the wallet that it came from knew 500.
+A model paid index 500 of an exported descriptor, and the two confirmed 1,244 and 10 KST at one block. Base coin on a far key counted only if the copy happened to see its transaction.
+In both cases the total depended on how a copy was made.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Every wallet counts and searches 10,500 keys on each chain | A night's search grows from 73 KB to 1.39 MB, nearly all of it upload, which is 5.6 s at 2 Mbit/s. Every new wallet takes 3.4 s and 1.7 MB. `--more-keys` would still make copies differ |
+| The same for tokens alone | It adds 0.6 s of lookups to every start, and base coin still needs a rule |
+| Only the ring counts | It is exact and free. But a wallet that release 5b2e521 took past the ring would open with 0 KST |
+| **An output counts if its key is in the ring, or at most 40 past the highest key that a counted output had paid by its block** | Chosen. Release 5b2e521 never went over 20 past a paid key, so its wallets keep their totals unless forks have undone a long run of payments |
+
+The rule goes by the output's own block. If a later payment could bring an older output within reach, every copy would have to search its whole past again each time the reach grew.
+A copy may still know more keys than count. It shows what it finds on them as `uncounted`, lists it in its history, and can move it in. Hiding that money would have been simpler, and worse.
+
+## What it costs
+
+These are the searches of a night's 514 blocks with 14 providers, in the wallet's test world. Its blocks are nearly empty and its ledger is in memory, so the bytes are the questions alone, and the times leave out
+the tables' lookups. The build was a test build on a busy machine, and the times are the range of three runs.
+
+| Wallet | Bytes | The wallet's time |
+|---|---|---|
+| Created, with no chain past key 460. It asks what it did before | 73,245 | 10 to 16 ms |
+| Created, with all five rings used up | 78,829 | 11 to 12 ms |
+| Restored from words | 73,245 | 37 to 39 ms |
+| Searching all far keys, as the first option would | 1,391,639 | 493 to 617 ms |
+
+So only a wallet near the end of a ring pays, and at most 8%. A new wallet derives 540 keys on each chain, so that going round the ring never makes it read its entries anew.
+By the ring's own measurements, those 200 keys add about 3 ms to the first lookup after a start. That was not measured again.
+
+Two kinds of older wallet search their whole life again, once: those that release 5b2e521 made, which it searched for only 40 keys past the last one paid, and those near the end of a ring, which never watched the 40 beyond it.
+Each such search costs providers as much as a restore over the same blocks.
+
+## Wrong guesses
+
+- **That a restore could search its far keys for base coin at little cost.** The test of a million blocks said 20 s for 18 s, but its world had 20 far keys. With the real 10,000 on each chain it took 234 s, since providers' disks set the pace.
+  That test now has the real number, and only a wallet whose owner has used `rescan --more-keys` searches them.
+- **That the ledger's lookup can tell when a search must be repeated.** It started one if it found an entry on a key that was not watched. In a random test, seed 1036 then refused its balance for good.
+  The wallet now goes by the outcome: a search that ends without the transaction of an entry outside the rings starts again, once for each set of watched keys. After that change 534 seeds passed, each with six kinds of copy.
+
+[One gap remains](bugs/total-before-search-misses-far-tokens.md), for the time between a wake and the end of its search.
+
+## Room for more addresses
+
+A wallet for 100,000 deposit addresses can't keep its size in its file, since a restore has only the words. The chain must tell it. `Reach::trace` is the one place that turns payments into counted keys, and `Keychain::watched_in`
+the one that turns them into watched keys. A payment to an agreed key could raise both for the receiving chains from its block on. Other wallets would pay nothing for that. It has not been built.
+
+## Fresh addresses
+
+The 501st fresh address was the first again, with no word. A ring now remembers each key's newest payment since the key was last handed out. After the first lap it gives only keys whose payment is on the chain.
+Counting payments against handings would have let a customer who pays twice free the next customer's address. A payment that a reorganisation mines again frees nothing.
+
+One call gives two addresses, and a customer pays one. A shop that takes only KST would so run out of base-coin addresses after 500 customers, however promptly they pay. Treating the pair as paid would hand out an unpaid address again,
+so the request can name one kind instead. Words can't tell which keys after the last paid one were handed out, and the manual says so.
+
+## Descriptors
+
+They now have key origins, and `descriptor_range` is beside them, since a descriptor's grammar has no range. BDK 3.1.1 derived the same five descriptors, origins included, from the words of a running node.
+On `litecoind`, coin at indexes 500, 600 and 4,000 counted in neither a wallet nor its restore. One rescan with more keys found it, and after a migration both counted it.
