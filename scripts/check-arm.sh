@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Lints and builds for aarch64 Linux, and runs the crates' tests and the main job under qemu.
-# Usage: check-arm.sh [lint] [tests] [job]
+# Usage: check-arm.sh [lint] [job] [tests]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 target=aarch64-unknown-linux-gnu runner=qemu-aarch64 program=kestrel

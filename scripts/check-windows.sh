@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Lints and builds for Windows, and runs the crates' tests and the main job under Wine.
-# Usage: check-windows.sh [lint] [tests] [job]
+# Usage: check-windows.sh [lint] [job] [tests]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 target=x86_64-pc-windows-gnu runner=wine program=kestrel.exe

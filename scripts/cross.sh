@@ -59,17 +59,18 @@ step_tests() {
 
 # Traders run the target's program by way of $runner, and providers run this machine's.
 step_job() {
-  crates_tests --no-run
+  # This builds the program as the tests do, and so shares their build.
+  cross cargo test --target "$target" --workspace --locked --test main_job --no-run
   KESTREL_GUEST_RUNNER=${runner:?} KESTREL_GUEST_PROGRAM=$builds/$target/debug/${program:?} \
     cargo test --workspace --locked --test main_job -- --ignored --nocapture
 }
 
 # Runs the steps that are named, or all. The check's `start_emulator` comes before any that runs a program.
 run_steps() {
-  [ $# -gt 0 ] || set -- lint tests job
+  [ $# -gt 0 ] || set -- lint job tests
   local step
   for step; do
-    declare -F "step_$step" >/dev/null || { echo "Usage: $0 [lint] [tests] [job]" >&2 && exit 2; }
+    declare -F "step_$step" >/dev/null || { echo "Usage: $0 [lint] [job] [tests]" >&2 && exit 2; }
   done
   need_rust
   if [ "$*" != lint ]; then
