@@ -3,7 +3,7 @@
 # Usage: check-windows.sh [lint] [job] [tests]
 set -euo pipefail
 cd "$(dirname "$0")/.."
-target=x86_64-pc-windows-gnu runner=wine program=kestrel.exe
+target=x86_64-pc-windows-gnu program=kestrel.exe
 # shellcheck source=scripts/cross.sh
 . scripts/cross.sh
 
@@ -16,17 +16,46 @@ beyond_emulator='test(a_batch_arrives_as_its_datagrams) + test(the_system_grants
 # It gives a file's last write as its time of birth.
 beyond_emulator+=' + test(a_copy_of_an_earlier_releases_folder_has_other_event_numbers)'
 
-# Each run has a new prefix, and so a server that nothing else uses.
+# A prefix's server has one thread, which every call on a file or a socket goes through. So each test that
+# runs at one time has a new prefix of its own. They share one drive C.
 start_emulator() {
   need wine:wine
-  WINEPREFIX=$(mktemp -d "$cache/wine-XXXXXX")
   WINEPATH=$(dirname "$(x86_64-w64-mingw32-g++ -print-file-name=libstdc++-6.dll)")
-  export WINEPREFIX WINEPATH WINEDEBUG=-all WINEDLLOVERRIDES='mscoree=;mshtml=;winemenubuilder.exe=d'
-  trap 'wineserver --kill || true; wineserver --wait; rm -rf "$WINEPREFIX"' EXIT
-  wineserver --persistent
-  wineboot --init </dev/null >"$cache/wineboot.log" 2>&1 || { cat "$cache/wineboot.log" >&2 && exit 1; }
-  local random=$WINEPREFIX/drive_c/windows/system32/bcryptprimitives.dll
+  export WINEPATH WINEDEBUG=-all WINEDLLOVERRIDES='mscoree=;mshtml=;winemenubuilder.exe=d'
+  export NEXTEST_TEST_THREADS=${NEXTEST_TEST_THREADS:-$((($(nproc) + 2) / 3))}
+  prefixes=$(mktemp -d "$cache/wine-XXXXXX")
+  trap stop_emulator EXIT
+  local slot random=$prefixes/0/drive_c/windows/system32/bcryptprimitives.dll
+  boot 0
+  # The server saves the registry as it ends.
+  WINEPREFIX=$prefixes/0 wineserver --wait
   [ -f "$random" ] || x86_64-w64-mingw32-gcc -shared -O2 -o "$random" scripts/wine-random.c -ladvapi32
+  for ((slot = NEXTEST_TEST_THREADS - 1; slot >= 0; slot--)); do
+    if ((slot > 0)); then
+      mkdir "$prefixes/$slot"
+      cp -a "$prefixes"/0/{*.reg,.update-timestamp,dosdevices} "$prefixes/$slot"
+      ln -s ../0/drive_c "$prefixes/$slot"
+    fi
+    WINEPREFIX=$prefixes/$slot wineserver --persistent
+    boot "$slot"
+  done
+  runner=$prefixes/run
+  cat >"$runner" <<'END'
+#!/bin/sh
+WINEPREFIX=${0%/*}/${NEXTEST_TEST_GLOBAL_SLOT:-0} exec wine "$@"
+END
+  chmod +x "$runner"
+}
+
+boot() {
+  local log=$prefixes/boot.log
+  WINEPREFIX=$prefixes/$1 wineboot </dev/null >"$log" 2>&1 || { cat "$log" >&2 && exit 1; }
+}
+
+stop_emulator() {
+  local prefix
+  for prefix in "$prefixes"/[0-9]*; do WINEPREFIX=$prefix wineserver --kill || true; done
+  rm -rf "$prefixes"
 }
 
 run_steps "$@"

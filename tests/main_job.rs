@@ -8,7 +8,7 @@ mod programs;
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use kestrel_basechain::{Config, Order, Process};
 use kestrel_market::api::Traded;
@@ -25,6 +25,8 @@ const LIGHT: Load = Load::new(5, 20);
 /// Just enough txids for a proof to be shorter than they are.
 const PROVABLE: Load = Load::new(6, 250);
 const SPAN_BLOCKS: u32 = 30;
+/// The prover has the lowest priority, so a busy machine can starve it for long.
+const PROVING_PATIENCE: Duration = Duration::from_secs(30 * 60);
 const TOKENS: i128 = 1_000;
 
 struct Site {
@@ -240,6 +242,10 @@ fn a_trader_swaps_sleeps_is_killed_returns_over_a_run_proof_and_is_restored() {
     site.mine(Order::extend(SPAN_BLOCKS - (height + 1) % SPAN_BLOCKS, LIGHT));
     site.mine(Order::extend(SPAN_BLOCKS + 1, PROVABLE));
     site.mine(Order::extend(20, LIGHT));
+    let (prover, mined) = (site.host("prover", Platform::Host), Instant::now());
+    while !prover.has_file("-proven-") && mined.elapsed() < PROVING_PATIENCE {
+        std::thread::sleep(Duration::from_secs(1));
+    }
     PROVIDERS.iter().for_each(|name| site.host(name, Platform::Host).await_file("-proven-"));
 
     println!("It returns over the proof, on a disk that refuses the file with its address.");
