@@ -61,7 +61,8 @@ impl Clock for Laptop {
 /// A node that is given this `hearing` also hears the calls that it has missed.
 pub const CATCH_UP: usize = usize::MAX / 2;
 
-struct Deaf(Arc<AtomicUsize>, Vec<Input>, Arc<AtomicUsize>, Arc<Laptop>);
+/// The last field has the calls that it has heard. A request comes by each host, and counts once.
+struct Deaf(Arc<AtomicUsize>, Vec<Input>, Arc<AtomicUsize>, Arc<Laptop>, Vec<Vec<u8>>);
 
 impl Tap for Deaf {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
@@ -71,16 +72,20 @@ impl Tap for Deaf {
         {
             return;
         }
-        let is_call = matches!(
-            input,
-            Input::Received { message: Message::Ask { service: Service::Market, .. }, .. }
-        );
-        if !is_call
+        let call = match &input {
+            Input::Received {
+                message: Message::Ask { service: Service::Market, body, .. },
+                ..
+            } => Some(body.to_vec()).filter(|body| !self.4.contains(body)),
+            _ => None,
+        };
+        if call.is_none()
             || self
                 .0
                 .try_update(Ordering::SeqCst, Ordering::SeqCst, |left| left.checked_sub(1))
                 .is_ok()
         {
+            self.4.extend(call);
             machine.handle(now, input);
         } else {
             self.1.push(input);
@@ -173,6 +178,7 @@ impl Trader<'_> {
                 Vec::new(),
                 self.missed.clone(),
                 self.laptop.clone(),
+                Vec::new(),
             )),
         );
         let hooks =

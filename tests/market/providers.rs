@@ -61,20 +61,24 @@ fn an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it() 
 #[test]
 fn a_disk_image_that_is_put_back_lists_no_withdrawn_quote() {
     let floor = Floor::new();
-    let [mut maker] = floor.traders(["maker"]);
+    let [mut maker, taker] = floor.traders(["maker", "taker"]);
     let quote: Activity = maker.run("sell 100 --for 0.001 --live --fee-budget 0 --yes");
     maker.lose_power();
     let image = maker.disk.fork();
     maker.start();
     maker.run::<Value>("offer resume");
-    maker.expect_book(&[(100, 100_000)], &[]);
+    taker.expect_book(&[(100, 100_000)], &[]);
     maker.run::<Value>("offer withdraw-all");
+    taker.expect_book(&[], &[]);
     maker.lose_power();
     floor.restart_provider();
     maker.disk = image;
     maker.start();
     assert!(maker.item(quote.id).live.unwrap().needs_resume);
-    maker.expect_book(&[], &[]);
+    floor.mine(0);
+    assert_eq!(maker.holdings(), taker.holdings());
+    let refusal = taker.text("buy 100 --for 0.001 --yes").unwrap_err();
+    assert!(refusal.contains("nothing in the book"), "{refusal}");
 }
 
 #[test]

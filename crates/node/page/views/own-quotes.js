@@ -36,7 +36,7 @@ function line(quote) {
       ...named("Reprice"),
       disabled: !canTrade(),
     }),
-    button("Show", () => inspect(quote), named("Show")),
+    button("View", () => inspect(quote), named("View")),
   );
 }
 
