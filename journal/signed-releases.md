@@ -25,10 +25,27 @@ So a start removes such ledgers before it opens the store. Nothing at run time t
 The first idea was to pass over untrusted tables when the store resumes, and keep them in case their pin is signed later. That is unsafe. A table names only the block and ledger hash that it starts from,
 so tables that were made on a false release with the true hash fit on a true ledger, and carry over its spends. The rule is therefore about the folder: any trace of an untrusted release removes all tables that do not
 descend from the genesis. That should also cover a lead in which a release replaced a snapshot that rested on run proofs, though nobody has reproduced that lead.
-The price is that a trader who upgrades the program before the network file replays from the genesis.
 
-A folder remembers signed pins in the names of empty files. Listing earlier pins in the network file lost, because a new provider could not vouch for them. Revocations are remembered too, or an old archive's network file would undo them.
+A folder remembers each signed pin in a file. Listing earlier pins in the network file lost, because a new provider could not vouch for them. Revocations are remembered too, or an old archive's network file would undo them.
 A pin that goes back to the same or a lower block no longer counts as a correction by itself, and a node no longer waits for a missing snapshot in case it is one. The maintainer now says so by revoking.
+
+## A trader who upgrades only the program
+
+At first such a trader lost the ledger and the release, and replayed from the genesis. That was taken for a rare price, and it is [the usual upgrade](bugs/upgrade-of-program-alone-loses-ledger.md):
+a node needs `--network` only once, and the old program can't read the signed file in advance.
+
+| Option | Outcome |
+|---|---|
+| Refuse to start without the new file | Every trader must act, and has no wallet until then |
+| Look for the file beside the program | Misses whoever installs the program alone |
+| Ask for the signatures before the store opens | A laptop that is offline would serve nothing, or lose its ledger at a deadline |
+| Ask for them later, and delete the ledger meanwhile | Every node downloads the release again, and replays the blocks since |
+| **Quarantine the ledger, and ask in the background** | Built. On loopback, folders of a42652a4 were back at their own tip within 0.4 s of the start |
+
+The others were judged on paper. Quarantine renames the files, so no store can lay them on a true ledger, which is what made passing over them unsafe. They come back only under the very pin that they rest on.
+The rule is unchanged: the signers are the roster of the node's own network file, whoever carries their signatures. The cost is a second ledger on the disk of a node whose release is never signed, until another is pinned.
+
+A node that began with an earlier unsigned release still starts again from the signed one. Matching would spare it nothing, since it would need the same blocks to bring the two ledgers to one height.
 
 ## What a volunteer can build
 
@@ -45,8 +62,10 @@ The first plan, to restart each provider from the genesis in turn, was dropped.
 
 A provider signs what it has built, even if that differs, so that `gather` can tell a difference from silence. The signature also covers the ledger hash, so that a provider with no older blocks can show it in a dispute.
 Signatures do not cover the roster, so dropping a provider voids none. Adding one to the network file leaves the release unsigned until the newcomer has built it.
+A newcomer that started from that release adds nothing by signing it, or what descends from it. Making it replay from the genesis would shut out every pruned volunteer, so the promise is about the providers of each release's own time.
 
 The text is hexadecimal with a tag and a fixed length, and the reader skips all but letters and digits. That takes care of wrapping, quoting and UTF-16 with no decoder. The signature is its own checksum.
+A mail that is saved as base64 or as HTML with tags inside the word gets a warning, and its text has to be pasted.
 
 ## Checks
 

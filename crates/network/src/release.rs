@@ -199,6 +199,20 @@ impl Network {
         }
     }
 
+    /// The roster's valid signatures of the pinned release, one on each line.
+    pub fn signatures_as_text(&self) -> String {
+        let Some(Release { hash: pin, block, .. }) = self.release else { return String::new() };
+        let line = |signed| format!("{}\n", Attestation { block, pin, signed });
+        self.valid_signatures().into_iter().map(line).collect()
+    }
+
+    /// Takes the roster's signatures of the pinned release from anyone's text, and ignores the rest.
+    pub fn add_signatures_from(&mut self, text: &[u8]) {
+        for attestation in Attestation::find_all(text, &self.id()).iter().flatten() {
+            self.add_signature(attestation);
+        }
+    }
+
     /// Signs the pinned release as it stands. The caller must have built that snapshot itself.
     pub fn sign_release(&mut self, ledger_hash: LedgerHash, key: &SigningKey) {
         if let Some(Release { hash, block, .. }) = self.release {

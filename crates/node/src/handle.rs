@@ -49,8 +49,7 @@ pub(crate) struct Shared {
     pub storage: watch::Sender<Storage>,
     /// The pinned release snapshot, while the store holds it whole.
     pub release: watch::Sender<Option<kestrel_store::Release>>,
-    /// Set when the services attach.
-    pub release_standing: OnceLock<Standing>,
+    pub release_standing: watch::Sender<Standing>,
     pub stopping: watch::Sender<bool>,
     pub metrics: Metrics,
     requests: mpsc::Sender<Request>,
@@ -110,7 +109,7 @@ impl Handle {
             events: broadcast::Sender::new(EVENT_QUEUE),
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
-            release_standing: OnceLock::new(),
+            release_standing: watch::Sender::new(Standing::Unpinned),
             stopping: watch::Sender::new(false),
             metrics: Metrics::default(),
             requests,
@@ -125,8 +124,8 @@ impl Handle {
             .expect("there is no view while services attach; take it in a task or a route")
     }
 
-    pub(crate) fn release_standing(&self) -> &Standing {
-        self.0.release_standing.get().unwrap_or(&Standing::Unpinned)
+    pub(crate) fn release_standing(&self) -> Standing {
+        self.0.release_standing.borrow().clone()
     }
 
     pub fn config(&self) -> &Config {

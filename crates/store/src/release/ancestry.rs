@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::Pin;
+use super::{Pin, Quarantine};
 use crate::disk::Disk;
 use crate::error::{During, Result};
 use crate::files::{Files, RELEASE_PREFIX, is_release_file, snapshot_height};
@@ -74,6 +74,15 @@ impl Ancestry {
         for name in self.second_hand.iter().chain(releases) {
             self.disk.remove(name).and_then(|()| self.disk.sync_names()).during("remove", name)?;
         }
+        Ok(!self.second_hand.is_empty())
+    }
+
+    /// Moves those same tables into quarantine, in the same order, and then this release's files.
+    /// Returns whether there were any such tables.
+    pub fn quarantine(self, pin: Pin) -> Result<bool> {
+        let release = self.releases.iter().filter(|(other, _)| *other == pin).map(|(_, name)| name);
+        let quarantine = Quarantine(&*self.disk);
+        self.second_hand.iter().chain(release).try_for_each(|name| quarantine.admit(pin, name))?;
         Ok(!self.second_hand.is_empty())
     }
 }

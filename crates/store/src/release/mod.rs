@@ -3,6 +3,7 @@
 mod ancestry;
 mod consistency;
 mod download;
+mod quarantine;
 mod refutation;
 mod undo;
 
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use ancestry::Ancestry;
 pub use download::{Download, Piece};
+pub use quarantine::Quarantine;
 pub use refutation::Refutation;
 pub use undo::{Stage, Undo, UndoStep, sweep_steps};
 

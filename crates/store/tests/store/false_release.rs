@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_chain::Chain;
 use kestrel_ledger::Tokens;
-use kestrel_store::{Ancestry, Disk, MemoryDisk, Pin, Store, replace_file};
+use kestrel_store::{Ancestry, Disk, MemoryDisk, Pin, Quarantine, Store, replace_file};
 
 use crate::world::{SMALL, World, names, release_of};
 
@@ -213,6 +213,38 @@ fn a_power_cut_while_a_false_releases_tables_are_discarded_hides_none_of_them() 
             assert_eq!(names(&disk).len() as u32, first_hand / 5, "{own}, cut at {cut}");
             assert_eq!(world.open(&disk).chain().height(), first_hand);
             if is_done {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_neither_leaks_nor_loses_a_ledger_in_quarantine() {
+    // By block 80 the node's own tables have absorbed the release at block 10.
+    for own in [25, 80] {
+        let ((mut world, main), disk) = (world(), MemoryDisk::new());
+        let pin = world.ship(main.ancestor(10).unwrap(), &disk);
+        drop(world.synced(&disk, main.ancestor(own).unwrap()));
+        let hide = |disk: &MemoryDisk| {
+            let ancestry = Ancestry::read(Arc::new(disk.clone()), &world.options)?;
+            let has_met = ancestry.pins().any(|met| met == pin);
+            if has_met { ancestry.quarantine(pin).map(drop) } else { Ok(()) }
+        };
+        let restore = |disk: &MemoryDisk| Quarantine(disk).restore(|signed| signed == pin);
+        for cut in 0.. {
+            let disk = disk.fork();
+            let interrupt = |step: &dyn Fn(&MemoryDisk) -> kestrel_store::Result<()>, height| {
+                disk.fail_after(cut);
+                let is_done = step(&disk).is_ok();
+                disk.lose_power(cut);
+                step(&disk).unwrap();
+                assert_eq!(world.open(&disk).chain().height(), height, "{own}, cut at {cut}");
+                is_done
+            };
+            let is_hidden = interrupt(&hide, 0);
+            assert!(names(&disk).iter().all(|name| name.starts_with("unsigned-")));
+            if interrupt(&restore, own) && is_hidden {
                 break;
             }
         }

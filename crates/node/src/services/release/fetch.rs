@@ -85,7 +85,7 @@ async fn wait_until_worthwhile(handle: &Handle, disk: &dyn Disk, release: &Relea
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Source {
+pub enum Source {
     Relay(PeerId),
     Provider(ProviderId),
 }
@@ -193,7 +193,7 @@ impl Calls {
     }
 }
 
-fn sources(handle: &Handle) -> Vec<Source> {
+pub fn sources(handle: &Handle) -> Vec<Source> {
     let peers = handle.peers().borrow().clone();
     let relays = peers.into_iter().filter(|(_, peer)| {
         peer.relays && !matches!(peer.dialled, Some(Target::Provider(_) | Target::Source))

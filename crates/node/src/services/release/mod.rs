@@ -3,6 +3,7 @@
 
 pub mod audit;
 mod fetch;
+mod signatures;
 mod standing;
 mod trust;
 mod undo;
@@ -27,11 +28,12 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     let (handle, disk) = (setup.handle(), setup.disk());
     let trust = Trust::read(&*disk, handle.network())?;
     trust.pin().map_or(Ok(()), |pin| refuse_if_false(&*disk, pin))?;
-    let standing = handle.0.release_standing.get_or_init(|| Standing::of(handle.network(), &trust));
+    let standing = Standing::of(&trust);
     standing.warning().inspect(|warning| tracing::warn!("{warning}"));
+    handle.0.release_standing.send_replace(standing);
     if trust.enforce(disk.clone())? {
         tracing::warn!(
-            "the ledger may descend from a release that is unsigned, revoked or false, so it is being rebuilt; the wallet is kept"
+            "the ledger may descend from a release that is unsigned, revoked or false, so the node goes on without it; the wallet is kept"
         );
     }
     if let Err(error) = trust.save(&*disk) {
@@ -40,11 +42,16 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
 
     let mailbox = setup.mailbox(Service::Snapshot);
     setup.spawn(serve(handle.clone(), disk.clone(), mailbox));
-    if let Standing::Signed(release) = *standing {
-        setup.spawn(undo::keep_ready(handle.clone(), disk.clone()));
-        setup.spawn(fetch::keep_whole(handle.clone(), disk.clone(), release));
-        setup.spawn(verify::run(handle.clone(), disk, transport, Pin(release.hash)));
-    }
+    setup.spawn(async move {
+        signatures::complete(&handle, disk.clone(), trust).await;
+        if let Standing::Signed(release) = handle.release_standing() {
+            tokio::join!(
+                undo::keep_ready(handle.clone(), disk.clone()),
+                fetch::keep_whole(handle.clone(), disk.clone(), release),
+                verify::run(handle, disk, transport, Pin(release.hash)),
+            );
+        }
+    });
     Ok(())
 }
 
@@ -77,6 +84,14 @@ fn request(pin: Pin, piece: Piece) -> Bytes {
 async fn serve(handle: Handle, disk: Arc<dyn Disk>, mut mailbox: Mailbox) {
     while let Some(mail) = mailbox.recv().await {
         let Mail::Call(call) = mail else { continue };
+        // A bare pin asks for that release's signatures.
+        if let Ok(pin) = call.body[..].try_into() {
+            let disk = disk.clone();
+            if let Ok(noted) = blocking(move || disk.map(&trust::signed_note(Pin(pin)))).await {
+                call.answer(noted);
+            }
+            continue;
+        }
         let Ok((pin, piece)) = postcard::from_bytes::<([u8; 32], Piece)>(&call.body) else {
             continue;
         };

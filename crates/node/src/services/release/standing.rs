@@ -1,6 +1,6 @@
 //! Whether the node uses the release that its network file pins, and why not.
 
-use kestrel_network::{Network, Release};
+use kestrel_network::Release;
 use kestrel_store::Pin;
 
 use super::Trust;
@@ -15,7 +15,8 @@ pub enum Standing {
 }
 
 impl Standing {
-    pub(super) fn of(network: &Network, trust: &Trust) -> Standing {
+    pub(super) fn of(trust: &Trust) -> Standing {
+        let network = trust.network();
         match network.release {
             None => Standing::Unpinned,
             Some(release) if trust.pin().is_some() => Standing::Signed(release),

@@ -1,13 +1,15 @@
 //! Releases that not every provider has signed.
 
+use std::path::PathBuf;
+
 use kestrel_basechain::Order;
-use kestrel_network::{Roster, Signed};
-use kestrel_node::{Config, Node};
+use kestrel_network::{Network, Roster, Signed};
+use kestrel_node::{Config, Hooks, Node};
 
 use super::forgery::Hashes;
 use super::{
-    RELEASE_HEIGHT, archive, everything, expect_own_snapshot, pin, pin_forged, pin_release,
-    pin_release_at, provider_from, resumed_at,
+    Pruned, RELEASE_HEIGHT, archive, everything, expect_own_snapshot, pin, pin_forged, pin_release,
+    pin_release_at, provider_from, remove_files, resumed_at,
 };
 use crate::bench::{Bench, LOAD, call, key, listed, maintainer, rpc, status};
 use crate::roster::publish;
@@ -113,4 +115,70 @@ fn a_later_roster_needs_no_new_signatures() {
     bench.expect_current(&node);
     assert_eq!(status(&node).release, "signed");
     assert_eq!(node.handle().view().ledger.origin(), Some(pin(&bench)));
+}
+
+/// Leaves the trader's folder as a version that knew no signatures would have.
+fn start_trader_before_signatures(bench: &Bench, snapshot: PathBuf) {
+    let config = Config { snapshot: Some(snapshot), ..bench.config("trader") };
+    expect_own_snapshot(&Node::start(config, bench.hooks()).unwrap());
+    remove_files(bench, "trader", |name| name.starts_with("signed-"));
+}
+
+#[test]
+fn a_trader_who_upgrades_only_the_program_keeps_the_ledger_once_its_release_is_signed() {
+    let mut bench = Bench::new(1);
+    let snapshot = pin_release(&mut bench, false);
+    let provider = provider_from(&bench, snapshot.clone());
+    start_trader_before_signatures(&bench, snapshot.clone());
+    bench.stop(provider);
+
+    let older = Network { signatures: Vec::new(), ..bench.network.clone() };
+    let config = Config { network: older.into(), run_proofs: false, ..bench.config("trader") };
+    // Neither the genesis nor the release would get it to the tip.
+    let hooks = || Hooks { tap: Box::new(Pruned(100)), ..bench.hooks() };
+    remove_files(&bench, "trader", |name| name.ends_with(".log") || name.ends_with(".run"));
+    let start = || Node::start(config.clone(), hooks()).unwrap();
+    drop(start());
+    let node = start();
+    assert_eq!(node.handle().view().block(), bench.network.genesis.block);
+    assert_eq!(status(&node).release, "unsigned");
+
+    let provider = provider_from(&bench, snapshot);
+    bench.expect_current(&node);
+    assert_eq!((status(&node).release, status(&node).release_warning), ("signed".into(), None));
+    drop(node);
+    bench.stop(provider);
+    let node = start();
+    assert_eq!((resumed_at(&node), status(&node).release), (100, "signed".into()));
+}
+
+#[test]
+fn the_signatures_that_liars_supply_bring_back_no_ledger_from_a_false_release() {
+    for hashes in Hashes::BOTH {
+        let mut bench = Bench::new(2);
+        let whole_roster = bench.network.roster.clone();
+        bench.network.roster.providers.pop();
+        let snapshot = pin_forged(&mut bench, hashes);
+        // Its own roster has signed, so it passes that signature on.
+        let _liar = provider_from(&bench, snapshot.clone());
+        start_trader_before_signatures(&bench, snapshot);
+
+        (bench.network.roster, bench.network.signatures) = (whole_roster, Vec::new());
+        let kept = Config { history: everything(), ..bench.config("p1") };
+        let _honest = bench.provider_with(1, kept, rpc(&bench.base), bench.hooks());
+        let node = bench.node("trader");
+        bench.expect_current(&node);
+        assert_eq!(node.handle().view().ledger.origin(), None, "{hashes:?}");
+        assert_eq!(status(&node).release, "unsigned");
+        drop(node);
+
+        let is_quarantined = |bench: &Bench| {
+            let mut files = std::fs::read_dir(bench.config("trader").folder).unwrap();
+            files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with("unsigned-"))
+        };
+        assert!(is_quarantined(&bench));
+        pin_release(&mut bench, false);
+        drop(bench.node("trader"));
+        assert!(!is_quarantined(&bench));
+    }
 }
