@@ -277,6 +277,23 @@ fn gather_takes_mailed_signatures_and_names_whoever_is_missing() {
 }
 
 #[test]
+fn revoke_refuses_a_mistyped_pin_and_says_which_release_stays_pinned() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, path) = (root.path(), |name| root.path().join(name));
+    let mut network = node(&path("a"), 0, Limits::default(), None);
+    let pinned = forge(&mut network, &path("forged"), true);
+    network.write(&path("network.toml")).unwrap();
+    let revoke = |pin: Pin| snapshot(root, &format!("revoke --network network.toml --pin {pin}"));
+
+    let mut mistyped = pinned;
+    mistyped.0[7] ^= 1;
+    assert!(revoke(mistyped).unwrap_err().contains("nothing was revoked"));
+    assert_eq!(Network::read(&path("network.toml")).unwrap(), network);
+    assert_eq!(revoke(Pin([1; 32])).unwrap()["still_pinned"], pinned.to_string());
+    assert_eq!(revoke(pinned).unwrap()["still_pinned"], Value::Null);
+}
+
+#[test]
 fn no_provider_signs_a_false_release_even_if_it_started_from_that() {
     for has_true_hash in [true, false] {
         let root = tempfile::tempdir().unwrap();

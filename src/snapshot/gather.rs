@@ -119,7 +119,9 @@ fn read_all(arguments: &[OsString], network: &Network) -> anyhow::Result<Vec<Att
             found = Attestation::find_all(&message, &id);
         }
         if found.is_empty() {
-            eprintln!("warning: {source} holds no signature");
+            eprintln!(
+                "warning: {source} holds no signature as plain text; if it is a saved mail, paste its text instead"
+            );
         }
         for attestation in found {
             match attestation {

@@ -62,6 +62,7 @@ struct Facts {
 #[derive(Serialize)]
 struct Revocation {
     revoked: Pin,
+    still_pinned: Option<Pin>,
 }
 
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
@@ -92,17 +93,30 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let verdict = format!("{} matches its pin{undo}{also}", file.display());
             show(&release, reproduce, &verdict, context)
         }
-        Command::Revoke { network: path, pin } => {
-            let mut network = Network::read(&path)?;
-            let pin = pin.or(network.release.map(|release| Pin(release.hash)));
-            let pin = pin.context("the network file pins no snapshot; give a pin with --pin")?;
-            network.revoke(pin.0);
-            network.write(&path)?;
-            context.show(&Revocation { revoked: pin }, |_| {
-                format!("Revoked {pin}. Revoke each later release that may descend from it too.")
-            })
-        }
+        Command::Revoke { network, pin } => revoke(&network, pin, context),
     }
+}
+
+fn revoke(path: &Path, pin: Option<Pin>, context: &Context) -> anyhow::Result<()> {
+    let mut network = Network::read(path)?;
+    let pinned = network.release.map(|release| Pin(release.hash));
+    let pin = pin.or(pinned).context("the network file pins no snapshot; give a pin with --pin")?;
+    let still_pinned = pinned.filter(|pinned| *pinned != pin);
+    if let Some(pinned) = still_pinned {
+        // No two hashes share half of their bytes by chance.
+        let shared = pin.0.iter().zip(pinned.0).filter(|(one, other)| *one == other).count();
+        ensure!(
+            shared < pin.0.len() / 2,
+            "nothing was revoked: that pin is a mistyped copy of the pinned one, {pinned}; leave out --pin to revoke it"
+        );
+    }
+    network.revoke(pin.0);
+    network.write(path)?;
+    context.show(&Revocation { revoked: pin, still_pinned }, |_| {
+        let rest = still_pinned.map(|pinned| format!("\nThe network file still pins {pinned}."));
+        let rest = rest.unwrap_or_default();
+        format!("Revoked {pin}. Revoke each later release that may descend from it too.{rest}")
+    })
 }
 
 fn show(
