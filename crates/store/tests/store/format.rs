@@ -87,6 +87,15 @@ fn a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables() {
 
 #[test]
 fn no_snapshot_of_an_earlier_release_is_found_to_contradict_itself() {
+    // A provider signs what it builds from such tables.
+    let (world, disk, branch) = released();
+    let mut store = world.open(&disk);
+    for height in 10..=100 {
+        world.follow(&mut store, branch.ancestor(height).unwrap());
+        world.check(store.view()).unwrap();
+        let built = Release::from_bytes("file", release_of(store.view()).unwrap().1, None).unwrap();
+        assert!(built.is_consistent(Some(store.view().supply())).unwrap(), "{height}");
+    }
     // Every release has built these bytes.
     let store = twenty_blocks(SMALL, &MemoryDisk::new());
     let bytes = release_of(store.view()).unwrap().1;

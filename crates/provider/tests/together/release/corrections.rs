@@ -83,7 +83,10 @@ fn a_ledger_from_an_unsigned_or_revoked_release_is_rebuilt_from_the_genesis() {
 #[test]
 fn a_signed_release_at_any_block_corrects_providers_and_nodes() {
     let heights = [RELEASE_HEIGHT, RELEASE_HEIGHT + 10, RELEASE_HEIGHT - 10, 100];
-    for ((hashes, cause), height) in every_kind().zip(heights) {
+    let not_above = Hashes::BOTH.into_iter().flat_map(|hashes| {
+        [RELEASE_HEIGHT, RELEASE_HEIGHT - 10].map(|height| ((hashes, Cause::Revoked), height))
+    });
+    for ((hashes, cause), height) in every_kind().zip(heights).chain(not_above) {
         let (mut bench, truth) = misled(hashes, cause);
         let snapshot = pin_release_at(&mut bench, height, false, &[]);
         // The node is given only the pin.
