@@ -4,7 +4,7 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 
 - Quotes ended unasked in three recorded loads. In one of them other copies of the wallet were trading, which ends quotes by design. The other two were not traced.
 - A second `take` of an offer that the wallet has bought previews a new purchase, and then gives the first one, whose fee may differ. Nothing more is paid.
-- In one run, a restored wallet's dropped order read `conflicted` when the lost file's bumped version of it was mined, and that version got an item of its own. Its owner might order again. A dropped offer gets no `paused` text.
+- A restored wallet's offer that a fork has dropped gets no `paused` text.
 - After deep forks, two offers said that their cancellation was lost, for 1 s and 7 s.
 - In random walks with restores, four histories differed from their originals in a fee alone, probably that of a cancellation.
 - In 6 of 240 trials a maker that had just woken could not be reached, and the taker bought a dearer row within its limit.
@@ -14,7 +14,7 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A taker that was paused for 4 s during an order got `no_match` in 9 of 23 runs, with a note that it had not heard all of the book. It signed nothing.
 - In recorded loads, some dead deposits read `reorged` for 18 to 22 blocks before they read `conflicted`. In two later loads, orders that rested on a replaced ancestor or a removed coinbase still read `pending`, `reorged` or `cancelling` eight tips on.
 - If a synced node hears no current provider for 30 s, a keyed repeat of `sell` or `take` is only tried, and could get a refusal in place of its item. A node that hears none was always unsynced first.
-- After a deep fork, four wallets made providers ask their full nodes for about 500 blocks a second. The cause was not traced. A wallet whose refused transaction has ancestors in no abandoned block has each provider walk that branch again at every tip, and a provider caches only 16 blocks.
+- After a deep fork, four wallets made providers ask their full nodes for about 500 blocks a second. [One cause](bugs/refused-orders-rewalk-old-branch.md) is fixed. Each refused transaction still has its own walk, and a provider caches only 16 blocks.
 - A provider shows its full node only 6 blocks of a heavier branch. One whose full node has no peers therefore dissents from a deeper valid fork. That probably stalled 6 of 63 wakes with one sound provider of three.
 - For about 6 ms after a start, a preview used the fallback fee rate. A slow line may widen that.
 - After forks of 20 blocks, on a loaded machine, two busy makers took up to 5.9 s to give a balance or a history.

@@ -1,7 +1,7 @@
 # What can still be mined
 
 Ten ways to pay twice, freeze funds or sell a withdrawn offer had one root. Versions, rivals, cancellations and removed ancestors were each judged one level deep, in several places.
-`crates/wallet/src/prospects.rs` now holds the rules, and the states, the sending, the balance and the previews all ask it.
+The rules below were then put in one file. They have since become [one pass](wallet-view.md), which the states, the sending, the balance and the previews all read.
 
 | Question | Rule |
 |---|---|

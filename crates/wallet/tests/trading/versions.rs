@@ -73,3 +73,16 @@ fn a_restored_wallets_cancelled_offer_stays_cancelled_if_a_fork_mines_its_other_
         assert_eq!((copy.state(id), copy.balance(&world).tokens.offered.0), (State::Cancelled, 0));
     }
 }
+
+#[test]
+fn a_restored_wallets_payment_keeps_its_item_if_a_fork_mines_its_other_version() {
+    let (mut world, mut payer, _) = market();
+    let first = payer.place(&mut world, send(&stranger(1).0, 9_000));
+    let bumped = payer.place(&mut world, Action::Bump(first.id));
+    let [first, bumped] = [first, bumped].map(|item| crate::steps::signed(&world, &item));
+    world.mine_only(vec![first]);
+    let mut copy = payer.restored(&mut world, 0);
+    let id = copy.items()[0].id;
+    fork(&mut world, &mut copy, 1, vec![bumped]);
+    assert_eq!((copy.items()[0].id, copy.state(id)), (id, State::Confirmed));
+}
