@@ -47,3 +47,10 @@ The plan was that this would also replace three mechanisms. It replaces none of 
 - `SpendWatch` waits for a rival that has not reached the providers yet. No richer answer can tell of that.
 - `Probe` tests that a provider's full node answers. A question with no outputs would not reach the full node, so its coin is still made up.
 - Proofs of plain spends free the slot on every relay, and hold against any number of liars. The new answer does neither.
+
+## Checks on real nodes
+
+Beside `litecoind`, a taker whose coin had a parent at 1 unit a virtual byte and a grandparent at 500 was refused before it signed at a maker's least rate of 50, and traded at 90.
+
+Three scripted takers, with a made-up coin, an impossible value and a false fee rate, still get nothing from a maker. Their scripts speak the wire, and needed two changes and no other: version 6 in the greeting,
+and 8 bytes for a provider in a sheet's routes.
