@@ -97,3 +97,24 @@ fn a_line_that_keeps_dropping_holds_a_round_for_a_bounded_time() {
     bench.wait(5);
     assert_eq!(bench.shows(), Ok("a1"));
 }
+
+#[test]
+#[should_panic(expected = "open bug refused-dials-use-up-a-round")]
+fn a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials() {
+    let shows_invalid_block = |outage: std::ops::Range<u64>, dial_s| {
+        let mut bench = Bench::synced(5);
+        for honest in &mut bench.providers[2..] {
+            (honest.is_unrelayed, honest.stands_firm) = (true, true);
+            honest.dial_takes = Duration::from_secs(dial_s);
+        }
+        bench.reach(0..2, "a2");
+        (0..45).any(|second| {
+            bench.outage = outage.contains(&second).then_some(Refused);
+            bench.wait(1);
+            bench.shows() == Ok("a2")
+        })
+    };
+    assert!(!shows_invalid_block(0..0, 0) && !shows_invalid_block(0..0, 2));
+    let is_shown = [shows_invalid_block(2..9, 0), shows_invalid_block(1..4, 2)];
+    assert_eq!(is_shown, [false; 2], "open bug refused-dials-use-up-a-round");
+}
