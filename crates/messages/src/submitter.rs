@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bitcoin::Txid;
 use bytes::Bytes;
+use kestrel_poll::{Attendance, Poll, ProviderId, ProviderSet, Rule};
 
 use crate::limits::{REFUSAL_PATIENCE, SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES};
 use crate::query::{self, Answer, Query};
@@ -14,8 +15,7 @@ use crate::{Refusal, Verdict};
 #[derive(Debug)]
 pub struct Call {
     pub id: u64,
-    /// A place in the roster.
-    pub provider: u8,
+    pub provider: ProviderId,
     pub body: Bytes,
 }
 
@@ -23,8 +23,9 @@ pub struct Call {
 pub struct Submitter {
     /// Oldest first, so that parents go before their children.
     deliveries: Vec<Delivery>,
-    calls: BTreeMap<u64, (Txid, u8)>,
+    calls: BTreeMap<u64, (Txid, ProviderId)>,
     last_call: u64,
+    polled_at: Duration,
     verdicts: Vec<(Txid, Verdict)>,
 }
 
@@ -32,10 +33,9 @@ pub struct Submitter {
 struct Delivery {
     txid: Txid,
     body: Bytes,
-    /// For each provider, how far it has come and how many tries have failed.
+    /// For each provider, how far its call has come and how many tries have failed.
     attempts: Vec<(Attempt, usize)>,
-    /// A lie is quicker than the truth, so until then a refusal waits for answers that could overturn it.
-    patient_until: Option<Duration>,
+    poll: Poll<Result<(), Refusal>>,
     told: Option<Verdict>,
 }
 
@@ -47,9 +47,6 @@ enum Attempt {
     /// The provider has too many calls open. It holds up no other provider.
     Queued,
     Asked,
-    Accepted,
-    Refused(Refusal),
-    Failed,
 }
 
 impl Submitter {
@@ -62,8 +59,9 @@ impl Submitter {
                 *attempt = Attempt::Asked;
             }
         }
-        let (body, patient_until) = (query::encode(query).into(), Some(start + REFUSAL_PATIENCE));
-        let delivery = Delivery { txid, body, attempts, patient_until, told: None };
+        let poll = Poll::new(ProviderSet::all(providers), start, REFUSAL_PATIENCE);
+        let body = query::encode(query).into();
+        let delivery = Delivery { txid, body, attempts, poll, told: None };
         match self.deliveries.iter_mut().find(|earlier| earlier.txid == txid) {
             Some(earlier) => *earlier = delivery,
             None => self.deliveries.push(delivery),
@@ -71,31 +69,35 @@ impl Submitter {
     }
 
     /// A provider that lacks the newest blocks refuses all that spends from them, so a refusal
-    /// counts only from one that `is_current`.
+    /// counts only from one that is current.
     pub fn answered(
         &mut self,
         call: u64,
         body: Option<&[u8]>,
-        is_current: impl FnOnce(u8) -> bool,
+        attendance: Attendance,
         now: Duration,
     ) {
         let Some((txid, provider)) = self.calls.remove(&call) else { return };
         let delivery = self.deliveries.iter_mut().find(|delivery| delivery.txid == txid);
-        let attempt = delivery.and_then(|found| found.attempts.get_mut(usize::from(provider)));
-        let Some((attempt, failures)) = attempt else { return };
-        *attempt = match body.and_then(query::decode) {
-            Some(Answer::Accepted) => Attempt::Accepted,
-            Some(Answer::Rejected(refusal)) if is_current(provider) => Attempt::Refused(refusal),
-            _ => {
-                *failures += 1;
-                let pause = SUBMIT_PAUSES.get(*failures - 1);
-                pause.map_or(Attempt::Failed, |&pause| Attempt::Paused { until: now + pause })
+        let Some(Delivery { attempts, poll, .. }) = delivery else { return };
+        let Some((attempt, failures)) = attempts.get_mut(usize::from(provider)) else { return };
+        poll.timer.follow(attendance.online_since);
+        match body.and_then(query::decode) {
+            Some(Answer::Accepted) => poll.on_answer(now, provider, Ok(())),
+            Some(Answer::Rejected(refusal)) if attendance.current.contains(provider) => {
+                poll.on_answer(now, provider, Err(refusal))
             }
-        };
+            _ => match SUBMIT_PAUSES.get(*failures) {
+                Some(&pause) => {
+                    (*attempt, *failures) = (Attempt::Paused { until: now + pause }, *failures + 1)
+                }
+                None => poll.give_up_on(provider),
+            },
+        }
     }
 
     /// Gives the calls that are due, and counts the answers so far.
-    pub fn poll(&mut self, now: Duration) -> Vec<Call> {
+    pub fn poll(&mut self, now: Duration, attendance: Attendance) -> Vec<Call> {
         let (mut calls, mut open) = (Vec::new(), [0; 1 << u8::BITS]);
         self.calls.values().for_each(|&(_, provider)| open[usize::from(provider)] += 1);
         for delivery in &mut self.deliveries {
@@ -111,13 +113,14 @@ impl Submitter {
                     calls.push(Call { id: self.last_call, provider, body: delivery.body.clone() });
                 }
             }
-            delivery.patient_until.take_if(|until| *until <= now);
-            let verdict = delivery.verdict();
+            delivery.poll.timer.follow(attendance.online_since);
+            let verdict = delivery.verdict(now);
             if let Some(verdict) = verdict.filter(|new| Some(new) != delivery.told.as_ref()) {
                 self.verdicts.push((delivery.txid, delivery.told.insert(verdict).clone()));
             }
         }
-        self.deliveries.retain(|delivery| delivery.awaited() > 0);
+        self.deliveries.retain(|delivery| !delivery.poll.awaited().is_empty());
+        self.polled_at = now;
         calls
     }
 
@@ -128,7 +131,8 @@ impl Submitter {
             Attempt::Paused { until } => Some(*until),
             _ => None,
         });
-        pauses.chain(self.deliveries.iter().filter_map(|delivery| delivery.patient_until)).min()
+        let polls = self.deliveries.iter().filter_map(|delivery| delivery.poll.timer.deadline());
+        pauses.chain(polls.filter(|deadline| *deadline > self.polled_at)).min()
     }
 
     pub fn has_verdicts(&self) -> bool {
@@ -142,22 +146,12 @@ impl Submitter {
 }
 
 impl Delivery {
-    fn count(&self, counts: impl Fn(&Attempt) -> bool) -> usize {
-        self.attempts.iter().filter(|(attempt, _)| counts(attempt)).count()
-    }
-
-    fn awaited(&self) -> usize {
-        self.count(|next| matches!(next, Attempt::Paused { .. } | Attempt::Queued | Attempt::Asked))
-    }
-
-    fn verdict(&self) -> Option<Verdict> {
-        let refusals = Vec::from_iter(self.attempts.iter().filter_map(|attempt| match attempt {
-            (Attempt::Refused(refusal), _) => Some(refusal),
-            _ => None,
-        }));
-        let accepted = self.count(|attempt| *attempt == Attempt::Accepted);
+    fn verdict(&self, now: Duration) -> Option<Verdict> {
+        let refusals =
+            Vec::from_iter(self.poll.answers().filter_map(|answer| answer.as_ref().err()));
+        let accepted = self.poll.count(Result::is_ok);
         if refusals.len() <= accepted {
-            let unanswered = (self.awaited() == 0).then_some(Verdict::Unanswered);
+            let unanswered = self.poll.awaited().is_empty().then_some(Verdict::Unanswered);
             return if accepted > 0 { Some(Verdict::Accepted) } else { unanswered };
         }
         // The wallet draws conclusions from the cause, so one liar must not choose it.
@@ -165,7 +159,7 @@ impl Delivery {
             let alike = refusals.iter().filter(|other| other.cause == refusal.cause);
             (alike.clone().count(), alike.filter(|other| other.reason == refusal.reason).count())
         })?;
-        let is_clear = self.patient_until.is_none() || refusals.len() > accepted + self.awaited();
+        let is_clear = self.poll.meets(Rule::Most(Result::is_err)) || self.poll.is_over(now);
         is_clear.then(|| Verdict::Refused((*commonest).clone()))
     }
 }
@@ -185,17 +179,19 @@ mod tests {
     fn sending(providers: usize) -> (Submitter, Vec<Call>) {
         let mut submitter = Submitter::default();
         submitter.add(txid(0), &Query::Submit(Vec::new()), providers, START);
-        let calls = submitter.poll(START);
+        let calls = submitter.poll(START, Attendance::default());
         (submitter, calls)
     }
 
     fn reply(submitter: &mut Submitter, call: &Call, error: Option<&str>, is_current: bool) {
         let answer = error.map_or(Answer::Accepted, |error| Answer::Rejected(error.into()));
-        submitter.answered(call.id, Some(&query::encode(&answer)), |_| is_current, START);
+        let current = is_current.then_some(call.provider).into_iter().collect();
+        let attendance = Attendance { current, online_since: START };
+        submitter.answered(call.id, Some(&query::encode(&answer)), attendance, START);
     }
 
     fn told(submitter: &mut Submitter, now: Duration) -> Vec<Verdict> {
-        submitter.poll(now);
+        submitter.poll(now, Attendance::default());
         submitter.take_verdicts().into_iter().map(|(_, verdict)| verdict).collect()
     }
 
@@ -221,14 +217,23 @@ mod tests {
     }
 
     #[test]
+    fn a_sleep_does_not_use_up_the_time_in_which_a_refusal_can_be_overturned() {
+        let (mut submitter, calls) = sending(3);
+        reply(&mut submitter, &calls[0], Some("lie"), true);
+        let woke = 60 * REFUSAL_PATIENCE;
+        submitter.poll(woke, Attendance { online_since: woke, ..Attendance::default() });
+        assert!(!submitter.has_verdicts());
+    }
+
+    #[test]
     fn silence_and_a_stale_providers_refusals_leave_a_transaction_unanswered() {
         let (mut submitter, mut calls) = sending(2);
         for _ in 0..=SUBMIT_PAUSES.len() {
             assert!(!submitter.has_verdicts());
             reply(&mut submitter, &calls[0], Some("missing inputs"), false);
-            submitter.answered(calls[1].id, None, |_| true, START);
-            assert!(submitter.poll(START).is_empty());
-            calls = submitter.poll(Duration::from_secs(60));
+            submitter.answered(calls[1].id, None, Attendance::default(), START);
+            assert!(submitter.poll(START, Attendance::default()).is_empty());
+            calls = submitter.poll(Duration::from_secs(60), Attendance::default());
         }
         assert_eq!(told(&mut submitter, START), [Verdict::Unanswered]);
         assert_eq!(submitter.deadline(), None);
@@ -239,7 +244,7 @@ mod tests {
         let (mut submitter, mut asked) = (Submitter::default(), [0; 2]);
         for number in [0, 0, 0].into_iter().chain(1..20) {
             submitter.add(txid(number), &Query::Submit(Vec::new()), 2, START);
-            for call in submitter.poll(START) {
+            for call in submitter.poll(START, Attendance::default()) {
                 asked[usize::from(call.provider)] += 1;
                 if call.provider == 1 {
                     reply(&mut submitter, &call, None, true);

@@ -41,7 +41,7 @@ pub(crate) struct Shared {
     pub machines_roster: watch::Sender<Arc<Roster>>,
     pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
     pub relaying: AtomicBool,
-    pub annexed: watch::Sender<()>,
+    pub provider_changes: watch::Sender<()>,
     pub reach: watch::Sender<Reach>,
     pub catch_up: watch::Sender<Option<CatchUp>>,
     pub span_to_prove: watch::Sender<Option<Span>>,
@@ -102,7 +102,7 @@ impl Handle {
             reader: ArcSwapOption::empty(),
             peers: watch::Sender::default(),
             relaying: AtomicBool::new(false),
-            annexed: watch::Sender::default(),
+            provider_changes: watch::Sender::default(),
             reach: watch::Sender::default(),
             catch_up: watch::Sender::default(),
             span_to_prove: watch::Sender::default(),
@@ -187,9 +187,9 @@ impl Handle {
         self.0.relaying.load(Ordering::Relaxed)
     }
 
-    /// Changes whenever the [report](Handle::report)'s frontier has a new annex.
-    pub fn annexes(&self) -> watch::Receiver<()> {
-        self.0.annexed.subscribe()
+    /// Changes whenever the [report](Handle::report) has a new annex, or a provider is stuck, has lapsed or is back.
+    pub fn provider_changes(&self) -> watch::Receiver<()> {
+        self.0.provider_changes.subscribe()
     }
 
     /// How other nodes can reach it.
@@ -218,19 +218,26 @@ impl Handle {
     /// signing a swap, since heartbeats take up to 19 s to show that every provider is lost. A
     /// provider follows its own full node, and does not wait.
     pub async fn hear_provider(&self) {
-        const POLL: Duration = Duration::from_millis(10);
-        let began = self.clock().elapsed();
-        while self.config().provider_key.is_none() && self.view().is_synced() {
-            let _ = self.0.requests.send(Request::Command(Command::HearProvider)).await;
-            tokio::time::sleep(POLL).await;
-            let waited = self.clock().elapsed() - began;
-            let is_new = |it: &ProviderReport| {
-                it.up_to_date
-                    && it.heard_ms_ago.is_some_and(|ago| Duration::from_millis(ago) < waited)
-            };
-            if self.report().await.is_none_or(|it| it.providers.iter().any(is_new)) {
-                return;
+        if self.config().provider_key.is_some() {
+            return;
+        }
+        let (began, mut events) = (self.clock().elapsed(), self.events());
+        let hearing = async {
+            // A hearing that was already under way may end on an older statement.
+            while self.0.requests.send(Request::Command(Command::HearProvider)).await.is_ok() {
+                loop {
+                    match events.recv().await {
+                        Ok(Event::HearingEnded { signed_at }) if signed_at >= Some(began) => return,
+                        Ok(Event::HearingEnded { .. }) | Err(_) => break,
+                        Ok(_) => {}
+                    }
+                }
             }
+        };
+        tokio::select! {
+            biased;
+            _ = self.wait_for(|view| !view.is_synced()) => {}
+            () = hearing => {}
         }
     }
 

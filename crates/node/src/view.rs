@@ -4,7 +4,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
-use kestrel_protocol::{Now, Reason, State, Status};
+use kestrel_protocol::{Attendance, Now, Reason, State, Status};
 use kestrel_store::LedgerView;
 use tokio::sync::watch;
 
@@ -19,6 +19,7 @@ pub struct View {
     pub ledger: LedgerView,
     /// The best undisputed header.
     pub target: BlockId,
+    pub attendance: Attendance,
 }
 
 impl View {
@@ -109,7 +110,7 @@ impl Board {
         } else {
             status.reason_at(now.elapsed)
         };
-        View { reason, ledger, target: status.target }
+        View { reason, ledger, target: status.target, attendance: status.attendance }
     }
 
     /// Runs `read` on `view`, and returns the view to answer with. A slow disk can make a read outlast the
@@ -162,6 +163,7 @@ impl Board {
 
 fn starting(ledger: &LedgerView) -> Status {
     Status {
+        attendance: Attendance::default(),
         reason: Reason::Starting,
         block: ledger.block(),
         target: ledger.block(),

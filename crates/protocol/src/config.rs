@@ -7,7 +7,7 @@ use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use kestrel_chain::{Chain, Header, HeaderError, Params};
 use kestrel_ledger::{LedgerHash, Proven};
 
-use crate::{Blame, ConflictRecord, HistoryPolicy, RecentBlock, Statement};
+use crate::{Blame, ConflictRecord, HistoryPolicy, ProviderId, RecentBlock, Statement};
 
 /// Whether nodes take run proofs, and providers make them, unless told otherwise.
 ///
@@ -17,9 +17,6 @@ pub const PROOFS_BY_DEFAULT: bool = true;
 
 /// Identifies a network. Peers of other networks are refused, and statements are bound to it.
 pub type NetworkId = [u8; 32];
-
-/// A provider's place in the roster.
-pub type ProviderId = u8;
 
 /// What every node of one network has in common.
 #[derive(Clone, Debug)]

@@ -247,8 +247,12 @@ pub enum Event {
         service: Service,
         body: Bytes,
     },
-    /// [`Machine::frontier`] has a new annex.
-    Annexed,
+    /// [`Machine::frontier`] has a new annex, or a provider has become stuck, lapsed or returned.
+    ProvidersChanged,
+    /// Answers [`Command::HearProvider`] with the time at which an up-to-date provider last signed.
+    HearingEnded {
+        signed_at: Option<Duration>,
+    },
     /// Worth keeping on disk, for [`Records`](crate::Records).
     Blamed(Box<Blame>),
     /// The same, in place of that provider's earlier record.

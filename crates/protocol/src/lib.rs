@@ -31,6 +31,7 @@ pub use config::*;
 pub use history::HistoryPolicy;
 pub use io::*;
 pub use job::*;
+pub use kestrel_poll::{Attendance, Presence, ProviderId, ProviderSet};
 pub use machine::Machine;
 pub use message::*;
 pub use net::address::is_public;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub use kestrel_poll::MAX_PROVIDERS;
+
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -12,8 +14,6 @@ const fn secs(seconds: u64) -> Duration {
 
 // Messages
 
-/// A roster holds at most this many providers.
-pub const MAX_PROVIDERS: usize = 64;
 /// The longest message. It fits a whole base block with its witnesses, and any evidence of a false proof.
 pub const MAX_MESSAGE_BYTES: usize = 4_800_000;
 /// Branches that one statement can dissent from.
@@ -85,8 +85,6 @@ pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
 /// A provider that has not answered a round in this time has no vote until it is heard again.
 /// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);
-/// A round begins again at most this often for a failure of the node's own line, since a peer can feign one.
-pub(crate) const ROUND_RESTARTS: u8 = 3;
 /// For the nonces that it gets, a provider asks its full node for the tip this often at once...
 pub(crate) const TIP_CHECK_BURST: u32 = 16;
 /// ...and once more in each of these.

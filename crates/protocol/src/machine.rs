@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_chain::Chain;
 
-use crate::check::CrossCheck;
+use crate::check::{CrossCheck, table};
 use crate::limits::{
     DISPUTE_COST, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL,
     PING_COST, PROFILE_COST,
@@ -38,8 +38,8 @@ use crate::sync::replay::Replay;
 use crate::sync::tree::Tree;
 use crate::timing::Alarm;
 use crate::{
-    Command, Config, Done, Event, Input, Message, Now, Output, PeerId, ProviderReport, Resume,
-    Role, Rules, Stall, Stats, Status, Verifier,
+    Attendance, Command, Config, Done, Event, Input, Message, Now, Output, PeerId, ProviderReport,
+    Resume, Role, Rules, Stall, Standing, Stats, Status, Verifier,
 };
 
 /// The alarms of the steps that span several parts. An input rings those that it concerns, so that a
@@ -235,8 +235,19 @@ impl Machine {
         run(self);
     }
 
+    pub(crate) fn attendance(&self) -> Attendance {
+        let (roster, mut current) = (&self.check.roster, table::current(&self.check.roster));
+        if let Some(signer) = &self.signer
+            && signer.standing(roster.pace_of(self.out.now, &self.target)) == Standing::Current
+        {
+            current.insert(signer.id);
+        }
+        Attendance { current, online_since: self.check.online_since() }
+    }
+
+    /// The table of providers, in the roster's order.
     pub fn providers(&self) -> Vec<ProviderReport> {
-        let mut reports = self.check.roster.report(self.out.now, &self.target);
+        let mut reports = table::rows(&self.check.roster, self.out.now, &self.target);
         if let Some(signer) = &self.signer {
             let pace = self.check.roster.pace_of(self.out.now, &self.target);
             signer.report_itself(self.out.now, pace, &mut reports[usize::from(signer.id)]);
@@ -245,7 +256,7 @@ impl Machine {
     }
 
     pub fn frontier(&self) -> Frontier {
-        self.annexes.frontier(&self.peers, &self.target, &self.check, self.out.now)
+        self.annexes.frontier(&self.peers, &self.target, self.check.shown())
     }
 
     pub fn stats(&self) -> Stats {

@@ -14,7 +14,7 @@ use kestrel_ledger::LedgerHash;
 use crate::check::CrossCheck;
 use crate::limits::{
     ASK_DIRECTLY, DISSENT_AFTER, DOUBT_AFTER, DOUBTED_BLOCKS, HEARTBEAT, MAX_DISSENTS, MAX_LAG,
-    REPLAY_TAKES, SOURCE_SILENCE,
+    REPLAY_TAKES, SILENCE, SOURCE_SILENCE,
 };
 use crate::net::annexes::OwnAnnex;
 use crate::outbox::Outbox;
@@ -23,8 +23,8 @@ use crate::sync::replay::{Replay, Rewind};
 use crate::sync::tree::{Tree, blocks_after, distance, lead};
 use crate::timing::Alarm;
 use crate::{
-    Claim, Event, NetworkId, Nonce, PastHashes, PeerId, ProviderId, ProviderReport, Reason,
-    RollbackCause, SignedPast, Standing, Statement,
+    Claim, Event, NetworkId, Nonce, PastHashes, PeerId, Presence, ProviderId, ProviderReport,
+    Reason, RollbackCause, SignedPast, Standing, Statement,
 };
 
 /// A heavier branch that the full node has not followed.
@@ -136,11 +136,18 @@ impl Signer {
 
     /// A provider sends itself no nonce, so the cross-check never hears it, and must not count it among
     /// the providers that audit its replay. While it signs, its standing is its `pace`.
+    pub fn standing(&self, pace: Standing) -> Standing {
+        if self.word.is_some() && !self.woke { pace } else { Standing::Silent }
+    }
+
     pub fn report_itself(&self, now: Duration, pace: Standing, report: &mut ProviderReport) {
-        let is_signing = self.word.is_some() && !self.woke;
-        report.standing = if is_signing { pace } else { Standing::Silent };
+        report.standing = self.standing(pace);
         report.is_current = report.standing == Standing::Current;
         report.up_to_date = report.is_current;
+        report.heard_at = self.last.as_ref().map(|(_, at)| *at).filter(|at| now < *at + SILENCE);
+        if report.heard_at.is_some() {
+            report.presence = Presence::Present;
+        }
         report.heard_ms_ago = self.last.as_ref().map(|(_, at)| (now - *at).as_millis() as u64);
     }
 

@@ -6,7 +6,7 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use serde::{Deserialize, Serialize};
 
-use crate::{ConflictRecord, ProviderId, Statement};
+use crate::{Attendance, ConflictRecord, Presence, ProviderId, Statement};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -66,6 +66,7 @@ pub struct Status {
     pub block: BlockId,
     /// The header that the ledger moves towards.
     pub target: BlockId,
+    pub attendance: Attendance,
     /// From this elapsed time on, `Current` no longer holds. Read it through [`Status::reason_at`].
     pub valid_until: Duration,
 }
@@ -121,7 +122,8 @@ pub enum Evidence {
     WrongLedger { statement: Box<Statement>, replayed: LedgerHash, agreed_by: ProviderId },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One row of the table of providers.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProviderReport {
     pub provider: ProviderId,
     pub standing: Standing,
@@ -129,11 +131,18 @@ pub struct ProviderReport {
     pub is_current: bool,
     /// It is current, and the node has the header of its tip.
     pub up_to_date: bool,
+    pub presence: Presence,
+    /// If it has fallen silent or failed to keep up, the last of the target's heights that it has signed.
+    pub stuck_at: Option<u32>,
+    /// Not even relays have a statement of its for the last few blocks, though most providers are heard.
+    pub seems_dead: bool,
     pub tip: Option<BlockId>,
     /// It has yet to give its ledger hash at that tip.
     pub replaying: bool,
     /// The last block that its tip shares with the best chain.
     pub fork_height: Option<u32>,
+    /// The elapsed time at which its latest statement was signed, unless that is too old to count.
+    pub heard_at: Option<Duration>,
     pub heard_ms_ago: Option<u64>,
     pub dissents: Vec<BlockId>,
     /// Work has overruled one of its dissents, so new ones don't count for now.

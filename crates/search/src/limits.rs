@@ -31,8 +31,6 @@ pub(crate) const LAGGARD_TRIES: u32 = 4;
 pub(crate) const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
 /// Setbacks after which a provider is asked nothing more until the ledger has caught up.
 pub(crate) const EARLY_TRIES: u32 = 2;
-/// A provider whose last statement is older than this is out of the node's reach.
-pub const UNHEARD_AFTER: Duration = Duration::from_secs(45);
 /// How long one provider's search waits for filters, or for proofs, that another's is fetching.
 pub(crate) const FILTER_TURN: Duration = Duration::from_secs(2);
 pub(crate) const PROOF_TURN: Duration = Duration::from_millis(500);

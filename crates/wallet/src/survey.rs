@@ -10,19 +10,21 @@ use std::time::Duration;
 
 use bitcoin::OutPoint;
 use kestrel_chain::BlockId;
+use kestrel_poll::Timer;
 
 use crate::filter::{fingerprint, script_item};
 use crate::limits::{MAX_LISTED_TAGS, MAX_PREFIXES, SEARCH_GRACE, SURVEY_LIFE};
 use crate::lookup::Prefixes;
 use crate::query::Query;
 use crate::search::Witnesses;
+use crate::searcher::Situation;
 use crate::tags::is_tag;
 use crate::{Error, Ledger, ProviderKey, Tagged, Wallet};
 
 #[derive(Default)]
 pub(crate) struct Survey {
-    /// When the newest round began.
-    began: Option<Duration>,
+    /// When the newest round was opened, and the time that providers have in it.
+    round: Option<(Duration, Timer)>,
     is_done: bool,
     reports: BTreeMap<ProviderKey, Report>,
 }
@@ -40,8 +42,8 @@ struct Report {
 impl Survey {
     /// Begins a round, unless another key has just done so.
     pub fn renew(&mut self, now: Duration) {
-        if self.began.is_none_or(|began| now >= began + SURVEY_LIFE) {
-            (self.began, self.is_done) = (Some(now), false);
+        if self.round.is_none_or(|(opened, _)| now >= opened + SURVEY_LIFE) {
+            (self.round, self.is_done) = (Some((now, Timer::new(now, SEARCH_GRACE))), false);
             self.reports.values_mut().for_each(|report| report.tip = None);
         }
     }
@@ -52,7 +54,8 @@ impl Survey {
 
     /// When the round began that still needs this provider's answer, if there is one.
     pub fn awaits(&self, provider: &ProviderKey, ledger: &dyn Ledger) -> Option<Duration> {
-        self.began.filter(|_| !self.is_done && self.shown_at(provider, ledger).is_none())
+        let began = self.round.map(|(_, timer)| timer.began());
+        began.filter(|_| !self.is_done && self.shown_at(provider, ledger).is_none())
     }
 
     fn shown_at(&self, provider: &ProviderKey, ledger: &dyn Ledger) -> Option<u32> {
@@ -60,7 +63,16 @@ impl Survey {
         ledger.contains(tip)?.then_some(tip.height)
     }
 
-    pub fn note(&mut self, provider: ProviderKey, tip: BlockId, mut inputs: Vec<Tagged>) {
+    pub fn note(
+        &mut self,
+        now: Duration,
+        provider: ProviderKey,
+        tip: BlockId,
+        mut inputs: Vec<Tagged>,
+    ) {
+        if let Some((_, timer)) = &mut self.round {
+            timer.on_heard(now, now);
+        }
         inputs.truncate(MAX_LISTED_TAGS);
         let tags = inputs.iter().filter(|input| is_tag(input.sequence)).count();
         let Report { listed, evicted, .. } = self.reports.remove(&provider).unwrap_or_default();
@@ -117,15 +129,20 @@ impl Wallet {
         &mut self,
         ledger: &dyn Ledger,
         witnesses: &Witnesses,
-        now: Duration,
+        situation: &Situation,
     ) -> Option<Duration> {
-        let deadline = self.survey.began.filter(|_| !self.survey.is_done)? + SEARCH_GRACE;
+        let (_, timer) = self.survey.round.as_mut().filter(|_| !self.survey.is_done)?;
+        timer.follow(situation.online_since);
+        for heard_at in situation.providers.iter().filter_map(|provider| provider.heard_at) {
+            timer.on_heard(situation.now, heard_at);
+        }
+        let timer = *timer;
         let has_shown = |provider: &ProviderKey| {
             let height = self.survey.shown_at(provider, ledger);
             height.is_some_and(|height| self.search.cursor(provider) >= height)
         };
-        self.survey.is_done = now >= deadline
+        self.survey.is_done = timer.has_run_out(situation.now)
             || !witnesses.present.is_empty() && witnesses.present.iter().all(has_shown);
-        Some(deadline).filter(|_| !self.survey.is_done)
+        timer.deadline().filter(|_| !self.survey.is_done)
     }
 }

@@ -73,7 +73,14 @@ pub const WALLET_QUERY: Target = Target {
                 vec![Provider { key: [0; 32], heard_at: Some(now), annex, ..Provider::default() }];
             // The chain is too short for a lookup, unless the node seems to be catching up.
             let ledger = Shown { is_synced: from > 0 || seconds > 2, ..TRADERS.shown.clone() };
-            let situation = Situation { now, attended_at: now, target: 17, providers, next: None };
+            let situation = Situation {
+                now,
+                attended_at: now,
+                online_since: Duration::ZERO,
+                target: 17,
+                providers,
+                next: None,
+            };
             for request in searcher.poll(&mut wallet, &ledger, &situation) {
                 searcher.answer(request.id, answers.next());
             }

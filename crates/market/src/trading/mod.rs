@@ -14,6 +14,7 @@ mod hosts;
 mod line;
 mod order;
 mod own;
+mod provider_poll;
 mod publisher;
 mod roll_call;
 mod shortlist;
@@ -25,7 +26,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_protocol::{Callee, Now, Origin, PeerId, ProviderId, Service, Target};
+use kestrel_protocol::{Callee, Now, Origin, PeerId, ProviderId, ProviderSet, Service, Target};
 use kestrel_wallet::{Error, Ledger, Side, Wallet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -48,6 +49,8 @@ pub struct Situation {
     pub target: u32,
     /// The providers' keys, in the order of the roster.
     pub roster: Vec<[u8; 32]>,
+    /// The providers whose word on coins counts.
+    pub current: ProviderSet,
     /// The lasting peers that this node dialled.
     pub dialled: Vec<(PeerId, Target)>,
     /// The elapsed time after which the wallet may no longer sign for its quotes, if there is one.

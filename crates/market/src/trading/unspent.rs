@@ -12,11 +12,13 @@ use std::time::Duration;
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, TxOut, Txid};
 use kestrel_messages::outspend::{Outspend, OutspendQuery, Outspends, Purpose};
+use kestrel_poll::Rule;
 use kestrel_protocol::{Callee, Service};
 use kestrel_wallet::TakersInputs;
 use kestrel_wallet::query::{self, Answer, Query};
 
 use super::Turn;
+use super::provider_poll::ProviderPoll;
 use crate::limits::{PROBE_GAP, RIVAL_PAUSE, UNSPENT_DOUBT, UNSPENT_TIMEOUT};
 
 /// What providers say of some outputs.
@@ -31,17 +33,22 @@ pub(super) enum Verdict {
     Unknown,
 }
 
+/// What one provider says of them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Finding {
+    Unspent,
+    Spent,
+    /// It has the outputs, and names a shortfall above the surplus.
+    Underpaid,
+    /// It has the outputs, and can name no shortfall.
+    Unweighed,
+}
+
 pub(super) struct UnspentCheck {
-    calls: Vec<u64>,
+    providers: ProviderPoll<Finding>,
     outputs: usize,
     /// What the swap pays towards its inputs' ancestors.
     surplus: u64,
-    assents: usize,
-    denials: usize,
-    /// The providers that have the outputs, and name a shortfall above the surplus, or can name none.
-    underpaid: usize,
-    unweighed: usize,
-    deadline: Duration,
 }
 
 impl UnspentCheck {
@@ -54,60 +61,67 @@ impl UnspentCheck {
         let query = OutspendQuery { outputs, purpose: Purpose::Swap { least_fee_rate } };
         let outputs = query.outputs.len();
         let body = query::encode(&Query::Outspends(query));
-        let calls = turn
-            .situation
-            .providers()
-            .map(|provider| turn.ask(Callee::Provider(provider), Service::Wallet, body.clone()))
-            .collect();
-        let (deadline, [assents, denials, underpaid, unweighed]) =
-            (turn.now() + UNSPENT_TIMEOUT, [0; 4]);
-        Self { calls, outputs, surplus, assents, denials, underpaid, unweighed, deadline }
+        let providers = ProviderPoll::begin(turn, Service::Wallet, &body, UNSPENT_TIMEOUT);
+        Self { providers, outputs, surplus }
     }
 
-    fn count(&mut self, turn: &mut Turn) {
-        for body in turn.answers(&mut self.calls) {
-            let Some(Answer::Outspends(Outspends { outputs, shortfall })) = query::decode(&body)
-            else {
-                continue;
+    fn collect(&mut self, turn: &mut Turn) {
+        self.providers.collect(turn, |turn, provider, body| {
+            let Answer::Outspends(Outspends { outputs, shortfall }) = query::decode(body)? else {
+                return None;
             };
-            match shortfall {
-                _ if outputs.len() != self.outputs => {}
+            // One that is behind has missed spends, and does not show that the node hears the chain.
+            let counts = turn.situation.current.contains(provider) && outputs.len() == self.outputs;
+            counts.then(|| match shortfall {
                 _ if outputs.iter().any(|outspend| *outspend != Outspend::Unspent) => {
-                    self.denials += 1
+                    Finding::Spent
                 }
-                Some(shortfall) if shortfall > self.surplus => self.underpaid += 1,
-                Some(_) => self.assents += 1,
-                None => self.unweighed += 1,
-            }
-        }
+                Some(shortfall) if shortfall > self.surplus => Finding::Underpaid,
+                Some(_) => Finding::Unspent,
+                None => Finding::Unweighed,
+            })
+        });
+    }
+
+    fn count(&self, finding: Finding) -> usize {
+        self.providers.poll.count(|found| *found == finding)
     }
 
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<Verdict> {
-        self.count(turn);
-        if self.assents > 0 {
+        self.collect(turn);
+        let ProviderPoll { poll, limit, .. } = &mut self.providers;
+        if poll.meets(Rule::Any(|found| *found == Finding::Unspent)) {
             return Poll::Ready(Verdict::Unspent);
         }
-        let is_denied = self.denials + self.underpaid > self.calls.len();
-        if is_denied || self.unweighed > 0 {
-            self.deadline = self.deadline.min(turn.now() + UNSPENT_DOUBT);
+        let is_denied =
+            poll.meets(Rule::Most(|found| matches!(found, Finding::Spent | Finding::Underpaid)));
+        if is_denied || poll.meets(Rule::Any(|found| *found == Finding::Unweighed)) {
+            *limit = (*limit).min(turn.now() + UNSPENT_DOUBT);
         }
-        let is_over = self.calls.is_empty() || turn.has_reached(self.deadline);
-        let verdict = match () {
-            _ if self.unweighed >= self.underpaid.max(1) => Verdict::Unspent,
+        let underpaid = self.count(Finding::Underpaid);
+        Poll::Ready(match () {
+            _ if !self.providers.is_over(turn) => return Poll::Pending,
+            _ if self.count(Finding::Unweighed) >= underpaid.max(1) => Verdict::Unspent,
             _ if !is_denied => Verdict::Unknown,
-            _ if self.underpaid >= self.denials => Verdict::Underpaid,
+            _ if underpaid >= self.count(Finding::Spent) => Verdict::Underpaid,
             _ => Verdict::Spent,
-        };
-        if is_over { Poll::Ready(verdict) } else { Poll::Pending }
+        })
     }
 
     /// Whether most of the providers that answer call the outputs spent.
     fn poll_majority(&mut self, turn: &mut Turn) -> Poll<bool> {
-        self.count(turn);
-        let is_over = self.assents.abs_diff(self.denials) > self.calls.len()
-            || self.calls.is_empty()
-            || turn.has_reached(self.deadline);
-        if is_over { Poll::Ready(self.denials > self.assents) } else { Poll::Pending }
+        self.collect(turn);
+        if self.providers.is_over(turn) {
+            self.providers.close();
+        }
+        let poll = &self.providers.poll;
+        let is_spent = poll.meets(Rule::Most(|found| *found == Finding::Spent));
+        let is_unspent = poll.meets(Rule::Most(|found| *found != Finding::Spent));
+        if is_spent || is_unspent || poll.awaited().is_empty() {
+            Poll::Ready(is_spent)
+        } else {
+            Poll::Pending
+        }
     }
 }
 
@@ -158,7 +172,7 @@ impl Probe {
             let coin = (OutPoint::new(Txid::all_zeros(), 0), TxOut::NULL);
             let check = self.check.get_or_insert_with(|| UnspentCheck::begin(turn, vec![coin]));
             let is_over = check.poll(turn).is_ready();
-            self.has_answer = check.assents + check.denials > 0;
+            self.has_answer = check.count(Finding::Unspent) + check.count(Finding::Spent) > 0;
             if !is_over && !self.has_answer {
                 return Poll::Pending;
             }

@@ -10,6 +10,7 @@ use kestrel_market::limits::SHORTLIST_ROWS;
 use kestrel_market::message::{Call, Shortlist, decode, encode};
 use kestrel_market::{Book, Effect, Gossip, Listing, Situation, Trading};
 use kestrel_messages::outspend::{Outspend, Outspends};
+use kestrel_poll::{MAX_PROVIDERS, ProviderSet};
 use kestrel_protocol::{Callee, Now, Service};
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Ledger, Side};
@@ -77,6 +78,7 @@ impl Scene {
         }
         let now = Now { elapsed: Duration::ZERO, unix: Duration::ZERO };
         let situation = Situation {
+            current: ProviderSet::all(MAX_PROVIDERS),
             now,
             target: 0,
             roster: vec![[0; 32]; PROVIDERS.into()],

@@ -16,6 +16,7 @@ use kestrel_market::{
     Book, Effect, Gossip, Listing, OrderError, Situation, Switchboard, Switched, Trading,
 };
 use kestrel_messages::outspend::Outspend;
+use kestrel_poll::{MAX_PROVIDERS, ProviderSet};
 use kestrel_protocol::{Callee, Now, Origin, PeerId, Service, Target};
 use kestrel_wallet::api::{Holding, Kind, Requote, State, Units};
 use kestrel_wallet::query::{self, Answer, Query};
@@ -176,6 +177,7 @@ impl Floor {
         };
         let now = Now { elapsed: self.now, unix: self.now + *lead };
         let situation = Situation {
+            current: ProviderSet::all(MAX_PROVIDERS),
             now,
             target: 0,
             roster: (0..providers.len()).map(|it| [it as u8 + *first_key; 32]).collect(),

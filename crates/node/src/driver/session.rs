@@ -266,7 +266,7 @@ impl Session {
                 tracing::info!(relaying, "a node relays for as long as others can reach it");
                 shared.relaying.store(relaying, Ordering::Relaxed);
             }
-            Event::Annexed => shared.annexed.send_replace(()),
+            Event::ProvidersChanged => shared.provider_changes.send_replace(()),
             Event::Reached(reach) => _ = shared.reach.send_replace(reach),
             Event::CatchingUp(catch_up) => _ = shared.catch_up.send_replace(catch_up),
             Event::Prove(span) => _ = shared.span_to_prove.send_replace(span),

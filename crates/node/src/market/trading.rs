@@ -9,14 +9,14 @@ use kestrel_market::api::{Order, Traded};
 use kestrel_market::limits::SWAP_TIME;
 use kestrel_market::{Effect, OrderError, Situation, Trading};
 use kestrel_os::Awake;
-use kestrel_protocol::{Callee, PeerId, Service, Target};
+use kestrel_protocol::{PeerId, Target};
 use kestrel_wallet::Side;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::under_way::Slot;
 use super::{Market, lock};
-use crate::{Call, Handle};
+use crate::Call;
 
 type Outcome = Result<Box<Traded>, OrderError>;
 /// The way back to an order's client, and the order's place among those at work.
@@ -166,10 +166,12 @@ impl Driver {
         let turn = self.market.with_wallet(move |wallet, ledger, gossip| {
             let roster = market.0.handle.roster();
             let roster = roster.providers.iter().map(|it| it.key.0.to_bytes()).collect();
-            let target = market.0.handle.view().target.height;
+            let view = market.0.handle.view();
+            let (target, current) = (view.target.height, view.attendance.current);
             // It changes only under the wallet's lock, so no share is given by an outdated one.
             let locks_at = market.0.purse.unlocked().borrow().filter(|at| *at != Duration::MAX);
-            let situation = Situation { now: market.now(), target, roster, dialled, locks_at };
+            let situation =
+                Situation { now: market.now(), target, roster, current, dialled, locks_at };
             lock(&trading).turn(wallet, ledger, gossip, &situation);
         });
         let saved = turn.await;
@@ -179,7 +181,7 @@ impl Driver {
                 Effect::Ask { call, to, service, body } => {
                     let shared = self.market.0.clone();
                     tokio::spawn(async move {
-                        let answer = ask(&shared.handle, to, service, body.into()).await;
+                        let answer = shared.handle.ask(to, service, body.into()).await;
                         let _ = shared.trading.send(Input::Answered(call, answer));
                     });
                 }
@@ -212,12 +214,4 @@ impl Driver {
             self.market.publish(listings).await;
         }
     }
-}
-
-/// Makes a call. A provider's word on coins releases a signature, and so counts only if the provider
-/// is current. One that is behind has missed spends, and does not show that the node hears the chain.
-async fn ask(handle: &Handle, to: Callee, service: Service, body: Bytes) -> Option<Bytes> {
-    let answer = handle.ask(to, service, body).await?;
-    let (Callee::Provider(id), Service::Wallet) = (to, service) else { return Some(answer) };
-    handle.report().await?.providers.get(usize::from(id))?.is_current.then_some(answer)
 }

@@ -48,7 +48,7 @@ pub(super) async fn serve(
     mut mailbox: Mailbox,
     mut own: mpsc::UnboundedReceiver<Question>,
 ) {
-    let (handle, mut annexes) = (&purse.0.handle, purse.0.handle.annexes());
+    let (handle, mut annexes) = (&purse.0.handle, purse.0.handle.provider_changes());
     let (mut desk, mut requests) = (Desk::default(), JoinSet::new());
     loop {
         let shown = handle.view().block();

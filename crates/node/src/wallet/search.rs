@@ -9,10 +9,12 @@ use super::Purse;
 pub(super) async fn run(purse: Purse) {
     purse.created().await;
     let (mut searcher, mut calls) = (Searcher::default(), JoinSet::new());
-    let (handle, mut annexes) = (&purse.0.handle, purse.0.handle.annexes());
+    let (handle, mut providers) = (&purse.0.handle, purse.0.handle.provider_changes());
     loop {
-        annexes.mark_unchanged();
-        let look = purse.look(|outlook, reports| outlook.for_search(reports, purse.attended_at()));
+        providers.mark_unchanged();
+        let look = purse.look(|outlook, reports| {
+            outlook.for_search(reports, purse.attended_at(), handle.view().attendance.online_since)
+        });
         let Some(situation) = look.await else { return };
         let (target, scanned) = (situation.target, purse.0.scanned.clone());
         let poll = purse.with(move |wallet, ledger| {
@@ -33,7 +35,7 @@ pub(super) async fn run(purse: Purse) {
         let pause = searcher.deadline().map(|due| due.saturating_sub(handle.clock().elapsed()));
         tokio::select! {
             () = purse.0.search.notified() => {}
-            _ = annexes.changed() => {}
+            _ = providers.changed() => {}
             _ = handle.wait_for(|view| view.target.height != target) => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
             Some(ended) = calls.join_next() => {

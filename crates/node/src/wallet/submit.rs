@@ -1,7 +1,7 @@
 //! Carries a [`Submitter`]'s calls to the providers, and its verdicts to the wallet.
 
 use kestrel_messages::Submitter;
-use kestrel_protocol::{Callee, ProviderReport, Service};
+use kestrel_protocol::{Callee, Service};
 use kestrel_wallet::Parcel;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -14,16 +14,13 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
     // One task at a time keeps the verdicts in order, and a busy wallet holds up no call.
     let mut telling = JoinSet::new();
     let now = || purse.0.handle.clock().elapsed();
+    let attendance = || purse.0.handle.view().attendance;
     loop {
-        for call in submitter.poll(now()) {
+        for call in submitter.poll(now(), attendance()) {
             let purse = purse.clone();
             calls.spawn(async move {
                 let to = Callee::Provider(call.provider);
-                let body = purse.0.handle.ask(to, Service::Wallet, call.body).await;
-                let is_current = |reports: &[ProviderReport]| {
-                    reports.get(usize::from(call.provider)).is_some_and(|report| report.is_current)
-                };
-                (call.id, body, purse.look(|_, reports| is_current(reports)).await == Some(true))
+                (call.id, purse.0.handle.ask(to, Service::Wallet, call.body).await)
             });
         }
         if telling.is_empty() && submitter.has_verdicts() {
@@ -45,8 +42,8 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
                 let Some(parcel) = parcel else { return };
                 submitter.add(parcel.txid, &parcel.query(), purse.providers().len(), now());
             }
-            Some(Ok((call, body, is_current))) = calls.join_next() => {
-                submitter.answered(call, body.as_deref(), |_| is_current, now());
+            Some(Ok((call, body))) = calls.join_next() => {
+                submitter.answered(call, body.as_deref(), attendance(), now());
             }
             Some(_) = telling.join_next() => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
+use kestrel_poll::ProviderSet;
 
-use super::provider_set::ProviderSet;
 use crate::ProviderId;
 use crate::timing::Alarm;
 

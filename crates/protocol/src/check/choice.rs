@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
+use kestrel_poll::ProviderSet;
 
 use super::dissent::is_alive;
-use super::provider_set::ProviderSet;
 use super::roster::Roster;
 use super::vote::is_blocking;
 use super::watch::Watch;
@@ -26,11 +26,11 @@ pub(crate) struct Choice {
     pub conflict: bool,
     /// Work would overrule a dissent from this branch, but providers that are not heard could yet
     /// make the dissenters half of the roster.
-    pub to_poll: Option<Poll>,
+    pub to_poll: Option<HeldBranch>,
 }
 
 #[derive(Clone, PartialEq)]
-pub(crate) struct Poll {
+pub(crate) struct HeldBranch {
     pub branch: Chain,
     /// The dissents that hold the branch back until the poll ends.
     pub dissents: Vec<(ProviderId, BlockId)>,
@@ -169,7 +169,7 @@ pub(crate) fn choose(
             if is_conflict {
                 conflict_work = conflict_work.max(Some(branch.work()));
             } else if lead > MAX_LAG {
-                let new = || Poll { branch: branch.clone(), dissents: Vec::new() };
+                let new = || HeldBranch { branch: branch.clone(), dissents: Vec::new() };
                 choice.to_poll.get_or_insert_with(new).dissents.push((provider, block));
             }
         }

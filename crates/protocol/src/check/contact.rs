@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
-use super::provider_set::ProviderSet;
+use kestrel_poll::ProviderSet;
+
 use super::roster::Roster;
+use super::{CheckEvent, table};
 use crate::limits::{ROUND_DEADLINE, SLOW_DIAL};
 use crate::timing::Alarm;
 
@@ -24,22 +26,25 @@ impl Contact {
             return ProviderSet::default();
         }
         *self = Self { wanted_since: Some(now), has_asked_all: false };
-        let newest =
-            roster.iter().max_by_key(|(_, watch)| (roster.is_up_to_date(watch), watch.heard));
+        let up_to_date = table::up_to_date(roster);
+        let newest = roster
+            .iter()
+            .max_by_key(|&(provider, watch)| (up_to_date.contains(provider), watch.heard));
         newest.map(|(provider, _)| provider).into_iter().collect()
     }
 
-    /// Returns whom else to send a nonce.
-    pub fn review(&mut self, now: Duration, alarm: &mut Alarm, roster: &Roster) -> ProviderSet {
-        let answers = roster.iter().filter(|(_, watch)| roster.is_up_to_date(watch));
-        let answered_at = answers.filter_map(|(_, watch)| watch.heard).max();
+    /// Ends the wait, or has the other providers asked.
+    pub fn review(&mut self, now: Duration, alarm: &mut Alarm, roster: &Roster) -> Vec<CheckEvent> {
+        let Some(since) = self.wanted_since else { return Vec::new() };
+        let signed_at = table::up_to_date(roster).iter().filter_map(|id| roster[id].heard).max();
         // With no current provider the node is unsynced anyway.
-        self.wanted_since
-            .take_if(|since| answered_at >= Some(*since) || roster.last_heard().is_none());
-        let is_due = !self.has_asked_all
-            && self.wanted_since.is_some_and(|since| alarm.reached(now, since + SLOW_DIAL));
+        if signed_at >= Some(since) || roster.last_heard().is_none() {
+            self.wanted_since = None;
+            return vec![CheckEvent::HearingEnded { signed_at }];
+        }
+        let is_due = !self.has_asked_all && alarm.reached(now, since + SLOW_DIAL);
         self.has_asked_all |= is_due;
-        roster.those(|_| is_due)
+        roster.ids().filter(|_| is_due).map(CheckEvent::Ask).collect()
     }
 
     /// Whether no current provider has answered in a round's time.

@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
+use kestrel_poll::ProviderSet;
 
 use super::bundle_search::BundleSearch;
-use super::provider_set::ProviderSet;
 use super::round::{Decision, Round, Tally};
 use crate::limits::{ANSWER_TAKES, DISPUTE_PATIENCE, ROUND_DEADLINE};
 use crate::timing::Alarm;
@@ -187,20 +187,13 @@ impl Dispute {
                 return Wait::Open { needs_sign_of_life: false };
             }
         };
-        let tally = Tally {
-            absent: ProviderSet::default(),
-            blamed: ProviderSet::default(),
-            answered: ProviderSet::default(),
-            most_agree: false,
-            relays_suffice: true,
-            looks_stale: false,
-            last_signed: around.last_signed,
-        };
+        let tally =
+            Tally { relays_suffice: true, last_signed: around.last_signed, ..Tally::default() };
         match self.round.decide(now, tally) {
-            Decision::Continue { round, calls, until } => {
-                self.round = round;
+            Decision::Continue { calls, until } => {
+                let is_unproven = self.round.timer().deadline().is_none();
                 alarm.set(until);
-                Wait::Open { needs_sign_of_life: !calls.ask.is_empty() && !round.is_closing() }
+                Wait::Open { needs_sign_of_life: !calls.ask.is_empty() && is_unproven }
             }
             // Blocks that the node has shown may go back years, so a busy moment must not undo them.
             Decision::End { .. }

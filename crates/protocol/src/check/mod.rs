@@ -12,15 +12,16 @@ mod choice;
 mod contact;
 mod dispute;
 mod dissent;
+mod downtime;
 mod growth;
 mod inquiry;
 mod mismatch;
 mod proofs;
-mod provider_set;
 pub(crate) mod roster;
 mod round;
 mod rounds;
 mod showing;
+pub(crate) mod table;
 mod vote;
 pub(crate) mod watch;
 
@@ -39,6 +40,7 @@ use self::choice::{Choice, choose};
 use self::contact::Contact;
 pub(crate) use self::dispute::Question;
 pub use self::dissent::ConflictRecord;
+use self::downtime::OnlineClock;
 use self::mismatch::Mismatch;
 use self::proofs::ProofGuard;
 use self::roster::Roster;
@@ -77,6 +79,12 @@ pub(crate) enum CheckEvent {
     Ask(ProviderId),
     /// The node should dial a host that is known to be up.
     TestLine,
+    /// The wait that [`CrossCheck::want_contact`] began is over.
+    HearingEnded {
+        signed_at: Option<Duration>,
+    },
+    /// Something has changed in the table of providers that a wallet goes by.
+    ProvidersChanged,
     Blamed(Box<Blame>),
     ConflictCounted(Box<ConflictRecord>),
     CalledRecent(RecentBlock),
@@ -160,6 +168,11 @@ impl CrossCheck {
     /// Whether a round is open, so that a heartbeat may decide something.
     pub fn awaits_statements(&self) -> bool {
         self.rounds.is_waiting()
+    }
+
+    /// When the node last started, woke, or came back from an outage of its own.
+    pub fn online_since(&self) -> Duration {
+        self.rounds.online_since()
     }
 
     /// When the next review is due.
@@ -374,6 +387,8 @@ impl CrossCheck {
         self.roster.assess(now, &mut self.alarm, &choice, &view.replay.tip);
         self.rounds.advance_without_asking(now, &mut self.alarm, &self.roster, target);
         self.review_mismatch(view);
+        // Its own full node shows it the chain, so it is never out of touch.
+        self.review_downtime(now, Some(self.rounds.online_since()));
     }
 
     /// A lite node's review.
@@ -397,8 +412,7 @@ impl CrossCheck {
                 break (choice, wanted);
             }
         };
-        let ask = self.contact.review(now, &mut self.alarm, &self.roster);
-        self.events.extend(ask.iter().map(CheckEvent::Ask));
+        self.events.extend(self.contact.review(now, &mut self.alarm, &self.roster));
         for provider in self.vote(now, &choice).laggards_in_the_way().iter() {
             let is_due = self.roster[provider].inquiry.ask(now, &mut self.alarm);
             self.events.extend(is_due.then_some(CheckEvent::Ask(provider)));
@@ -425,6 +439,7 @@ impl CrossCheck {
         }
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
         let shown = if is_held { Shown::Trailing } else { shown };
+        self.review_downtime(now, self.rounds.proven_online_since());
         let (reason, valid_until) = self.state(view, &choice, shown);
         if reason == Reason::Current {
             let confirmed = self.proofs.on_shown(self.showing.block().height());
@@ -435,6 +450,15 @@ impl CrossCheck {
         }
         let witness = wanted.and_then(|wanted| self.witness(view, &choice, wanted)).cloned();
         Verdict { target: witness.unwrap_or(choice.target), reason, valid_until }
+    }
+
+    fn review_downtime(&mut self, now: Duration, online_since: Option<Duration>) {
+        let clock = &mut OnlineClock { now, online_since, alarm: &mut self.alarm };
+        let mut has_changed = false;
+        for provider in self.roster.ids() {
+            has_changed |= self.roster[provider].review_downtime(clock, self.showing.block());
+        }
+        self.events.extend(has_changed.then_some(CheckEvent::ProvidersChanged));
     }
 
     fn vote<'a>(&'a self, now: Duration, choice: &'a Choice) -> Vote<'a> {
@@ -460,7 +484,7 @@ impl CrossCheck {
 
     /// Whether no provider has been heard for so long that the chain may have moved on unnoticed.
     fn is_out_of_touch(&mut self, view: &View) -> bool {
-        let heard = self.roster.iter().filter_map(|(_, watch)| watch.heard).max();
+        let heard = self.roster.last_signed();
         heard.is_none_or(|heard| self.alarm.reached(view.now.elapsed, heard + OUT_OF_TOUCH))
             || self.contact.is_lost(view.now.elapsed, &mut self.alarm)
     }

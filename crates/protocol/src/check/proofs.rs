@@ -277,7 +277,7 @@ impl ProofGuard {
             self.parties.get(id).is_some_and(|party| party.agreed_through >= proven.last)
         };
         let around = Circumstances {
-            last_signed: roster.iter().filter_map(|(_, watch)| watch.heard).max(),
+            last_signed: roster.last_signed(),
             verified: self.verified,
             heard,
             backers: heard.iter().filter(backs).collect(),

@@ -5,17 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
+use kestrel_poll::ProviderSet;
 
 use super::choice::Choice;
 use super::growth::Growth;
-use super::provider_set::ProviderSet;
 use super::watch::Watch;
 use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, PAROLE, SILENCE};
 use crate::sync::tree::{Tree, lead};
 use crate::timing::Alarm;
-use crate::{
-    Blame, ConflictRecord, Evidence, Now, ProviderId, ProviderReport, Records, Standing, Statement,
-};
+use crate::{Blame, ConflictRecord, Evidence, Now, ProviderId, Records, Standing, Statement};
 
 pub(crate) struct Roster {
     watches: Vec<Watch>,
@@ -88,7 +86,7 @@ impl Roster {
         if is_outrun { Standing::Behind } else { Standing::Current }
     }
 
-    pub(super) fn those(&self, fits: impl Fn(&Watch) -> bool) -> ProviderSet {
+    pub(super) fn those(&self, mut fits: impl FnMut(&Watch) -> bool) -> ProviderSet {
         self.iter().filter(|(_, watch)| fits(watch)).map(|(provider, _)| provider).collect()
     }
 
@@ -103,15 +101,9 @@ impl Roster {
         self.watches.iter().filter(move |watch| watch.standing == counted)
     }
 
-    /// One that has just fallen behind keeps its standing until it has had time to dissent, but it has
-    /// already missed spends.
-    fn is_current(&self, watch: &Watch) -> bool {
-        watch.standing == self.pacemaker() && !watch.is_far()
-    }
-
-    /// Whether it is current, and its latest statement is of no block that the node has yet to see.
-    pub(super) fn is_up_to_date(&self, watch: &Watch) -> bool {
-        self.is_current(watch) && watch.unresolved_since.is_none()
+    /// When the newest statement of any provider was signed. The node was online then, or later.
+    pub(super) fn last_signed(&self) -> Option<Duration> {
+        self.watches.iter().filter_map(|watch| watch.heard).max()
     }
 
     /// When the newest statement of a current provider was signed.
@@ -288,27 +280,5 @@ impl Roster {
             };
         }
         self.watches.iter().filter_map(|watch| self.lapses_at(watch)).for_each(|at| alarm.set(at));
-    }
-
-    pub fn report(&self, now: Duration, target: &Chain) -> Vec<ProviderReport> {
-        let report = |(provider, watch): (ProviderId, &Watch)| ProviderReport {
-            provider,
-            standing: watch.standing,
-            is_current: self.is_current(watch),
-            up_to_date: self.is_up_to_date(watch),
-            tip: watch.latest.as_ref().map(|latest| latest.claim.block),
-            replaying: watch.is_replaying(),
-            fork_height: watch
-                .tip
-                .as_ref()
-                .and_then(|tip| target.fork_point(tip))
-                .map(Chain::height),
-            heard_ms_ago: watch.heard.map(|heard| (now - heard).as_millis() as u64),
-            dissents: watch.dissents().collect(),
-            overruled: watch.record.is_overruled(),
-            blame: watch.blame.as_deref().cloned(),
-            conflicts: watch.record.conflicts.as_deref().cloned(),
-        };
-        self.iter().map(report).collect()
     }
 }

@@ -4,37 +4,31 @@
 //! nothing that it sends later can hold the round open. The deadline doubles if most of the roster
 //! show signs that the minority which answered is stale.
 //!
-//! The node's own outage must cost no provider its say. So the deadline counts only if some provider was
-//! heard after the others were asked, and a round in which the line fails begins again. And a round ends
-//! early on a provider's refusal only if that is repeated while the line is shown to work.
+//! The node's own outage must cost no provider its say. So the deadline is a [`Timer`]'s, and a round
+//! ends early on a provider's refusal only if that is repeated while the line is shown to work.
 
 use std::time::Duration;
 
-use super::provider_set::ProviderSet;
-use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE, ROUND_RESTARTS, SLOW_DIAL};
+use kestrel_poll::{Poll, ProviderSet, Rule, Timer};
+
+use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE, SLOW_DIAL};
 use crate::{CloseReason, ProviderId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     /// Relays may yet bring the answers, which costs the providers nothing.
     Listening,
-    /// The missing providers were sent a nonce at this time.
-    Asked(Duration),
-    /// The node's own line failed at this time. The round begins again once a provider is heard.
-    CutOff(Duration),
-    /// A provider has been heard since, so the node is not cut off.
-    Closing,
+    /// The missing providers were sent a nonce, or will be once the line is back.
+    Calling,
     /// Those whose visits still hang were asked once more, because a dial that went into a brief
     /// outage is lost.
     LastCall,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Round {
-    opened: Duration,
+    /// What a provider answers is in its statement, which the roster keeps.
+    poll: Poll<()>,
     stage: Stage,
-    /// The providers that have yet to answer.
-    missing: ProviderSet,
     /// When nonces last went to every missing provider.
     called_at: Option<Duration>,
     /// The providers whose visit has had all its time, and got no answer.
@@ -42,7 +36,6 @@ pub(super) struct Round {
     /// The providers whose visit has ended sooner than that, through their fault or the node's.
     failed: ProviderSet,
     retry: Option<Retry>,
-    restarts: u8,
 }
 
 /// A second call to the providers whose visits failed, with a test of the node's own line beside it.
@@ -62,9 +55,11 @@ pub(super) struct Calls {
 }
 
 /// What the providers have said so far.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Tally {
     pub answered: ProviderSet,
+    /// The providers that have had their time, whatever has become of their visits.
+    pub overdue: ProviderSet,
     /// The providers that missed an earlier deadline.
     pub absent: ProviderSet,
     /// Relays keep no connection to these.
@@ -81,7 +76,7 @@ pub(super) struct Tally {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Decision {
     /// The round goes on. The node makes the calls, and looks again by `until`.
-    Continue { round: Round, calls: Calls, until: Duration },
+    Continue { calls: Calls, until: Duration },
     /// The round is over, and these providers missed its deadline.
     End { absent: ProviderSet },
 }
@@ -89,24 +84,23 @@ pub(super) enum Decision {
 impl Round {
     /// A round that gives relays the first chance.
     pub fn listening(now: Duration, missing: ProviderSet) -> Self {
-        let (called_at, timed_out, failed, retry, restarts) = Default::default();
-        let stage = Stage::Listening;
-        Self { opened: now, stage, missing, called_at, timed_out, failed, retry, restarts }
+        let (called_at, timed_out, failed, retry) = Default::default();
+        let poll = Poll::new(missing, now, ROUND_DEADLINE);
+        Self { poll, stage: Stage::Listening, called_at, timed_out, failed, retry }
     }
 
     /// A round whose nonces have just been sent.
     pub fn asked(now: Duration, missing: ProviderSet) -> Self {
-        Self { stage: Stage::Asked(now), ..Self::listening(now, missing) }
+        Self { stage: Stage::Calling, ..Self::listening(now, missing) }
+    }
+
+    pub fn timer(&self) -> &Timer {
+        &self.poll.timer
     }
 
     /// When the nonces were sent, if no provider has been heard since.
     pub fn unanswered_since(&self) -> Option<Duration> {
-        if let Stage::Asked(at) = self.stage { Some(at) } else { None }
-    }
-
-    /// Whether the node has shown that it is not cut off, so that the deadline counts.
-    pub fn is_closing(&self) -> bool {
-        matches!(self.stage, Stage::Closing | Stage::LastCall)
+        self.timer().unanswered_since().filter(|_| !self.is_listening())
     }
 
     pub fn is_listening(&self) -> bool {
@@ -120,7 +114,7 @@ impl Round {
 
     /// Whether a provider that came into reach now would still be asked, and could answer in time.
     pub fn is_young(&self, now: Duration) -> bool {
-        now <= self.opened + ROUND_DEADLINE / 2
+        now <= self.timer().began() + ROUND_DEADLINE / 2
     }
 
     /// A visit that began at `began` has ended with no answer.
@@ -132,7 +126,7 @@ impl Round {
         reason: CloseReason,
     ) {
         // An older visit was lost in the very sleep or outage that the round is about.
-        if began < self.opened || matches!(self.stage, Stage::CutOff(_)) {
+        if began < self.timer().began() || self.timer().is_cut_off() {
             return;
         }
         let retry =
@@ -157,20 +151,14 @@ impl Round {
     pub fn on_cut_off(&mut self, now: Duration) {
         (self.timed_out, self.failed) = Default::default();
         self.retry.iter_mut().for_each(|retry| retry.line_works = false);
-        if self.restarts < ROUND_RESTARTS {
-            self.stage = Stage::CutOff(now);
+        if self.poll.timer.on_cut_off(now) {
+            self.stage = Stage::Calling;
         }
-    }
-
-    fn begin_again(&mut self, now: Duration) -> ProviderSet {
-        let restarts = self.restarts + u8::from(matches!(self.stage, Stage::CutOff(_)));
-        *self = Self { stage: Stage::Closing, restarts, ..Self::listening(now, self.missing) };
-        self.call(now)
     }
 
     fn call(&mut self, now: Duration) -> ProviderSet {
         (self.called_at, self.failed, self.retry) = (Some(now), ProviderSet::default(), None);
-        self.missing
+        self.poll.awaited()
     }
 
     /// Finds out whose fault it is, once the visit to every awaited provider has failed. They are called a
@@ -185,7 +173,7 @@ impl Round {
             return Calls::default();
         }
         self.retry = Some(Retry { at: now, line_works: false, refused: ProviderSet::default() });
-        let would_end = tally.most_agree || self.missing.without(tally.absent).is_empty();
+        let would_end = tally.most_agree || self.poll.awaited().without(tally.absent).is_empty();
         Calls { ask: if would_end { awaited } else { ProviderSet::default() }, tests_line: true }
     }
 
@@ -196,59 +184,53 @@ impl Round {
 
     /// The missing providers that another visit might still reach.
     fn awaited(&self) -> ProviderSet {
-        self.missing.without(self.timed_out).without(self.refused())
+        self.poll.awaited().without(self.timed_out).without(self.refused())
     }
 
     fn stage_ends(&self, tally: Tally) -> Duration {
-        match self.stage {
-            Stage::Listening => self.opened + LATE_AFTER,
-            Stage::Asked(_) | Stage::CutOff(_) => Duration::MAX,
+        match (self.stage, self.timer().deadline()) {
+            (Stage::Listening, _) => self.timer().began() + LATE_AFTER,
+            (_, None) => Duration::MAX,
             // This is late enough for an outage to have ended, and early enough for an answer to count.
-            Stage::Closing => self.opened + ROUND_DEADLINE - ANSWER_TAKES,
-            Stage::LastCall if tally.looks_stale => self.opened + 2 * ROUND_DEADLINE,
-            Stage::LastCall => self.opened + ROUND_DEADLINE,
+            (Stage::Calling, Some(deadline)) => deadline - ANSWER_TAKES,
+            (Stage::LastCall, Some(deadline)) if tally.looks_stale => deadline + ROUND_DEADLINE,
+            (Stage::LastCall, Some(deadline)) => deadline,
         }
     }
 
-    pub fn decide(mut self, now: Duration, tally: Tally) -> Decision {
-        self.missing = self.missing.without(tally.answered);
+    pub fn decide(&mut self, now: Duration, tally: Tally) -> Decision {
+        tally.answered.iter().for_each(|provider| self.poll.record(provider, ()));
         let (mut ask, is_due) = (ProviderSet::default(), now >= self.stage_ends(tally));
-        let present = self.missing.without(tally.absent);
-        match self.stage {
-            Stage::Listening if is_due || !tally.relays_suffice => {
-                (self.stage, ask) = (Stage::Asked(now), self.call(now));
-            }
-            // Relays are unlikely to bring these answers, and a call costs the sound providers nothing.
-            Stage::Listening
-                if self.called_at.is_none() && present.without(tally.blamed).is_empty() =>
-            {
+        let missing = self.poll.awaited();
+        let present = missing.without(tally.absent);
+        if self.is_listening() {
+            if is_due || !tally.relays_suffice {
+                self.poll.timer.on_asked(now);
+                (self.stage, ask) = (Stage::Calling, self.call(now));
+            } else if self.called_at.is_none() && present.without(tally.blamed).is_empty() {
+                // Relays are unlikely to bring these answers, and a call costs the sound providers nothing.
                 ask = self.call(now);
             }
-            Stage::Asked(at) if tally.last_signed >= Some(at) => {
-                self.stage = Stage::Closing;
-                // The node was probably cut off when it asked, so the round begins only now.
-                if now > at + ROUND_DEADLINE / 2 {
-                    ask = self.begin_again(now);
-                }
-            }
-            Stage::CutOff(at) if tally.last_signed >= Some(at) => ask = self.begin_again(now),
-            Stage::Closing if is_due => {
-                (self.stage, ask) = (Stage::LastCall, self.awaited());
-            }
-            _ => {}
+        } else if tally.last_signed.is_some_and(|at| self.poll.timer.on_heard(now, at)) {
+            (self.timed_out, ask) = (ProviderSet::default(), self.call(now));
+        } else if self.stage == Stage::Calling && is_due {
+            (self.stage, ask) = (Stage::LastCall, self.awaited());
         }
 
         let stage_ends = self.stage_ends(tally);
-        if self.missing.is_empty() || tally.most_agree && self.awaited().is_empty() {
-            Decision::End { absent: ProviderSet::default() }
-        } else if self.stage == Stage::LastCall && now >= stage_ends
-            || present.is_empty() && self.missing.without(self.refused()).is_empty()
+        let in_reach = if tally.most_agree { self.awaited() } else { missing };
+        let needed = if tally.most_agree { in_reach.without(tally.overdue) } else { missing };
+        let has_run_out = self.stage == Stage::LastCall && now >= stage_ends;
+        if has_run_out && !in_reach.is_empty()
+            || present.is_empty() && missing.without(self.refused()).is_empty()
         {
-            Decision::End { absent: self.missing }
+            Decision::End { absent: missing }
+        } else if self.poll.meets(Rule::AllHeard(needed)) {
+            Decision::End { absent: ProviderSet::default() }
         } else {
             let calls = self.examine_failures(now, tally);
             let calls = Calls { ask: ask.with(calls.ask), ..calls };
-            Decision::Continue { round: self, calls, until: stage_ends }
+            Decision::Continue { calls, until: stage_ends }
         }
     }
 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
+use kestrel_poll::ProviderSet;
 
-use super::choice::{Choice, Poll};
-use super::provider_set::ProviderSet;
+use super::choice::{Choice, HeldBranch};
+use super::downtime::{Downtime, OnlineClock};
 use super::roster::Roster;
 use super::round::{Calls, Decision, Round, Tally};
 use super::vote::voters;
@@ -21,7 +22,7 @@ enum Question {
     /// Where the chain stands, after a start, a wake or a time with no provider.
     Tip,
     /// Whether the providers that are not heard would join a dissent from this branch.
-    Dissent(Poll),
+    Dissent(HeldBranch),
     /// Whether the providers that have not signed this block are there, be they absent or not.
     Block(BlockId),
     /// Whether the voters whose heartbeats are overdue are still there.
@@ -42,6 +43,8 @@ pub(super) struct Rounds {
     open: Vec<Open>,
     /// A round has found out where the chain stands, and some provider has been heard ever since.
     knows_tip: bool,
+    /// When the newest round about the tip began. Every outage that the node notices ends in one.
+    online_since: Duration,
     /// The providers that are absent have missed a round that was held after this block was known.
     asked: Option<Chain>,
     /// The branch that the last round about a dissent asked about. None is asked about twice.
@@ -76,7 +79,13 @@ impl Open {
         self.round.is_listening() || self.covers.as_ref().is_some_and(|it| it.contains(block))
     }
 
-    fn decide(&self, now: Duration, roster: &Roster, target: &Chain) -> Decision {
+    fn decide(
+        &mut self,
+        now: Duration,
+        roster: &Roster,
+        target: &Chain,
+        overdue: ProviderSet,
+    ) -> Decision {
         let answered = || roster.iter().filter(|(_, watch)| self.has_answered(now, watch));
         let agrees = |(_, watch): &(ProviderId, &Watch)| {
             let is_near = |tip: &Chain| distance(tip, target) <= MAX_LAG;
@@ -91,6 +100,7 @@ impl Open {
             roster.iter().filter(|(_, it)| self.has_answered(now, it) || it.clock(now).is_some());
         let is_about_block = matches!(self.question, Question::Block(_));
         let tally = Tally {
+            overdue,
             relays_suffice: roster.is_majority(anchored.count()),
             looks_stale: self.question == Question::Tip
                 && !roster.is_majority(answered().count())
@@ -101,7 +111,7 @@ impl Open {
             // The other questions lapse by themselves once enough providers have spoken.
             most_agree: self.question == Question::Tip
                 && roster.is_majority(answered().filter(agrees).count()),
-            last_signed: roster.iter().filter_map(|(_, watch)| watch.heard).max(),
+            last_signed: roster.last_signed(),
         };
         self.round.decide(now, tally)
     }
@@ -118,11 +128,22 @@ impl Rounds {
     pub fn starting(now: Duration, roster: &Roster) -> Self {
         let round = Round::asked(now, roster.ids().collect());
         let open = vec![Open { question: Question::Tip, since: now, round, covers: None }];
-        Self { open, knows_tip: false, asked: None, last_branch: None }
+        Self { open, knows_tip: false, online_since: now, asked: None, last_branch: None }
     }
 
     pub fn knows_tip(&self) -> bool {
         self.knows_tip
+    }
+
+    pub fn online_since(&self) -> Duration {
+        self.online_since
+    }
+
+    /// The same, once some provider has been heard since.
+    pub fn proven_online_since(&self) -> Option<Duration> {
+        let is_online =
+            self.knows_tip || self.open.iter().any(|open| open.round.timer().deadline().is_some());
+        is_online.then_some(self.online_since)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -182,16 +203,23 @@ impl Rounds {
             self.open.push(Open { question, since, round, covers });
         }
         let mut progress = Progress::default();
+        let clock = &mut OnlineClock { now, online_since: self.proven_online_since(), alarm };
+        let overdue =
+            roster.those(|watch| !self.knows_tip && Downtime::is_overdue(watch.heard, clock));
         for (place, open) in self.open.iter_mut().enumerate() {
-            match open.decide(now, roster, &choice.target) {
-                Decision::Continue { round, calls, until } => {
+            let decision = open.decide(now, roster, &choice.target, overdue);
+            let round = &open.round;
+            if open.question == Question::Tip {
+                self.online_since = round.timer().began();
+            }
+            match decision {
+                Decision::Continue { calls, until } => {
                     // At a start the node learns of blocks only from the first answers.
                     if round.is_calling(now)
                         || open.question == Question::Tip && round.is_young(now)
                     {
                         open.covers = highest_signed(roster, &choice.target).cloned();
                     }
-                    open.round = round;
                     alarm.set(until);
                     progress.calls.ask = progress.calls.ask.with(calls.ask);
                     progress.calls.tests_line |= calls.tests_line;
@@ -214,7 +242,7 @@ impl Rounds {
             Question::Tip => {
                 (self.knows_tip, self.asked) = (true, covers.filter(|_| !absent.is_empty()));
             }
-            Question::Dissent(Poll { branch, dissents }) => {
+            Question::Dissent(HeldBranch { branch, dissents }) => {
                 // A withdrawn dissent is overruled too, or a liar could stop the node anew
                 // every few blocks. One that half of the voters have joined still holds.
                 for (provider, block) in dissents {
@@ -236,11 +264,8 @@ impl Rounds {
         target: &Chain,
     ) {
         let Some(open) = self.open.first_mut() else { return self.knows_tip = true };
-        match open.decide(now, roster, target) {
-            Decision::Continue { round, until, .. } => {
-                open.round = round;
-                alarm.set(until);
-            }
+        match open.decide(now, roster, target, ProviderSet::default()) {
+            Decision::Continue { until, .. } => alarm.set(until),
             Decision::End { .. } => (self.open, self.knows_tip) = (Vec::new(), true),
         }
     }

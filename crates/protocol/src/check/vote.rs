@@ -6,11 +6,13 @@
 use std::time::Duration;
 
 use kestrel_chain::Chain;
+use kestrel_poll::ProviderSet;
 
-use super::provider_set::ProviderSet;
 use super::roster::Roster;
 use super::watch::Watch;
-use crate::Standing;
+use crate::{ProviderId, Standing};
+
+const EVERY_BLOCK: Option<u32> = Some(u32::MAX);
 
 /// The providers that have a vote whenever they are in reach.
 fn enfranchised(roster: &Roster) -> ProviderSet {
@@ -40,6 +42,52 @@ pub(super) fn is_blocking(roster: &Roster, dissenters: ProviderSet) -> bool {
     })
 }
 
+/// One provider's position on one block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stance {
+    Signed,
+    /// It dissents, lacks the block, or has yet to be asked about it.
+    Withheld,
+    /// It was asked, and has let the round's time pass or has given its vote up.
+    Abstains,
+}
+
+/// One provider's stances on all the target's blocks.
+#[derive(Clone, Copy)]
+struct Ballot {
+    /// It has signed the blocks up to this height.
+    signed: Option<u32>,
+    /// It abstains on the blocks up to this height.
+    abstains: Option<u32>,
+    is_blamed: bool,
+}
+
+impl Ballot {
+    fn stance(self, height: u32) -> Stance {
+        match Some(height) {
+            height if height <= self.abstains => Stance::Abstains,
+            height if height <= self.signed => Stance::Signed,
+            _ => Stance::Withheld,
+        }
+    }
+}
+
+/// The highest block that more providers have signed than withhold, in both [`counts`].
+fn highest_winner(ballots: &[Ballot]) -> Option<u32> {
+    let wins = |height, with_blamed: bool| {
+        let counted = ballots.iter().filter(|ballot| with_blamed || !ballot.is_blamed);
+        let count =
+            |stance| counted.clone().filter(|ballot| ballot.stance(height) == stance).count();
+        count(Stance::Signed) > count(Stance::Withheld)
+    };
+    // No stance changes between these heights.
+    let heights = ballots.iter().flat_map(|ballot| [ballot.signed, ballot.abstains]).flatten();
+    heights.fold(None, |best, height| {
+        let is_better = Some(height) > best && wins(height, true) && wins(height, false);
+        if is_better { Some(height) } else { best }
+    })
+}
+
 /// One count of the votes on the target's blocks.
 pub(super) struct Vote<'a> {
     pub now: Duration,
@@ -53,14 +101,8 @@ impl<'a> Vote<'a> {
     /// The highest block that most voters have reached. Absent providers may have come back
     /// unnoticed, so they count against every block beyond `asked`, which they were asked about.
     pub fn winner(&self, asked: Option<&Chain>) -> Option<&'a Chain> {
-        let (roster, voters) = (self.roster, voters(self.roster));
-        let mut height = self.reached_by_most(voters)?;
-        let unheard = roster.those(|watch| watch.is_away(self.now));
-        if !unheard.is_empty() {
-            let asked = asked.and_then(|asked| self.target.fork_point(asked)).map(Chain::height);
-            height = height.min(self.reached_by_most(voters.with(unheard)).max(asked)?);
-        }
-        self.target.ancestor(height)
+        let ballots = self.ballots(voters(self.roster), self.height_of(asked));
+        self.target.ancestor(highest_winner(&ballots)?)
     }
 
     /// The voters that are late or behind without a signed dissent, if a higher block would win
@@ -68,23 +110,29 @@ impl<'a> Vote<'a> {
     pub fn laggards_in_the_way(&self) -> ProviderSet {
         let laggards = self.roster.those(|watch| watch.inquiry.question().is_some());
         let voters = voters(self.roster);
-        let matter = !laggards.is_empty()
-            && self.reached_by_most(voters.without(laggards)) > self.reached_by_most(voters);
+        let winner = |voters| highest_winner(&self.ballots(voters, EVERY_BLOCK));
+        let matter = !laggards.is_empty() && winner(voters.without(laggards)) > winner(voters);
         if matter { laggards } else { ProviderSet::default() }
     }
 
-    fn reached_by_most(&self, voters: ProviderSet) -> Option<u32> {
-        let vote = |provider| {
-            let watch: &Watch = &self.roster[provider];
-            let tip = watch.tip.as_ref().filter(|_| watch.is_heard(self.now) && !watch.is_absent());
-            self.target.fork_point(tip.or(self.shown)?).map(Chain::height)
+    fn height_of(&self, chain: Option<&Chain>) -> Option<u32> {
+        self.target.fork_point(chain?).map(Chain::height)
+    }
+
+    /// The providers that are away were asked about the blocks up to the height `asked`.
+    fn ballots(&self, voters: ProviderSet, asked: Option<u32>) -> Vec<Ballot> {
+        let shown = self.height_of(self.shown);
+        let ballot = |(provider, watch): (ProviderId, &Watch)| {
+            let (signed, abstains) = match voters.contains(provider) {
+                true if watch.is_heard(self.now) && watch.tip.is_some() => {
+                    (watch.fork_height(self.target), None)
+                }
+                true => (shown, None),
+                false if watch.is_away(self.now) => (None, asked.max(shown)),
+                false => (None, EVERY_BLOCK),
+            };
+            Ballot { signed, abstains, is_blamed: watch.blamed.is_some() }
         };
-        let median = |voters: ProviderSet| {
-            let mut votes: Vec<Option<u32>> = voters.iter().map(vote).collect();
-            votes.sort_unstable_by_key(|vote| std::cmp::Reverse(*vote));
-            votes.get(votes.len() / 2).copied()?
-        };
-        let [all, unblamed] = counts(self.roster, voters);
-        if all == unblamed { median(all) } else { median(all).min(median(unblamed)) }
+        self.roster.iter().map(ballot).collect()
     }
 }

@@ -7,6 +7,7 @@ use kestrel_chain::{BlockId, Chain};
 
 use super::choice::Choice;
 use super::dissent::Record;
+use super::downtime::{Downtime, OnlineClock, Symptoms};
 use super::growth::Growth;
 use super::inquiry::Inquiry;
 use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, MAX_LAG, SILENCE};
@@ -45,7 +46,8 @@ pub(crate) struct Watch {
     pub replaying_at: Option<Duration>,
     /// Since when all of its statements have come without one.
     replaying_since: Option<Duration>,
-    far_since: Option<Duration>,
+    /// Since when it has been more than `MAX_LAG` from the best chain, with no dissent to show for that.
+    pub(super) far_since: Option<Duration>,
     /// Since when it has lacked the block at this height, which another provider signed.
     lacking: Option<(Duration, u32)>,
     /// How it keeps up, going by `tip`: current, late or behind.
@@ -53,6 +55,7 @@ pub(crate) struct Watch {
     pub inquiry: Inquiry,
     /// It missed the deadline of a round, and has proved no statement signed since this time.
     absent_since: Option<Duration>,
+    pub(super) downtime: Downtime,
     pub(super) record: Record,
     pub blame: Option<Box<Blame>>,
     /// When the blame in force began, and when it lapses.
@@ -77,6 +80,7 @@ impl Watch {
             pace: Standing::Current,
             inquiry: Inquiry::default(),
             absent_since: None,
+            downtime: Downtime::default(),
             record: Record::default(),
             blame: None,
             blamed: None,
@@ -105,20 +109,22 @@ impl Watch {
         self.tip.as_ref().is_some_and(|tip| tip.contains(block))
     }
 
-    /// Whether it has been heard, and has since fallen silent or failed to keep up. Unlike its standing,
-    /// this gives a provider that was far behind no new grace when the target changes branch.
-    /// A dissenter keeps its standing, but is stuck as soon as the node shows a block that it refuses.
-    /// So is one whose ledger has long trailed its full node, since its index goes by the ledger.
-    pub fn is_stuck(&self, now: Duration, shown: &Chain) -> bool {
-        let is_overruled = self.dissents().any(|block| shown.contains(block));
+    /// The last block that its tip shares with `chain`.
+    pub fn fork_height(&self, chain: &Chain) -> Option<u32> {
+        chain.fork_point(self.tip.as_ref()?).map(Chain::height)
+    }
+
+    /// Returns whether anything has changed that a wallet goes by.
+    pub(super) fn review_downtime(&mut self, clock: &mut OnlineClock, shown: &Chain) -> bool {
         let unplaced_since = self.unresolved_since.filter(|_| self.tip.is_none());
-        let mut behind_since =
-            self.far_since.or(unplaced_since).into_iter().chain(self.replaying_since);
-        let is_far = behind_since.any(|since| now >= since + FAR_GRACE);
-        self.heard.is_some()
-            && (is_far
-                || is_overruled
-                || matches!(self.standing, Standing::Silent | Standing::Late))
+        let symptoms = Symptoms {
+            heard_at: self.heard,
+            far_since: self.far_since.or(unplaced_since),
+            replaying_since: self.replaying_since,
+            has_dropped_out: matches!(self.standing, Standing::Silent | Standing::Late)
+                || self.dissents().any(|block| shown.contains(block)),
+        };
+        self.downtime.review(symptoms, clock)
     }
 
     pub fn is_absent(&self) -> bool {
@@ -210,11 +216,6 @@ impl Watch {
     pub fn dissents(&self) -> impl Iterator<Item = BlockId> {
         let claimed = self.latest.iter().flat_map(|latest| &latest.claim.dissents);
         claimed.copied().filter(|block| self.tip.as_ref().is_some_and(|tip| !tip.contains(*block)))
-    }
-
-    /// Whether it is more than `MAX_LAG` from the best chain, with no dissent to show for that.
-    pub(super) fn is_far(&self) -> bool {
-        self.far_since.is_some()
     }
 
     /// The first block of `target` that it lacks, unless it keeps up or has signed a dissent.

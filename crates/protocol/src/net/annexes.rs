@@ -6,7 +6,6 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use super::peers::Peers;
-use crate::check::CrossCheck;
 use crate::limits::ANNEX_TAKES;
 use crate::timing::Alarm;
 use crate::{Annex, Callee, ProviderId};
@@ -19,9 +18,6 @@ pub struct Frontier {
     pub fork_height: u32,
     /// Each provider's newest annex, and the block that it is about.
     pub annexes: Vec<Option<(BlockId, Annex)>>,
-    /// For each provider that has fallen silent or failed to keep up, the last of the target's heights
-    /// that it has signed.
-    pub stuck_at: Vec<Option<u32>>,
     /// Lasting peers to ask about the target, best first. On a relay the first is the one that
     /// brought the header, so relays that each wait for their first never wait in a circle.
     pub sources: Vec<Callee>,
@@ -58,18 +54,7 @@ impl Annexes {
         is_better
     }
 
-    pub fn frontier(
-        &self,
-        peers: &Peers,
-        target: &Chain,
-        check: &CrossCheck,
-        now: Duration,
-    ) -> Frontier {
-        let stuck_at = check.roster.iter().map(|(_, watch)| {
-            // One that is below all the headers that the node holds has no recent block either.
-            let fork = || watch.tip.as_ref().and_then(|tip| target.fork_point(tip));
-            watch.is_stuck(now, check.shown()).then(|| fork().map_or(0, Chain::height))
-        });
+    pub fn frontier(&self, peers: &Peers, target: &Chain, shown: &Chain) -> Frontier {
         let members = peers.iter().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|(_, it)| (it.headers.announced != Some(target.id()), it.headers.rank));
@@ -80,9 +65,8 @@ impl Annexes {
             self.0.iter().map(|it| it.as_ref().map(|(block, annex)| (block.id(), *annex)));
         Frontier {
             target: target.id(),
-            fork_height: target.fork_point(check.shown()).map_or(0, Chain::height),
+            fork_height: target.fork_point(shown).map_or(0, Chain::height),
             annexes: annexes.collect(),
-            stuck_at: stuck_at.collect(),
             sources: sources.collect(),
         }
     }

@@ -58,6 +58,10 @@ impl Machine {
                     self.take_annex(provider);
                 }
                 CheckEvent::Ask(provider) => self.dialler.ask(provider),
+                CheckEvent::HearingEnded { signed_at } => {
+                    self.out.event(Event::HearingEnded { signed_at })
+                }
+                CheckEvent::ProvidersChanged => self.out.event(Event::ProvidersChanged),
                 CheckEvent::TestLine => self.test_line(),
                 CheckEvent::Blamed(blame) => {
                     let provider = blame.provider;
@@ -93,7 +97,7 @@ impl Machine {
             && let Some(annex) = latest.claim.annex.filter(|_| latest.claim.block == block.id())
             && self.annexes.offer(provider, block, annex, &self.target)
         {
-            self.out.event(Event::Annexed);
+            self.out.event(Event::ProvidersChanged);
         }
     }
 
@@ -196,6 +200,7 @@ impl Machine {
             reason,
             block: self.check.shown().id(),
             target: self.target.id(),
+            attendance: self.attendance(),
             valid_until,
         };
         let (now, alarm) = (self.out.now, &mut self.alarms.review);

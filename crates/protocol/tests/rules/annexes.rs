@@ -69,12 +69,12 @@ fn a_provider_that_has_long_been_far_behind_stays_stuck_through_a_reorganisation
     let mut bench = Bench::synced(5);
     bench.fork("b", "a1", 6);
     bench.reach(1..5, "a6");
-    assert_eq!(bench.machine.frontier().stuck_at, [None; 5]);
+    assert_eq!(bench.stuck_at(), [None; 5]);
     bench.wait(20);
     // Provider 1 is only a moment late with the new branch.
     bench.reach(2..5, "b7");
     assert_eq!(bench.shows(), Ok("b7"));
-    assert_eq!(bench.machine.frontier().stuck_at, [Some(1), None, None, None, None]);
+    assert_eq!(bench.stuck_at(), [Some(1), None, None, None, None]);
 }
 
 #[test]
@@ -84,10 +84,10 @@ fn a_provider_that_is_too_far_behind_to_be_placed_is_stuck() {
     bench.reach(1..3, "b4501");
     bench.wait(60);
     assert_eq!(bench.shows(), Ok("b4501"));
-    assert!(matches!(bench.machine.frontier().stuck_at[..], [Some(_), None, None]));
+    assert!(matches!(bench.stuck_at()[..], [Some(_), None, None]));
     bench.resume();
     bench.wait(60);
-    assert!(matches!(bench.machine.frontier().stuck_at[..], [Some(_), None, None]));
+    assert!(matches!(bench.stuck_at()[..], [Some(_), None, None]));
 }
 
 #[test]
@@ -97,12 +97,12 @@ fn a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_sign
         bench.change(0..1, |script| script.replaying = true);
         bench.reach(0..3, "a2");
         bench.wait(1);
-        assert_eq!(bench.machine.frontier().stuck_at, [None; 3]);
+        assert_eq!(bench.stuck_at(), [None; 3]);
         bench.wait(60);
-        assert_eq!(bench.machine.frontier().stuck_at, [Some(2), None, None]);
+        assert_eq!(bench.stuck_at(), [Some(2), None, None]);
         bench.change(0..1, |script| script.replaying = false);
         bench.wait(15);
-        assert_eq!(bench.machine.frontier().stuck_at, [None; 3]);
+        assert_eq!(bench.stuck_at(), [None; 3]);
     }
 }
 
@@ -113,6 +113,6 @@ fn a_frozen_provider_whose_dissent_is_overruled_is_stuck() {
     bench.reach(1..3, "a5");
     bench.wait(130);
     assert_eq!(bench.shows(), Ok("a5"));
-    let stuck_at = bench.machine.frontier().stuck_at[0];
+    let stuck_at = bench.stuck_at()[0];
     assert_eq!(stuck_at, Some(1));
 }

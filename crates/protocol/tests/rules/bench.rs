@@ -208,6 +208,10 @@ impl Bench {
         self.machine.providers()[provider].standing
     }
 
+    pub fn stuck_at(&self) -> Vec<Option<u32>> {
+        self.machine.providers().iter().map(|report| report.stuck_at).collect()
+    }
+
     /// Changes these providers, lets each speak, and runs the node until it rests.
     pub fn change(&mut self, providers: std::ops::Range<u8>, change: impl Fn(&mut Script)) {
         for provider in providers {

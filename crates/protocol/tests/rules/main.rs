@@ -8,6 +8,7 @@ mod calls;
 mod deep_forks;
 mod disputes;
 mod dissent;
+mod downtime;
 mod joining;
 mod outages;
 mod proven;

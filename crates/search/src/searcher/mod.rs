@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
+use kestrel_poll::Presence;
 
 pub use self::calls::Calls;
 use self::calls::Purpose;
@@ -23,7 +24,7 @@ use self::pages::Pages;
 use self::pool::Pool;
 use crate::limits::{
     DEAD_PROVIDER_GRACE, EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH,
-    LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE, UNHEARD_AFTER,
+    LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE,
 };
 use crate::lookup::Lookup;
 use crate::progress::Witnesses;
@@ -36,6 +37,8 @@ pub struct Situation {
     pub now: Duration,
     /// When a client last asked about the wallet.
     pub attended_at: Duration,
+    /// When the node last started, woke, or came back from an outage of its own.
+    pub online_since: Duration,
     /// The height that the ledger is catching up to.
     pub target: u32,
     pub providers: Vec<Provider>,
@@ -43,11 +46,13 @@ pub struct Situation {
     pub next: Option<(BlockId, u32)>,
 }
 
+/// What the search reads of a row in the table of providers.
 #[derive(Default)]
 pub struct Provider {
     pub key: ProviderKey,
     pub is_blamed: bool,
-    /// When the node last had a statement from it.
+    pub presence: Presence,
+    /// When its latest statement was signed, if the node still hears it.
     pub heard_at: Option<Duration>,
     /// Not even relays have a statement of its for the last few blocks, though most providers are heard.
     pub seems_dead: bool,
@@ -59,14 +64,13 @@ pub struct Provider {
     pub stuck_at: Option<u32>,
 }
 
-/// A driver calls [`Searcher::poll`] after each answer, whenever the ledger, its target or an annex changes, when
+/// A driver calls [`Searcher::poll`] after each answer, whenever the ledger, its target or a provider changes, when
 /// a client asks about the wallet, and at the [deadline](Searcher::deadline). It must start a new
 /// searcher if the wallet's changes could not be saved.
 #[derive(Default)]
 pub struct Searcher {
     lanes: BTreeMap<ProviderKey, Lane>,
     shared: Shared,
-    witnesses: Witnesses,
     /// A height that some provider has reached, and when the others have had their time to.
     lead: Option<(u32, Duration)>,
 }
@@ -94,8 +98,6 @@ struct Lane {
     failure: Option<(Duration, u32)>,
     /// When a provider that the node has not heard was first asked, if it has answered nothing since.
     silent_since: Option<Duration>,
-    /// Since when the provider has been unheard, or has been heard and has not kept up with the chain.
-    absent_since: Option<Duration>,
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
     probe: (Duration, u32),
 }
@@ -146,7 +148,7 @@ impl Searcher {
         self.follow_roster(situation);
         wallet.enrol(self.lanes.keys().copied().collect());
         self.shared.calls.begin_poll();
-        let witnesses = self.find_witnesses(ledger, situation);
+        let witnesses = situation.witnesses();
         let goal = if is_ready { ledger.block().height } else { situation.target };
         let is_wanted = wallet.is_expecting()
             || goal.saturating_sub(wallet.progress().front()) >= IDLE_LAG_BLOCKS
@@ -171,29 +173,11 @@ impl Searcher {
             }
             before = after;
         }
-        self.witnesses = witnesses;
-        self.wake_when_a_witness_lapses(wallet, situation);
         let lanes = || self.lanes.values();
         self.shared.pool.retain(|height| lanes().any(|lane| lane.pages.has_hit_at(height)));
         self.shared.filters.retain(|hash, _| lanes().any(|lane| lane.filters.claims(hash)));
         self.shared.excerpts.sweep(|hash| lanes().any(|lane| lane.filters.claims(hash)));
         self.shared.calls.take_requests()
-    }
-
-    /// Those of the last poll.
-    pub fn witnesses(&self) -> &Witnesses {
-        &self.witnesses
-    }
-
-    /// Whether a provider has long been absent and has nothing more to show, so that it is not asked.
-    pub fn has_given_up_on(
-        &self,
-        provider: &Provider,
-        wallet: &dyn Subject,
-        now: Duration,
-    ) -> bool {
-        let has_lapsed = self.lanes.get(&provider.key).is_some_and(|lane| lane.has_lapsed(now));
-        has_lapsed && provider.is_exhausted(wallet)
     }
 
     fn follow_roster(&mut self, situation: &Situation) {
@@ -207,41 +191,7 @@ impl Searcher {
             if !provider.is_blamed && lane.failure.take_if(is_back).is_some() {
                 (lane.paused_until, lane.setbacks) = Default::default();
             }
-            lane.silent_since.take_if(|_| provider.is_heard(situation.now));
-        }
-    }
-
-    /// A dead or frozen provider must not hold the figures back for ever, so one that has been
-    /// absent for [`UNHEARD_AFTER`] is no witness until it returns. Failing to answer is no absence.
-    fn find_witnesses(&mut self, ledger: &dyn Ledger, situation: &Situation) -> Witnesses {
-        let (now, mut witnesses) = (situation.now, Witnesses::default());
-        // The node's own outage is no provider's absence.
-        let is_offline =
-            !ledger.is_synced() && !situation.providers.iter().any(|it| it.is_heard(now));
-        for provider in situation.providers.iter().filter(|it| !it.is_blamed) {
-            let lane = self.lanes.get_mut(&provider.key).expect("lanes follow the roster");
-            let last_word = provider.heard_at.filter(|_| !provider.is_heard(now));
-            lane.absent_since = match provider.is_heard(now) && provider.stuck_at.is_none() {
-                true => None,
-                false if is_offline => Some(now),
-                false => lane.absent_since.or(last_word).or(Some(now)),
-            };
-            match lane.absent_since {
-                None => witnesses.present.push(provider.key),
-                Some(_) if lane.has_lapsed(now) => {}
-                Some(_) => witnesses.expected.push(provider.key),
-            }
-        }
-        witnesses
-    }
-
-    fn wake_when_a_witness_lapses(&mut self, wallet: &dyn Subject, situation: &Situation) {
-        let is_behind =
-            |it: &&Provider| wallet.progress().cursor(&it.key) < wallet.progress().front();
-        let behind = situation.providers.iter().filter(is_behind);
-        let times = behind.filter_map(|it| self.lanes[&it.key].absent_since.or(it.heard_at));
-        for time in times.map(|since| since + UNHEARD_AFTER).filter(|&it| it > situation.now) {
-            self.shared.calls.wake_at(time);
+            lane.silent_since.take_if(|_| provider.heard_at.is_some());
         }
     }
 
@@ -268,9 +218,22 @@ impl Searcher {
     }
 }
 
+impl Situation {
+    /// A provider that fails to answer stays a witness for as long as the node hears it.
+    pub fn witnesses(&self) -> Witnesses {
+        let keys = |presence| {
+            let unblamed = self.providers.iter().filter(|provider| !provider.is_blamed);
+            let found = unblamed.filter(|provider| provider.presence == presence);
+            found.map(|provider| provider.key).collect()
+        };
+        Witnesses { present: keys(Presence::Present), expected: keys(Presence::Expected) }
+    }
+}
+
 impl Provider {
-    fn is_heard(&self, now: Duration) -> bool {
-        self.heard_at.is_some_and(|at| now < at + UNHEARD_AFTER)
+    /// Whether it has lapsed and has nothing more to show, so that it is not asked.
+    pub fn is_given_up(&self, wallet: &dyn Subject) -> bool {
+        self.presence == Presence::Lapsed && self.is_exhausted(wallet)
     }
 
     /// Whether it has nothing more to show, and the front has taken in what it had. Orders don't wait
@@ -282,10 +245,6 @@ impl Provider {
 }
 
 impl Lane {
-    fn has_lapsed(&self, now: Duration) -> bool {
-        self.absent_since.is_some_and(|since| now >= since + UNHEARD_AFTER)
-    }
-
     /// The wait for a provider that may be dead runs beside the catch-up, and so seldom adds to it.
     fn is_awaited(&self, now: Duration, provider: &Provider) -> bool {
         self.failure.is_none() && self.silence_ends(provider).is_none_or(|end| now < end)
@@ -329,7 +288,7 @@ impl Lane {
         }
         self.probe(context);
         // While it holds the figures back it is asked all the same: only its ledger may be behind.
-        if listed.is_exhausted(context.wallet) && self.has_lapsed(context.situation.now) {
+        if listed.is_given_up(context.wallet) {
             return Ok(());
         }
         let has_had_its_tries = !context.is_ready && self.setbacks >= EARLY_TRIES;

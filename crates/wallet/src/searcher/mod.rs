@@ -17,7 +17,7 @@ use crate::query::{Answer, Query};
 pub use crate::query::{Recipient, Request};
 use crate::{Ledger, ProviderKey, Wallet};
 
-/// A driver calls [`Searcher::poll`] after each answer, whenever the ledger, its target or an annex changes, when
+/// A driver calls [`Searcher::poll`] after each answer, whenever the ledger, its target or a provider changes, when
 /// a client asks about the wallet, and at the [deadline](Searcher::deadline). It must start a new
 /// searcher if the wallet's changes could not be saved.
 #[derive(Default)]
@@ -87,12 +87,12 @@ impl Searcher {
             let errands = errands.entry(provider.key).or_default();
             let context = &mut Context::new(provider.key, wallet, ledger, situation, calls);
             errands.mempool.ask(context);
-            if !search.has_given_up_on(provider, context.wallet, situation.now) {
+            if !provider.is_given_up(context.wallet) {
                 errands.traces.ask(context);
             }
         }
-        let (now, witnesses) = (situation.now, search.witnesses());
-        if let Some(time) = wallet.conclude_survey(ledger, witnesses, now) {
+        let witnesses = situation.witnesses();
+        if let Some(time) = wallet.conclude_survey(ledger, &witnesses, situation) {
             calls.wake_at(time);
         }
         wallet.fee_rates.retain(|provider, _| witnesses.contains(provider));
@@ -112,7 +112,7 @@ impl Errands {
                     self.traces.take((txid, block), (&shown, next), context)
                 }
                 (Purpose::Tags, Some(Answer::Tags { tip, tags })) => {
-                    context.wallet.survey.note(context.provider, tip, tags)
+                    context.wallet.survey.note(context.situation.now, context.provider, tip, tags)
                 }
                 _ => {}
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bitcoin::{BlockHash, OutPoint};
 use kestrel_chain::BlockId;
+use kestrel_poll::Presence;
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::lookup::Fingerprint;
 use kestrel_wallet::query::{self, Answer, Query};
@@ -14,6 +15,8 @@ use kestrel_wallet::{Annex, Archive, Ledger, Tagged, Wallet};
 use crate::world::{Shown, World};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(100);
+/// How long the table of providers waits for one that is unheard or stuck.
+const SILENCE: Duration = Duration::from_secs(45);
 
 impl Archive for World {
     fn height(&self) -> u32 {
@@ -107,8 +110,11 @@ pub struct Line {
     /// It answers for the swarm, and is honest unless a test sets it.
     pub swarm: Option<Provider>,
     pub now: Duration,
+    pub online_since: Duration,
     /// Both ways.
     pub bytes: usize,
+    /// Since when each provider has been unheard or stuck.
+    down_since: Vec<Option<Duration>>,
     searcher: Searcher,
     answers: BTreeMap<(Duration, u64), Option<Answer>>,
 }
@@ -135,7 +141,10 @@ impl Line {
             self.poll(world, shown, wallet);
             watch(wallet);
             let answer = self.answers.keys().next().map(|(due, _)| *due);
-            let next = answer.into_iter().chain(self.searcher.deadline()).min();
+            let heard = self.providers.iter().map(|provider| provider.heard_at);
+            let since = heard.chain(self.down_since.iter().copied()).flatten();
+            let lapses = since.map(|since| since + SILENCE).filter(|at| *at > self.now);
+            let next = answer.into_iter().chain(self.searcher.deadline()).chain(lapses).min();
             let Some(next) = next.filter(|&next| next <= end) else { return self.now = end };
             self.now = self.now.max(next);
             while let Some(entry) = self.answers.first_entry().filter(|it| it.key().0 <= self.now) {
@@ -146,10 +155,27 @@ impl Line {
     }
 
     fn poll(&mut self, world: &World, shown: &Shown, wallet: &mut Wallet) {
+        let now = self.now;
+        let heard_at = |provider: &Provider| provider.heard_at.filter(|at| now < *at + SILENCE);
+        let is_online = shown.is_synced() || self.providers.iter().find_map(heard_at).is_some();
+        self.down_since.resize(self.providers.len(), None);
+        for (provider, since) in self.providers.iter().zip(&mut self.down_since) {
+            *since = match (heard_at(provider), provider.stuck_at) {
+                (Some(_), None) => None,
+                _ if !is_online => Some(now),
+                (Some(_), Some(_)) => since.or(Some(now)),
+                (None, _) => since.or(provider.heard_at).or(Some(now)),
+            };
+        }
         let provider = |(n, it): (u8, &Provider)| searcher::Provider {
             key: [n; 32],
             is_blamed: false,
-            heard_at: it.heard_at,
+            presence: match self.down_since[usize::from(n) - 1] {
+                None => Presence::Present,
+                Some(since) if now < since + SILENCE => Presence::Expected,
+                Some(_) => Presence::Lapsed,
+            },
+            heard_at: heard_at(it),
             annex: it.annex,
             fee_rate: None,
             seems_dead: it.seems_dead,
@@ -158,6 +184,7 @@ impl Line {
         let situation = Situation {
             now: self.now,
             attended_at: self.now,
+            online_since: self.online_since,
             target: world.shown().block().height,
             providers: (1..).zip(&self.providers).map(provider).collect(),
             next: Some((world.shown().block(), shown.block().height)),

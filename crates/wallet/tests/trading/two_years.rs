@@ -135,7 +135,14 @@ fn restore(megabits: (u32, u32), round_trip: Duration) -> (Duration, Vec<u32>) {
     while wallet.balance(&years).ok().and_then(|it| it.coin.total).is_none() {
         let provider = |n| Provider { key: [n; 32], heard_at: Some(now), ..Provider::default() };
         let providers = (0..14).map(provider).collect();
-        let situation = Situation { now, attended_at: now, target: TIP, providers, next: None };
+        let situation = Situation {
+            now,
+            attended_at: now,
+            online_since: Duration::ZERO,
+            target: TIP,
+            providers,
+            next: None,
+        };
         wallet.follow(&years);
         for request in searcher.poll(&mut wallet, &years, &situation) {
             assert!(matches!(request.to, Recipient::Provider(_)));

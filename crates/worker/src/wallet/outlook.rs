@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use kestrel_chain::BlockId;
-use kestrel_protocol::limits::MAX_LAG;
 use kestrel_protocol::{Callee, Frontier, PeerId, ProviderId, ProviderReport, Standing};
 use kestrel_wallet::searcher::{self, Provider, Recipient};
 use kestrel_wallet::{Annex, ProviderKey, relay};
@@ -25,27 +23,26 @@ impl Outlook<'_> {
         &self,
         reports: &[ProviderReport],
         attended_at: Duration,
+        online_since: Duration,
     ) -> searcher::Situation {
-        let heard = reports.iter().filter(|it| it.heard_ms_ago.is_some()).count();
-        let is_recent =
-            |tip: BlockId| tip.height.saturating_add(MAX_LAG) >= self.frontier.target.height;
         let provider = |(id, (&key, report)): (usize, (&ProviderKey, &ProviderReport))| {
-            let heard_ago = report.heard_ms_ago.map(Duration::from_millis);
             let (annex, fee_rate) = self.annex(id).unzip();
             Provider {
                 key,
                 is_blamed: report.standing == Standing::Blamed,
-                heard_at: heard_ago.map(|ago| self.now.saturating_sub(ago)),
-                seems_dead: 2 * heard > reports.len() && !report.tip.is_some_and(is_recent),
+                presence: report.presence,
+                heard_at: report.heard_at,
+                seems_dead: report.seems_dead,
                 annex,
                 fee_rate: fee_rate.flatten(),
-                stuck_at: self.frontier.stuck_at.get(id).copied().flatten(),
+                stuck_at: report.stuck_at,
             }
         };
         let Frontier { target, fork_height, .. } = *self.frontier;
         searcher::Situation {
             now: self.now,
             attended_at,
+            online_since,
             target: target.height,
             providers: self.roster.iter().zip(reports).enumerate().map(provider).collect(),
             next: Some((target, fork_height)),

@@ -15,7 +15,7 @@ use kestrel_market::{
     Book, Effect, Gossip, Listing, OrderError, Output, Situation, Switchboard, Switched, Trading,
 };
 use kestrel_messages::{Call, Submitter};
-use kestrel_protocol::{Callee, Command, Event, Now, PeerId, ProviderId, Service, Target};
+use kestrel_protocol::{Attendance, Callee, Command, Event, Now, PeerId, Service, Status, Target};
 use kestrel_scenario::{Cheat, Timeline};
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Ledger, Parcel, Wallet};
@@ -167,7 +167,7 @@ impl Marketplace {
         &mut self,
         event: Event,
         carriers: Carriers,
-        is_current: impl FnOnce(ProviderId) -> bool,
+        attendance: Attendance,
         now: Duration,
     ) -> Option<Event> {
         let mut rest = None;
@@ -194,7 +194,7 @@ impl Marketplace {
                     SWITCHED_CALL => self.switchboard.answered(number, body),
                     TRADING_CALL => self.trading.answered(number, body),
                     SUBMITTED_CALL => {
-                        self.submitter.answered(number, body.as_deref(), is_current, now)
+                        self.submitter.answered(number, body.as_deref(), attendance, now)
                     }
                     _ => return Some(event),
                 }
@@ -247,10 +247,9 @@ impl Marketplace {
         }
     }
 
-    /// `target` is the height that the node is catching up to.
     pub fn poll(
         &mut self,
-        (ledger, target, now): (&Shown<'_>, u32, Now),
+        (ledger, status, now): (&Shown<'_>, Status, Now),
         client: Option<(&mut WalletFile, &mut dyn Client)>,
         context: &mut Context,
     ) -> Commands {
@@ -261,11 +260,18 @@ impl Marketplace {
             let dialled = self.peers.iter().filter_map(|(&peer, about)| Some((peer, about.0?)));
             let roster =
                 context.world.keys.iter().map(|it| it.verifying_key().to_bytes()).collect();
-            let situation =
-                Situation { now, target, roster, dialled: dialled.collect(), locks_at: None };
+            let (target, current) = (status.target.height, status.attendance.current);
+            let situation = Situation {
+                now,
+                target,
+                roster,
+                current,
+                dialled: dialled.collect(),
+                locks_at: None,
+            };
             self.turn(ledger, &situation, client, context, &mut commands);
         }
-        for Call { id, provider, body } in self.submitter.poll(now.elapsed) {
+        for Call { id, provider, body } in self.submitter.poll(now.elapsed, status.attendance) {
             let (call, to) = (id | SUBMITTED_CALL, Callee::Provider(provider));
             commands.push((SAVE_TIME, Command::Ask { call, to, service: Service::Wallet, body }));
         }

@@ -80,7 +80,7 @@ impl Process {
                 (_, Some(file), Some(bot)) => Some((file, bot)),
                 _ => None,
             };
-        for (delay, command) in market.poll((&ledger, status.target.height, now), client, context) {
+        for (delay, command) in market.poll((&ledger, status, now), client, context) {
             host.sockets.later(context.now + delay, Work::Input(Input::Command(command)), context);
         }
         if self.shopper.take_if(|shopper| shopper.0.is_done).is_some()

@@ -96,10 +96,10 @@ impl Process {
             Output::Event(event) => {
                 let event = match &mut self.market {
                     Some(market) => {
-                        let is_current =
-                            |provider| self.machine.providers()[usize::from(provider)].is_current;
+                        let attendance =
+                            self.status.map(|status| status.attendance).unwrap_or_default();
                         let now = host.now(self.started, context.now).elapsed;
-                        market.on_event(event, world.carriers, is_current, now)
+                        market.on_event(event, world.carriers, attendance, now)
                     }
                     None => Some(event),
                 };

@@ -62,7 +62,7 @@ impl OpenWallet {
     pub fn on_event(&mut self, event: Event, now: Duration, common: &Common) -> Option<Event> {
         match event {
             Event::Relaying(is_relay) => self.is_relay = is_relay,
-            Event::Annexed => self.has_news = (true, true),
+            Event::ProvidersChanged => self.has_news = (true, true),
             Event::Asked { peer, call, service: Service::Wallet, ref body, .. }
                 if self.is_relay
                     && let Some(query) = query::decode(body) =>
@@ -132,7 +132,8 @@ impl OpenWallet {
         let is_synced = status.reason_at(now).state() == State::Synced;
         let ledger = Headers { tip: &shown.chain, is_synced, world };
         self.wallet.follow(&ledger);
-        let situation = outlook.for_search(&machine.providers(), now);
+        let situation =
+            outlook.for_search(&machine.providers(), now, status.attendance.online_since);
         for request in self.searcher.poll(&mut self.wallet, &ledger, &situation) {
             match ask(&request, 0, &roster) {
                 Some(command) => commands.push(command),

@@ -1,14 +1,25 @@
 //! A set of the roster's providers, in one word.
 
-use crate::ProviderId;
-use crate::limits::MAX_PROVIDERS;
+use crate::{MAX_PROVIDERS, ProviderId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct ProviderSet(u64);
+pub struct ProviderSet(u64);
 
 const _: () = assert!(MAX_PROVIDERS <= u64::BITS as usize);
 
 impl ProviderSet {
+    /// A whole roster of this size.
+    pub fn all(size: usize) -> Self {
+        (0..size as ProviderId).collect()
+    }
+
+    /// Returns whether it was in the set.
+    pub fn remove(&mut self, provider: ProviderId) -> bool {
+        let was_member = self.contains(provider);
+        self.0 &= !(1 << provider);
+        was_member
+    }
+
     pub fn insert(&mut self, provider: ProviderId) {
         self.0 |= 1 << provider;
     }

@@ -1,0 +1,41 @@
+//! Asks the providers, waits and counts, with no I/O.
+//!
+//! Every question to all providers is a [`Poll`], and its time runs on a [`Timer`]. Whose word counts is
+//! decided in one place, the protocol's table of providers. Its users get [`Attendance`] and [`Presence`].
+
+mod poll;
+mod provider_set;
+mod timer;
+
+use std::time::Duration;
+
+pub use poll::{Poll, Rule};
+pub use provider_set::ProviderSet;
+pub use timer::Timer;
+
+/// A place in the roster.
+pub type ProviderId = u8;
+
+/// A roster holds at most this many providers.
+pub const MAX_PROVIDERS: usize = 64;
+
+/// What polls need of the table of providers. It comes with every status.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Attendance {
+    /// The providers whose word on the chain and the mempool counts.
+    pub current: ProviderSet,
+    /// When the node last started, woke, or came back from an outage of its own.
+    pub online_since: Duration,
+}
+
+/// Whether a wallet's figures wait for a provider.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Presence {
+    /// It is heard, and keeps up with the chain.
+    #[default]
+    Present,
+    /// It is unheard or stuck, and may be back at any moment.
+    Expected,
+    /// It has been so for too long while the node was online. Nothing waits for it until it returns.
+    Lapsed,
+}

@@ -1,0 +1,54 @@
+//! The table of providers. The search, the market, the wallet's submissions and the API read it, and
+//! judge no provider by themselves.
+
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Chain};
+use kestrel_poll::ProviderSet;
+
+use super::roster::Roster;
+use super::watch::Watch;
+use crate::limits::MAX_LAG;
+use crate::{ProviderId, ProviderReport};
+
+/// The providers whose word on the chain and the mempool counts. One that has just fallen behind keeps
+/// its standing until it has had time to dissent, but it has already missed spends.
+pub(crate) fn current(roster: &Roster) -> ProviderSet {
+    let pacemaker = roster.pacemaker();
+    roster.those(|watch| watch.standing == pacemaker && watch.far_since.is_none())
+}
+
+/// Those of them whose latest statement is of no block that the node has yet to see.
+pub(super) fn up_to_date(roster: &Roster) -> ProviderSet {
+    current(roster).without(roster.those(|watch| watch.unresolved_since.is_some()))
+}
+
+pub(crate) fn rows(roster: &Roster, now: Duration, target: &Chain) -> Vec<ProviderReport> {
+    let (current, up_to_date) = (current(roster), up_to_date(roster));
+    let are_most_heard = roster.is_majority(roster.those(|watch| watch.heard.is_some()).len());
+    let is_recent = |tip: BlockId| tip.height.saturating_add(MAX_LAG) >= target.height();
+    let row = |(provider, watch): (ProviderId, &Watch)| {
+        let tip = watch.latest.as_ref().map(|latest| latest.claim.block);
+        let fork_height = watch.fork_height(target);
+        ProviderReport {
+            provider,
+            standing: watch.standing,
+            is_current: current.contains(provider),
+            up_to_date: up_to_date.contains(provider),
+            presence: watch.downtime.presence,
+            // One that is below all the headers that the node holds has no recent block either.
+            stuck_at: watch.downtime.is_stuck.then(|| fork_height.unwrap_or(0)),
+            seems_dead: are_most_heard && !tip.is_some_and(is_recent),
+            tip,
+            replaying: watch.is_replaying(),
+            fork_height,
+            heard_at: watch.heard.filter(|_| watch.is_heard(now)),
+            heard_ms_ago: watch.heard.map(|heard| (now - heard).as_millis() as u64),
+            dissents: watch.dissents().collect(),
+            overruled: watch.record.is_overruled(),
+            blame: watch.blame.as_deref().cloned(),
+            conflicts: watch.record.conflicts.as_deref().cloned(),
+        }
+    };
+    roster.iter().map(row).collect()
+}
