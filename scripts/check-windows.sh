@@ -15,7 +15,7 @@ settings+=(CXXFLAGS_x86_64_pc_windows_gnu=-DSECP256K1_STATIC CFLAGS_x86_64_pc_wi
 beyond_emulator='test(a_batch_arrives_as_its_datagrams) + test(the_system_grants_a_request_to_stay_awake)'
 # It gives a file's last write as its time of birth.
 beyond_emulator+=' + test(a_copy_of_an_earlier_releases_folder_has_other_event_numbers)'
-# These run whole networks in one process, against time limits that Wine's sockets are too slow for.
+# These run whole networks in one process, which takes minutes each and outlasts their time limits.
 beyond_emulator+=' + binary(together)'
 
 # A prefix's server has one thread, which every call on a file or a socket goes through. So each test that
