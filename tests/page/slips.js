@@ -263,7 +263,7 @@ export function slips(world, browser) {
     await tab.page.getByLabel("How").selectOption("quote");
     await tab.fill({ Amount: "5", Price: "0.00001" });
     await tab.press("Preview");
-    await tab.sees("also resumes all of your paused quotes", tab.dialog);
+    await tab.sees("also resumes the quotes that the lock has paused", tab.dialog);
     await node.call(`/v1/market/quotes/${id}/withdraw`, {});
   });
 
