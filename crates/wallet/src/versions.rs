@@ -1,6 +1,8 @@
 //! Recognising the versions of an order by what they spend and pay, whichever copy of the wallet
 //! signed them. An order whose other version is mined has not failed, and must not be placed again.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{OutPoint, TxOut, Txid};
 use kestrel_ledger::{Payload, Tokens};
 
@@ -9,6 +11,7 @@ use crate::activity::Role;
 use crate::graph::Known;
 use crate::keys::Branch;
 use crate::record::Record;
+use crate::tags::is_tag;
 
 impl Wallet {
     /// Gives a transaction from the chain to the item that has another version of it, if there is one.
@@ -18,6 +21,7 @@ impl Wallet {
         let versions = rivals.filter_map(|(rival, old)| {
             let (id, role) = self.activities.purpose(rival, old)?;
             let is_version = self.is_version(old, new, self.activities.get(id).ok()?.is_sweep)
+                && (role == Role::Cancel || !have_different_keys(old, new))
                 || old.made.is_some() && self.is_same_order(old, new);
             is_version.then_some(((!old.dead, old.order), id, role))
         });
@@ -72,6 +76,15 @@ impl Wallet {
         outputs.retain(|output| !output.script_pubkey.is_op_return());
         outputs
     }
+}
+
+/// A new idempotency key means a new order, even if it pays the same. Versions keep their order's tag.
+fn have_different_keys(old: &Known, new: &Known) -> bool {
+    let [old, new] = [old, new].map(|known| {
+        let tagged = known.tx.input.iter().filter(|input| is_tag(input.sequence));
+        BTreeSet::from_iter(tagged.map(|input| (input.previous_output, input.sequence)))
+    });
+    !old.is_empty() && !new.is_empty() && old.is_disjoint(&new)
 }
 
 fn amounts(known: &Known) -> Vec<(u32, Tokens)> {

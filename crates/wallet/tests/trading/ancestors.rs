@@ -410,27 +410,37 @@ fn a_deposit_is_missing_once_the_mempool_that_refused_a_cancellation_has_dropped
 
 #[test]
 fn a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_replaced() {
-    for later_forks in 0..3 {
-        let (mut world, mut seller, mut taker) = market();
-        let mut maker = Trader::funded(&mut world, 3);
-        seller.sync(&mut world);
-        let first = seller.place(&mut world, sell(100, 9_000));
-        let other_opening = world.transaction(offer_of(&first).outpoint.txid).unwrap().clone();
-        let offer = offer_of(&seller.place(&mut world, Action::Bump(first.id)));
-        wait(&mut world, &mut taker, 1);
+    (0..3).for_each(|later_forks| swap_after_a_fork(true, later_forks));
+}
+
+#[test]
+#[should_panic(expected = "the maker's fill has not ended")]
+fn such_a_swap_also_ends_for_a_maker_that_slept_through_the_fork() {
+    swap_after_a_fork(false, 0);
+}
+
+fn swap_after_a_fork(sees_old_branch: bool, later_forks: u32) {
+    let (mut world, mut seller, mut taker) = market();
+    let mut maker = Trader::funded(&mut world, 3);
+    seller.sync(&mut world);
+    let first = seller.place(&mut world, sell(100, 9_000));
+    let other_opening = world.transaction(offer_of(&first).outpoint.txid).unwrap().clone();
+    let offer = offer_of(&seller.place(&mut world, Action::Bump(first.id)));
+    wait(&mut world, &mut taker, 1);
+    if sees_old_branch {
         maker.sync(&mut world);
-        taker.place(&mut world, Action::Take(offer));
-        fork(&mut world, &mut taker, 1, Vec::new());
-        maker.sync(&mut world);
-        swap(&mut world, &mut maker, &mut taker);
-        for _ in 0..later_forks {
-            fork(&mut world, &mut maker, 1, Vec::new());
-        }
-        world.mine_only(vec![other_opening]);
-        trace(&mut world, &mut maker);
-        let fill = maker.items().into_iter().find(|item| item.txid.is_some()).unwrap();
-        assert_eq!(fill.state, State::Conflicted);
     }
+    taker.place(&mut world, Action::Take(offer));
+    fork(&mut world, &mut taker, 1, Vec::new());
+    maker.sync(&mut world);
+    swap(&mut world, &mut maker, &mut taker);
+    for _ in 0..later_forks {
+        fork(&mut world, &mut maker, 1, Vec::new());
+    }
+    world.mine_only(vec![other_opening]);
+    trace(&mut world, &mut maker);
+    let fill = maker.items().into_iter().find(|item| item.txid.is_some()).unwrap();
+    assert_eq!(fill.state, State::Conflicted, "the maker's fill has not ended");
 }
 
 #[test]

@@ -86,3 +86,24 @@ fn a_restored_wallets_payment_keeps_its_item_if_a_fork_mines_its_other_version()
     fork(&mut world, &mut copy, 1, vec![bumped]);
     assert_eq!((copy.items()[0].id, copy.state(id)), (id, State::Confirmed));
 }
+
+#[test]
+fn equal_orders_that_two_copies_place_with_different_keys_are_two_orders() {
+    for actions in [
+        [send(&stranger(1).0, 9_000), send(&stranger(1).0, 9_000)],
+        [sell(250, 9_000), sell(250, 1_000)],
+    ] {
+        let (mut world, mut loser, _) = market();
+        let (mut winner, [first, second]) = (loser.copied(&world), actions);
+        let mut place = |trader: &mut Trader, rate, action| {
+            let order = crate::replacing::at(f64::from(rate), action);
+            let key = crate::orders::preview(trader, &world, order.clone()).unwrap().key.unwrap();
+            let key = Some(key.issued([7; 8], [rate; 8]).to_string());
+            trader.place(&mut world, kestrel_wallet::Order { key, ..order }).id
+        };
+        let id = place(&mut loser, 2u8, first);
+        place(&mut winner, 20, second);
+        wait(&mut world, &mut loser, 1);
+        assert_eq!((loser.state(id), loser.items()[0].id), (State::Conflicted, id + 1));
+    }
+}
