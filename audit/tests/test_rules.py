@@ -324,6 +324,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("wallet", "tokens", offered="0"),
         reply("wallet", "tokens", spendable="990", offered="-10"),
         reply("wallet", "coin", pending="1"),
+        reply("wallet", offer_reserves="991"),
     ],
     "exports_add_up": [
         answer("export", 200, "tokens,coin,fee\n"),

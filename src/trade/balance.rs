@@ -31,7 +31,8 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
     })
 }
 
-fn describe(Balance { block, tokens, coin, outside_ring, not_counted, .. }: &Balance) -> String {
+fn describe(balance: &Balance) -> String {
+    let Balance { block, tokens, coin, offer_reserves, outside_ring, not_counted, .. } = balance;
     let some = |units: Units| Some(units).filter(|units| units.0 != 0);
     let part = |units, asset, note: &str| some(units).map(|units| units.named(asset) + note);
     let token = Asset::TOKEN;
@@ -57,7 +58,7 @@ fn describe(Balance { block, tokens, coin, outside_ring, not_counted, .. }: &Bal
         ),
         ("maturing", part(tokens.maturing, token, ", spendable 100 blocks after their recovery")),
     ]);
-    let reserved = some(coin.reserved).map_or_else(String::new, |units| {
+    let reserved = some(*offer_reserves).map_or_else(String::new, |units| {
         format!(", of which offers hold {} for their cancellations", units.named(Asset::COIN))
     });
     let coin_parts = text::table([

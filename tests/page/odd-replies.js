@@ -221,7 +221,8 @@ export function oddReplies(world, browser) {
     };
     await alter("/v1/wallet/balance", (real) => ({
       tokens: { ...parts, offered: "12", detached: "3" },
-      coin: { ...real.coin, ...parts, with_tokens: "15", reserved: "4" },
+      coin: { ...real.coin, ...parts, with_tokens: "15" },
+      offer_reserves: "4",
     }));
     await tab.sees("A swap can use 45 KST");
     for (const [name, unit] of /** @type {const} */ ([

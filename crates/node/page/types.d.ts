@@ -79,8 +79,8 @@ interface Balance {
     total: Units | null;
     unknown: string | null;
     with_tokens: Units;
-    reserved: Units;
   };
+  offer_reserves: Units;
   outside_ring: number;
   counted_from: number;
   not_counted: string | null;

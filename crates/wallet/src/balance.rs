@@ -68,6 +68,7 @@ impl Wallet {
             let mined = self.graph.coins.get(&lot.outpoint);
             *line == Line::Offered && mined.is_none_or(|coin| self.counts_coin(coin))
         });
+        let offer_reserves = sum(offered.map(|(lot, _)| self.network.reserve_in(lot.value)));
         let coin = CoinBalance {
             block: searched,
             total: unknown.is_none().then_some(found),
@@ -77,7 +78,6 @@ impl Wallet {
             swappable: Units(lines.of(&free).0 - later - later_contested),
             waiting: Units(lines.of(&waiting).0 + later),
             with_tokens: lines.of(&[Line::WithTokens]),
-            reserved: sum(offered.map(|(lot, _)| self.network.reserve_in(lot.value))),
             maturing: lines.of(&[Line::Maturing]),
             unheard_providers: self.search.unheard_providers(searched.height),
         };
@@ -96,7 +96,16 @@ impl Wallet {
         let (outside_ring, counted_from) =
             (self.outside_ring().count() as u32, self.network.genesis_height);
         let (uncounted, not_counted) = (reach.uncounted(), reach.caveat());
-        Ok(Balance { block, tokens, coin, outside_ring, uncounted, counted_from, not_counted })
+        Ok(Balance {
+            block,
+            tokens,
+            coin,
+            offer_reserves,
+            outside_ring,
+            uncounted,
+            counted_from,
+            not_counted,
+        })
     }
 
     /// The transactions above `height` that bring the wallet base coin, and all that descend from

@@ -14,7 +14,7 @@ from ..terms import lot
 
 _CSV = "/v1/wallet/history.csv"
 _COIN = 100_000_000
-_NOT_LINES = ("block", "total", "pending", "swappable", "reserved", "unheard_providers", "unknown")
+_NOT_LINES = ("block", "total", "pending", "swappable", "unheard_providers", "unknown")
 _PLAIN_ORDERS = ("/v1/wallet/send", "/v1/wallet/sell", "/v1/wallet/reattach")
 # A wallet has this long to hear what providers make of its transactions.
 _VERDICT_S = 5
@@ -27,8 +27,9 @@ def balance_lines_add_up(case: Case) -> Iterator[Check]:
             if lines["total"] is not None:
                 parts = [int(units) for name, units in lines.items() if name not in _NOT_LINES]
                 whole = int(lines["total"]) + int(lines["pending"])
-                is_within = 0 <= int(lines.get("reserved", 0)) <= int(lines.get("with_tokens", 0))
-                yield Check(whole == sum(parts) and min(parts) >= 0 and is_within, call, lines)
+                yield Check(whole == sum(parts) and min(parts) >= 0, call, lines)
+        if reserves := int(call.reply.get("offer_reserves", 0)):
+            yield Check(0 < reserves <= int(call.reply["coin"]["with_tokens"]), call, call.reply)
 
 
 def exports_add_up(case: Case) -> Iterator[Check]:

@@ -38,8 +38,8 @@ export function balance() {
       ["Detached", tokens.detached],
     ]),
     holding("coin", coin.block, coin, [
-      ["Carrying tokens", String(BigInt(coin.with_tokens) - BigInt(coin.reserved))],
-      ["Held to cancel offers", coin.reserved],
+      ["Carrying tokens", String(BigInt(coin.with_tokens) - BigInt(held.offer_reserves))],
+      ["Held to cancel offers", held.offer_reserves],
     ]),
     held.not_counted && h("p.hint", {}, held.not_counted),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),

@@ -14,6 +14,9 @@ pub struct Balance {
     pub block: BlockId,
     pub tokens: TokenBalance,
     pub coin: CoinBalance,
+    /// The part of `coin.with_tokens` that standing offers hold to pay for their cancellations.
+    #[serde(default)]
+    pub offer_reserves: Units,
     /// Outputs on keys outside the wallet's rings. `migrate` moves them in.
     #[serde(default)]
     pub outside_ring: u32,
@@ -79,8 +82,6 @@ pub struct CoinBalance {
     /// In the outputs that carry tokens, and on token addresses.
     #[serde(default)]
     pub with_tokens: Units,
-    /// The part of `with_tokens` that standing offers hold to pay for their cancellations.
-    pub reserved: Units,
     /// Newly mined, or newly out of Litecoin's MWEB extension.
     #[serde(default)]
     pub maturing: Units,

@@ -60,7 +60,7 @@ fn the_lines_of_a_balance_add_up_while_an_offer_opens_and_is_cancelled() {
     confirm(&mut world, [&mut seller, &mut other]);
     assert_eq!(lines(&mut seller, &world), [700, 0, 300]);
     let fee = preview(&mut seller, &world, Action::Cancel(id)).unwrap().fee;
-    let reserve = seller.balance(&world).coin.reserved;
+    let reserve = seller.balance(&world).offer_reserves;
     seller.place(&mut world, Action::Cancel(id));
     assert_eq!(lines(&mut seller, &world), [700, 300, 0]);
     let Balance { coin, .. } = seller.balance(&world);

@@ -25,8 +25,8 @@ fn a_seller_with_no_coin_can_cancel_at_three_times_the_estimate() {
         let (id, offer) = seller.list(&mut world, 400, 50_000);
         spend_all_coin(&mut world, &mut seller);
         for trader in [&mut seller.restored(&mut world, 0), &mut seller] {
-            let coin = trader.balance(&world).coin;
-            let lines = [coin.spendable, coin.reserved, coin.with_tokens];
+            let held = trader.balance(&world);
+            let lines = [held.coin.spendable, held.offer_reserves, held.coin.with_tokens];
             assert_eq!(lines, [0, reserve, reserve + 2 * 330].map(Units));
         }
         let cancelled = seller.place(&mut world, at(rate, Action::Cancel(id)));
@@ -35,7 +35,7 @@ fn a_seller_with_no_coin_can_cancel_at_three_times_the_estimate() {
         for trader in [&mut seller.restored(&mut world, 0), &mut seller] {
             let item = trader.wallet.activity(id).unwrap();
             assert_eq!((item.state, item.fee), (State::Cancelled, cancelled.fee));
-            assert_eq!(trader.balance(&world).coin.reserved, Units(0));
+            assert_eq!(trader.balance(&world).offer_reserves, Units(0));
             assert_all_free(&mut world, trader);
         }
     }
@@ -46,14 +46,14 @@ fn a_sale_returns_the_reserve_and_no_history_counts_that_as_price() {
     let (mut world, mut seller, mut buyer) = market();
     let (id, offer) = seller.list(&mut world, 400, 50_000);
     buyer.sync(&mut world);
-    let before = seller.balance(&world).coin;
+    let before = seller.balance(&world);
     let bought = buyer.place(&mut world, Action::Take(offer));
     assert_eq!(bought.coin, Some(Units(-50_000)));
     wait(&mut world, &mut seller, 1);
     for trader in [&mut seller.restored(&mut world, 0), &mut seller] {
         assert_eq!(trader.wallet.activity(id).unwrap().coin, Some(Units(50_000)));
-        let freed = trader.balance(&world).coin.spendable.0 - before.spendable.0;
-        assert_eq!(freed, 50_000 + 330 + before.reserved.0);
+        let freed = trader.balance(&world).coin.spendable.0 - before.coin.spendable.0;
+        assert_eq!(freed, 50_000 + 330 + before.offer_reserves.0);
     }
 }
 
