@@ -32,4 +32,4 @@ Now the second call goes out only when a refusal would end the round.
 
 A peer can make a connection end as if the line had dropped, so a round begins again at most three times.
 
-A line that drops packets silently gives no reason at all. If it fails after some provider has been heard in the round, and stays down until the deadline, the missing providers are absent, as if they had hung.
+A line that drops packets silently gives no reason at all. A node that hears nobody [finds that out](half-working-networks.md#how-to-find-the-end-of-an-outage). But if it fails after some provider has been heard in the round, and stays down until the deadline, the missing providers are absent, as if they had hung.

@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use crate::programs::{Running, eventually, forget_settings, json, kestrel, text};
 use crate::responder::{ROUTER_IP, Speaks};
 
-const PROVIDERS: u8 = 3;
+pub const PROVIDERS: u8 = 3;
 const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
 
 #[track_caller]
@@ -52,7 +52,7 @@ impl Family {
         }
     }
 
-    fn provider(self, number: u8) -> IpAddr {
+    pub fn provider(self, number: u8) -> IpAddr {
         self.address(200 + number, 1)
     }
 
@@ -65,7 +65,7 @@ impl Family {
     }
 
     /// A new namespace forwards, and its addresses work at once.
-    fn settings(self) -> &'static str {
+    pub fn settings(self) -> &'static str {
         self.pick(
             "echo 1 >/proc/sys/net/ipv4/ip_forward",
             "cd /proc/sys/net/ipv6/conf; echo 1 >all/forwarding; echo 0 >default/accept_dad",
@@ -303,6 +303,22 @@ impl Home<'_> {
     /// Whether a stranger's TCP connection gets through.
     pub fn can_be_dialled(&self, port: u16) -> bool {
         TcpStream::connect_timeout(&(self.outside, port).into(), Duration::from_secs(3)).is_ok()
+    }
+
+    /// The router applies these rules to what it forwards, in place of any earlier ones.
+    pub fn filter(&self, rules: &str) {
+        self.nft(&format!(
+            "add table inet faults; delete table inet faults
+             table inet faults {{ chain through {{ type filter hook forward priority -1; {rules}; }}; }}"
+        ));
+    }
+
+    /// The router sends the laptop no more than this, in the words of `tc`.
+    pub fn limit_download(&self, rate: &str) {
+        let number = self.number;
+        sh(&format!(
+            "tc -n router{number} qdisc replace dev laptop{number} root tbf rate {rate} burst 16k latency 100ms"
+        ));
     }
 
     /// Nothing arrives any more from a provider or the open relay.

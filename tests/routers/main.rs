@@ -3,6 +3,7 @@
 //! Each test runs again as a process in new namespaces, which have no route out and end with it.
 //! Where the system does not allow that, the tests are reported as ignored.
 
+mod bad_days;
 mod internet;
 #[path = "../programs/mod.rs"]
 mod programs;
@@ -25,6 +26,11 @@ const TESTS: &[(&str, fn())] = &[
     ("a_private_network_never_calls_the_router", private_network),
     ("a_node_follows_over_tcp_where_udp_is_blocked", udp_blocked),
     ("a_node_whose_address_changes_notices_and_follows_on", moving),
+    ("a_node_turns_to_tcp_where_quic_connects_and_does_not_deliver", bad_days::undelivered),
+    ("a_node_follows_on_lines_that_lose_large_packets_or_old_flows", bad_days::lossy_lines),
+    ("a_node_follows_once_a_dead_or_captive_network_lets_go", bad_days::outages),
+    ("a_node_whose_address_changes_in_mid_download_catches_up", bad_days::move_in_mid_download),
+    ("a_node_with_only_ipv6_reaches_ipv4_providers_through_nat64", bad_days::nat64),
 ];
 
 fn main() -> ExitCode {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::sync::OnceLock;
+use std::sync::Mutex;
 
 use crate::internet::sh;
 
@@ -123,9 +123,12 @@ fn read_pcp(request: &[u8], from: IpAddr) -> (&'static str, u32, SocketAddr) {
     assert_eq!((request.len(), &request[..2]), (60, &[2, 1][..]));
     let client = IpAddr::from(<[u8; 16]>::try_from(&request[8..24]).unwrap());
     assert_eq!(client.to_canonical(), from);
-    // A router changes a mapping only for its first nonce, and this one serves a single node.
-    static NONCE: OnceLock<Vec<u8>> = OnceLock::new();
-    assert_eq!(*NONCE.get_or_init(|| request[24..36].to_vec()), request[24..36]);
+    // A router changes a mapping only for its first nonce, and a node has one for each of its addresses.
+    static NONCES: Mutex<BTreeMap<IpAddr, Vec<u8>>> = Mutex::new(BTreeMap::new());
+    assert_eq!(
+        *NONCES.lock().unwrap().entry(from).or_insert(request[24..36].to_vec()),
+        request[24..36]
+    );
     let protocol = if request[36] == 6 { "tcp" } else { "udp" };
     (protocol, u32_at(request, 4).min(LIFETIME_S), (from, u16_at(request, 40)).into())
 }

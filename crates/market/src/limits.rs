@@ -48,8 +48,9 @@ pub(crate) const FORGIVEN_MISSES: u8 = 5;
 pub(crate) const MISS_GAP: Duration = ms(2_000);
 /// A node that is this late for a deadline of its own was paused, and blames no maker for the wait.
 pub(crate) const PAUSED_AFTER: Duration = ms(1_000);
-/// Relays through which a maker can be reached.
-pub const MAX_ROUTES: usize = 3;
+/// Relays through which a maker can be reached. Its sheet may name one of them in both IP versions.
+pub(crate) const MAX_HOSTS: usize = 3;
+pub const MAX_ROUTES: usize = MAX_HOSTS + 1;
 
 // Spreading
 
@@ -114,8 +115,8 @@ pub(crate) const BOOK_LOAD_WAIT: Duration = ms(3_000);
 
 // Reaching a maker
 
-/// How long a host has to take a maker in, and how long a sheet waits to name it beside others.
-pub(crate) const LODGE_TIMEOUT: Duration = ms(2_000);
+/// How long a maker waits for a host before it asks another, and how long a sheet waits to name it beside others.
+pub(crate) const LODGE_PATIENCE: Duration = ms(2_000);
 pub(crate) const LODGE_GRACE: Duration = ms(300);
 /// A maker tells its node at most this often that it needs a host.
 pub(crate) const HOST_REMINDER: Duration = ms(10_000);

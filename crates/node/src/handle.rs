@@ -75,6 +75,8 @@ pub(crate) enum Request {
 pub struct Peer {
     /// Where it accepts connections, if this node dialled it.
     pub dialled: Option<Target>,
+    /// Where it says that it accepts them over the other IP version.
+    pub also_at: Option<std::net::SocketAddr>,
     pub relays: bool,
 }
 

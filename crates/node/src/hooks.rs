@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use kestrel_protocol::{NoTap, Tap};
 use kestrel_store::Disk;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::clock::{Clock, SystemClock};
 use crate::limits::{STALL_TIMEOUT, UNSENT_BYTES};
@@ -119,7 +119,11 @@ pub struct Tcp;
 impl Tcp {
     /// Connects, and tunes the socket.
     pub async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // The handshake tells the peer this size, so it holds both ways. Windows has no such option.
+        #[cfg(unix)]
+        let _ = socket2::SockRef::from(&socket).set_tcp_mss(crate::limits::TCP_SEGMENT_BYTES);
+        let socket = socket.connect(address).await?;
         Self::tune(&socket)?;
         Ok(socket)
     }

@@ -26,9 +26,26 @@ pub const DATAGRAMS_PER_BATCH: usize = 16;
 pub const QUIC_HEAD_START: Duration = Duration::from_millis(250);
 /// How many addresses are remembered at which TCP won.
 pub const TCP_ONLY_ADDRESSES: usize = 64;
+/// Where QUIC has connected and then not delivered, TCP gets this head start, for so long.
+pub const TCP_HEAD_START: Duration = Duration::from_secs(4);
+pub const TCP_FIRST_FOR: Duration = Duration::from_secs(1_800);
+/// How often the QUIC connections that a node dialled are looked at, while one waits for the network.
+pub const DELIVERY_POLL: Duration = Duration::from_millis(250);
+/// A frame may stay unfinished for as long as UDP brings this much in each [`DOUBT_TIMEOUT`].
+pub const DELIVERED_BYTES: u64 = 128 << 10;
+/// The least time between two tests of TCP beside one stalled QUIC connection.
+pub const TCP_TEST_INTERVAL: Duration = Duration::from_secs(5);
+/// What fits the 1,280 bytes that every IPv6 path must carry. Some tunnels drop larger packets silently.
+pub const TCP_SEGMENT_BYTES: u32 = 1_220;
+/// A dial gives up on a name's first look-up a little before the machine gives up on the dial, so that
+/// the delay is not held against the provider.
+pub const LOOK_UP_TIMEOUT: Duration = DIAL_TIMEOUT.saturating_sub(Duration::from_secs(1));
+/// It waits this long for a later look-up, and then takes the name's last addresses.
+pub const LOOK_UP_HEAD_START: Duration = Duration::from_millis(100);
+pub const REMEMBERED_NAMES: usize = 512;
 /// Over the next address of the same callee. A provider has up to eight, its own and the roster's.
 pub const ADDRESS_HEAD_START: Duration = Duration::from_millis(500);
-/// For a name look-up, and for the whole handshake at one address. Any less would end a round early.
+/// For the whole handshake at one address. Any less would end a round early.
 pub const DIAL_TIMEOUT: Duration = kestrel_protocol::limits::DIAL_TIMEOUT;
 /// For a caller's TLS handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

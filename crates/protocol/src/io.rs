@@ -217,6 +217,8 @@ pub enum Event {
     PeerUp {
         peer: PeerId,
         dialled: Option<Target>,
+        /// Where it says that it accepts them over the other IP version.
+        also_at: Option<SocketAddr>,
         relays: bool,
     },
     PeerDown {

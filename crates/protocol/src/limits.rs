@@ -202,6 +202,10 @@ pub(crate) const CATCH_UP_LINGER: Duration = secs(8);
 pub(crate) const FIRST_RETRY: Duration = secs(1);
 /// The longest wait before a provider is dialled again.
 pub(crate) const LONGEST_RETRY: Duration = secs(30);
+/// A node that has heard nobody for this long takes its own line for down, and then dials one provider
+/// at least this often.
+pub(crate) const OUTAGE_AFTER: Duration = ms(1_500);
+pub(crate) const OUTAGE_DIAL_INTERVAL: Duration = ms(1_200);
 pub const CALL_TIMEOUT: Duration = secs(20);
 /// Calls that one peer may have open with this node.
 pub const OPEN_CALLS: u32 = 16;

@@ -297,6 +297,8 @@ pub struct Welcome {
     pub dissents: bool,
     /// How long the provider held the nonce before it signed `fresh`.
     pub held_ms: u32,
+    /// Where a relay can be dialled over the other IP version.
+    pub also_at: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

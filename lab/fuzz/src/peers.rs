@@ -53,6 +53,7 @@ impl Honest {
                     runs: None,
                     dissents: false,
                     held_ms: 0,
+                    also_at: None,
                     roster_number: 0,
                     admission,
                     fresh,

@@ -51,7 +51,7 @@ pub struct Situation {
     pub roster: Vec<[u8; 32]>,
     /// The providers whose word on coins counts.
     pub current: ProviderSet,
-    /// The lasting peers that this node dialled.
+    /// The lasting peers that this node dialled. A relay with both IP versions is here once for each.
     pub dialled: Vec<(PeerId, Target)>,
     /// The elapsed time after which the wallet may no longer sign for its quotes, if there is one.
     pub locks_at: Option<Duration>,

@@ -41,6 +41,8 @@ struct Node {
     provider_calls: usize,
     /// How many of the hosts it has dialled.
     dialled: u16,
+    /// Whether it can dial over IPv4, and over IPv6.
+    ip_versions: [bool; 2],
     /// Its transactions have yet to reach the provider.
     is_sending: bool,
     /// What it sends arrives this much later.
@@ -70,6 +72,8 @@ struct Floor {
     hosts: Vec<(Switchboard, Habit)>,
     /// Each then has its number for a key.
     hosts_are_providers: bool,
+    /// Nodes have then dialled them over IPv6, and been told their IPv4 addresses.
+    hosts_have_ipv6: bool,
     /// The provider's book, and the makers' sheets that it has heard of.
     provider: Gossip,
     sheets: Gossip,
@@ -112,6 +116,7 @@ impl Floor {
             let providers = vec![Habit::Honest];
             Node {
                 dialled: HOSTS,
+                ip_versions: [true; 2],
                 trader,
                 trading,
                 gossip,
@@ -138,6 +143,7 @@ impl Floor {
             nodes,
             hosts,
             hosts_are_providers: false,
+            hosts_have_ipv6: false,
             hosts_wanted: 0,
             dials_on_request: false,
             liar: None,
@@ -175,13 +181,16 @@ impl Floor {
             true => (PeerId(port.into()), Target::Provider(port as _)),
             false => (PeerId(port.into()), Target::Relay(([9, 9, 9, 9], port).into())),
         };
+        let over_ipv6 = (0..*dialled)
+            .filter(|_| self.hosts_have_ipv6)
+            .map(|port| (PeerId(port.into()), Target::Relay(([0x2001; 8], port).into())));
         let now = Now { elapsed: self.now, unix: self.now + *lead };
         let situation = Situation {
             current: ProviderSet::all(MAX_PROVIDERS),
             now,
             target: 0,
             roster: (0..providers.len()).map(|it| [it as u8 + *first_key; 32]).collect(),
-            dialled: (0..*dialled).map(host).collect(),
+            dialled: over_ipv6.chain((0..*dialled).map(host)).collect(),
             locks_at: *locks_at,
         };
         let before = trader.wallet.last_event();
@@ -229,6 +238,11 @@ impl Floor {
 
     fn carry_out(&mut self, index: usize, effect: Effect) {
         match effect {
+            Effect::Ask { call, to: Callee::Relay(host), .. }
+                if !self.nodes[index].ip_versions[usize::from(host.is_ipv6())] =>
+            {
+                self.nodes[index].trading.answered(call, None)
+            }
             Effect::Ask { call, to: Callee::Relay(host), body, .. } if host.port() == HOSTS => {
                 let (Some((key, reply)), Some(Call::Forward(_, sealed))) =
                     (&self.liar, decode(&body))

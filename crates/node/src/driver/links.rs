@@ -7,6 +7,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_network::Roster;
 use kestrel_protocol::{CloseReason, Input, Message, Origin, PeerId, Target};
@@ -17,12 +18,13 @@ use tokio::time::{Instant, timeout};
 
 use super::bells::Bells;
 use super::callers::Callers;
+use super::delivery::{Delivery, Verdict};
 use super::engine::Engine;
 use super::ports::Ports;
 use super::socket::Socket;
 use super::{Cause, Driver};
 use crate::SourceLink;
-use crate::limits::{CAUSES_PER_TURN, HANDSHAKE_TIMEOUT, PULSE};
+use crate::limits::{CAUSES_PER_TURN, DELIVERY_POLL, HANDSHAKE_TIMEOUT, PULSE};
 use crate::net::dial::{Over, Route};
 use crate::net::tls::Keys;
 use crate::net::{self, Secured, close};
@@ -34,6 +36,13 @@ enum Link {
     Opening(AbortHandle),
     Socket(Box<Socket>),
     Source(mpsc::Sender<Message>),
+}
+
+/// A QUIC connection that this node dialled.
+struct Watched {
+    delivery: Delivery,
+    address: SocketAddr,
+    route: Rc<Route>,
 }
 
 pub struct Links {
@@ -48,6 +57,9 @@ pub struct Links {
     /// Sockets that have been given something to send in this turn.
     unflushed: RefCell<Vec<PeerId>>,
     next_stall_check: Cell<Instant>,
+    watched: RefCell<BTreeMap<PeerId, Watched>>,
+    /// When those are next reviewed, and whether that is worth a turn of its own.
+    next_review: Cell<(Instant, bool)>,
     callers: RefCell<Callers>,
     /// How many callers there have been.
     accepted: Cell<u64>,
@@ -75,6 +87,8 @@ impl Links {
             all: RefCell::default(),
             unflushed: RefCell::default(),
             next_stall_check: Cell::new(Instant::now()),
+            watched: RefCell::default(),
+            next_review: Cell::new((Instant::now(), false)),
             callers: RefCell::new(Callers::new(crate::platform::allow_many_files())),
             accepted: Cell::default(),
             unanswered: RefCell::default(),
@@ -130,6 +144,7 @@ impl Links {
 
     fn remove(&self, peer: PeerId) -> Option<Link> {
         self.callers.borrow_mut().forget(peer);
+        self.watched.borrow_mut().remove(&peer);
         let link = self.all.borrow_mut().remove(&peer);
         if let Some(Link::Silent(task) | Link::Opening(task)) = &link {
             task.abort();
@@ -167,9 +182,48 @@ impl Links {
         self.ports.quic.iter().for_each(|quic| quic.transmit());
     }
 
-    /// When [`Links::flush`] must next be called.
+    /// When the next turn is due.
     pub fn deadline(&self) -> Option<Instant> {
-        self.ports.quic.as_ref()?.deadline()
+        let (review, is_awaited) = self.next_review.get();
+        self.ports.quic.as_ref()?.deadline().into_iter().chain(is_awaited.then_some(review)).min()
+    }
+
+    /// Ends the QUIC connections that have stopped delivering where TCP would.
+    pub fn review_deliveries(self: &Rc<Self>) {
+        let now = Instant::now();
+        if now < self.next_review.get().0 {
+            return;
+        }
+        let (mut failed, mut is_awaited) = (Vec::new(), false);
+        for (&peer, watched) in self.watched.borrow_mut().iter_mut() {
+            let mut all = self.all.borrow_mut();
+            let Some(Link::Socket(socket)) = all.get_mut(&peer) else { continue };
+            let Some(flow) = socket.stream.flow() else { continue };
+            let verdict = watched.delivery.review(now, flow, socket.is_mid_frame());
+            is_awaited |= verdict != Verdict::Idle;
+            match verdict {
+                Verdict::Idle | Verdict::Waiting => {}
+                Verdict::TestTcp(limit) => self.test_tcp(peer, watched, limit),
+                Verdict::Ping => socket.stream.ping(),
+                Verdict::Failed => failed.push((peer, watched.address)),
+            }
+        }
+        self.next_review.set((now + DELIVERY_POLL, is_awaited));
+        for (peer, address) in failed {
+            self.ports.dialler.note_undelivered(address);
+            // The host has just answered over TCP, so it has refused nothing.
+            self.end(peer, CloseReason::Local, "QUIC does not deliver, and TCP would");
+        }
+    }
+
+    fn test_tcp(self: &Rc<Self>, peer: PeerId, watched: &Watched, limit: Duration) {
+        let (links, address, route) = (self.clone(), watched.address, watched.route.clone());
+        spawn_local(async move {
+            let test = timeout(limit, links.ports.dialler.would_tcp_serve(address, &route)).await;
+            if let Some(watched) = links.watched.borrow_mut().get_mut(&peer) {
+                watched.delivery.on_tested(Instant::now(), test == Ok(true));
+            }
+        });
     }
 
     /// The machine has made the peer a member, or has become a member of it.
@@ -259,6 +313,14 @@ impl Links {
                 Ok(secured) => {
                     if let Target::Provider(_) = target {
                         links.ports.note_provider(secured.link.address);
+                    }
+                    if let Some(flow) = secured.channel.flow() {
+                        let delivery = Delivery::new(Instant::now(), flow.round_trip);
+                        let (address, route) = (secured.link.address, Rc::new(route));
+                        links
+                            .watched
+                            .borrow_mut()
+                            .insert(peer, Watched { delivery, address, route });
                     }
                     links.add_socket(peer, secured, None);
                     links.engine.input(Input::Connected { peer });

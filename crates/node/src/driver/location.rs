@@ -4,10 +4,17 @@
 //! than before, or had none for a while, every connection is dead, and nothing else would say so for
 //! many seconds.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use crate::limits::{NETWORK_SETTLES, PULSE, ROUTE_POLL};
+
+/// These stand for a provider whose name has yet to be looked up. They are set aside for documentation, so
+/// the default route is theirs, and nothing is ever sent to them.
+pub const ANY_PUBLIC_HOST: [SocketAddr; 2] = [
+    SocketAddr::new(IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1)), 1),
+    SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1),
+];
 
 pub struct Location<F = fn(SocketAddr) -> Option<IpAddr>> {
     source_for: F,
@@ -87,18 +94,6 @@ impl<F: Fn(SocketAddr) -> Option<IpAddr>> Location<F> {
         self.next_check = now + if is_expecting { ROUTE_POLL } else { PULSE };
         has_moved
     }
-}
-
-/// Connecting a UDP socket looks up the route, and sends nothing.
-pub fn source_for(destination: SocketAddr) -> Option<IpAddr> {
-    let any: IpAddr = if destination.is_ipv4() {
-        Ipv4Addr::UNSPECIFIED.into()
-    } else {
-        Ipv6Addr::UNSPECIFIED.into()
-    };
-    let socket = UdpSocket::bind((any, 0)).ok()?;
-    socket.connect(destination).ok()?;
-    Some(socket.local_addr().ok()?.ip())
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 mod bells;
 mod callers;
+mod delivery;
 mod engine;
 mod jobs;
 mod links;

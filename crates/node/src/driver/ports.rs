@@ -7,14 +7,14 @@ use kestrel_network::{Endpoint, SigningKey, is_public};
 use tokio::net::TcpListener;
 
 use super::Driver;
-use super::location::{Location, source_for};
+use super::location::{ANY_PUBLIC_HOST, Location};
 use crate::Error;
-use crate::net::Bound;
 use crate::net::dial::Dialler;
 use crate::net::mapping::Mapping;
 use crate::net::quic::Quic;
 use crate::net::tls::Identity;
 use crate::net::udp::Udp;
+use crate::net::{Bound, source_for};
 use crate::platform::random;
 
 /// They are bound, and belong to no runtime yet.
@@ -49,11 +49,11 @@ impl Ports {
         let dialler = Dialler::new(driver.transport.clone(), quic.clone());
         let roster = driver.handle.newest_roster();
         let endpoints = roster.providers.iter().flat_map(|provider| &provider.addresses);
-        let addresses = endpoints.filter_map(|endpoint| match endpoint {
-            Endpoint::Ip(address) => Some(*address),
-            Endpoint::Name(..) => None,
+        let addresses = endpoints.flat_map(|endpoint| match endpoint {
+            Endpoint::Ip(address) => std::slice::from_ref(address),
+            Endpoint::Name(..) => &ANY_PUBLIC_HOST,
         });
-        let location = RefCell::new(Location::new(source_for as _, addresses));
+        let location = RefCell::new(Location::new(source_for as _, addresses.copied()));
         Ok(Self { identity, listener, quic, dialler, mapping, location })
     }
 

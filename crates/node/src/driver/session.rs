@@ -197,9 +197,11 @@ impl Session {
         }
         if self.ports.location.borrow_mut().has_moved(elapsed, woke) {
             tracing::info!("this computer has joined another network");
+            self.ports.dialler.note_moved();
             self.engine.input(Input::Moved);
         }
         handle.board().renew(self.engine.now(), handle.clock());
+        self.links.review_deliveries();
         self.links.flush();
     }
 
@@ -257,9 +259,11 @@ impl Session {
     fn deliver(&mut self, event: Event) {
         let shared = &self.driver.handle.0;
         match event {
-            Event::PeerUp { peer, dialled, relays } => {
+            Event::PeerUp { peer, dialled, also_at, relays } => {
                 self.links.note_lasting(peer);
-                shared.peers.send_modify(|peers| _ = peers.insert(peer, Peer { dialled, relays }));
+                shared
+                    .peers
+                    .send_modify(|peers| _ = peers.insert(peer, Peer { dialled, also_at, relays }));
             }
             Event::PeerDown { peer } => shared.peers.send_modify(|peers| _ = peers.remove(&peer)),
             Event::Relaying(relaying) => {

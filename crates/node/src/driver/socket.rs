@@ -32,6 +32,10 @@ impl Socket {
         self.inbox.buffered() + self.outbox.buffered() + self.stream.held()
     }
 
+    pub fn is_mid_frame(&self) -> bool {
+        self.inbox.buffered() > 0
+    }
+
     pub fn is_open(&self) -> bool {
         !self.outbox.is_closed()
     }

@@ -119,7 +119,10 @@ pub(super) async fn run(
         unlocked.mark_unchanged();
         standing.mark_unchanged();
         let dialled = (peers.borrow_and_update().iter())
-            .filter_map(|(&id, peer)| Some((id, peer.dialled?)))
+            .flat_map(|(&id, peer)| {
+                let targets = peer.dialled.into_iter().chain(peer.also_at.map(Target::Relay));
+                targets.map(move |target| (id, target))
+            })
             .collect();
         driver.turn(dialled).await;
     }

@@ -10,12 +10,14 @@ pub mod udp;
 pub mod visit;
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use kestrel_protocol::Link;
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::Instant;
 
 use crate::limits::{ACCEPT_PAUSE, LISTEN_BACKLOG, PORT_TRIES};
 use crate::{Error, Tcp};
@@ -29,6 +31,25 @@ pub trait Channel: AsyncBufRead + AsyncWrite + Unpin {
 
     /// The peer is more than a visitor, so it may have more bytes on their way here.
     fn note_lasting(&mut self) {}
+
+    /// `None` over TCP.
+    fn flow(&self) -> Option<Flow> {
+        None
+    }
+
+    /// Draws an acknowledgement from a QUIC peer.
+    fn ping(&mut self) {}
+}
+
+/// What a QUIC connection has carried so far.
+#[derive(Clone, Copy)]
+pub struct Flow {
+    pub written: u64,
+    pub acknowledged: u64,
+    /// The bytes that have come for all connections together.
+    pub received_by_socket: u64,
+    pub heard_at: Instant,
+    pub round_trip: Duration,
 }
 
 /// A connection whose handshake is complete.
@@ -123,6 +144,18 @@ impl Bound {
     pub fn listen(self) -> io::Result<TcpListener> {
         TcpListener::from_std(self.socket)
     }
+}
+
+/// Connecting a UDP socket looks up the route, and sends nothing.
+pub fn source_for(destination: SocketAddr) -> Option<IpAddr> {
+    let any: IpAddr = if destination.is_ipv4() {
+        Ipv4Addr::UNSPECIFIED.into()
+    } else {
+        Ipv6Addr::UNSPECIFIED.into()
+    };
+    let socket = UdpSocket::bind((any, 0)).ok()?;
+    socket.connect(destination).ok()?;
+    Some(socket.local_addr().ok()?.ip())
 }
 
 /// The next caller, with a tuned socket.

@@ -86,6 +86,7 @@ impl Machine {
                     let id = self.visit(target, Errand::Join);
                     self.peers.update(id, |peer| peer.lineage = Some(lineage));
                 }
+                Some(dialler::Action::ReportOutage) => self.check.on_cut_off(self.out.now),
                 Some(dialler::Action::Close(id)) => self.close(id),
                 Some(dialler::Action::AskForIntroduction(id)) => {
                     self.out.send(id, Message::GetIntroduction);
@@ -140,7 +141,7 @@ impl Machine {
         self.follow_reach();
         self.out.uplink.meter().filter(|_| all_dead).into_iter().for_each(Meter::start_over);
         self.peers.on_wake();
-        self.dialler.on_wake(all_dead);
+        self.dialler.on_wake(self.out.now, all_dead);
     }
 
     /// The relays are still where they were, so the node calls them without waiting for referrals.
@@ -340,7 +341,7 @@ impl Machine {
             self.directory.on_probe_ended(self.out.now, id, peer.is_greeted());
         } else if peer.dialled.is_some() {
             self.alarms.review.ring();
-            self.dialler.on_closed(id, &peer);
+            self.dialler.on_closed(id, &peer, reason);
             self.report_close(&peer, reason);
         }
         self.headers.on_closed(&peer.headers);

@@ -117,8 +117,18 @@ impl Machine {
         let is_probed = self.signer.is_none() && hello.provider.is_some();
         let runs = is_probed.then(|| self.stocker.held().limited(MAX_LISTED_RANGES));
         let held_ms = held.as_millis() as u32;
-        let welcome =
-            Welcome { roster_number, admission, fresh, referrals, seen, runs, dissents, held_ms };
+        let also_at = self.reach.other_address(seen.ip());
+        let welcome = Welcome {
+            roster_number,
+            admission,
+            fresh,
+            referrals,
+            seen,
+            runs,
+            dissents,
+            held_ms,
+            also_at,
+        };
         self.out.send(id, Message::Welcome(Box::new(welcome)));
 
         if admission == Admission::Visitor {
@@ -211,6 +221,11 @@ impl Machine {
         let held = Duration::from_millis(welcome.held_ms.into());
         let nonce = nonce.map(|(nonce, asked_at)| (nonce, self.out.now.min(asked_at + held)));
         peer.other_roster = welcome.roster_number != self.rules.roster_number;
+        peer.also_at = welcome.also_at.filter(|&other| {
+            let is_dialled_otherwise =
+                matches!(peer.dialled, Some(Target::Relay(at)) if at.is_ipv4() != other.is_ipv4());
+            is_dialled_otherwise && self.dialler.book.may_dial(other)
+        });
         peer.phase = Phase::Visitor;
         peer.last_message_at = self.out.now;
         if errand == Errand::Probe {
@@ -304,7 +319,9 @@ impl Machine {
             }
             let replaces =
                 self.balancer.replaced_by(id).is_some_and(|old| self.peers.contains(&old));
-            return peer.errand == Errand::Join && (relays < OUTBOUND_RELAYS || replaces);
+            let has_room = relays < OUTBOUND_RELAYS
+                || self.dialler.lacks_host(&self.peers) && peer.takes_ipv4();
+            return peer.errand == Errand::Join && (has_room || replaces);
         };
         if matches!(peer.errand, Errand::Call | Errand::Fetch | Errand::Lookup(_))
             || self.peers.member_provider(provider).is_some()
@@ -322,7 +339,12 @@ impl Machine {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.phase = Phase::Member;
         let relays = peer.kind == Kind::Relay;
-        self.out.event(Event::PeerUp { peer: id, dialled: peer.dialled, relays });
+        self.out.event(Event::PeerUp {
+            peer: id,
+            dialled: peer.dialled,
+            also_at: peer.also_at,
+            relays,
+        });
         let is_rescue = peer.errand == Errand::Rescue;
         if peer.supplies() {
             self.feeds.on_peers_changed();

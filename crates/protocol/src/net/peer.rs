@@ -71,6 +71,8 @@ pub(crate) struct Peer {
     pub kind: Kind,
     /// Where it was dialled, where a dialable caller accepts connections, or else where it called from.
     pub address: Option<SocketAddr>,
+    /// Where a relay that this node dialled says that it can be dialled over the other IP version.
+    pub also_at: Option<SocketAddr>,
     pub link: Option<Link>,
     /// How others reach it. For a peer that dialled this node, it is only a claim.
     pub reach: Reach,
@@ -120,6 +122,7 @@ impl Peer {
             errand: Errand::Call,
             kind,
             address,
+            also_at: None,
             link: None,
             reach: Reach::Unknown,
             lineage: None,
@@ -193,6 +196,10 @@ impl Peer {
     /// Where anyone can dial it.
     pub fn dialable_at(&self) -> Option<SocketAddr> {
         self.address.filter(|_| self.reach.is_dialable())
+    }
+
+    pub fn takes_ipv4(&self) -> bool {
+        self.address.into_iter().chain(self.also_at).any(|address| address.is_ipv4())
     }
 
     /// Whether it can be sent to this address. Only a peer that came over IPv6 is known to have it.

@@ -132,6 +132,14 @@ impl Reachability {
         self.port.map(|port| self.mapped.unwrap_or(port))
     }
 
+    /// Where the node has been called over the IP version that `caller` does not use. One report will do,
+    /// since a false one costs only a failed dial.
+    pub fn other_address(&self, caller: IpAddr) -> Option<SocketAddr> {
+        let other = Some(&self.families[1 - family(caller)]).filter(|it| it.called_at.is_some())?;
+        let reported = other.reports.first().map(|report| report.seen.ip());
+        Some(SocketAddr::new(other.outside.map(|at| at.ip).or(reported)?, self.outside_port()?))
+    }
+
     fn reach_of(&self, family: &Family) -> Reach {
         match (family.called_at, self.mapped) {
             (Some(_), Some(_)) => Reach::Mapped,

@@ -80,7 +80,12 @@ impl Machine {
         }
         peer.take_profile(profile);
         let (kind, origin) = (peer.kind, peer.origin);
-        self.out.event(Event::PeerUp { peer: id, dialled: None, relays: profile.relays });
+        self.out.event(Event::PeerUp {
+            peer: id,
+            dialled: None,
+            also_at: None,
+            relays: profile.relays,
+        });
         self.downloads.supplier_mut(id).into_iter().for_each(|supplier| supplier.kind = kind);
         if profile.relays {
             self.enlist(id);

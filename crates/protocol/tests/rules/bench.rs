@@ -412,6 +412,7 @@ impl Bench {
                 }
                 let welcome = Welcome {
                     held_ms: held.as_millis() as u32,
+                    also_at: None,
                     dissents: script.stands_firm
                         && hello.inquiry.is_some_and(|block| !tip.contains(block)),
                     runs: None,

@@ -195,6 +195,7 @@ impl Fleet {
                 let welcome = Welcome {
                     dissents: false,
                     held_ms: 0,
+                    also_at: None,
                     runs: None,
                     roster_number: 0,
                     admission,

@@ -129,6 +129,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                     let welcome = Welcome {
                         dissents: false,
                         held_ms: 0,
+                        also_at: None,
                         runs: None,
                         roster_number: 0,
                         admission,

@@ -118,3 +118,34 @@ fn a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials
     let is_shown = [shows_invalid_block(2..9, 0), shows_invalid_block(1..4, 2)];
     assert_eq!(is_shown, [false; 2], "open bug refused-dials-use-up-a-round");
 }
+
+#[test]
+fn a_node_is_synced_within_two_seconds_of_its_lines_return() {
+    for (outage, seconds) in [None, Some(Local), Some(Refused)]
+        .into_iter()
+        .flat_map(|it| [1, 3, 4, 9, 100].map(|s| (it, s)))
+    {
+        let mut bench = Bench::new(5);
+        bench.outage = outage;
+        bench.change(0..5, |script| script.mute = true);
+        bench.wait(seconds);
+        bench.outage = None;
+        bench.change(0..5, |script| script.mute = false);
+        bench.wait(2);
+        assert_eq!(bench.shows(), Ok("a1"), "{outage:?} for {seconds} s");
+        assert!((0..5).all(|provider| bench.standing(provider) == Standing::Current));
+    }
+}
+
+#[test]
+fn a_former_relay_shows_at_once_that_a_captive_portal_has_let_go() {
+    let mut bench = Bench::new(3);
+    let relay = bench.meet_relay();
+    bench.outage = Some(Reset);
+    bench.give(Input::Closed { peer: relay, reason: Reset });
+    bench.drop_line();
+    bench.wait(100);
+    bench.outage = None;
+    bench.wait(2);
+    assert_eq!(bench.shows(), Ok("a1"));
+}

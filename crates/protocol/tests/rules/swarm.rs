@@ -226,6 +226,7 @@ impl Leaf {
                 let welcome = Welcome {
                     dissents: false,
                     held_ms: 0,
+                    also_at: None,
                     runs: None,
                     roster_number: 0,
                     admission,

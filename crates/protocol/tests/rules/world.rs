@@ -40,6 +40,7 @@ pub fn welcome(admission: Admission, referrals: Vec<SocketAddr>) -> Message {
     let welcome = Welcome {
         dissents: false,
         held_ms: 0,
+        also_at: None,
         runs: None,
         roster_number: 0,
         admission,

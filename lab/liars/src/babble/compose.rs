@@ -276,6 +276,7 @@ impl Composer<'_> {
             runs: self.maybe(Self::runs),
             dissents: self.style.random(),
             held_ms: self.pick(&[0, 0, 3_000, u32::MAX]),
+            also_at: None,
         }
     }
 

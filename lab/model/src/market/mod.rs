@@ -208,7 +208,7 @@ impl Marketplace {
     fn follow_peers(&mut self, event: &Event) {
         match *event {
             Event::Relaying(is_relay) => self.is_relay = is_relay,
-            Event::PeerUp { peer, dialled, relays } => {
+            Event::PeerUp { peer, dialled, relays, .. } => {
                 _ = self.peers.insert(peer, (dialled, relays))
             }
             Event::PeerDown { peer } => {

@@ -15,6 +15,7 @@ use quinn_proto::{
 };
 
 use crate::limits::{DOUBT_TIMEOUT, SMALL_FRAME_BYTES, UNSENT_BYTES};
+use crate::net::Flow;
 
 /// RFC 9000, section 14.1.
 const LEAST_FIRST_DATAGRAM_BYTES: u64 = 1_200;
@@ -37,6 +38,8 @@ pub struct Connection {
     /// Bytes that were taken from the owner, and for which the library has no room yet.
     waiting: Bytes,
     held: Arc<AtomicUsize>,
+    written: u64,
+    pub heard_at: Instant,
     /// The owner was last told that more than a small frame's worth is held.
     owner_saw_much: bool,
     /// How many packets have been lost, and until when the last of them may leave a gap.
@@ -63,6 +66,8 @@ impl Connection {
             owner: None,
             waiting: Bytes::new(),
             held: Arc::default(),
+            written: 0,
+            heard_at: now,
             owner_saw_much: false,
             losses: (0, now),
             doubted_until: None,
@@ -189,6 +194,16 @@ impl Connection {
         held
     }
 
+    pub fn flow(&self, received_by_socket: u64) -> Flow {
+        Flow {
+            written: self.written,
+            acknowledged: self.written - self.held.load(Relaxed) as u64,
+            received_by_socket,
+            heard_at: self.heard_at.into(),
+            round_trip: self.quic.rtt(),
+        }
+    }
+
     fn check(&self) -> io::Result<()> {
         self.failure.as_ref().map_or(Ok(()), |(kind, cause)| Err(io::Error::new(*kind, &**cause)))
     }
@@ -220,6 +235,7 @@ impl Connection {
     pub fn poll_write(&mut self, cx: &Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         std::task::ready!(self.poll_flush(cx))?;
         let taken = bytes.len().min(UNSENT_BYTES as usize);
+        self.written += taken as u64;
         self.waiting = Bytes::from_owner(Counted::new(&bytes[..taken], &self.held));
         self.guarded(|connection| connection.hand_over(super::now()));
         Poll::Ready(Ok(taken))

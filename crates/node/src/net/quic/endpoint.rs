@@ -29,6 +29,8 @@ pub struct Endpoint {
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     unproven: Unproven,
     pub pauses: Pauses,
+    /// The bytes of all datagrams so far.
+    pub received: u64,
     /// A batch for which the socket had no room. No other is made until it has left.
     blocked: Option<(Transmit, Vec<u8>)>,
     scratch: Vec<u8>,
@@ -49,6 +51,7 @@ impl Endpoint {
             timers: BTreeSet::new(),
             unproven: Unproven::default(),
             pauses: Pauses::default(),
+            received: 0,
             blocked: None,
             scratch: Vec::new(),
             waker: Waker::noop().clone(),
@@ -67,6 +70,7 @@ impl Endpoint {
             count += 1;
             // Some systems report here that an earlier datagram reached nobody.
             let Ok(batch @ Batch { remote, local, .. }) = batch else { continue };
+            self.received += batch.bytes.len() as u64;
             // Each gets its own allocation, so that a few bytes that wait cannot pin a whole batch.
             let datagrams = Vec::from_iter(batch.datagrams().map(BytesMut::from));
             count += datagrams.len().saturating_sub(1);
@@ -107,7 +111,7 @@ impl Endpoint {
     ) {
         let connection = self.connection(handle);
         let was_established = connection.is_established();
-        connection.doubted_until = None;
+        (connection.doubted_until, connection.heard_at) = (None, now);
         connection.guarded(|connection| {
             connection.quic.handle_event(event);
             connection.settle(now);

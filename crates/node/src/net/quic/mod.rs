@@ -28,7 +28,7 @@ use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
 use super::tls::{self, Identity, Keys};
-use super::{Channel, Secured};
+use super::{Channel, Flow, Secured};
 use crate::hooks::Datagrams;
 use crate::limits::MEMBER_WINDOW;
 use connection::Connection;
@@ -155,6 +155,16 @@ impl Drop for Stream {
 impl Channel for Stream {
     fn held(&self) -> usize {
         self.with(Connection::held)
+    }
+
+    fn flow(&self) -> Option<Flow> {
+        let received_by_socket = self.quic.0.borrow().received;
+        self.with(|connection| connection.guarded(|connection| connection.flow(received_by_socket)))
+    }
+
+    fn ping(&mut self) {
+        self.with(|connection| connection.guarded(|connection| connection.quic.ping()));
+        self.quic.0.borrow_mut().note_changed(self.handle);
     }
 
     fn note_lasting(&mut self) {

@@ -7,6 +7,7 @@
 mod book;
 mod holders;
 mod introductions;
+mod outage;
 mod providers;
 mod relays;
 mod rescue;
@@ -23,6 +24,7 @@ use self::holders::HolderSearch;
 pub(crate) use self::holders::{Need, Urgency};
 use self::introductions::Introductions;
 pub(crate) use self::introductions::Lineage;
+use self::outage::OutageWatch;
 use self::providers::ProviderVisits;
 use self::relays::RelaySearch;
 use self::rescue::Rescue;
@@ -32,7 +34,7 @@ use super::peers::Peers;
 use crate::check::roster::Roster;
 use crate::limits::{FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW};
 use crate::timing::{Alarm, Backoff, Lateness};
-use crate::{Contact, PeerId, ProviderId, Reach, Target};
+use crate::{CloseReason, Contact, PeerId, ProviderId, Reach, Target};
 
 /// What the dialler reads of the rest of the machine.
 pub(crate) struct View<'a> {
@@ -79,6 +81,8 @@ pub(crate) enum Action {
     Close(PeerId),
     AskForIntroduction(PeerId),
     AskForPeers(PeerId),
+    /// The node's own line is down, so this time must not count against any provider.
+    ReportOutage,
 }
 
 /// What one step of the dialler has decided, and when it wants to run again.
@@ -101,6 +105,7 @@ impl Plan<'_> {
 pub(crate) struct Dialler {
     pub book: AddressBook,
     providers: ProviderVisits,
+    outage: OutageWatch,
     introductions: Introductions,
     relays: RelaySearch,
     holders: HolderSearch,
@@ -115,6 +120,7 @@ impl Dialler {
         Self {
             book: AddressBook::new(private_addresses),
             providers: ProviderVisits::new(rng, providers),
+            outage: OutageWatch::default(),
             introductions: Introductions::default(),
             relays: RelaySearch::default(),
             holders: HolderSearch::default(),
@@ -139,6 +145,7 @@ impl Dialler {
         let Self {
             book,
             providers,
+            outage,
             introductions,
             relays,
             holders,
@@ -157,6 +164,9 @@ impl Dialler {
                 }
             }
             Needs::Lite(progress) => {
+                if plan.is_empty() {
+                    outage.plan(view, plan, providers);
+                }
                 if plan.is_empty() {
                     relays.release_dialable(view, progress, plan);
                 }
@@ -197,6 +207,11 @@ impl Dialler {
     /// A host that this node dialled has become a lasting peer.
     pub fn on_joined(&mut self, peer: &Peer) {
         self.introductions.on_joined(peer);
+    }
+
+    /// Whether the node has quotes, and no peer through which every taker can reach it.
+    pub fn lacks_host(&self, peers: &Peers) -> bool {
+        self.relays.lacks_host(peers)
     }
 
     pub fn want_host(&mut self, now: Duration) {
@@ -243,7 +258,8 @@ impl Dialler {
         self.relays.was_turned_away |= peer.is_joining_relay() && peer.lineage.is_none();
     }
 
-    pub fn on_closed(&mut self, id: PeerId, peer: &Peer) {
+    pub fn on_closed(&mut self, id: PeerId, peer: &Peer, reason: CloseReason) {
+        self.outage.on_closed(peer, reason);
         self.introductions.on_closed(id);
         if !peer.is_greeted() {
             self.on_turned_away(peer);
@@ -251,7 +267,8 @@ impl Dialler {
     }
 
     /// After a long sleep, the addresses that the node had learned are stale too.
-    pub fn on_wake(&mut self, was_long: bool) {
+    pub fn on_wake(&mut self, now: Duration, was_long: bool) {
+        self.outage.on_wake(now);
         self.providers.on_wake();
         self.relays.on_wake();
         self.rescue.on_wake();

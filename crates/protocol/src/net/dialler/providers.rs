@@ -1,7 +1,7 @@
 //! When a node visits a provider: at each start, and whenever relays don't pass its word on.
 //!
-//! Only a start and the cross-check's rounds, which are few, visit a provider whatever became of
-//! the last visit. Every other reason shares one back-off for that provider, so the longer a
+//! Only a start, an [outage](super::outage) and the cross-check's rounds, which are few, visit a provider
+//! whatever became of the last visit. Every other reason shares one back-off for that provider, so the longer a
 //! provider sheds a fleet, the less the fleet asks of it.
 
 use std::time::Duration;
@@ -115,6 +115,12 @@ impl ProviderVisits {
     fn visit(&mut self, view: &View, plan: &mut Plan, provider: ProviderId, errand: Errand) {
         self.providers[usize::from(provider)].backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
         plan.dial(Target::Provider(provider), errand);
+    }
+
+    /// The earlier visits failed through the node's own outage, so they earn the provider no rest.
+    pub fn visit_afresh(&mut self, view: &View, plan: &mut Plan, provider: ProviderId) {
+        self.providers[usize::from(provider)].backoff = Backoff::NEW;
+        self.visit(view, plan, provider, Errand::Join);
     }
 
     fn accepts_invitation(&self, view: &View, provider: ProviderId) -> bool {

@@ -35,7 +35,7 @@ impl RelaySearch {
     }
 
     pub fn lacks_host(&self, peers: &Peers) -> bool {
-        self.host_until.is_some() && peers.punched() >= NEEDY_BELOW && hosts(peers) == 0
+        self.host_until.is_some() && peers.outbound(Kind::Relay) >= NEEDY_BELOW && hosts(peers) == 0
     }
 
     /// `introductions` counts the relays that the node expects to be introduced to.
@@ -118,12 +118,16 @@ impl RelaySearch {
     }
 }
 
-/// The lasting peers that this node has dialled, and that anyone else can dial too.
+/// The lasting peers that this node has dialled, and that anyone else can dial too. Many takers lack IPv6,
+/// so a relay with no other address counts only on a node that has no IPv4 itself.
 fn hosts(peers: &Peers) -> usize {
-    let members = peers.chosen().filter(|(_, peer)| peer.is_member());
-    members
-        .filter(|(_, it)| matches!(it.dialled, Some(Target::Relay(_) | Target::Provider(_))))
-        .count()
+    let members = || peers.chosen().filter(|(_, peer)| peer.is_member());
+    let has_ipv4 = || members().any(|(_, peer)| peer.remote().is_some_and(|at| at.is_ipv4()));
+    let is_host = |peer: &Peer| match peer.dialled {
+        Some(Target::Relay(_)) => peer.takes_ipv4() || !has_ipv4(),
+        _ => peer.provider().is_some(),
+    };
+    members().filter(|(_, peer)| is_host(peer)).count()
 }
 
 /// The first nodes of a network stay with every provider. Once they have relays they make room,

@@ -37,6 +37,7 @@ fn welcome(admission: Admission, referrals: &[SocketAddr], seen: SocketAddr) -> 
         Welcome {
             dissents: false,
             held_ms: 0,
+            also_at: None,
             runs: None,
             roster_number: 0,
             admission,
@@ -458,6 +459,7 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
         let welcome = Welcome {
             dissents: false,
             held_ms: 0,
+            also_at: None,
             runs: None,
             roster_number: 0,
             admission,
@@ -482,4 +484,21 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
         node.give(Input::Tick);
         assert_eq!(node.dials.len(), usize::from(!is_called));
     }
+}
+
+#[test]
+fn a_relay_names_its_address_in_the_other_ip_version_once_it_has_been_called_there() {
+    let (mut relay, _) = Rig::behind_router(&[]);
+    let also_at = |relay: &mut Rig, from| {
+        let (caller, _) = relay.call_over(quic(contact(from)), hello(false, None));
+        let welcome = relay.sent.iter().find_map(|sent| match sent {
+            (to, Message::Welcome(welcome)) if *to == caller => Some(welcome),
+            _ => None,
+        });
+        welcome.unwrap().also_at
+    };
+    assert_eq!(also_at(&mut relay, host_v6(1)), None);
+    relay.call(host(999), hello(false, None));
+    assert_eq!(also_at(&mut relay, host_v6(2)), Some((seen().ip(), PORT).into()));
+    assert_eq!(also_at(&mut relay, host(3)), None);
 }

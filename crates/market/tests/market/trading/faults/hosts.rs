@@ -49,3 +49,28 @@ fn a_taker_with_another_roster_reaches_a_maker_through_its_provider() {
     floor.run(seconds(5.0));
     assert_eq!(state_of(&floor.order(purchase(100, 10_000)).unwrap()), State::Pending);
 }
+
+#[test]
+fn a_maker_whose_calls_leave_late_can_be_traded_with() {
+    for delay in [2.4, 8.0, 25.0] {
+        let mut floor = Floor::new();
+        floor.nodes[MAKER].trading = Trading::new([99; 32]);
+        floor.nodes[MAKER].delay = seconds(delay);
+        floor.turn(MAKER);
+        floor.nodes[MAKER].delay = Duration::ZERO;
+        floor.run(seconds(delay + 10.0));
+        assert!(floor.order(purchase(100, 10_000)).is_ok(), "{delay} s");
+    }
+}
+
+#[test]
+fn a_taker_with_either_ip_version_reaches_a_maker_whose_hosts_have_both() {
+    for ip_versions in [[true, false], [false, true]] {
+        let mut floor = Floor::new();
+        (floor.hosts_have_ipv6, floor.nodes[TAKER].ip_versions) = (true, ip_versions);
+        floor.nodes[MAKER].trading = Trading::new([99; 32]);
+        floor.turn(MAKER);
+        floor.run(seconds(5.0));
+        assert!(floor.order(purchase(100, 10_000)).is_ok(), "{ip_versions:?}");
+    }
+}

@@ -1,9 +1,12 @@
 //! Calling another node, over QUIC where that works and over TCP where it does not.
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
+mod fallbacks;
+mod nat64;
+mod resolver;
+
+use std::cell::{Cell, RefCell};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,14 +14,18 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use kestrel_network::{Endpoint, is_public};
-use tokio::sync::oneshot;
-use tokio::time::timeout;
+use kestrel_protocol::Transport::{Quic, Tcp};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::quic::Quic;
+use self::fallbacks::Fallbacks;
+use self::nat64::Prefix;
+use self::resolver::Resolver;
 use super::tls::{self, Keys};
-use super::{Secured, close};
+use super::{Secured, close, quic};
 use crate::Transport;
-use crate::limits::{ADDRESS_HEAD_START, DIAL_TIMEOUT, QUIC_HEAD_START, TCP_ONLY_ADDRESSES};
+use crate::limits::{ADDRESS_HEAD_START, DIAL_TIMEOUT, QUIC_HEAD_START, TCP_HEAD_START};
+
+const NO_ADDRESS: &str = "it has no address that this network allows";
 
 /// Whom to call.
 pub struct Route {
@@ -38,79 +45,134 @@ pub enum Over {
 
 pub struct Dialler {
     transport: Arc<dyn Transport>,
-    quic: Option<Quic>,
+    quic: Option<quic::Quic>,
+    resolver: Resolver,
     fallbacks: RefCell<Fallbacks>,
-}
-
-/// Where TCP has lately beaten QUIC. Dials there still try QUIC, only with no head start. QUIC
-/// needs a round trip less, so it wins again as soon as it works, and nothing here has to expire.
-#[derive(Default)]
-struct Fallbacks {
-    /// Oldest first.
-    addresses: VecDeque<SocketAddr>,
-    /// How many dials TCP has won since QUIC last did.
-    in_a_row: usize,
-}
-
-impl Fallbacks {
-    /// One callee may lack UDP. Two in a row suggest that this node's own network blocks it.
-    fn head_start(&self, address: SocketAddr) -> Duration {
-        let is_blocked = self.in_a_row > 1 || self.addresses.contains(&address);
-        if is_blocked { Duration::ZERO } else { QUIC_HEAD_START }
-    }
-
-    fn note(&mut self, address: SocketAddr, winner: kestrel_protocol::Transport) {
-        self.addresses.retain(|&known| known != address);
-        if winner == kestrel_protocol::Transport::Quic {
-            self.in_a_row = 0;
-            return;
-        }
-        self.in_a_row += 1;
-        if self.addresses.len() == TCP_ONLY_ADDRESSES {
-            self.addresses.pop_front();
-        }
-        self.addresses.push_back(address);
-    }
+    starts_with_ipv6: Cell<bool>,
 }
 
 impl Dialler {
-    pub fn new(transport: Arc<dyn Transport>, quic: Option<Quic>) -> Self {
-        Self { transport, quic, fallbacks: RefCell::default() }
+    pub fn new(transport: Arc<dyn Transport>, quic: Option<quic::Quic>) -> Self {
+        let (resolver, fallbacks, starts_with_ipv6) = Default::default();
+        Self { transport, quic, resolver, fallbacks, starts_with_ipv6 }
     }
 
-    /// Tries the endpoints in their order, without waiting long for any.
+    /// Tries the endpoints in their order, without waiting long for any. The IP versions take turns,
+    /// within a dial and from one to the next, so that providers learn both of a relay's addresses.
     pub async fn dial(&self, route: &Route) -> io::Result<Secured> {
-        first_success(route.endpoints.iter().map(|endpoint| self.dial_endpoint(endpoint, route)))
+        let ipv6 = self.starts_with_ipv6.replace(!self.starts_with_ipv6.get());
+        let endpoints = interleave(&route.endpoints, |endpoint| match endpoint {
+            Endpoint::Ip(address) => address.is_ipv6() == ipv6,
+            Endpoint::Name(..) => true,
+        });
+        first_success(endpoints.map(|endpoint| self.dial_endpoint(endpoint, ipv6, route))).await
+    }
+
+    async fn dial_endpoint(
+        &self,
+        endpoint: &Endpoint,
+        starts_with_ipv6: bool,
+        route: &Route,
+    ) -> io::Result<Secured> {
+        let (ips, port) = match endpoint {
+            Endpoint::Ip(address) => (vec![address.ip()], address.port()),
+            Endpoint::Name(host, port) => (self.resolver.resolve(host).await?, *port),
+        };
+        let ips = interleave(&ips, |ip| ip.is_ipv6() == starts_with_ipv6);
+        first_success(ips.map(|ip| self.dial_address((ip.to_canonical(), port).into(), route)))
             .await
     }
 
-    async fn dial_endpoint(&self, endpoint: &Endpoint, route: &Route) -> io::Result<Secured> {
-        let attempt = async |mut address: SocketAddr| {
-            address.set_ip(address.ip().to_canonical());
-            let outcome = timeout(DIAL_TIMEOUT, self.call(address, route)).await;
-            let outcome = outcome.unwrap_or_else(|late| Err(late.into()));
-            outcome.map_err(|error| io::Error::new(error.kind(), format!("{address}: {error}")))
-        };
+    async fn dial_address(&self, address: SocketAddr, route: &Route) -> io::Result<Secured> {
         // A provider chooses its own address, and must not be able to aim nodes at their home networks.
-        let is_allowed = |address: &SocketAddr| route.private || is_public(address.ip());
-        first_success(resolve(endpoint).await?.into_iter().filter(is_allowed).map(attempt)).await
+        let translated = match address.ip() {
+            IpAddr::V6(ip) => Prefix::WELL_KNOWN.extract(ip),
+            IpAddr::V4(_) => None,
+        };
+        if !route.private && !is_public(translated.map_or(address.ip(), IpAddr::V4)) {
+            return Err(io::Error::other(NO_ADDRESS));
+        }
+        let address = SocketAddr::new(self.routable(address.ip()).await, address.port());
+        let outcome = timeout(DIAL_TIMEOUT, self.call(address, route)).await;
+        let outcome = outcome.unwrap_or_else(|late| Err(late.into()));
+        outcome.map_err(|error| io::Error::new(error.kind(), format!("{address}: {error}")))
+    }
+
+    /// On a network with only IPv6, a public IPv4 host is reached through the network's translator.
+    async fn routable(&self, ip: IpAddr) -> IpAddr {
+        let has_route = |ip: IpAddr| super::source_for((ip, 1).into()).is_some();
+        if let IpAddr::V4(ipv4) = ip
+            && is_public(ip)
+            && !has_route(ip)
+            && has_route(Prefix::WELL_KNOWN.embed(ipv4).into())
+            && let Ok(answers) = self.resolver.resolve(nat64::DISCOVERY_NAME).await
+            && let Some(prefix) = Prefix::discover(&answers)
+        {
+            return prefix.embed(ipv4).into();
+        }
+        ip
     }
 
     async fn call(&self, address: SocketAddr, route: &Route) -> io::Result<Secured> {
-        let keys = &route.keys;
-        let tcp = async { tls::connect(self.transport.dial(address).await?, address, keys).await };
+        let (keys, now) = (&route.keys, Instant::now());
+        let tcp = self.call_over_tcp(address, keys);
         match (route.over, &self.quic) {
             (Over::Tcp, _) | (Over::Either, None) => tcp.await,
             (Over::Quic, None) => Err(io::Error::other("this node has no UDP socket")),
+            (Over::Quic, _) if self.fallbacks.borrow().is_udp_failing(now) => {
+                Err(io::Error::other("this network holds up UDP"))
+            }
             (Over::Quic, Some(quic)) => quic.dial(address, keys).await,
             (Over::Either, Some(quic)) => {
-                let head_start = self.fallbacks.borrow().head_start(address);
-                let secured = race(quic.dial(address, keys), head_start, tcp).await?;
-                self.fallbacks.borrow_mut().note(address, secured.link.transport);
+                let favourite = self.fallbacks.borrow().favourite(now, address);
+                let quic = async {
+                    if favourite == Some(Tcp) {
+                        sleep(TCP_HEAD_START).await;
+                    }
+                    quic.dial(address, keys).await
+                };
+                let head_start =
+                    if favourite == Some(Quic) { QUIC_HEAD_START } else { Duration::ZERO };
+                let secured = race(quic, head_start, tcp).await?;
+                self.fallbacks.borrow_mut().note_winner(address, secured.link.transport);
                 Ok(secured)
             }
         }
     }
+
+    async fn call_over_tcp(&self, address: SocketAddr, keys: &Keys) -> io::Result<Secured> {
+        tls::connect(self.transport.dial(address).await?, address, keys).await
+    }
+
+    /// Whether TCP would serve better than a QUIC connection by this route, which has stalled.
+    pub async fn would_tcp_serve(&self, address: SocketAddr, route: &Route) -> bool {
+        match route.over {
+            // Nobody can dial that peer over TCP, so what other hosts have shown decides.
+            Over::Quic => self.fallbacks.borrow().is_udp_failing(Instant::now()),
+            Over::Either | Over::Tcp => self.call_over_tcp(address, &route.keys).await.is_ok(),
+        }
+    }
+
+    /// QUIC has stopped delivering to this address, although TCP gets through.
+    pub fn note_undelivered(&self, address: SocketAddr) {
+        let (mut fallbacks, now) = (self.fallbacks.borrow_mut(), Instant::now());
+        let was_failing = fallbacks.is_udp_failing(now);
+        fallbacks.note_undelivered(now, address);
+        if !was_failing && fallbacks.is_udp_failing(now) {
+            tracing::info!("this network drops or throttles UDP, so the node turns to TCP");
+        }
+    }
+
+    /// What one network did to UDP says nothing about the next.
+    pub fn note_moved(&self) {
+        self.fallbacks.take();
+    }
+}
+
+/// Takes in turn an item that is `preferred` and one that is not, and otherwise keeps their order.
+fn interleave<T>(items: &[T], preferred: impl Fn(&T) -> bool) -> impl Iterator<Item = &T> {
+    let (first, second): (Vec<_>, Vec<_>) = items.iter().partition(|item| preferred(item));
+    (0..items.len()).flat_map(move |n| [first.get(n).copied(), second.get(n).copied()]).flatten()
 }
 
 /// Starts each attempt when another has failed, or [`ADDRESS_HEAD_START`] after the one before it.
@@ -119,7 +181,7 @@ async fn first_success<T, F: Future<Output = io::Result<T>>>(
     attempts: impl Iterator<Item = F>,
 ) -> io::Result<T> {
     let (mut waiting, mut running) = (attempts.peekable(), FuturesUnordered::new());
-    let mut failure = io::Error::other("it has no address that this network allows");
+    let mut failure = io::Error::other(NO_ADDRESS);
     loop {
         running.extend(waiting.next());
         let outcome = match waiting.peek() {
@@ -160,25 +222,10 @@ async fn race<T>(
     }
 }
 
-async fn resolve(endpoint: &Endpoint) -> io::Result<Vec<SocketAddr>> {
-    let name = match endpoint {
-        Endpoint::Ip(address) => return Ok(vec![*address]),
-        Endpoint::Name(host, port) => (host.clone(), *port),
-    };
-    // The system's resolver blocks, and on the runtime's own pool it would hold up the checking of blocks.
-    let (found, result) = oneshot::channel();
-    std::thread::Builder::new().name("resolver".into()).spawn(move || {
-        let _ = found.send(std::net::ToSocketAddrs::to_socket_addrs(&name).map(Vec::from_iter));
-    })?;
-    timeout(DIAL_TIMEOUT, result).await?.map_err(io::Error::other)?
-}
-
 #[cfg(test)]
 mod tests {
     use io::ErrorKind::{ConnectionRefused, ConnectionReset, TimedOut};
     use kestrel_protocol::CloseReason;
-    use kestrel_protocol::Transport::{Quic, Tcp};
-    use tokio::time::{Instant, sleep};
 
     use super::*;
 
@@ -289,21 +336,49 @@ mod tests {
         assert_eq!(began.elapsed().as_secs(), 8);
     }
 
-    #[test]
-    fn quic_loses_its_head_start_where_tcp_has_won_until_it_wins_again() {
-        let [first, second, other] = [1, 2, 3].map(|host| SocketAddr::from(([127, 0, 0, host], 1)));
-        let mut fallbacks = Fallbacks::default();
-        for (address, winner, has_head_start) in [
-            (first, Tcp, [false, true, true]),
-            (second, Tcp, [false, false, false]),
-            (second, Quic, [false, true, true]),
-            (first, Quic, [true, true, true]),
-        ] {
-            fallbacks.note(address, winner);
-            let starts = [first, second, other].map(|it| !fallbacks.head_start(it).is_zero());
-            assert_eq!(starts, has_head_start);
+    /// Notes each address, and refuses.
+    #[derive(Default)]
+    struct Recording(std::sync::Mutex<Vec<String>>);
+
+    impl Transport for Recording {
+        fn dial(&self, address: SocketAddr) -> crate::Dialling {
+            self.0.lock().unwrap().push(address.ip().to_string());
+            Box::pin(async { Err(ConnectionRefused.into()) })
         }
-        (0..1_000).for_each(|port| fallbacks.note((first.ip(), port).into(), Tcp));
-        assert_eq!(fallbacks.addresses.len(), TCP_ONLY_ADDRESSES);
+
+        fn accepted(&self, socket: tokio::net::TcpStream) -> io::Result<crate::Stream> {
+            crate::Tcp.accepted(socket)
+        }
+    }
+
+    /// The addresses that two dials try, when a name has those given.
+    async fn tried(addresses: &'static str, private: bool) -> String {
+        let transport = Arc::new(Recording::default());
+        let resolver = Resolver::new(Arc::new(move |_| {
+            Ok(addresses.split(' ').map(|ip| ip.parse().unwrap()).collect())
+        }));
+        let dialler = Dialler { resolver, ..Dialler::new(transport.clone(), None) };
+        let endpoints = vec![Endpoint::Name("p.example".into(), 7411)];
+        let route = Route { endpoints, keys: Keys::default(), over: Over::Tcp, private };
+        for _ in 0..2 {
+            assert!(dialler.dial(&route).await.is_err());
+        }
+        transport.0.lock().unwrap().join(" ")
+    }
+
+    #[tokio::test]
+    async fn the_ip_versions_take_turns() {
+        assert_eq!(
+            tried("fd00::1 fd00::2 10.0.0.1", true).await,
+            "10.0.0.1 fd00::1 fd00::2 fd00::1 10.0.0.1 fd00::2"
+        );
+    }
+
+    #[tokio::test]
+    async fn a_translated_address_is_as_public_as_the_one_that_it_stands_for() {
+        assert_eq!(
+            tried("64:ff9b::192.168.1.1 fd00::1 64:ff9b::192.0.2.1", false).await,
+            "64:ff9b::c000:201 64:ff9b::c000:201"
+        );
     }
 }

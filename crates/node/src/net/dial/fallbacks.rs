@@ -1,0 +1,106 @@
+//! Which transport a dial tries first, by what earlier connections on this network have shown.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use kestrel_protocol::Transport;
+use tokio::time::Instant;
+
+use crate::limits::{TCP_FIRST_FOR, TCP_ONLY_ADDRESSES};
+
+/// One callee may have trouble with UDP. Two suggest that the trouble is in this node's own network.
+const OWN_FAULT_FROM: usize = 2;
+
+#[derive(Default)]
+pub struct Fallbacks {
+    /// Where TCP has lately beaten QUIC's handshake, oldest first. QUIC needs a round trip less, so it
+    /// wins an even race as soon as it works again, and these need not expire.
+    won_by_tcp: VecDeque<SocketAddr>,
+    /// How many dials TCP has won since QUIC last did.
+    in_a_row: usize,
+    /// Where QUIC connected and then did not deliver, and until when that counts. It would win every
+    /// race there, so only time can give it another chance.
+    undelivered: VecDeque<(SocketAddr, Instant)>,
+}
+
+impl Fallbacks {
+    /// The transport that gets a head start, if one does.
+    pub fn favourite(&self, now: Instant, address: SocketAddr) -> Option<Transport> {
+        if self.is_udp_failing(now) || self.undelivered(now).any(|failed| failed == address) {
+            return Some(Transport::Tcp);
+        }
+        let is_blocked = self.in_a_row >= OWN_FAULT_FROM || self.won_by_tcp.contains(&address);
+        (!is_blocked).then_some(Transport::Quic)
+    }
+
+    /// Whether this node's network passes QUIC's handshakes and holds up the data after them.
+    pub fn is_udp_failing(&self, now: Instant) -> bool {
+        self.undelivered(now).count() == OWN_FAULT_FROM
+    }
+
+    fn undelivered(&self, now: Instant) -> impl Iterator<Item = SocketAddr> {
+        self.undelivered.iter().filter(move |(_, until)| now < *until).map(|(address, _)| *address)
+    }
+
+    pub fn note_winner(&mut self, address: SocketAddr, winner: Transport) {
+        self.won_by_tcp.retain(|&known| known != address);
+        if winner == Transport::Quic {
+            self.in_a_row = 0;
+            return;
+        }
+        self.in_a_row += 1;
+        if self.won_by_tcp.len() == TCP_ONLY_ADDRESSES {
+            self.won_by_tcp.pop_front();
+        }
+        self.won_by_tcp.push_back(address);
+    }
+
+    pub fn note_undelivered(&mut self, now: Instant, address: SocketAddr) {
+        self.undelivered.retain(|(known, _)| *known != address);
+        if self.undelivered.len() == OWN_FAULT_FROM {
+            self.undelivered.pop_front();
+        }
+        self.undelivered.push_back((address, now + TCP_FIRST_FOR));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use Transport::{Quic, Tcp};
+
+    use super::*;
+
+    fn hosts() -> [SocketAddr; 3] {
+        [1, 2, 3].map(|host| SocketAddr::from(([127, 0, 0, host], 1)))
+    }
+
+    #[test]
+    fn quic_loses_its_head_start_where_tcp_has_won_until_it_wins_again() {
+        let ([first, second, _], now) = (hosts(), Instant::now());
+        let mut fallbacks = Fallbacks::default();
+        for (address, winner, favourites) in [
+            (first, Tcp, [None, Some(Quic), Some(Quic)]),
+            (second, Tcp, [None; 3]),
+            (second, Quic, [None, Some(Quic), Some(Quic)]),
+            (first, Quic, [Some(Quic); 3]),
+        ] {
+            fallbacks.note_winner(address, winner);
+            assert_eq!(hosts().map(|host| fallbacks.favourite(now, host)), favourites);
+        }
+        (0..1_000).for_each(|port| fallbacks.note_winner((first.ip(), port).into(), Tcp));
+        assert_eq!(fallbacks.won_by_tcp.len(), TCP_ONLY_ADDRESSES);
+    }
+
+    #[test]
+    fn tcp_goes_first_for_a_while_where_quic_did_not_deliver_and_everywhere_after_two_hosts() {
+        let ([first, second, _], now) = (hosts(), Instant::now());
+        let mut fallbacks = Fallbacks::default();
+        for (failed, favourites) in
+            [(first, [Tcp, Quic, Quic]), (first, [Tcp, Quic, Quic]), (second, [Tcp; 3])]
+        {
+            fallbacks.note_undelivered(now, failed);
+            assert_eq!(hosts().map(|host| fallbacks.favourite(now, host)), favourites.map(Some));
+        }
+        assert_eq!(fallbacks.favourite(now + TCP_FIRST_FOR, first), Some(Quic));
+    }
+}
