@@ -46,3 +46,16 @@ Each test in `signatures.rs` has been seen to fail with a fault put in:
 | The babbler's new message shifts two families' seeds | Neither limits nor assertions have changed |
 
 The new tests missed two ways for one liar to undo shown blocks: naming a block 4 s before the deadline, and showing the signatures of a revoked release.
+
+## Counted keys and fresh addresses
+
+A model that wrote none of these changes read each test against release a42652a4. It did not look at the three planted faults whose context changed.
+
+| Check | Verdict |
+|---|---|
+| `journals_and_backups_open_whole_…` | As strict on every value. **Weaker on availability:** base coin and the items' fields are now compared only after a search, so the test would miss an upgrade that lost a field which the search then mends |
+| `a_migration_costs_…` | As strict: it only searches first |
+| `an_old_folder_and_the_words_…` | **Weaker on availability, and left so.** The old total came before the copy could know that its far tokens count. The refusal is asserted, and so is the same total afterwards |
+| K8's two tests, and the market's test of migration | As strict for the new rule. The same amounts must be found, and must count after a migration. The refusal of `look_further` went with its mechanism |
+| `after_a_lap_only_paid_keys_are_free_…` | Stricter. The old test required an unpaid address to be handed out again |
+| The restore of two years | Stricter: 10,000 far keys in place of 20, with the same limits |

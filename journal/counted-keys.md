@@ -42,8 +42,29 @@ Each such search costs providers as much as a restore over the same blocks.
   That test now has the real number, and only a wallet whose owner has used `rescan --more-keys` searches them.
 - **That the ledger's lookup can tell when a search must be repeated.** It started one if it found an entry on a key that was not watched. In a random test, seed 1036 then refused its balance for good.
   The wallet now goes by the outcome: a search that ends without the transaction of an entry outside the rings starts again, once for each set of watched keys. After that change 534 seeds passed, each with six kinds of copy.
+- **That everything may count once providers have pruned the old blocks.** A model that had not written the rule then got two totals at one block: a restore counted tokens on a far key, and the wallet that it came from did not.
+  Such a restore now gives no balance, and names the tokens and the command that moves them in.
 
-[One gap remains](bugs/total-before-search-misses-far-tokens.md), for the time between a wake and the end of its search.
+## No rule is free
+
+[One gap remains](bugs/total-before-search-misses-far-tokens.md), for the time between a wake and the end of its search. The second model looked for a rule without it, and found that three wishes exclude each other:
+
+1. A wallet of release 5b2e521 keeps its total, however far past the ring its tokens lie.
+2. All copies agree. A restore has only the words, so the rule can depend only on those and on the chain.
+3. A copy that wakes gives its KST from a fixed set of keys, with no search.
+
+Let a created wallet sleep, and let other software give its words a history that 5b2e521 could have made, which ends with all new tokens past the fixed set. By the first two wishes, the sleeper must count them.
+The ledger's entries on its fixed keys are just what they would be if nothing had happened, so by the third it can't.
+
+| Wish to give up | Rule | Cost |
+|---|---|---|
+| The first | Tokens count on the first 540 keys, and the rest are shown apart | The fixture `heavy` would lose its far tokens from its total until its owner paid for a migration |
+| The first, for the heaviest wallets only | Tokens count on 10,500 keys of each chain | 0.6 s at every start, and 3.4 s and 1.7 MB for every wallet |
+| The second | A file of 5b2e521 counts far tokens, and no other copy does | Every such wallet past its ring disagrees with its own restore, and for good |
+| The third | KST waits for the search | One slow provider holds every trader's KST |
+| The third, for copies that skipped blocks | Only token transactions extend the reach, so a replay shows them all | Every restore and every move onto a release waits for the search. The wallet must save how far it has replayed |
+
+The last is the cheapest that closes the gap, and it has not been built. Until then the gap needs software that ignores the descriptors' range, and only ever gives too few tokens.
 
 ## Room for more addresses
 

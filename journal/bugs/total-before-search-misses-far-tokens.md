@@ -7,4 +7,6 @@
 Other software ignores the range of a created wallet's token descriptor, and payments run on past index 539 while the wallet is away. None of the keys from 500 to 539 holds tokens when it returns,
 and no block that it replays pays them. It then has no sign that it has left its ring, so it confirms its KST before its search has ended. The search corrects the total.
 
-Both cures cost every trader: far keys for all wallets, or no KST total before the search. [The entry on counted keys](../counted-keys.md) has the figures.
+By the code, a restore from words has the same gap past its far keys, and the gap lasts for as long as no provider has the blocks.
+
+Every cure gives up something that more traders depend on. [The entry on counted keys](../counted-keys.md#no-rule-is-free) has the reason and the options.

@@ -42,9 +42,7 @@ impl Wallet {
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
         let coverage = self.current(ledger)?;
         let reach = Reach::of(self);
-        if reach.awaits_search() {
-            return Err(Error::Rescanning(self.scanned()));
-        }
+        reach.check_decided()?;
         let block = ledger.block();
         let (searched, unknown) = self.last_whole_block(ledger)?;
         let (coins, waiting) = (Coins::of(self), [Line::Waiting, Line::Contested]);

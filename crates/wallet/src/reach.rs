@@ -13,7 +13,7 @@ use bitcoin::OutPoint;
 
 use crate::api::{Uncounted, Units};
 use crate::keys::KeyId;
-use crate::{Asset, Wallet};
+use crate::{Asset, Error, Wallet};
 
 pub(crate) struct Reach<'a> {
     wallet: &'a Wallet,
@@ -27,20 +27,32 @@ impl<'a> Reach<'a> {
         Self { wallet, steps: OnceCell::new() }
     }
 
-    /// Whether one of the wallet's outputs counts. If no provider has the old blocks, nothing can
-    /// show an output to be out of reach.
+    /// Whether one of the wallet's outputs is known to count.
     pub fn counts(&self, output: &OutPoint) -> bool {
         let Some(key) = self.key_outside_ring(output) else { return true };
         let height = self.height(output).unwrap_or(u32::MAX);
         let steps = &self.steps.get_or_init(|| self.trace())[key.branch as usize];
         let earlier = &steps[..steps.partition_point(|&(grown_at, _)| grown_at <= height)];
         earlier.last().is_some_and(|&(_, reach)| key.index < reach)
-            || self.wallet.search.lost_below().is_some()
+    }
+
+    /// Refuses unless it is known which entries count.
+    pub fn check_decided(&self) -> Result<(), Error> {
+        let Wallet { search, entries, .. } = self.wallet;
+        if let Some(below) = search.lost_below()
+            && !entries.keys().all(|entry| self.counts(entry))
+        {
+            return Err(Error::WrongState(format!(
+                "the wallet has {} outside its range of addresses, and only blocks below {below}, which the providers have pruned, can tell whether they count: run `kestrel wallet migrate`, or wait until a provider has those blocks",
+                self.uncounted().tokens.named(Asset::TOKEN)
+            )));
+        }
+        if self.awaits_search() { Err(Error::Rescanning(self.wallet.scanned())) } else { Ok(()) }
     }
 
     /// Whether the search may yet change which entries count. That takes a wallet that has been paid
     /// outside its rings: no other's token balance depends on the search.
-    pub fn awaits_search(&self) -> bool {
+    fn awaits_search(&self) -> bool {
         let (wallet, coverage) = (self.wallet, self.wallet.coverage());
         let is_searched = |height| height <= coverage.whole && !coverage.is_rescanning;
         let is_decided = |entry| self.counts(entry) || self.height(entry).is_some_and(is_searched);

@@ -10,6 +10,7 @@ use kestrel_wallet::{Action, Error};
 use miniscript::{Descriptor, DescriptorPublicKey};
 
 use crate::providers::{Line, Provider};
+use crate::searching::search_pruned;
 use crate::trader::{COIN, TOKENS, Trader, market};
 use crate::world::World;
 
@@ -131,6 +132,26 @@ fn a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_
     assert_eq!(searched, i128::from(TOKENS) + 5);
     let is_right = early.is_none_or(|early| early == searched);
     assert!(is_right, "open bug total-before-search-misses-far-tokens");
+}
+
+#[test]
+fn a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach() {
+    let (mut world, mut made, _) = market();
+    let first = world.base.tip().height() + 1;
+    world.pay(&script_at(&made, TOKEN_CHAIN, world.network.ring_keys), 546, 1_234);
+    world.pay(&script_at(&made, COIN_CHAIN, 1), 70_000, 0);
+    world.mine(20);
+    let (tokens, _) = totals(&mut made, &mut world);
+    let mut found = made.restored_unsynced(&world, 0);
+    search_pruned(&world, &mut found, &[first, first], 0);
+    let refusal = found.wallet.balance(&world.shown()).map(|it| it.tokens.total).unwrap_err();
+    assert!(refusal.to_string().contains("kestrel wallet migrate"), "{refusal}");
+
+    found.place(&mut world, Action::Migrate);
+    world.mine(1);
+    search_pruned(&world, &mut found, &[first, first], 0);
+    let moved = [totals(&mut made, &mut world).0, found.balance(&world).tokens.total.0];
+    assert_eq!(moved, [tokens + 1_234; 2]);
 }
 
 #[test]

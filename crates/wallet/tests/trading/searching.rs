@@ -187,7 +187,7 @@ fn a_rescan_leaves_the_history_as_it_is_meanwhile() {
 }
 
 /// Searches with providers that have the blocks from these heights on, until none gets further.
-fn search_pruned(world: &World, trader: &mut Trader, firsts: &[u32], silent: usize) {
+pub fn search_pruned(world: &World, trader: &mut Trader, firsts: &[u32], silent: usize) {
     let all: Vec<_> = (1..=firsts.len() + silent).map(|number| [number as u8; 32]).collect();
     trader.wallet.follow(&world.shown());
     for _ in 0..4 {

@@ -180,7 +180,9 @@ fn an_old_folder_and_the_words_give_no_total_until_the_search_has_followed_them_
     // Such a wallet may have keys that only the search leads to.
     assert!(matches!(late.wallet.balance(&world.shown()), Err(Error::Rescanning(_))));
     late.sync(&mut world);
-    assert_eq!(late.balance(&world).tokens.total, old.tokens);
+    // Its providers have pruned the blocks that put those keys within reach.
+    assert!(matches!(late.wallet.balance(&world.shown()), Err(Error::WrongState(_))));
+    assert_eq!(early.restored(&mut world, 0).balance(&world).tokens.total, old.tokens);
 }
 
 #[test]
