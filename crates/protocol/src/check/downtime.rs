@@ -62,7 +62,8 @@ impl Downtime {
             && (has_dropped_out || lags.any(|since| clock.alarm.reached(now, since + FAR_GRACE)));
         let last_word = heard_at.filter(|at| clock.alarm.reached(now, *at + SILENCE));
         let is_down = self.is_stuck || heard_at.is_none() || last_word.is_some();
-        self.since = is_down.then(|| self.since.or(last_word).unwrap_or(now));
+        let earliest = self.since.into_iter().chain(last_word).min();
+        self.since = is_down.then(|| earliest.unwrap_or(now));
         self.presence = match self.since {
             None => Presence::Present,
             Some(since) if clock.has_lasted(since, SILENCE) => Presence::Lapsed,

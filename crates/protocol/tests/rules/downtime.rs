@@ -45,3 +45,12 @@ fn the_nodes_own_outage_counts_against_no_provider() {
         assert_eq!(presence_after(&mut bench, [43, 20]), [Expected, Lapsed], "after {outage} s");
     }
 }
+
+#[test]
+fn a_dead_provider_lapses_45_s_after_its_last_statement_though_it_falls_behind_meanwhile() {
+    let mut bench = Bench::synced(3);
+    bench.providers[0].mute = true;
+    bench.wait(22);
+    bench.change(1..3, |script| script.tip = "a6".into());
+    assert_eq!(presence_after(&mut bench, [21, 3]), [Expected, Lapsed]);
+}
