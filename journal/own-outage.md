@@ -26,7 +26,8 @@ Now the second call goes out only when a refusal would end the round.
 - A refusal takes one more dial: a round trip, and QUIC's head start of 250 ms. With three real providers and no delay on the line, a start with one stopped went from 0.3 to 0.6 s, and so did each block with two stopped (three runs each).
 - A provider that is "unreachable", or whose name does not resolve, now costs a start the whole 10 s, as one that hangs does. After a wake, IPv6 and the resolver can come up later than IPv4, so a test over IPv4 proves nothing about them.
   A provider with only an IPv6 address therefore slows every start on a network that has none.
-- A hostile relay can refuse the test, and the round then runs to its deadline.
+- A hostile relay can refuse the test. The node then tests with a provider, and begins the round again, since [the refusal may have been its own firewall's](bugs/refused-dials-use-up-a-round.md).
+  If the providers that have answered refuse too, the round takes 30 s longer.
 
 ## What remains
 

@@ -80,6 +80,7 @@ impl Network {
             roster_number: roster.number,
             private_addresses: self.private_addresses,
             release: self.release_for_disputes(),
+            revoked: self.revoked.iter().map(|revoked| revoked.0).collect(),
         }
     }
 

@@ -55,7 +55,8 @@ impl Timer {
             // After so long a silence, the node was probably cut off when it asked.
             Line::Unproven(at) if spoke_at >= at => now > at + self.patience / 2,
             Line::Down(at) if spoke_at >= at => {
-                self.restarts += 1;
+                // One drop ends many connections at the same instant.
+                self.restarts += u8::from(now > self.began);
                 true
             }
             _ => return false,

@@ -31,6 +31,8 @@ pub struct Rules {
     pub private_addresses: bool,
     /// What a provider shows in a dispute over blocks from before its own ledger began.
     pub release: Option<crate::SignedRelease>,
+    /// The pins of revoked releases, whose signatures prove nothing.
+    pub revoked: Vec<[u8; 32]>,
 }
 
 impl Rules {

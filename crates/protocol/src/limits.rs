@@ -85,6 +85,8 @@ pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
 /// A provider that has not answered a round in this time has no vote until it is heard again.
 /// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);
+/// How long a round stands still while the node's own network refuses new connections.
+pub(crate) const LONGEST_BLOCKAGE: Duration = secs(30);
 /// For the nonces that it gets, a provider asks its full node for the tip this often at once...
 pub(crate) const TIP_CHECK_BURST: u32 = 16;
 /// ...and once more in each of these.

@@ -128,6 +128,7 @@ impl Node {
             roster_number: 0,
             private_addresses: true,
             release: None,
+            revoked: Vec::new(),
         };
         let rests_on_proofs = role >= PROVEN_ROLES && role % 3 != 2;
         let role = match role % 3 {

@@ -104,6 +104,7 @@ impl World {
                 roster_number: 0,
                 private_addresses: false,
                 release: None,
+                revoked: Vec::new(),
             }),
             keys,
             verifier: Arc::new(SharedVerifier {

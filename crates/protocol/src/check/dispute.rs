@@ -72,6 +72,8 @@ pub(super) enum Wait {
 pub(super) struct Dispute {
     provider: ProviderId,
     opened: Duration,
+    /// When the search for the bundle began.
+    searched_from: Option<Duration>,
     /// The proven heights when it opened.
     pub heights: Heights,
     /// Whether the node confirms nothing until it ends.
@@ -89,6 +91,7 @@ impl Dispute {
         Self {
             provider,
             opened: now,
+            searched_from: None,
             heights,
             holds_ledger,
             asked_from: heights.from,
@@ -170,11 +173,12 @@ impl Dispute {
         self.round.on_cut_off(now);
     }
 
-    /// The whole dispute has one deadline, which no answer extends.
+    /// A dispute holds the ledger until one deadline at most, which no answer extends.
     pub fn wait(&mut self, now: Duration, alarm: &mut Alarm, around: Circumstances) -> Wait {
         let (highest, outcome) = match &mut self.stage {
             Stage::Asking(heights) => (heights.to, Outcome::Forfeited),
             Stage::Fetching(search) if !search.is_checking() => {
+                self.searched_from.get_or_insert(now);
                 let all_asked_in = match self.holds_ledger {
                     true => ROUND_DEADLINE - 2 * ANSWER_TAKES,
                     false => DISPUTE_PATIENCE / 3,
@@ -189,6 +193,8 @@ impl Dispute {
         };
         let tally =
             Tally { relays_suffice: true, last_signed: around.last_signed, ..Tally::default() };
+        // The objector chooses when the search begins, so the time that it took does not shorten that.
+        let patient_until = self.searched_from.unwrap_or(self.opened) + DISPUTE_PATIENCE;
         match self.round.decide(now, tally) {
             Decision::Continue { calls, until } => {
                 let is_unproven = self.round.timer().deadline().is_none();
@@ -196,12 +202,10 @@ impl Dispute {
                 Wait::Open { needs_sign_of_life: !calls.ask.is_empty() && is_unproven }
             }
             // Blocks that the node has shown may go back years, so a busy moment must not undo them.
-            Decision::End { .. }
-                if highest <= around.verified && now < self.opened + DISPUTE_PATIENCE =>
-            {
+            Decision::End { .. } if highest <= around.verified && now < patient_until => {
                 self.holds_ledger = false;
                 let missing = ProviderSet::from_iter([self.provider]);
-                self.round = Round::listening(self.opened + DISPUTE_PATIENCE, missing);
+                self.round = Round::listening(patient_until, missing);
                 alarm.ring();
                 Wait::Open { needs_sign_of_life: false }
             }

@@ -7,6 +7,7 @@
 
 mod age;
 mod audit;
+mod blockage;
 mod bundle_search;
 mod choice;
 mod contact;
@@ -44,6 +45,7 @@ use self::downtime::OnlineClock;
 use self::mismatch::Mismatch;
 use self::proofs::ProofGuard;
 use self::roster::Roster;
+pub(crate) use self::round::LineTest;
 use self::rounds::Rounds;
 use self::showing::{Showing, Shown};
 use self::vote::Vote;
@@ -78,7 +80,7 @@ pub(crate) enum CheckEvent {
     /// This provider should be sent a new nonce.
     Ask(ProviderId),
     /// The node should dial a host that is known to be up.
-    TestLine,
+    TestLine(LineTest),
     /// The wait that [`CrossCheck::want_contact`] began is over.
     HearingEnded {
         signed_at: Option<Duration>,
@@ -197,6 +199,7 @@ impl CrossCheck {
 
     /// Takes the checked answer to a nonce that was sent at `asked_at`.
     pub fn on_answer(&mut self, now: Duration, asked_at: Duration, answer: Statement) {
+        self.rounds.open_mut().for_each(|round| round.on_connected(asked_at));
         if self.roster[answer.claim.provider].anchor(now, asked_at, answer.claim.time_ms) {
             self.on_statement(now, Arc::new(answer));
         }
@@ -241,6 +244,12 @@ impl CrossCheck {
     /// The dial for a [`CheckEvent::TestLine`], which began at `began`, has made its connection.
     pub fn on_line_worked(&mut self, began: Duration) {
         self.rounds.open_mut().for_each(|round| round.on_line_worked(began));
+        self.alarm.ring();
+    }
+
+    /// That dial has failed before its time was up.
+    pub fn on_line_refused(&mut self, now: Duration, began: Duration) {
+        self.rounds.open_mut().for_each(|round| round.on_line_refused(now, began));
         self.alarm.ring();
     }
 
@@ -407,7 +416,7 @@ impl CrossCheck {
             let progress =
                 self.rounds.advance(now, alarm, &mut self.roster, &choice, wanted.as_ref());
             self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));
-            self.events.extend(progress.calls.tests_line.then_some(CheckEvent::TestLine));
+            self.events.extend(progress.calls.line_test.map(CheckEvent::TestLine));
             if !progress.has_ended {
                 break (choice, wanted);
             }

@@ -102,7 +102,7 @@ impl Roster {
     }
 
     /// When the newest statement of any provider was signed. The node was online then, or later.
-    pub(super) fn last_signed(&self) -> Option<Duration> {
+    pub fn last_signed(&self) -> Option<Duration> {
         self.watches.iter().filter_map(|watch| watch.heard).max()
     }
 

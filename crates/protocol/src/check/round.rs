@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use kestrel_poll::{Poll, ProviderSet, Rule, Timer};
 
+use super::blockage::{Blockage, Step};
 use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE, SLOW_DIAL};
 use crate::{CloseReason, ProviderId};
 
@@ -35,7 +36,10 @@ pub(super) struct Round {
     timed_out: ProviderSet,
     /// The providers whose visit has ended sooner than that, through their fault or the node's.
     failed: ProviderSet,
+    /// The line has been tested since the last call.
+    has_tested: bool,
     retry: Option<Retry>,
+    blockage: Blockage,
 }
 
 /// A second call to the providers whose visits failed, with a test of the node's own line beside it.
@@ -46,12 +50,20 @@ struct Retry {
     refused: ProviderSet,
 }
 
+/// Whom a test of the line may dial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LineTest {
+    pub tries_relays: bool,
+    /// A refusal by one of these providers would prove nothing.
+    pub missing: ProviderSet,
+}
+
 /// Whom the node is to dial.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Calls {
     /// The providers that get a nonce.
     pub ask: ProviderSet,
-    pub tests_line: bool,
+    pub line_test: Option<LineTest>,
 }
 
 /// What the providers have said so far.
@@ -84,9 +96,18 @@ pub(super) enum Decision {
 impl Round {
     /// A round that gives relays the first chance.
     pub fn listening(now: Duration, missing: ProviderSet) -> Self {
-        let (called_at, timed_out, failed, retry) = Default::default();
+        let (called_at, timed_out, failed, has_tested, retry, blockage) = Default::default();
         let poll = Poll::new(missing, now, ROUND_DEADLINE);
-        Self { poll, stage: Stage::Listening, called_at, timed_out, failed, retry }
+        Self {
+            poll,
+            stage: Stage::Listening,
+            called_at,
+            timed_out,
+            failed,
+            has_tested,
+            retry,
+            blockage,
+        }
     }
 
     /// A round whose nonces have just been sent.
@@ -142,8 +163,24 @@ impl Round {
 
     /// A test of the line that began at `began` has made its connection.
     pub fn on_line_worked(&mut self, began: Duration) {
+        self.on_connected(began);
         if let Some(retry) = &mut self.retry {
             retry.line_works |= (retry.at..retry.at + SLOW_DIAL).contains(&began);
+        }
+    }
+
+    /// A test or a visit that began at `began` has got through.
+    pub fn on_connected(&mut self, began: Duration) {
+        self.blockage.on_connected(began);
+    }
+
+    /// A test of the line has failed before its time was up.
+    pub fn on_line_refused(&mut self, now: Duration, began: Duration) {
+        if began >= self.timer().began() && self.blockage.may_begin(now) {
+            self.on_cut_off(now);
+            if self.timer().is_cut_off() {
+                self.blockage.begin(now);
+            }
         }
     }
 
@@ -158,7 +195,20 @@ impl Round {
 
     fn call(&mut self, now: Duration) -> ProviderSet {
         (self.called_at, self.failed, self.retry) = (Some(now), ProviderSet::default(), None);
+        self.has_tested = false;
         self.poll.awaited()
+    }
+
+    fn line_test(&self) -> LineTest {
+        LineTest { tries_relays: !self.blockage.has_been_seen(), missing: self.poll.awaited() }
+    }
+
+    /// When to test the line though some visits are still open, so that one that hangs cannot hide an outage.
+    fn test_due(&self, tally: Tally) -> Option<Duration> {
+        let is_needed = !self.has_tested
+            && !tally.answered.is_empty()
+            && self.awaited().without(self.failed) != self.awaited();
+        is_needed.then(|| self.called_at.unwrap_or(self.timer().began()) + SLOW_DIAL)
     }
 
     /// Finds out whose fault it is, once the visit to every awaited provider has failed. They are called a
@@ -166,15 +216,21 @@ impl Round {
     fn examine_failures(&mut self, now: Duration, tally: Tally) -> Calls {
         let awaited = self.awaited();
         if self.retry.is_some() || awaited.is_empty() || !awaited.without(self.failed).is_empty() {
-            return Calls::default();
+            let is_due = self.test_due(tally).is_some_and(|due| now >= due);
+            self.has_tested |= is_due;
+            return Calls { line_test: is_due.then_some(self.line_test()), ..Calls::default() };
         }
         if tally.answered.is_empty() && self.unanswered_since().is_some() {
             self.on_cut_off(now);
             return Calls::default();
         }
         self.retry = Some(Retry { at: now, line_works: false, refused: ProviderSet::default() });
+        self.has_tested = true;
         let would_end = tally.most_agree || self.poll.awaited().without(tally.absent).is_empty();
-        Calls { ask: if would_end { awaited } else { ProviderSet::default() }, tests_line: true }
+        Calls {
+            ask: if would_end { awaited } else { ProviderSet::default() },
+            line_test: Some(self.line_test()),
+        }
     }
 
     /// The providers that are known to turn this node away.
@@ -203,6 +259,12 @@ impl Round {
         let (mut ask, is_due) = (ProviderSet::default(), now >= self.stage_ends(tally));
         let missing = self.poll.awaited();
         let present = missing.without(tally.absent);
+        let blockage = self.blockage.step(now);
+        let proven_at = match blockage {
+            None => tally.last_signed,
+            Some(Step::BeginAgain) => Some(now),
+            Some(Step::Wait | Step::TestLine) => None,
+        };
         if self.is_listening() {
             if is_due || !tally.relays_suffice {
                 self.poll.timer.on_asked(now);
@@ -211,7 +273,7 @@ impl Round {
                 // Relays are unlikely to bring these answers, and a call costs the sound providers nothing.
                 ask = self.call(now);
             }
-        } else if tally.last_signed.is_some_and(|at| self.poll.timer.on_heard(now, at)) {
+        } else if proven_at.is_some_and(|at| self.poll.timer.on_heard(now, at)) {
             (self.timed_out, ask) = (ProviderSet::default(), self.call(now));
         } else if self.stage == Stage::Calling && is_due {
             (self.stage, ask) = (Stage::LastCall, self.awaited());
@@ -229,8 +291,13 @@ impl Round {
             Decision::End { absent: ProviderSet::default() }
         } else {
             let calls = self.examine_failures(now, tally);
-            let calls = Calls { ask: ask.with(calls.ask), ..calls };
-            Decision::Continue { calls, until: stage_ends }
+            let retest = (blockage == Some(Step::TestLine)).then_some(self.line_test());
+            let calls = Calls { ask: ask.with(calls.ask), line_test: retest.or(calls.line_test) };
+            let tests = [self.blockage.deadline(), self.test_due(tally)];
+            Decision::Continue {
+                calls,
+                until: tests.into_iter().flatten().fold(stage_ends, Ord::min),
+            }
         }
     }
 }

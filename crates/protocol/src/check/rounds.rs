@@ -222,7 +222,7 @@ impl Rounds {
                     }
                     alarm.set(until);
                     progress.calls.ask = progress.calls.ask.with(calls.ask);
-                    progress.calls.tests_line |= calls.tests_line;
+                    progress.calls.line_test = progress.calls.line_test.or(calls.line_test);
                 }
                 Decision::End { absent } => {
                     self.end(place, roster, absent);

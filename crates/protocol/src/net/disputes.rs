@@ -130,6 +130,7 @@ impl Machine {
     pub(crate) fn on_release(&mut self, id: PeerId, release: &SignedRelease) {
         if let Some(provider) = self.peers[&id].provider()
             && self.exchanges.is_using(id)
+            && !self.rules.revoked.contains(&release.pin)
             && release.is_signed_by_most(&self.rules)
             && let Some(heights) = self.check.on_release(provider, release)
         {

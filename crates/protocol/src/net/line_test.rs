@@ -5,17 +5,21 @@
 use rand::seq::IteratorRandom;
 
 use super::peer::{Errand, Peer, Phase};
+use crate::check::LineTest;
 use crate::{CloseReason, Machine, PeerId, Standing, Target};
 
 impl Machine {
-    /// The whole fleet may do this at the same block, so a provider is dialled only for want of a relay.
-    pub(crate) fn test_line(&mut self) {
+    /// The whole fleet may do this at the same block, so a provider is dialled only for want of a
+    /// relay that takes the call.
+    pub(crate) fn test_line(&mut self, test: LineTest) {
         let members = self.peers.chosen().filter(|(_, peer)| peer.is_member());
         let relays = members
             .filter_map(|(_, peer)| peer.dialled)
-            .filter(|target| matches!(target, Target::Relay(_)));
-        let heard = self.check.roster.iter().filter(|(_, watch)| {
-            watch.is_heard(self.out.now) && watch.standing != Standing::Silent
+            .filter(|target| test.tries_relays && matches!(target, Target::Relay(_)));
+        let heard = self.check.roster.iter().filter(|&(provider, watch)| {
+            !test.missing.contains(provider)
+                && watch.is_heard(self.out.now)
+                && watch.standing != Standing::Silent
         });
         let providers = Vec::from_iter(heard.map(|(provider, _)| Target::Provider(provider)));
         let rng = &mut self.out.rng;
@@ -27,6 +31,7 @@ impl Machine {
 
     pub(super) fn on_line_test_connected(&mut self, id: PeerId) {
         self.check.on_line_worked(self.peers[&id].since);
+        self.peers.update(id, |peer| peer.phase = Phase::Greeting);
         self.close(id);
     }
 
@@ -39,6 +44,12 @@ impl Machine {
         let was_in_reach = peer.phase != Phase::Dialling || peer.errand == Errand::LineTest;
         if reason == CloseReason::Local && was_in_reach && !peer.is_source() {
             self.check.on_cut_off(self.out.now);
+        }
+        if peer.errand == Errand::LineTest
+            && peer.phase == Phase::Dialling
+            && reason != CloseReason::TimedOut
+        {
+            self.check.on_line_refused(self.out.now, peer.since);
         }
     }
 }

@@ -62,7 +62,7 @@ impl Machine {
                     self.out.event(Event::HearingEnded { signed_at })
                 }
                 CheckEvent::ProvidersChanged => self.out.event(Event::ProvidersChanged),
-                CheckEvent::TestLine => self.test_line(),
+                CheckEvent::TestLine(test) => self.test_line(test),
                 CheckEvent::Blamed(blame) => {
                     let provider = blame.provider;
                     self.out.event(Event::Blamed(blame));

@@ -12,7 +12,7 @@ use kestrel_ledger::LedgerHash;
 use kestrel_protocol::*;
 
 use crate::proven::{ProvenLedger, ledger_at, past};
-use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger, welcome};
+use crate::world::{Blocks, NETWORK, REVOKED_PIN, START, at, key, seen, true_ledger, welcome};
 
 pub const TRUE_BUNDLE: &[u8] = b"true";
 
@@ -25,6 +25,8 @@ pub struct Script {
     pub wrong_from: Option<u32>,
     /// It started from a release at this height, and has past hashes only from there on.
     pub started_at: u32,
+    /// Everyone once signed that release, though it is false, and the network file has revoked it since.
+    pub has_revoked_release: bool,
     /// It has bundles only from this height on.
     pub pruned_below: u32,
     /// It signs no past hashes.
@@ -293,10 +295,13 @@ impl Bench {
     fn release_of(&self, provider: ProviderId) -> Message {
         let script = &self.providers[usize::from(provider)];
         let block = self.blocks[&script.tip].ancestor(script.started_at).unwrap().id();
-        let (pin, ledger) = ([7; 32], ledger_at(block, script.wrong_from));
+        let pin = if script.has_revoked_release { REVOKED_PIN } else { [7; 32] };
+        let ledger = ledger_at(block, script.wrong_from);
         let bytes = SignedRelease::signed_bytes(&NETWORK, block, &pin, ledger);
         let signatures = self.providers.iter().zip(0..).map(|(other, id)| {
-            let agrees = ledger == true_ledger(block) || other.wrong_from == script.wrong_from;
+            let agrees = ledger == true_ledger(block)
+                || other.wrong_from == script.wrong_from
+                || script.has_revoked_release;
             let signature = key(if agrees { id } else { provider }).sign(&bytes);
             (
                 NodeKey(key(id).verifying_key().to_bytes()),

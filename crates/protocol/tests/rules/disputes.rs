@@ -518,6 +518,32 @@ fn a_liar_undoes_no_shown_block_though_the_others_are_too_busy_to_refute_it_for_
 }
 
 #[test]
+fn a_liar_undoes_no_shown_block_by_naming_it_just_before_the_deadline() {
+    for stall in (0..20).chain(170..210) {
+        let mut bench = returning();
+        bench.wait(1);
+        let liar = &mut bench.providers[0];
+        (liar.wrong_from, liar.pruned_below, liar.shuns_disputes) = (Some(20), 601, true);
+        bench.resume();
+        bench.wait(stall);
+        bench.providers[0].shuns_disputes = false;
+        bench.hang_up(0);
+        bench.wait(400);
+        assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok(TIP), &[][..]), "after {stall} s");
+    }
+}
+
+#[test]
+fn a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release() {
+    let mut bench = returning();
+    let liar = &mut bench.providers[0];
+    (liar.wrong_from, liar.started_at, liar.has_revoked_release) = (Some(300), 400, true);
+    return_late(&mut bench);
+    bench.wait(300);
+    assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok(TIP), &[][..]));
+}
+
+#[test]
 fn an_honest_provider_that_has_pruned_the_false_block_still_wins() {
     let mut bench = deceived(300);
     (bench.providers[0].started_at, bench.providers[0].pruned_below) = (400, 501);

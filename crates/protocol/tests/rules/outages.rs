@@ -99,7 +99,6 @@ fn a_line_that_keeps_dropping_holds_a_round_for_a_bounded_time() {
 }
 
 #[test]
-#[should_panic(expected = "open bug refused-dials-use-up-a-round")]
 fn a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials() {
     let shows_invalid_block = |outage: std::ops::Range<u64>, dial_s| {
         let mut bench = Bench::synced(5);
@@ -116,7 +115,57 @@ fn a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials
     };
     assert!(!shows_invalid_block(0..0, 0) && !shows_invalid_block(0..0, 2));
     let is_shown = [shows_invalid_block(2..9, 0), shows_invalid_block(1..4, 2)];
-    assert_eq!(is_shown, [false; 2], "open bug refused-dials-use-up-a-round");
+    assert_eq!(is_shown, [false; 2]);
+}
+
+#[test]
+fn a_liar_that_hangs_does_not_hide_a_firewall_that_refuses_dials() {
+    for end in 4..30 {
+        let mut bench = Bench::synced(6);
+        bench.providers[2].mute = true;
+        for honest in &mut bench.providers[3..] {
+            (honest.is_unrelayed, honest.stands_firm) = (true, true);
+            honest.dial_takes = Duration::from_secs(2);
+        }
+        bench.reach(0..2, "a2");
+        for second in 0..60 {
+            [0, 1, 3, 4, 5].into_iter().for_each(|at| bench.providers[at].refuses = second < end);
+            assert_never_shows(&mut bench, "a2", 1);
+        }
+    }
+}
+
+#[test]
+fn hosts_that_refuse_every_test_of_the_line_hold_a_round_for_a_bounded_time() {
+    let mut bench = Bench::synced(3);
+    bench.change(1..3, |script| script.mute = true);
+    bench.outage = Some(Refused);
+    bench.reach(0..1, "a2");
+    bench.wait(44);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+#[test]
+fn no_short_outage_in_a_round_lets_a_minority_carry_a_block() {
+    let spells = (0..8).flat_map(|start| [start..start + 1, start..start + 6]);
+    for (spell, outage) in spells.flat_map(|spell| OUTAGES.map(|outage| (spell.clone(), outage))) {
+        for drops_connections in [false, true] {
+            let mut bench = Bench::synced(5);
+            bench.heartbeat = HEARTBEAT / 5;
+            for honest in &mut bench.providers[2..] {
+                (honest.is_unrelayed, honest.stands_firm) = (true, true);
+                honest.dial_takes = Duration::from_secs(5);
+            }
+            bench.reach(0..2, "a2");
+            for second in 0..45 {
+                bench.outage = spell.contains(&second).then_some(outage);
+                if drops_connections && second == spell.start {
+                    bench.drop_line();
+                }
+                bench.wait(1);
+                assert_ne!(bench.shows(), Ok("a2"), "{outage:?} in {spell:?}, {drops_connections}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -15,6 +15,7 @@ use kestrel_ledger::LedgerHash;
 use kestrel_protocol::*;
 
 const EPOCH_S: u64 = 1_800_000_000;
+pub const REVOKED_PIN: [u8; 32] = [8; 32];
 pub const NETWORK: NetworkId = [7; 32];
 /// The elapsed time at which a machine starts.
 pub const START: Duration = Duration::from_secs(1);
@@ -181,6 +182,7 @@ impl Blocks {
         (resume, records): (Resume, Records),
     ) -> Machine {
         let rules = Rules {
+            revoked: vec![REVOKED_PIN],
             network: NETWORK,
             params: self.params.clone(),
             roster: (0..providers).map(|provider| key(provider).verifying_key()).collect(),

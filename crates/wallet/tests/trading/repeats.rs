@@ -194,6 +194,19 @@ fn assert_used((checked, _): (Result<(), Error>, u64)) {
 }
 
 #[test]
+fn a_key_does_not_count_as_unused_while_the_node_hears_nobody() {
+    let ((world, mut payer, _), (to, _)) = (market(), stranger(1));
+    let (shown, rent) = (world.shown(), keyed("rent", send(&to, 9_000)));
+    let mut line = Line::to([mute(), mute(), mute()]);
+    line.now = Duration::from_secs(60);
+    let goal = payer.wallet.begin_key_check(&shown, "rent", Some(&rent.action), line.now);
+    line.run((&world, &shown), &mut payer.wallet, Duration::from_secs(15), |_| {});
+    let checked = payer.wallet.check_key("rent", goal.unwrap().unwrap());
+    assert!(matches!(checked, Err(Error::Rescanning(_))), "{checked:?}");
+    assert_eq!(check(&world, &mut line, &mut payer, &rent).0, Ok(()));
+}
+
+#[test]
 fn a_key_holds_though_its_order_is_not_yet_mined() {
     let ((mut world, mut payer, _), (to, payee)) = (market(), stranger(1));
     let (older, rent) = (payer.folder(), keyed("rent", send(&to, 9_000)));
