@@ -57,3 +57,36 @@ When nobody answers, the submitter could simply go on trying. It would then send
 
 Nine kinds of record are retired, and writes have version 2. A second copy of the whole enum would have read version 1 at about 150 lines. `convert.rs` keeps only the nine, and renumbers the rest.
 The fixtures of a42652a4 were saved from that release's own tests: of about 3,000 wallets, eleven that between them have every kind of record that those tests write. One folder from a running node was added.
+
+## What it gained and cost
+
+Code lines leave out tests, comments and blanks. The later column includes all other work on the wallet in the same release.
+
+| | a42652a4 | After |
+|---|---|---|
+| Predicates that call each other, and rankings | 17, 3 | 0, 1 |
+| Assertions in the wallet | 1 | 8 |
+| Files of the wallet that name an earlier release | 16 | 1 |
+| Code lines of `wallet` | 12,856 | 11,877 |
+| The same with `search` and `messages`, which were split off | 12,856 | 14,616 |
+| Code lines of the core: the file, the graph, items, the view, balances and sending | 3,295 | 3,723 |
+| Methods of `Wallet` | 443 | 428 |
+
+The expectation that the rebuild would shrink the core was wrong. Nearly every old rule answered a real case and had to stay, and the pass's types, the invariants and the conversion are new.
+The crate is smaller only because of the split. `Wallet` still has the methods that plan orders, cancellations and quotes.
+
+`kestrel lab bench wallet` has 100,000 swaps. These are milliseconds, the fastest of 7 rounds in each of three alternating runs of release builds, on a machine with a load of 60 to 100 on 32 cores.
+
+| | a42652a4 | With the view |
+|---|---|---|
+| Open the file | 858, 795, 542 | 936, 680, 774 |
+| Balance | 107, 105, 76 | 124, 115, 127 |
+| Send tokens | 62, 71, 61 | 61, 58, 66 |
+| History as CSV | 537, 592, 405 | 431, 439, 398 |
+| Follow a block | 0.9, 0.8, 0.7 | 0.9, 1.0, 1.0 |
+
+The balance had gained two passes over all outputs, for offers' reserves and uncounted keys. It also sorted the coins twice, and now does so once: with 30,000 swaps in a debug build, 41, 48 and 39 ms became 28, 28 and 31.
+This wallet has few open transactions. A pass over thousands was not timed.
+
+After the switch, the five random tests passed 6,500 fresh cases between them, at least 1,225 each, with no failure. One of them is new: three running copies of one wallet trade among forks and restores.
+Its first 64 cases did not notice when the recognition of a restored wallet's versions was taken out, so the directed tests guard that.

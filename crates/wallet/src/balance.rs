@@ -89,7 +89,11 @@ impl Wallet {
             offered: lines.of(&[Line::Offered]),
             detached: lines.of(&[Line::Detached]),
             maturing: lines.of(&[Line::Maturing]),
-            swappable: sum(self.swap_funds(ledger)?.tokens.iter().map(|output| output.tokens)),
+            swappable: sum(self
+                .swap_funds_among(&coins, ledger)?
+                .tokens
+                .iter()
+                .map(|output| output.tokens)),
         };
         let (outside_ring, counted_from) =
             (self.outside_ring().count() as u32, self.network.genesis_height);

@@ -24,7 +24,15 @@ impl Wallet {
     /// What this wallet may bring to a swap: outputs that the other side can check against its own
     /// ledger, if need be by replaying their unconfirmed ancestors.
     pub(crate) fn swap_funds(&self, ledger: &dyn Ledger) -> Result<Funds, Error> {
-        let mut funds = Coins::of(self).for_swap();
+        self.swap_funds_among(&Coins::of(self), ledger)
+    }
+
+    pub(crate) fn swap_funds_among(
+        &self,
+        coins: &Coins,
+        ledger: &dyn Ledger,
+    ) -> Result<Funds, Error> {
+        let mut funds = coins.for_swap();
         let unconfirmed = funds.tokens.iter().filter(|it| !it.confirmed).map(|it| it.outpoint);
         let view = WithPending::new(self, ledger, &Lineage::of(&self.graph, unconfirmed, &[]))?;
         let is_sure = |at: &OutPoint| view.entry(at).is_some() && !view.is_unsure(at);

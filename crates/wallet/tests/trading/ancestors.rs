@@ -414,7 +414,7 @@ fn a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_
 }
 
 #[test]
-#[should_panic(expected = "the maker's fill has not ended")]
+#[should_panic(expected = "open bug unseen-fork-hides-dead-ancestor")]
 fn such_a_swap_also_ends_for_a_maker_that_slept_through_the_fork() {
     swap_after_a_fork(false, 0);
 }
@@ -440,7 +440,7 @@ fn swap_after_a_fork(sees_old_branch: bool, later_forks: u32) {
     world.mine_only(vec![other_opening]);
     trace(&mut world, &mut maker);
     let fill = maker.items().into_iter().find(|item| item.txid.is_some()).unwrap();
-    assert_eq!(fill.state, State::Conflicted, "the maker's fill has not ended");
+    assert_eq!(fill.state, State::Conflicted, "open bug unseen-fork-hides-dead-ancestor");
 }
 
 #[test]
