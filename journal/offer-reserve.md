@@ -49,4 +49,5 @@ which would give an offer an end, fits the same list, and needs the reserve for 
 ## What it costs
 
 - A seller needs the reserve to make an offer.
-- An offer of an earlier release that is cancelled after the upgrade gets nothing signed ahead. Its fee comes from a final coin if there is one. Otherwise a lost cancellation waits for an unlock, as in release 7457b59.
+- An offer of an earlier release has no reserve. At first nothing was signed ahead for it, so upgrading took protection away. Now the wallet signs one cancellation for the largest coin of each of its 32 newest transactions
+  that has a coin with no final spender, and one for its largest free coin. That guesses at no loss and walks no graph, and costs up to 33 signatures and records. It is skipped if the first cancellation's coin is final.

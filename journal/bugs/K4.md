@@ -8,4 +8,4 @@ A cancellation took its fee from one of the wallet's coins. If a race or a fork 
 The first fix signed one cancellation ahead for each coin that the wallet might have then. It failed where no coin survived.
 
 An offer's output now holds the fee, so its cancellation needs no other input. [The offer's reserve](../offer-reserve.md) has the design and the ways that were rejected.
-Offers that earlier releases signed have no reserve, and keep the fault.
+Offers that earlier releases signed have no reserve. They keep the first fix, and so the fault where no coin survives.

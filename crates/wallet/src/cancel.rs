@@ -44,8 +44,9 @@ impl Wallet {
                 })
             });
         match plan {
-            Err(short @ Error::InsufficientCoin { .. }) if rate.is_none() => {
-                self.plan_cancel_from_reserve(id).ok_or(short)
+            Err(short @ Error::InsufficientCoin { .. }) => {
+                let has_rate = |plan: &Plan| rate.is_none_or(|rate| rate <= plan.funded.rate);
+                self.plan_cancel_from_reserve(id).filter(has_rate).ok_or(short)
             }
             plan => plan,
         }

@@ -92,3 +92,5 @@ pub(crate) const MAX_KEY_BYTES: usize = 200;
 pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(10);
 /// Characters kept of a provider's reason for refusing a transaction.
 pub(crate) const MAX_REASON_CHARS: usize = 120;
+/// An offer with no reserve has cancellations signed ahead with the coins of this many transactions.
+pub(crate) const PRESIGNED_COINS: usize = 32;

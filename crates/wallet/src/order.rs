@@ -223,6 +223,10 @@ impl Wallet {
         if amended.is_some_and(|binding| Some(binding.coin) != self.coin_for_key(action, &plan)) {
             return Err(Error::Changed("that item is not as it was in the preview".into()));
         }
+        // Without a tag, two copies would open offers at different prices on one output.
+        let price =
+            plan.offer.filter(|_| !action.is_amendment()).map(|(_, price)| format!("\0{price}"));
+        let key = key.or(price.as_deref());
         self.tag(&mut plan.funded.psbt, key, coin)?;
         Ok(plan)
     }

@@ -8,11 +8,13 @@ use bitcoin::{OutPoint, Transaction, TxOut};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Role;
+use crate::coins::Coins;
 use crate::draft::{Fee, Funded, output};
 use crate::graph::{Made, Moved, spends};
 use crate::keys::Branch;
-use crate::limits::{RESERVE_ESTIMATES, RESERVE_RATE_KVB};
+use crate::limits::{FEE_RATE_KVB, PRESIGNED_COINS, RESERVE_ESTIMATES, RESERVE_RATE_KVB};
 use crate::order::Item;
+use crate::pending::ancestry;
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::{Error, Ledger, Wallet};
@@ -45,27 +47,76 @@ impl Wallet {
         let change = output(dust, self.next_script(Branch::CoinChange));
         let draft = Some(draft).filter(|draft| !draft.amounts.is_empty())?;
         let psbt = draft.finish(Some(change), self.network.mark).ok()?;
-        Some(Funded { psbt, fee, rate: fee * 1000 / CANCELLATION_VBYTES, change: true })
+        // An order that names this rate must cost no more. It pays for an unmined opening too, and rounds up twice.
+        let (paid, vbytes) = self.graph.weigh(&ancestry(&self.graph, [lot.txid]));
+        let with_parents =
+            (fee + paid).saturating_sub(vbytes.min(1)) * 1000 / (CANCELLATION_VBYTES + vbytes);
+        let rate = with_parents.min(fee * 1000 / CANCELLATION_VBYTES).max(*FEE_RATE_KVB.start());
+        Some(Funded { psbt, fee, rate, change: true })
     }
 
-    /// Sees to it that each output of a cancelled offer has a signed cancellation with no other input.
+    /// Cancellations of an earlier release's offer, which has no reserve: one for each coin that is free,
+    /// or that a race or a fork may free. There are none once a cancellation has a coin that can't be lost.
+    fn spend_each_coin(&self, lot: OutPoint) -> Vec<Funded> {
+        let is_safe = |coin: OutPoint| {
+            self.is_final(&self.graph.txs[&coin.txid])
+                && self.graph.spenders(&coin).all(|(_, known)| known.input_of(&lot).is_some())
+        };
+        let mut sent =
+            self.graph.spenders(&lot).filter(|(_, known)| known.made.is_some() && !known.dead);
+        if sent.any(|(_, known)| known.spends().filter(|&from| from != lot).all(is_safe)) {
+            return Vec::new();
+        }
+        let may_be_free = |coin: &OutPoint| {
+            self.own_key(coin).is_some()
+                && !self.graph.mined_spender(coin).is_some_and(|(_, known)| self.is_final(known))
+                && !self.may_hold_tokens(coin)
+        };
+        let value = |coin: &OutPoint| self.graph.output(coin).map(|output| output.value);
+        let others =
+            self.graph.txs.iter().rev().filter(|(_, known)| known.input_of(&lot).is_none());
+        let newest = others.filter_map(|(txid, known)| {
+            known.outpoints(*txid).filter(may_be_free).max_by_key(value)
+        });
+        let largest = Coins::of(self)
+            .free_soon()
+            .coin
+            .into_iter()
+            .map(|coin| coin.outpoint)
+            .max_by_key(value);
+        let cancellations = newest.take(PRESIGNED_COINS).chain(largest).filter_map(|coin| {
+            let mut draft = self.draft_withdrawal(lot);
+            draft.inputs.push((self.input(coin), self.graph.output(&coin)?.clone()));
+            self.fund(draft, Vec::new(), Fee::at(self.fee_estimate())).ok()
+        });
+        cancellations.collect()
+    }
+
+    /// Sees to it that each output of a cancelled offer has a signed cancellation that outlasts the loss of a coin.
     pub(crate) fn presign_cancellations(&mut self, ledger: &dyn Ledger, id: u64) {
         let item = self.activities.get(id).ok();
         let Some(item) = item.filter(|item| item.is_cancel_asked(&self.graph)) else { return };
-        let lacks_one = |lot: &OutPoint| {
-            let sent = self.graph.spenders(lot).filter(|(_, known)| known.made.is_some());
-            let kept = item.presigned.iter().map(|kept| &kept.tx);
-            !sent.map(|(_, known)| &known.tx).chain(kept).any(|tx| spends(tx).eq([*lot]))
-        };
-        let lots = item.threats(&self.graph).into_iter().filter_map(|threat| threat.lot);
-        for funded in Vec::from_iter(lots.filter(lacks_one).flat_map(|lot| self.spend_reserve(lot)))
-        {
-            // The gate may refuse it while the opening is in too long a chain. The next order tries again.
-            let _ = self.presign(ledger, id, funded);
+        for lot in item.threats(&self.graph).into_iter().filter_map(|threat| threat.lot) {
+            let reserve = self.spend_reserve(lot).map(|funded| vec![funded]);
+            for funded in reserve.unwrap_or_else(|| self.spend_each_coin(lot)) {
+                // The gate may refuse it while the opening is in too long a chain. The next order tries again.
+                let _ = self.presign(ledger, id, funded);
+            }
         }
     }
 
+    /// Does nothing if the wallet has signed a cancellation with the same inputs.
     fn presign(&mut self, ledger: &dyn Ledger, id: u64, funded: Funded) -> Result<(), Error> {
+        let inputs = Vec::from_iter(spends(&funded.psbt.unsigned_tx));
+        let sent = self.graph.spenders(&inputs[0]).filter(|(_, known)| known.made.is_some());
+        let kept = self.activities.get(id)?.presigned.iter().map(|kept| &kept.tx);
+        if sent
+            .map(|(_, known)| &known.tx)
+            .chain(kept)
+            .any(|tx| spends(tx).eq(inputs.iter().copied()))
+        {
+            return Ok(());
+        }
         let plan = Plan::of(Item::Old(id), Role::Cancel, funded);
         let checked = self.check_plan(ledger, &plan)?;
         let made = checked.made(plan.funded.fee, plan.funded.change);

@@ -321,3 +321,23 @@ fn a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original
         assert_eq!(matches!(checked, Err(Error::KeyUnverifiable(_))), is_copy, "{checked:?}");
     }
 }
+
+#[test]
+fn a_failed_save_neither_pauses_an_active_quote_nor_resumes_a_paused_one() {
+    let (world, mut maker, _) = market();
+    let [active, paused] = [(); 2].map(|()| crate::steps::quoted(&world, &mut maker).0);
+    maker.save();
+    let [disk, ..] = folders(&maker);
+    let mut file = file(&disk, &world);
+    file.wallet().unwrap().resume(0, active).unwrap();
+    file.save().unwrap();
+
+    file.wallet().unwrap().resume(0, paused).unwrap();
+    file.wallet().unwrap().withdraw(active).unwrap();
+    disk.fail_calls(0..1, ENOSPC);
+    assert!(file.save().is_err());
+    disk.fail_calls(0..0, 0);
+    let wallet = file.wallet().unwrap();
+    let needs_resume = |id| wallet.activity(id).unwrap().live.unwrap().needs_resume;
+    assert_eq!([active, paused].map(needs_resume), [false, true]);
+}

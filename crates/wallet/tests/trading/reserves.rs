@@ -1,13 +1,15 @@
 //! An offer's output holds the fee of its cancellation.
 
 use kestrel_wallet::api::{State, Units};
-use kestrel_wallet::{Action, Error};
+use kestrel_wallet::{Action, Error, Order};
 
 use crate::cheat::Cheat;
 use crate::orders::preview;
 use crate::replacing::at;
-use crate::steps::{assert_all_free, dear_cancel, fork, shaky_deposit, stranger, tend, wait};
-use crate::trader::{Trader, market};
+use crate::steps::{
+    assert_all_free, dear_cancel, deposit, fork, shaky_deposit, stranger, tend, wait,
+};
+use crate::trader::{Trader, market, sell};
 use crate::world::World;
 
 fn spend_all_coin(world: &mut World, trader: &mut Trader) {
@@ -94,5 +96,23 @@ fn a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_ha
         (0..2).for_each(|_| tend(&mut world, &mut seller));
         let outcome = (seller.wallet.info().locked, seller.state(id));
         assert_eq!(outcome, (true, State::Cancelled), "{is_cheap_first} {is_raised}");
+    }
+}
+
+#[test]
+fn a_cancellation_from_the_reserve_is_placed_on_the_terms_of_its_preview() {
+    for (is_mined, spare) in [(false, 500), (false, 7_000), (true, 500), (true, 7_000)] {
+        let (mut world, mut seller, _) = market();
+        spend_all_coin(&mut world, &mut seller);
+        deposit(&mut world, &mut seller, 3_000 + spare);
+        let id = seller.place(&mut world, sell(400, 50_000)).id;
+        wait(&mut world, &mut seller, is_mined.into());
+        seller.wallet.estimated([9; 32], 80_000);
+        let shown = preview(&mut seller, &world, Action::Cancel(id)).unwrap();
+        assert!(shown.advice.warnings[0].contains("may be slow"));
+        let order = Order { agreed: shown.agreed, ..at(shown.fee_rate, Action::Cancel(id)) };
+        seller.place(&mut world, order);
+        wait(&mut world, &mut seller, 1);
+        assert_eq!(seller.state(id), State::Cancelled);
     }
 }

@@ -11,7 +11,8 @@ use kestrel_wallet::{Action, Error, Ledger, Network, Order, Origin, Wallet, back
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::steps::{assert_all_free, stranger, tend, wait};
+use crate::cheat::Cheat;
+use crate::steps::{assert_all_free, fork, shaky_deposit, stranger, tend, wait};
 use crate::trader::{Trader, market, send};
 use crate::world::{MARK, World};
 
@@ -307,4 +308,25 @@ fn offers_with_no_reserve_are_listed_taken_and_cancelled_also_by_what_was_signed
     assert_eq!([4, 5].map(|id| unlocked.state(id)), [State::Confirmed, State::Cancelled]);
     assert_eq!(unlocked.wallet.activity(4).unwrap().coin, Some(Units(30_000)));
     assert_all_free(&mut world, &mut unlocked);
+}
+
+#[test]
+fn a_locked_wallet_ends_an_offer_with_no_reserve_whose_cancellation_has_lost_its_coin() {
+    let (mut world, fixture) = replay("a42652a4/seller");
+    world.mine_only(vec![deserialize_hex(&fixture.unmined[0]).unwrap()]);
+    let mut seller = Trader::new(&mut world, 3);
+    seller.writes = upgraded(&world, "a42652a4/seller").writes;
+    seller.restart(&world);
+    tend(&mut world, &mut seller);
+    let payer = Cheat::new(&Trader::new(&mut world, 1).restored(&mut world, 0));
+    let rival = shaky_deposit(&mut world, &payer, &seller.wallet.receive(true).coin_script, 50_000);
+    wait(&mut world, &mut seller, 1);
+
+    seller.unlock();
+    let lost = seller.place(&mut world, Action::Cancel(5)).txid;
+    seller.restart(&world);
+    fork(&mut world, &mut seller, 1, vec![rival]);
+    (0..2).for_each(|_| tend(&mut world, &mut seller));
+    assert_eq!((seller.wallet.info().locked, seller.state(5)), (true, State::Cancelled));
+    assert_ne!(seller.wallet.activity(5).unwrap().txid, lost);
 }

@@ -107,3 +107,17 @@ fn equal_orders_that_two_copies_place_with_different_keys_are_two_orders() {
         assert_eq!((loser.state(id), loser.items()[0].id), (State::Conflicted, id + 1));
     }
 }
+
+#[test]
+fn offers_of_one_lot_at_two_prices_are_two_orders_though_neither_has_a_key() {
+    for rate in [2.0, 20.0] {
+        let (mut world, mut lost, _) = market();
+        let mut restored = lost.copied(&world);
+        let cheap = lost.place(&mut world, crate::replacing::at(rate, sell(250, 1_000)));
+        let dear = restored.order(&mut world, crate::replacing::at(2.0, sell(250, 9_000))).unwrap();
+        wait(&mut world, &mut restored, 1);
+        assert_eq!(restored.state(dear.id), State::Conflicted);
+        let found = restored.items().remove(0).offer.unwrap();
+        assert_eq!((found.outpoint, found.text), (cheap.offer.unwrap().outpoint, None));
+    }
+}
