@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
 
 use crate::api::Units;
@@ -125,6 +125,7 @@ impl Coins {
         };
         let spent = inputs(|prospect| matches!(prospect.standing, Standing::Leading(_)));
         let held = inputs(|prospect| prospect.holds_inputs);
+        let overtaken = overtaken_by_ledger(wallet, open.clone().map(|(txid, _)| txid));
         let reach = Reach::of(wallet);
         let is_searching = coverage.is_far_behind();
         let or_claimed = |outpoint: &OutPoint, key: Option<KeyId>, line| match key {
@@ -160,7 +161,11 @@ impl Coins {
             coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), is_counted);
         }
         for (outpoint, entry, coin) in joined(&wallet.entries, &wallet.graph.coins) {
-            if coin.is_none() && !spent.contains(outpoint) && reach.counts(outpoint) {
+            if coin.is_none()
+                && !spent.contains(outpoint)
+                && !overtaken.contains(&outpoint.txid)
+                && reach.counts(outpoint)
+            {
                 // An entry whose output is not spent waits for the search to find its transaction.
                 let line = match wallet.is_detached(outpoint) {
                     true => Line::Detached,
@@ -185,6 +190,12 @@ impl Coins {
                 }
                 let (value, tokens) =
                     (to.value.to_sat(), known.created(outpoint.vout).unwrap_or_default().0);
+                if tokens > 0
+                    && overtaken.contains(&txid)
+                    && !wallet.entries.contains_key(&outpoint)
+                {
+                    continue;
+                }
                 if is_recovery && tokens > 0 {
                     // Its tokens stay detached until it is mined, since another recovery may win.
                     coins.coin.add(Line::WithTokens, value);
@@ -275,6 +286,24 @@ impl Wallet {
         }
         funds
     }
+}
+
+/// The leading transactions whose tokens have already moved, in blocks that providers have pruned. Each
+/// was mined there or has lost, so only the ledger tells what is on its outputs. `open` has parents first.
+fn overtaken_by_ledger(wallet: &Wallet, open: impl Iterator<Item = Txid>) -> BTreeSet<Txid> {
+    let mut overtaken = BTreeSet::new();
+    for txid in open.filter(|&txid| wallet.may_lie_in_gap(txid) && wallet.view().is_leading(txid)) {
+        let transfer = wallet.graph.txs[&txid].moved.iter().filter(|moved| !moved.is_recovery);
+        let is_gone = |(from, _): &(OutPoint, _)| {
+            let is_to_come =
+                wallet.graph.open.contains(&from.txid) && !overtaken.contains(&from.txid);
+            !is_to_come && !wallet.entries.contains_key(from)
+        };
+        if transfer.flat_map(|moved| &moved.spent).any(is_gone) {
+            overtaken.insert(txid);
+        }
+    }
+    overtaken
 }
 
 /// Each item of `left` with its match in `right`. One pass over both is far quicker than lookups.

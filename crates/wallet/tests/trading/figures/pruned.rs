@@ -137,3 +137,24 @@ fn the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks() {
         assert!(shown.fee.is_none() || shown.fee == truth.fee, "{:?}", shown.fee);
     }
 }
+
+#[test]
+fn a_backups_payment_whose_tokens_have_moved_in_pruned_blocks_does_not_count_them_again() {
+    for is_bumped in [true, false] {
+        let (mut world, mut payer, mut other) = market();
+        let id = payer.place(&mut world, send(&other.wallet.receive(false).token_address, 77)).id;
+        let mut copy = payer.backed_up(&world);
+        if is_bumped {
+            payer.place(&mut world, Action::Bump(id));
+        }
+        world.mine(40);
+        copy.skip(&world);
+        pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
+        let tokens = copy.balance(&world).tokens;
+        let spendable = Units(if is_bumped { 0 } else { 923 });
+        assert_eq!(
+            (tokens.total, tokens.pending, tokens.spendable),
+            (Units(923), Units(0), spendable)
+        );
+    }
+}
