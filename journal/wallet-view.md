@@ -88,5 +88,5 @@ The crate is smaller only because of the split. `Wallet` still has the methods t
 The balance had gained two passes over all outputs, for offers' reserves and uncounted keys. It also sorted the coins twice, and now does so once: with 30,000 swaps in a debug build, 41, 48 and 39 ms became 28, 28 and 31.
 This wallet has few open transactions. A pass over thousands was not timed.
 
-After the switch, the five random tests passed 6,500 fresh cases between them, at least 1,225 each, with no failure. One of them is new: three running copies of one wallet trade among forks and restores.
+After the switch, the five random tests passed 7,625 fresh cases between them, 1,525 each, on three successive builds, with no failure. One of them is new: three running copies of one wallet trade among forks and restores.
 Its first 64 cases did not notice when the recognition of a restored wallet's versions was taken out, so the directed tests guard that.
