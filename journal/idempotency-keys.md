@@ -21,24 +21,40 @@ bumps by a copy that lacks the key, bumps by other software that drop the tag, a
 | Only an order's first swap spends the coin | Buys too much: one copy's second swap survives beside the other's first |
 | The key names a coin for each swap | Buys too much, since copies divide the order differently |
 | The key passes to its spender's last output, unless that spender has the tag | Safe in 671,205 worlds, until other software bumps the order |
-| Spend the named coin or nothing | Safe in 601,456 worlds |
-| **The key passes to its spender's last output, unless that spender has the tag or pays the payee** | **Safe in 681,957 worlds**, and once in 58,138,459 with five signed transactions |
+| The key passes to its spender's last output, unless that spender has the tag or pays the payee | One key pays once in 681,957 worlds, but an order that had ended is carried out |
+| **Spend the named coin or nothing** | **One key pays once in 601,456 worlds, and no ended order is carried out once its coin is spent** |
 
-## Why the key passes on
+## Why the key stays with its coin
 
-The plan was that every version of an order spends the named coin itself. That fails a common case: most wallets have one coin, so two previews name the same one. The second order would be refused, and
-could not safely take a new key until the first was final, six blocks later. Holding a coin for each preview needs a timer, and does not help a wallet with one coin.
+The first version passed a key on to the change of whatever spent its coin. Most wallets have one coin, so two previews name the same one, and passing the key on let both go through. The model showed that one key never paid twice.
 
-Take any two attempts at one order, and follow each back to the named coin. A transaction has at most one heir, so either the two paths part at some coin, which is a conflict, or one attempt is on the other's path.
-The later signer then walked through the earlier attempt, saw its tag, and refused. A signer that lacks a link of the path can't walk past it, and answers `key_undecided`.
+That was the wrong property. An owner who is told that an order has ended orders it anew, *with a new key*. A model that tested restored wallets on real nodes paid twice in two ways within minutes:
+[a stopped order's key](bugs/stopped-orders-key-pays-in-a-copy.md) passed to the cancellation's change, and [a conflicted order](bugs/conflicted-key-is-still-mined.md) lived on in another copy's version.
+A key that passes on never ends, so every purchase that had ever lost a race stayed valid for a restored wallet. The model now also asks whether later blocks can carry out an order whose version some copy saw die.
 
-The same rule chains a market order's swaps, so they need no rule of their own. A purchase that loses its race frees the key's coin, and a swap with the next row may spend it.
+| Option | Verdict |
+|---|---|
+| Don't pass through a cancellation | It mends the first case alone |
+| Sign again when a conflicted order's key is repeated | A client that asks what became of an order would place it, perhaps after ordering anew |
+| Answer `key_undecided` until the key ends | A key that passes on never does |
+| The key names all of the order's inputs | It can't fit in 200 bytes, and a higher fee or another maker changes the inputs |
+| Spend the coin as soon as its order fails | Each lost race would cost a fee, and a locked wallet can't |
+| **The key stays with its coin** | An order's fate is that of one output, which every copy reads alike |
 
-The heir is the *last output*, and not the wallet's last output. Two copies that disagreed on which outputs are theirs could otherwise choose two heirs. So a line ends at a maker's fill or a payment with no change.
+A wallet with one coin can still order back to back, since each preview names the change of the last order. It loses only the right to preview two orders before placing either, and gets a refusal that costs nothing.
+A market order's later swaps spend the change of its own earlier ones, so they end with the first. That change is the *last output*, on which no two copies can disagree.
+
+An order can still die by another input while its coin is free, and the model finds that under this rule too. Three choices narrow it, and [the rest is a limit](bugs/failed-orders-key-outlives-it.md):
+
+- The next preview names that coin, so the new order conflicts with every version of the old one.
+- A key names an unconfirmed input before a confirmed one, so it ends with a cancelled parent.
+- A cancellation that must leave out the key's coin has the key's tag on another input.
+
+Previews take turns among the confirmed coins that give the same fee. The wallet remembers the last 32 in memory and holds none, so there is no timer. An order with no preview's key chooses its coins as before.
 
 ## Other choices
 
-- **A copy answers a mined order with its item.** A 30-bit tag was too short for that among all of a wallet's transactions. On one line of coins there are few candidates. A cancellation keeps the tag, and is told apart by its form.
+- **A copy answers a mined order with its item.** A 30-bit tag was too short for that among all of a wallet's transactions. Among the spenders of one coin there are few candidates. A cancellation keeps the tag, and is told apart by its form.
 - **The key holds a hash of what is ordered,** so that a copy can refuse it with another request. The fee rate and the limit are left out, since a preview may name neither.
 - **The key has a checksum.** A truncated key would otherwise count as a bare key, and pay again.
 - **A wallet that has been a copy stays one until its owner says otherwise.** Before, one clean survey ended that.
@@ -50,12 +66,13 @@ The heir is the *last output*, and not the wallet's last output. Two copies that
 - The first draft let a key pass any spender that lacked its tag. Other software that bumps a payment can drop the tag, and the repeat would then have paid from the bump's change. The model confirmed it.
 - The first draft still answered `key_used_elsewhere` for a bare key whose order was only in a mempool. With no coins withheld, the next payment could replace an order that the client counted as placed. It is `key_undecided` now.
 - Passing the key on was expected to serve all previews that share a coin. But a payment may not spend an unconfirmed purchase's change, so `kestrel send` beside `kestrel buy` was refused with eleven coins free.
-  A command whose key nobody else has seen now goes on without it, and the page shows a new preview. Other clients get `key_undecided`.
+  A command whose key nobody else has seen now goes on without it, and the page shows a new preview. Previews now name different coins.
 - The page orders only the tokens that its preview found. That is another request, so it asks for a second key when the book is short.
 
 ## The cost
 
 - A market order's later swaps fail with an earlier one, as they always did in a wallet with one coin.
-- An order whose key has passed on may need one more input, 58 virtual bytes, and then gets `changed`.
+- The order after a failed one may need one more input, 58 virtual bytes.
+- Of two previews that had to name one coin, the second must be made again.
 - A restored wallet no longer waits for providers' lists before it picks coins, so it [replaces a lost unmined order](bugs/unwaiting-order-replaces-lost-one.md) more readily than before.
 - After a declaration, a restored wallet's bare keys have only a disk image's 5 s, where they had 45 s.

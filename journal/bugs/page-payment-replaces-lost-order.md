@@ -1,7 +1,7 @@
 # page-payment-replaces-lost-order: the page's first payment in a restored wallet replaced an unmined one
 
 - **State:** no fix possible
-- **Test:** `crates/wallet/tests/trading/preview_keys.rs::previews_that_name_one_coin_are_each_carried_out_once`
+- **Test:** `crates/wallet/tests/trading/preview_keys.rs::previews_name_different_coins_and_are_each_carried_out_once`
 - **Found by:** a model that tested the fixes for keys
 
 The first form of [another fix](page-cannot-order-in-an-unchecked-copy.md) let the page's keys skip the survey of providers' mempools. But the survey also tells which coins other copies' orders spend, so the page's payment took the same coin.

@@ -1,7 +1,7 @@
 # unkeyed-payment-replaces-lost-order: a restored wallet's payment with no key replaced an unmined one
 
 - **State:** no fix possible
-- **Test:** `crates/wallet/tests/trading/preview_keys.rs::previews_that_name_one_coin_are_each_carried_out_once`
+- **Test:** `crates/wallet/tests/trading/preview_keys.rs::previews_name_different_coins_and_are_each_carried_out_once`
 - **Found by:** a model that tested the fixes for keys
 
 A rent with a key waited in the mempool, and the wallet was restored. A payment with no key took the rent's coin at a higher fee, although another coin was free.

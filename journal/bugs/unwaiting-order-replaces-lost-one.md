@@ -1,7 +1,7 @@
 # unwaiting-order-replaces-lost-one: an order that does not go by providers' lists can replace another copy's payment
 
 - **State:** no fix possible
-- **Test:** `crates/wallet/tests/trading/preview_keys.rs::previews_that_name_one_coin_are_each_carried_out_once`
+- **Test:** `crates/wallet/tests/trading/preview_keys.rs::previews_name_different_coins_and_are_each_carried_out_once`
 - **Found by:** a model that fixed [the rest of the bug](unkeyed-payment-replaces-lost-order.md)
 
 Another copy's keyed payment is unmined, and this copy has not been given its key. An order of this copy can take its coin at a higher fee, although other coins are free. Nothing is paid twice: the first key gets `wrong_state`, and is free again after a block.

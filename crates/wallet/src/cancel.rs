@@ -217,12 +217,13 @@ impl Wallet {
             let known = &self.graph.txs[&threat.txid];
             sound.iter().any(|(input, _)| known.input_of(&input.previous_output).is_some())
         };
-        let inputs = match () {
+        let mut inputs = match () {
             _ if threats.iter().all(shuts_out) => sound,
             _ if !removed.is_empty() => removed,
             _ if !any.is_empty() => any,
             _ => return Err(Error::WrongState(self.why_no_rival(txid))),
         };
+        self.carry_tag(&self.graph.txs[&txid].tx, &mut inputs);
         // No replay has shown what a transaction from before a restore spends, but the ledger does. If a
         // fork has removed its parent too, the check before signing replays that to test its claim.
         let mut amounts = Amounts::of(self);

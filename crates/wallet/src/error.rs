@@ -81,7 +81,7 @@ pub enum Error {
     #[error("nothing was signed, because that idempotency key may have been used elsewhere: {0}")]
     KeyUnverifiable(String),
     #[error(
-        "that idempotency key can't be used now, because {0}; repeat the order after a block, or preview it anew if no other copy of the wallet was given this key"
+        "that idempotency key can't be used now, because {0}; preview the order anew, or repeat it after a block if another copy of the wallet was given this key"
     )]
     KeyUndecided(Cow<'static, str>),
     #[error(

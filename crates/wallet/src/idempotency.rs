@@ -10,12 +10,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bitcoin::OutPoint;
 use serde::Serialize;
 
 use crate::api::Outcome;
 use crate::coverage::Gap;
 use crate::error::items;
 use crate::limits::MAX_KEY_BYTES;
+use crate::naming::NamedCoins;
+use crate::preview_key::Binding;
 use crate::record::Record;
 use crate::{Action, Error, Ledger, PreviewKey, RunId, Wallet};
 
@@ -30,6 +33,9 @@ pub(crate) struct Requests {
     of_quotes: BTreeMap<u64, String>,
     /// Those of the orders that are at work, and may yet make an item. They are not saved.
     reserved: BTreeMap<String, Fingerprint>,
+    /// The newest served key that names each coin, and its item.
+    on_coins: BTreeMap<OutPoint, (Binding, u64)>,
+    pub named: NamedCoins,
 }
 
 impl Requests {
@@ -37,7 +43,17 @@ impl Requests {
         if is_quote {
             self.of_quotes.entry(id).or_insert_with(|| key.clone());
         }
+        // An amendment's key names a coin of its item too, and must not hide the order's.
+        if let Some(binding) = PreviewKey::binding_of(Some(&key))
+            && self.last_on_coin(&binding.coin).is_none_or(|(_, last)| last < id)
+        {
+            self.on_coins.insert(binding.coin, (binding, id));
+        }
         self.done.insert(key, (request, id));
+    }
+
+    pub fn last_on_coin(&self, coin: &OutPoint) -> Option<(Binding, u64)> {
+        self.on_coins.get(coin).copied()
     }
 
     pub fn of_quote(&self, quote: u64) -> Option<&str> {
@@ -177,6 +193,11 @@ impl Wallet {
     /// Whether an earlier call with this idempotency key made an item.
     pub fn has_served(&self, key: &str) -> bool {
         self.requests.done.contains_key(key)
+    }
+
+    /// The item that is saved under a key, whatever its request was.
+    pub fn item_under(&self, key: &str) -> Option<u64> {
+        self.requests.done.get(key).map(|(_, id)| *id)
     }
 
     /// Names all the orders that are at work, so that no other order can take one of their keys.

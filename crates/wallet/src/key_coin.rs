@@ -1,22 +1,23 @@
 //! How the chain enforces a preview's key.
 //!
-//! The key names one of the wallet's coins. Whatever spends that coin passes the key on to its change,
-//! and so on: these coins are the key's *line*. Every transaction of the order spends a coin of the
-//! line and has the key's [tag](crate::tags), and no wallet signs past a tag that another has put there.
-//! So two attempts at one order always conflict, directly or through an ancestor, whatever their
-//! signers knew. `tests/key_rules.rs` checks the rule.
+//! The key names one of the wallet's coins, and every version of the order spends that coin. So two
+//! attempts at one order always conflict, whatever their signers knew, and any other spend of the coin
+//! ends the key in every copy. The key's [tag](crate::tags) tells the order from such a spend.
+//!
+//! Each later swap of a market order spends the change of the one before. Those coins and the named one
+//! are the key's *line*. `tests/key_rules.rs` checks the rule.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Script, Transaction, Txid};
+use bitcoin::{OutPoint, Script, Sequence, Txid};
 use serde::Serialize;
 
 use crate::coins::{Coins, Line};
 use crate::graph::{Known, is_recovery};
 use crate::keys::Branch;
 use crate::preview_key::Binding;
-use crate::tags::is_tag;
+use crate::tags::{Tagger, is_tag};
 use crate::{Error, PreviewKey, Tagged, Wallet};
 
 impl Wallet {
@@ -33,46 +34,53 @@ impl Wallet {
         given.unwrap_or(PreviewKey::bound(binding))
     }
 
-    fn hash_subject(&self, subject: &impl Serialize) -> [u8; 8] {
+    pub(crate) fn hash_subject(&self, subject: &impl Serialize) -> [u8; 8] {
         let subject = postcard::to_stdvec(subject).expect("plain data always encodes");
         *self.salted(&subject).first_chunk().expect("32 bytes")
     }
 
-    /// The input of a new order that its key should name. Base coin goes first, since any order can
-    /// take that in.
-    pub(crate) fn coin_to_name(&self, tx: &Transaction) -> Option<OutPoint> {
-        let inputs = tx.input.iter().filter(|input| self.can_tag(input));
-        let own = inputs.map(|input| input.previous_output);
-        own.min_by_key(|coin| !self.is_base_coin(coin))
-    }
-
-    fn is_base_coin(&self, output: &OutPoint) -> bool {
+    pub(crate) fn is_base_coin(&self, output: &OutPoint) -> bool {
         self.own_key(output).is_some_and(|key| key.branch.is_coin())
     }
 
-    /// The output to which a transaction passes keys on. Only its place decides, so no two copies can
-    /// choose different ones.
-    fn heir(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
-        known.outpoints(txid).last().filter(|last| self.is_base_coin(last))
+    /// The coin for the swap that follows a transaction, if that is itself part of the key's order.
+    fn next_coin(&self, tagger: &Tagger, txid: Txid, known: &Known) -> Option<OutPoint> {
+        let is_order = tagger.has_tagged(txid, &known.tx) && !self.only_takes_back(known);
+        known.outpoints(txid).last().filter(|last| is_order && self.is_base_coin(last))
     }
 
-    /// A coin and its heirs on every branch that the wallet knows of, each after its forebears.
-    fn line(&self, coin: OutPoint) -> Vec<OutPoint> {
-        let (mut line, mut seen, mut next) = (Vec::new(), BTreeSet::new(), vec![coin]);
+    /// A key's line on every branch that the wallet knows of, parents first.
+    fn line(&self, tagger: &Tagger, named: OutPoint) -> Vec<OutPoint> {
+        let (mut line, mut next) = (Vec::new(), vec![named]);
         while let Some(coin) = next.pop() {
-            let heirs = self.graph.spenders(&coin).filter_map(|(txid, tx)| self.heir(txid, tx));
-            next.extend(heirs.filter(|&heir| seen.insert(heir)));
+            let spenders = self.graph.spenders(&coin);
+            next.extend(spenders.filter_map(|(txid, known)| self.next_coin(tagger, txid, known)));
             line.push(coin);
         }
         line
     }
 
-    /// The transactions on a key's line that another copy has signed with that key.
+    /// The transactions that another copy has signed with a key, and their cancellations.
     fn attempts_elsewhere(&self, key: &str, coin: OutPoint) -> Vec<&Known> {
         let (tagger, has_served) = (self.tagger(key), self.has_served(key));
-        let spenders = self.line(coin).into_iter().flat_map(|coin| self.graph.spenders(&coin));
+        let line = self.line(&tagger, coin);
+        let spenders = line.into_iter().flat_map(|coin| self.graph.spenders(&coin));
         let tagged = spenders.filter(|&(txid, known)| tagger.has_tagged(txid, &known.tx));
-        tagged.map(|(_, known)| known).filter(|known| known.made.is_none() || !has_served).collect()
+        let attempts = tagged.map(|(_, known)| known);
+        match has_served {
+            true => attempts.filter(|known| known.made.is_none()).collect(),
+            false => attempts.chain(self.cancellations_without(coin, tagger.tag(coin))).collect(),
+        }
+    }
+
+    /// The cancellations that had to leave out a key's coin, and have its `tag` on another input.
+    fn cancellations_without(&self, coin: OutPoint, tag: Sequence) -> impl Iterator<Item = &Known> {
+        self.graph.txs.values().filter(move |known| {
+            let mut tagged = known.tx.input.iter().filter(|input| input.sequence == tag);
+            tagged.any(|input| self.own_key(&input.previous_output).is_some())
+                && known.input_of(&coin).is_none()
+                && self.only_takes_back(known)
+        })
     }
 
     /// The items in which another copy of the wallet has carried out the order of a preview's key. It
@@ -104,6 +112,10 @@ impl Wallet {
             attempts.retain(|known| known.block.is_some() && !is_cancellation(known));
         } else if attempts.iter().any(|known| !known.dead) {
             attempts.retain(|known| !known.dead);
+        }
+        // A market order has traded what is mined, even if a later swap was cancelled.
+        if attempts.iter().any(|known| known.block.is_some() && !is_cancellation(known)) {
+            attempts.retain(|known| !is_cancellation(known));
         }
         let item = |known: &Known| match known.activity {
             Some(id) if is_cancellation(known) => {
@@ -145,16 +157,15 @@ impl Wallet {
             && (self.is_all_own(old) || old.tx.output.first() == new.tx.output.first())
     }
 
-    /// Refuses the key of a payment if a transaction on its line pays the same payee and has no tag.
+    /// Refuses the key of a payment if a spender of its coin pays the same payee and has no tag.
     /// Other software may have raised the order's fee, and dropped its tag in doing so.
     pub(crate) fn require_no_untagged_payment(
         &self,
         key: Option<&str>,
         payee: &Script,
     ) -> Result<(), Error> {
-        let line =
-            PreviewKey::binding_of(key).into_iter().flat_map(|binding| self.line(binding.coin));
-        let alike = line.flat_map(|coin| self.graph.spenders(&coin)).find(|(_, known)| {
+        let coin = PreviewKey::binding_of(key).map(|binding| binding.coin);
+        let alike = coin.iter().flat_map(|coin| self.graph.spenders(coin)).find(|(_, known)| {
             known.made.is_none()
                 && !known.dead
                 && !Tagged::is_in(&known.tx)
@@ -179,9 +190,10 @@ impl Wallet {
         let coins = Coins::of(self);
         let free = coins.outputs().iter().filter(|(_, line)| *line <= Line::Contested);
         let free = BTreeSet::from_iter(free.map(|(output, _)| output.outpoint));
-        match self.line(named).into_iter().find(|coin| free.contains(coin)) {
-            Some(coin) => Ok(Some(coin)),
-            None if self.has_line_ended(named) => Err(Error::KeyExpired),
+        let line = self.line(&self.tagger(key), named);
+        match line.iter().find(|coin| free.contains(coin)) {
+            Some(&coin) => Ok(Some(coin)),
+            None if line == [named] && self.is_gone_for_good(named) => Err(Error::KeyExpired),
             None if self.own_key(&named).is_none() => Err(Error::KeyUndecided(
                 "this copy of the wallet has not seen the coin that it names".into(),
             )),
@@ -189,14 +201,12 @@ impl Wallet {
         }
     }
 
-    /// Whether final blocks have left a line without a coin.
-    fn has_line_ended(&self, named: OutPoint) -> bool {
+    /// Whether a final block has spent a coin, or has replaced one of its ancestors.
+    fn is_gone_for_good(&self, named: OutPoint) -> bool {
         let final_spender =
             |coin| self.graph.mined_spender(&coin).filter(|(_, known)| self.is_final(known));
-        let mut coin = named;
-        while let Some((txid, spender)) = final_spender(coin) {
-            let Some(heir) = self.heir(txid, spender) else { return true };
-            coin = heir;
+        if final_spender(named).is_some() {
+            return true;
         }
         let (mut seen, mut next) = (BTreeSet::new(), vec![named.txid]);
         while let Some(txid) = next.pop() {

@@ -41,6 +41,7 @@ mod legs;
 pub mod limits;
 mod lineage;
 mod migrate;
+mod naming;
 mod network;
 mod offer;
 mod order;

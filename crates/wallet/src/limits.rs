@@ -94,3 +94,6 @@ pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(10);
 pub(crate) const MAX_REASON_CHARS: usize = 120;
 /// An offer with no reserve has cancellations signed ahead with the coins of this many transactions.
 pub(crate) const PRESIGNED_COINS: usize = 32;
+
+/// How many earlier keys' coins a preview weighs when it chooses its own.
+pub(crate) const REMEMBERED_PREVIEWS: usize = 32;

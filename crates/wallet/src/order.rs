@@ -12,6 +12,7 @@ use crate::error::items;
 use crate::graph::{Made, Moved, spends};
 use crate::keys::Branch;
 use crate::limits::FEE_RATE_KVB;
+use crate::naming::Funding;
 use crate::network::tidy_address;
 use crate::pending::txid_of;
 use crate::plan::Plan;
@@ -174,12 +175,20 @@ impl Wallet {
             Some(preview) => return Ok(preview),
             None => {
                 self.ready_to_sign(ledger)?;
-                let plan = self.plan_for_key(ledger, &order.action, rate, key)?;
+                let fund = |wallet: &Self, wanted| {
+                    wallet.plan_for_key(ledger, &order.action, rate, key, wanted)
+                };
+                let names_new_coin = order.dry_run
+                    && !order.action.is_amendment()
+                    && PreviewKey::binding_of(key).is_none();
+                let Funding { order: plan, coin, .. } = match names_new_coin {
+                    true => self.fund_for_new_key(&order.action.tidied(), fund)?,
+                    false => fund(self, None)?,
+                };
                 let checked = self.check_plan(ledger, &plan)?;
                 let mut preview = self.preview(ledger, &order.action, &plan, &checked);
                 if order.dry_run {
                     preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
-                    let coin = self.coin_for_key(&order.action, &plan);
                     preview.key = Some(self.preview_key(key, coin, &order.action.tidied()));
                     return Ok(Outcome::Preview(preview));
                 }
@@ -200,14 +209,16 @@ impl Wallet {
         self.activity(id).map(Outcome::Placed)
     }
 
-    /// A plan that spends the coin of `key`, and has its tag.
+    /// A plan that spends the coin of `key`, and has its tag. If the key has no coin, the plan spends the
+    /// `wanted` one where it can.
     fn plan_for_key(
         &self,
         ledger: &dyn Ledger,
         action: &Action,
         rate: Option<u64>,
         key: Option<&str>,
-    ) -> Result<Plan, Error> {
+        wanted: Option<OutPoint>,
+    ) -> Result<Funding<Plan>, Error> {
         if let Action::Send { to, .. } = action {
             match self.network.destination(to)? {
                 Destination::Coin(script) => self.require_no_untagged_payment(key, &script)?,
@@ -217,10 +228,16 @@ impl Wallet {
             }
         }
         let coin = self.key_coin(key.filter(|_| !action.is_amendment()))?;
-        let mut plan = self.plan(ledger, action, rate, coin)?;
+        let mut plan = self.plan(ledger, action, rate, coin.or(wanted))?;
+        let tx = &plan.funded.psbt.unsigned_tx;
+        // An amendment's first input is that of its item.
+        let named = match action.is_amendment() {
+            true => spends(tx).find(|from| self.own_key(from).is_some()),
+            false => self.coin_to_name(tx, wanted),
+        };
         // Copies number their items differently, so only the coin tells which item was meant.
         let amended = PreviewKey::binding_of(key).filter(|_| action.is_amendment());
-        if amended.is_some_and(|binding| Some(binding.coin) != self.coin_for_key(action, &plan)) {
+        if amended.is_some_and(|binding| Some(binding.coin) != named) {
             return Err(Error::Changed("that item is not as it was in the preview".into()));
         }
         // Without a tag, two copies would open offers at different prices on one output.
@@ -228,16 +245,7 @@ impl Wallet {
             plan.offer.filter(|_| !action.is_amendment()).map(|(_, price)| format!("\0{price}"));
         let key = key.or(price.as_deref());
         self.tag(&mut plan.funded.psbt, key, coin)?;
-        Ok(plan)
-    }
-
-    /// The coin that a preview's key names. An amendment's first input is that of its item.
-    fn coin_for_key(&self, action: &Action, plan: &Plan) -> Option<OutPoint> {
-        let tx = &plan.funded.psbt.unsigned_tx;
-        match action.is_amendment() {
-            true => spends(tx).find(|from| self.own_key(from).is_some()),
-            false => self.coin_to_name(tx),
-        }
+        Ok(Funding { fee: plan.funded.fee, coin: named, order: plan })
     }
 
     /// Signs a plan that needs no preview, and gives its item.

@@ -52,7 +52,9 @@ impl Wallet {
             )));
         }
         let outputs = self.spendable(asset, named.as_slice())?.into_iter();
-        let largest = outputs.max_by_key(|output| (output.tokens, output.value));
+        let largest = outputs.max_by_key(|output| {
+            (Some(output.outpoint) == fee.key_coin, output.tokens, output.value)
+        });
         let largest = largest.ok_or_else(|| too_few("an output", asset))?;
         self.split(largest, parts.into(), self.funds().coin, fee)
     }
@@ -104,8 +106,13 @@ impl Wallet {
     ) -> Result<Plan, Error> {
         let (mut outputs, stranded) = (self.spendable(asset, named)?, self.stranded());
         if named.is_empty() {
-            outputs.retain(|output| output.tokens > 0 || output.value > fee.of(INPUT_VBYTES));
-            outputs.sort_by_key(|output| (!output.confirmed, output.tokens, output.value));
+            let is_keys = |output: &Spendable| Some(output.outpoint) == fee.key_coin;
+            outputs.retain(|output| {
+                is_keys(output) || output.tokens > 0 || output.value > fee.of(INPUT_VBYTES)
+            });
+            outputs.sort_by_key(|output| {
+                (!is_keys(output), !output.confirmed, output.tokens, output.value)
+            });
             outputs.truncate(MAX_INPUTS);
         }
         let frees_coin =

@@ -111,7 +111,9 @@ impl Wallet {
             draft.outputs[0].value = bitcoin::Amount::from_sat(value);
             (value, self.fund(draft, coins, fee)?)
         } else {
-            coins.retain(|coin| coin.value > fee.of(INPUT_VBYTES));
+            coins.retain(|coin| {
+                coin.value > fee.of(INPUT_VBYTES) || Some(coin.outpoint) == fee.key_coin
+            });
             if coins.len() > MAX_INPUTS {
                 return Err(Error::TooManyInputs);
             }

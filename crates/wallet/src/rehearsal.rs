@@ -3,13 +3,15 @@
 use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
 use kestrel_ledger::Tokens;
+use serde::Serialize;
 
 use crate::coins::{Funds, Spendable};
 use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES, check_relay, output};
 use crate::keys::Branch;
 use crate::limits::MAX_SHARE_INPUTS;
+use crate::naming::Funding;
 use crate::swap::{check_own_inputs, tokens_for};
-use crate::{Error, Ledger, Offer, Share, Side, Terms, Wallet};
+use crate::{Error, Ledger, Offer, PreviewKey, Share, Side, Terms, Wallet};
 
 /// The most that a maker's token amounts can add to the payload of the usual share.
 const AMOUNT_VBYTES: u64 = 24;
@@ -31,7 +33,7 @@ pub struct Cost {
     /// wallet's cheaper unconfirmed transactions.
     pub most: u64,
     /// The input that the order's key should name, if this is its first swap.
-    pub coin: Option<OutPoint>,
+    coin: Option<OutPoint>,
 }
 
 impl Wallet {
@@ -46,9 +48,43 @@ impl Wallet {
     ) -> Result<Cost, Error> {
         let fee = Fee::at(self.fee_rate(rate)?);
         self.ready_to_sign(ledger)?;
-        let (funds, key_coin) = (self.swap_funds(ledger)?, self.key_coin(key)?);
+        self.cost(ledger, earlier, next, Fee { key_coin: self.key_coin(key)?, ..fee })
+    }
+
+    /// The same for the first swap of a preview, with the key for the order of `subject`.
+    pub fn rehearse_first(
+        &mut self,
+        ledger: &dyn Ledger,
+        first: &Intent,
+        rate: Option<f64>,
+        given: Option<&str>,
+        subject: &impl Serialize,
+    ) -> Result<(Cost, PreviewKey), Error> {
+        let cost = if PreviewKey::binding_of(given).is_some() {
+            self.rehearse(ledger, &[], first, rate, given)?
+        } else {
+            let fee = Fee::at(self.fee_rate(rate)?);
+            self.ready_to_sign(ledger)?;
+            let fund = |wallet: &Self, wanted| {
+                let key_coin = wallet.key_coin(given)?.or(wanted);
+                let cost = wallet.cost(ledger, &[], first, Fee { key_coin, ..fee })?;
+                Ok(Funding { order: cost, fee: cost.likely, coin: cost.coin })
+            };
+            self.fund_for_new_key(subject, fund)?.order
+        };
+        Ok((cost, self.preview_key(given, cost.coin, subject)))
+    }
+
+    fn cost(
+        &self,
+        ledger: &dyn Ledger,
+        earlier: &[Intent],
+        next: &Intent,
+        fee: Fee,
+    ) -> Result<Cost, Error> {
+        let funds = self.swap_funds(ledger)?;
         let run = |is_chained: bool| {
-            let (mut funds, mut fee) = (funds.clone(), Fee { key_coin, ..fee });
+            let (mut funds, mut fee) = (funds.clone(), fee);
             for (nth, intent) in (0..).zip(earlier) {
                 self.draw(ledger, &mut funds, (nth, intent), fee)?;
                 fee.key_coin = is_chained.then(|| made_up(2 * nth));
@@ -124,7 +160,7 @@ impl Wallet {
             ));
         }
         let for_itself = paid - self.owed_for_parents(draft.spends(), fee.rate);
-        let coin = self.coin_to_name(&draft.unfunded());
+        let coin = self.coin_to_name(&draft.unfunded(), fee.key_coin);
         Ok(Cost { likely: paid, most: for_itself + self.most_for_parents(fee.rate), coin })
     }
 

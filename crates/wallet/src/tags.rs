@@ -2,7 +2,7 @@
 //! one input. By it, a copy of the wallet whose file lacks the key recognises the order.
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn, Txid};
+use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn, TxOut, Txid};
 use kestrel_ledger::{Payload, find_nonce};
 use kestrel_messages::tags::{LOCK_TIME_OFFSET, TAG_BITS, TAG_PREFIX};
 pub(crate) use kestrel_messages::tags::{is_tag, tag_in};
@@ -18,7 +18,7 @@ use crate::{Error, Tagged, Wallet};
 pub(crate) struct Tagger([u8; 32]);
 
 impl Tagger {
-    fn tag(&self, from: OutPoint) -> Sequence {
+    pub fn tag(&self, from: OutPoint) -> Sequence {
         let hash = blake3::keyed_hash(&self.0, &bitcoin::consensus::serialize(&from));
         let bits = u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
         Sequence(TAG_PREFIX << TAG_BITS | bits >> (u32::BITS - TAG_BITS))
@@ -104,6 +104,19 @@ impl Wallet {
         mut spent: impl Iterator<Item = OutPoint>,
     ) -> Option<OutPoint> {
         spent.find(|&from| self.input(from) == input(from))
+    }
+
+    /// If a cancellation leaves out the input that has its order's tag, puts that tag on another. The key's
+    /// coin then stays unspent, and nothing else would tell a copy that the order was cancelled.
+    pub(crate) fn carry_tag(&self, order: &Transaction, kept: &mut [(TxIn, TxOut)]) {
+        let is_left_out = |input: &&TxIn| {
+            is_tag(input.sequence)
+                && self.own_key(&input.previous_output).is_some()
+                && kept.iter().all(|(kept, _)| kept.previous_output != input.previous_output)
+        };
+        let Some(tagged) = order.input.iter().find(is_left_out) else { return };
+        let free = kept.iter_mut().find(|(kept, _)| *kept == input(kept.previous_output));
+        free.into_iter().for_each(|(kept, _)| kept.sequence = tagged.sequence);
     }
 
     /// Gives a new version of an item the tag of the earlier ones, whose inputs it spends.

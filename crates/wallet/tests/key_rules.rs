@@ -1,4 +1,5 @@
-//! An exhaustive search of a small world, for a rule by which a repeated order is never paid twice.
+//! An exhaustive search of a small world, for a rule by which a repeated order is never paid twice,
+//! and an order that has ended stays ended.
 //!
 //! It tests rules, and none of the wallet's code. Signers have no memory, and each sees any set of
 //! transactions that don't conflict. That covers stale views, unmined orders, hidden parents, and forks
@@ -60,11 +61,11 @@ enum Rule {
     FirstSwapOnly,
     /// The key names a coin for each swap.
     CoinForEachSwap,
-    /// Spend the named coin or nothing. A second swap spends the change of the first.
+    /// Kestrel's rule: spend the named coin or nothing. A second swap spends the change of the first.
     NamedCoinOnly,
     /// The key passes to the last output of whatever spends its coin without its tag.
     TagsMarkTheLine,
-    /// Kestrel's rule: the same, unless that spender pays the order's payee.
+    /// The same, unless that spender pays the order's payee.
     ChangeInherits,
 }
 
@@ -98,6 +99,24 @@ impl<'a> View<'a> {
 
     fn is_chain(self) -> bool {
         self.txs().flat_map(|(_, tx)| &tx.inputs).all(|coin| self.members >> coin.0 & 1 == 1)
+    }
+
+    /// Whether a transaction or one of its ancestors conflicts with this view.
+    fn shuts_out(self, place: usize) -> bool {
+        self.world[place].inputs.iter().any(|&coin| {
+            self.spender(coin).is_some_and(|(other, _)| other != place) || self.shuts_out(coin.0)
+        })
+    }
+
+    fn paid(self) -> u8 {
+        self.txs().map(|(_, tx)| tx.pays).sum()
+    }
+
+    /// Whether some copy reports the order as cancelled or conflicted on this chain. A copy may know no
+    /// version but its own.
+    fn has_ended_order(self) -> bool {
+        let is_dead = |place: usize| self.world[place].pays > 0 && self.shuts_out(place);
+        self.paid() == 0 && (0..self.world.len()).any(is_dead)
     }
 
     /// The spenders of the named coin and of its heirs.
@@ -158,6 +177,10 @@ struct Search {
     worlds: u64,
     /// Whether some chain pays the whole order although another has taken the named coin.
     pays_after_another: bool,
+    /// Whether later blocks carry out an order that had ended with its key's coin spent.
+    revives_with_coin_spent: bool,
+    /// The same for one that had ended with that coin free.
+    revives_with_coin_free: bool,
 }
 
 impl Search {
@@ -165,7 +188,14 @@ impl Search {
     fn run(rule: Rule, scope: Scope) -> (Self, Option<Vec<Tx>>) {
         let deposit =
             Tx { inputs: Vec::new(), outputs: 1, pays: 0, is_tagged: false, ..Tx::default() };
-        let mut search = Self { rule, scope, worlds: 0, pays_after_another: false };
+        let mut search = Self {
+            rule,
+            scope,
+            worlds: 0,
+            pays_after_another: false,
+            revives_with_coin_spent: false,
+            revives_with_coin_free: false,
+        };
         let overpaid = search.explore(&vec![deposit; DEPOSITS]);
         println!("{rule:?}: {} worlds, {overpaid:?}", search.worlds);
         (search, overpaid)
@@ -174,8 +204,16 @@ impl Search {
     fn explore(&mut self, world: &[Tx]) -> Option<Vec<Tx>> {
         self.worlds += 1;
         let views = View::all(world);
-        for view in views.iter().filter(|view| view.is_chain()) {
-            let paid: u8 = view.txs().map(|(_, tx)| tx.pays).sum();
+        let chains = Vec::from_iter(views.iter().filter(|view| view.is_chain()));
+        for view in &chains {
+            let mut longer = chains.iter().filter(|later| view.members & !later.members == 0);
+            if view.has_ended_order() && longer.any(|later| later.paid() > 0) {
+                match view.spender(NAMED) {
+                    Some(_) => self.revives_with_coin_spent = true,
+                    None => self.revives_with_coin_free = true,
+                }
+            }
+            let paid = view.paid();
             if paid > ORDERED {
                 return Some(world.to_vec());
             }
@@ -253,17 +291,19 @@ fn other_steps(view: View, scope: Scope) -> Vec<Vec<Tx>> {
 }
 
 #[test]
-fn a_key_that_passes_to_the_change_of_its_coin_never_pays_twice() {
-    let (search, overpaid) = Search::run(Rule::ChangeInherits, Scope::OtherSoftware);
+fn a_key_that_stays_with_its_coin_pays_at_most_once_and_ends_with_that_coin() {
+    let (search, overpaid) = Search::run(Rule::NamedCoinOnly, Scope::OtherSoftware);
     assert_eq!(overpaid, None);
-    assert!(search.pays_after_another);
+    assert!(!search.pays_after_another && !search.revives_with_coin_spent);
+    // An order can also fail by another of its inputs. That is why the next order takes its key's coin.
+    assert!(search.revives_with_coin_free);
 }
 
 #[test]
-fn a_key_that_stays_with_its_coin_is_as_safe_but_fails_once_another_order_takes_that() {
-    let (search, overpaid) = Search::run(Rule::NamedCoinOnly, Scope::OtherSoftware);
+fn a_key_that_passes_to_the_change_of_its_coin_carries_out_an_order_that_had_ended() {
+    let (search, overpaid) = Search::run(Rule::ChangeInherits, Scope::OtherSoftware);
     assert_eq!(overpaid, None);
-    assert!(!search.pays_after_another);
+    assert!(search.pays_after_another && search.revives_with_coin_spent);
 }
 
 #[test]

@@ -140,8 +140,11 @@ impl Ticket {
         wallet.recall(self.signing_key().map(String::as_str), &identity)?;
         let elsewhere = wallet.placed_elsewhere(key, &self.subject())?;
         let notes = Vec::from_iter((!elsewhere.is_empty()).then(|| PLACED_ELSEWHERE.into()));
+        // The order's own key decides whether this is a repeat, which may have another fee rate or limit.
+        let is_repeat = matches!(wallet.served(key, &identity), Ok(Some(_)));
         let own = (0..MAX_FILLS)
-            .filter_map(|fill| wallet.served(self.key_of(fill).as_deref(), &identity).ok()?);
+            .filter(|_| is_repeat)
+            .filter_map(|fill| wallet.item_under(&self.key_of(fill)?));
         let ids = BTreeSet::from_iter(own.chain(elsewhere));
         let fills = ids.into_iter().map(|id| Ok(api::Fill::made(wallet.activity(id)?, None)));
         Ok((fills.collect::<Result<_, Error>>()?, notes))
@@ -451,7 +454,23 @@ impl Filling {
     /// Refuses a swap that the wallet could not make. In a dry run it also plans it, and returns true.
     fn rehearse(&mut self, turn: &mut Turn, ticket: &Ticket, fill: &Fill) -> Result<bool, Failure> {
         let (next, rate, key) = (fill.intent(), ticket.order.fee_rate, ticket.key.as_deref());
-        let cost = turn.wallet.rehearse(turn.ledger, &self.planned, &next, rate, key);
+        let cost = if ticket.order.dry_run && self.planned.is_empty() {
+            let first =
+                turn.wallet.rehearse_first(turn.ledger, &next, rate, key, &ticket.subject());
+            first.map(|(cost, key)| {
+                self.done.key = Some(key);
+                cost
+            })
+        } else {
+            let previewed = self.done.key.map(String::from);
+            turn.wallet.rehearse(
+                turn.ledger,
+                &self.planned,
+                &next,
+                rate,
+                previewed.as_deref().or(key),
+            )
+        };
         // No maker has had a say yet, so any fault but that of an offer itself ends the order.
         let cost = cost.map_err(|error| match error {
             Error::BadOffer(_) | Error::OfferUnknown => error.into(),
@@ -459,9 +478,6 @@ impl Filling {
         })?;
         if let Some(most_fee) = &mut self.done.most_fee {
             *most_fee += cost.most;
-            if self.planned.is_empty() {
-                self.done.key = Some(turn.wallet.preview_key(key, cost.coin, &ticket.subject()));
-            }
             self.planned.push(next);
             self.done.fills.push(api::Fill::planned(fill, cost.likely));
         }

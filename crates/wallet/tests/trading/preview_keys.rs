@@ -9,7 +9,7 @@ use kestrel_wallet::{Action, Error, Order, PreviewKey, RunId};
 use crate::cheat::{Cheat, build};
 use crate::orders::preview;
 use crate::replacing::at;
-use crate::steps::{assert_all_free, deposit, fork, quoted, signed, stranger, wait};
+use crate::steps::{assert_all_free, attempt, deposit, fork, quoted, signed, stranger, wait};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
@@ -118,38 +118,152 @@ fn a_copy_answers_a_key_with_the_item_of_its_mined_order() {
 }
 
 #[test]
-fn previews_that_name_one_coin_are_each_carried_out_once() {
+fn previews_name_different_coins_and_are_each_carried_out_once() {
     let (mut world, mut payer, _) = market();
-    deposit(&mut world, &mut payer, 2 * COIN);
+    (0..2).for_each(|_| deposit(&mut world, &mut payer, 2 * COIN));
     let mut copy = payer.copied(&world);
     let orders = [(); 3].map(|()| with_key(&world, &mut payer, rent()));
     orders.iter().for_each(|order| _ = payer.place(&mut world, order.clone()));
-    // The copy knows none of those, and replaces them all with the last.
+    // The copy knows none of those, and replaces only the one that it repeats.
     copy.place(&mut world, Order { fee_rate: Some(50.0), ..orders[2].clone() });
     world.mine(1);
-    assert_eq!(rents_paid(&world), 1);
-    for _ in 0..2 {
-        for trader in [&mut payer, &mut copy] {
-            wait(&mut world, trader, 1);
-            orders.iter().for_each(|order| _ = trader.order(&mut world, order.clone()).unwrap());
-        }
+    assert_eq!(rents_paid(&world), 3);
+    for trader in [&mut payer, &mut copy] {
+        wait(&mut world, trader, 1);
+        orders.iter().for_each(|order| _ = trader.order(&mut world, order.clone()).unwrap());
     }
     world.mine(1);
     assert_eq!(rents_paid(&world), 3);
 }
 
 #[test]
+fn a_payment_and_a_purchase_that_are_previewed_together_both_go_through() {
+    let (mut world, mut payer, mut seller) = market();
+    let take = Action::Take(seller.list(&mut world, 100, 9_000).1);
+    deposit(&mut world, &mut payer, 2 * COIN);
+    for order in [take, rent()].map(|action| with_key(&world, &mut payer, action)) {
+        payer.place(&mut world, order);
+    }
+    world.mine(1);
+    assert_eq!((rents_paid(&world), payer.audit(&mut world).0), (1, i128::from(TOKENS + 100)));
+}
+
+#[test]
+fn a_key_ends_in_every_copy_once_another_order_has_taken_its_coin() {
+    let (mut world, mut payer, _) = market();
+    let [first, second] =
+        [send(&stranger(2).0, 9_000), rent()].map(|action| with_key(&world, &mut payer, action));
+    payer.place(&mut world, first);
+    let refusal = payer.order(&mut world, second.clone());
+    assert!(matches!(refusal, Err(Error::KeyUndecided(_))), "{refusal:?}");
+    // A wallet with one coin needs no block between orders, if it previews each in its turn.
+    let anew = with_key(&world, &mut payer, rent());
+    payer.place(&mut world, anew);
+    wait(&mut world, &mut payer, 7);
+    for copy in COPIES {
+        let mut copy = copy(&payer, &mut world);
+        copy.sync(&mut world);
+        assert_eq!(copy.order(&mut world, second.clone()), Err(Error::KeyExpired));
+    }
+    assert_eq!(rents_paid(&world), 1);
+}
+
+#[test]
+fn no_copy_carries_out_an_order_that_was_stopped_with_its_parent() {
+    let (mut world, mut payer, mut payee) = market();
+    deposit(&mut world, &mut payer, COIN);
+    let to = payee.wallet.receive(false).token_address;
+    // The second has base coin of its own, and only its tokens come from the first.
+    let [(first, _), (second, order)] = [5, 7].map(|tokens| {
+        let order = with_key(&world, &mut payer, send(&to, tokens));
+        (payer.place(&mut world, order.clone()).id, order)
+    });
+    attempt(&mut world, &mut payer, Action::Cancel(first));
+    wait(&mut world, &mut payer, 1);
+    assert_eq!(payer.state(second), State::Cancelled);
+    let refusal = payer.restored(&mut world, 0).order(&mut world, order);
+    assert!(matches!(refusal, Err(Error::KeyUndecided(_))), "{refusal:?}");
+}
+
+/// Gives a token payment that reads `conflicted` though its key's coin is free, since a copy has spent
+/// the same tokens with another coin.
+fn conflicted_payment(world: &mut World, payer: &mut Trader, to: &str) -> Order {
+    let mut copy = payer.copied(world);
+    let rival = copy.place(world, send(to, 1));
+    let rival = signed(world, &rival);
+    world.base.forget_pending();
+    small_deposit(world, payer);
+    let order = with_key(world, payer, send(to, 50));
+    let id = payer.place(world, order.clone()).id;
+    world.mine_only(vec![rival]);
+    payer.sync(world);
+    assert_eq!(payer.state(id), State::Conflicted);
+    order
+}
+
+#[test]
+fn an_order_that_is_placed_anew_ends_the_key_of_the_one_that_failed() {
+    let (mut world, mut payer, mut payee) = market();
+    let to = payee.wallet.receive(false).token_address;
+    let failed = conflicted_payment(&mut world, &mut payer, &to);
+    deposit(&mut world, &mut payer, COIN / 4);
+    let anew = with_key(&world, &mut payer, send(&to, 50));
+    payer.place(&mut world, anew);
+    wait(&mut world, &mut payer, 7);
+    assert_eq!(payer.restored(&mut world, 0).order(&mut world, failed), Err(Error::KeyExpired));
+}
+
+#[test]
+#[should_panic(expected = "the failed order was placed")]
+fn a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free() {
+    let (mut world, mut payer, mut payee) = market();
+    let to = payee.wallet.receive(false).token_address;
+    let failed = conflicted_payment(&mut world, &mut payer, &to);
+    let repeat = payer.restored(&mut world, 0).order(&mut world, failed);
+    assert!(repeat.is_err(), "the failed order was placed");
+}
+
+#[test]
+fn a_cancellation_that_leaves_out_the_keys_coin_still_ends_the_key() {
+    let (mut world, mut payer, mut payee) = market();
+    wait(&mut world, &mut payer, 7);
+    let paid = small_deposit(&mut world, &mut payer);
+    let order = with_key(&world, &mut payer, send(&payee.wallet.receive(false).token_address, 5));
+    let id = payer.place(&mut world, order.clone()).id;
+    fork(&mut world, &mut payer, 1, Vec::new());
+    let cancellation = attempt(&mut world, &mut payer, Action::Cancel(id));
+    let cancellation = signed(&world, &cancellation);
+    assert!(cancellation.input.iter().all(|it| it.previous_output.txid != paid.compute_txid()));
+    world.mine_only(vec![paid, cancellation]);
+    let refusal = payer.restored(&mut world, 0).order(&mut world, order);
+    assert!(matches!(refusal, Err(Error::KeyUsedElsewhere(_))), "{refusal:?}");
+}
+
+#[test]
 fn other_coins_make_up_for_a_keys_coin_that_is_not_worth_its_fee() {
     let (mut world, mut payer, _) = market();
-    for value in [11_000, 30_000] {
+    for value in [2_500, 16_000] {
         deposit(&mut world, &mut payer, value);
     }
-    let [first, second] = [(); 2].map(|()| with_key(&world, &mut payer, rent()));
-    payer.place(&mut world, first);
+    let order = with_key(&world, &mut payer, at(1.0, send(&stranger(1).0, 1_000)));
     // At some of these rates, the second deposit is only just too small.
     for rate in 50..90 {
-        let order = Order { fee_rate: Some(rate.into()), ..second.clone() };
-        assert_eq!(preview(&mut payer, &world, order).unwrap().coin.0, -9_000);
+        let order = Order { fee_rate: Some(rate.into()), ..order.clone() };
+        assert_eq!(preview(&mut payer, &world, order).unwrap().coin.0, -1_000);
+    }
+}
+
+#[test]
+fn a_sweep_and_a_merge_spend_their_keys_coin_at_any_fee_rate() {
+    let merge = Action::Merge { asset: Holding::Coin, outputs: Vec::new() };
+    for action in [Action::Send { to: stranger(1).0, amount: None }, merge] {
+        let (mut world, mut payer, _) = market();
+        payer.place(&mut world, Action::Send { to: stranger(2).0, amount: None });
+        (0..2).for_each(|_| deposit(&mut world, &mut payer, 4_000));
+        let order = with_key(&world, &mut payer, at(1.0, action));
+        (0..2).for_each(|_| deposit(&mut world, &mut payer, COIN));
+        let item = payer.place(&mut world, Order { fee_rate: Some(80.0), ..order });
+        assert_eq!(world.inputs(item.txid.unwrap()).len(), 3);
     }
 }
 
@@ -157,21 +271,18 @@ fn other_coins_make_up_for_a_keys_coin_that_is_not_worth_its_fee() {
 fn a_preview_with_a_key_shows_what_that_key_now_costs() {
     let (mut world, mut payer, _) = market();
     deposit(&mut world, &mut payer, 11_000);
-    let agreed = preview(&mut payer, &world, rent()).unwrap().agreed;
-    let [first, second] = [(); 2].map(|()| with_key(&world, &mut payer, rent()));
-    payer.place(&mut world, first);
-    // The change of the first is too small for the second, which so needs another input.
-    let refusal = payer.order(&mut world, Order { agreed, ..second.clone() });
+    let order = Order { fee_rate: Some(90.0), ..with_key(&world, &mut payer, rent()) };
+    // At this rate the key's coin is too small, so the order needs one more input than a new one would.
+    let agreed = preview(&mut payer, &world, at(90.0, rent())).unwrap().agreed;
+    let refusal = payer.order(&mut world, Order { agreed, ..order.clone() });
     assert!(matches!(refusal, Err(Error::Changed(_))), "{refusal:?}");
-    // At this rate that change is not even worth its fee.
-    let second = Order { fee_rate: Some(90.0), ..second };
-    let again = preview(&mut payer, &world, second.clone()).unwrap();
-    assert_eq!(again.key.map(|key| key.issued([9; 8], [9; 8]).to_string()), second.key);
-    payer.place(&mut world, Order { agreed: again.agreed, ..second.clone() });
-    let placed = preview(&mut payer, &world, Order { fee_rate: Some(1.0), ..second }).unwrap();
+    let again = preview(&mut payer, &world, order.clone()).unwrap();
+    assert_eq!(again.key.map(|key| key.issued([9; 8], [9; 8]).to_string()), order.key);
+    payer.place(&mut world, Order { agreed: again.agreed, ..order.clone() });
+    let placed = preview(&mut payer, &world, Order { fee_rate: Some(1.0), ..order }).unwrap();
     assert_eq!((placed.fee, placed.psbt), (again.fee, None));
     world.mine(1);
-    assert_eq!(rents_paid(&world), 2);
+    assert_eq!(rents_paid(&world), 1);
     assert_all_free(&mut world, &mut payer);
 }
 
@@ -316,6 +427,7 @@ fn a_second_take_previews_the_first_purchase_and_keeps_to_what_was_agreed() {
 #[test]
 fn a_key_does_not_pass_a_payment_that_other_software_has_bumped_without_its_tag() {
     let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, COIN);
     let mut copy = payer.backed_up(&world);
     let [order, other] =
         [rent(), send(&stranger(2).0, 9_000)].map(|action| with_key(&world, &mut payer, action));

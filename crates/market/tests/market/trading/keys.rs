@@ -64,3 +64,29 @@ fn a_copy_answers_the_key_with_the_mined_swaps_and_adds_none() {
         assert!(repeat.skipped[0].contains("not yet mined"), "{repeat:?}");
     }
 }
+
+#[test]
+fn a_repeat_at_another_fee_rate_or_limit_gives_every_swap() {
+    let (mut floor, order, key) = previewed();
+    let swaps = txids(&trade(&mut floor, order.clone(), &key));
+    assert_eq!(swaps.len(), 2);
+    for repeat in [
+        Order { fee_rate: Some(9.0), ..order.clone() },
+        Order { limit: Some(21_000_u64.into()), ..order.clone() },
+        Order { dry_run: true, limit: None, ..order.clone() },
+    ] {
+        assert_eq!(txids(&trade(&mut floor, repeat, &key)), swaps);
+    }
+}
+
+#[test]
+fn a_copy_gives_the_mined_swap_of_an_order_whose_later_swap_was_cancelled() {
+    let (mut floor, order, key) = previewed();
+    let folder = floor.nodes[TAKER].trader.folder();
+    let traded = trade(&mut floor, order.clone(), &key);
+    let cancel = kestrel_wallet::Action::Cancel(traded.fills[1].item.as_ref().unwrap().id);
+    floor.nodes[TAKER].trader.place(&mut floor.world, cancel);
+    floor.nodes[TAKER].trader.put_back(&floor.world, &folder);
+    floor.mine();
+    assert_eq!(txids(&trade(&mut floor, order, &key)), txids(&traded)[..1]);
+}

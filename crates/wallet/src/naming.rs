@@ -1,0 +1,94 @@
+//! Which coin a new preview's key names. Any input of the order would be [safe](crate::key_coin) for
+//! that order. The choice decides how the key bears on other orders.
+
+use std::collections::VecDeque;
+
+use bitcoin::{OutPoint, Transaction};
+use serde::Serialize;
+
+use crate::coins::Coins;
+use crate::limits::REMEMBERED_PREVIEWS;
+use crate::{Error, Wallet};
+
+/// The coins that the latest previews have named, oldest first. They are not saved, and not held.
+#[derive(Default)]
+pub(crate) struct NamedCoins(VecDeque<OutPoint>);
+
+impl NamedCoins {
+    fn note(&mut self, coin: OutPoint) {
+        self.0.retain(|other| *other != coin);
+        self.0.push_back(coin);
+        if self.0.len() > REMEMBERED_PREVIEWS {
+            self.0.pop_front();
+        }
+    }
+
+    fn recency(&self, coin: OutPoint) -> Option<usize> {
+        self.0.iter().position(|other| *other == coin)
+    }
+}
+
+/// One way to fund a previewed order.
+pub(crate) struct Funding<T> {
+    pub order: T,
+    pub fee: u64,
+    /// What [`Wallet::coin_to_name`] gives for it.
+    pub coin: Option<OutPoint>,
+}
+
+impl Wallet {
+    /// Funds a preview that will give out a new key. `fund` is told which coin to include, if any.
+    pub(crate) fn fund_for_new_key<T>(
+        &mut self,
+        subject: &impl Serialize,
+        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>, Error>,
+    ) -> Result<Funding<T>, Error> {
+        let usual = fund(self, None)?;
+        let with = |coin| fund(self, Some(coin)).ok().filter(|other| other.coin == Some(coin));
+        let spare = || with(self.spare_coin(usual.coin?)?).filter(|other| other.fee == usual.fee);
+        let chosen = self.coins_of_ended_orders(subject).into_iter().find_map(with).or_else(spare);
+        let chosen = chosen.unwrap_or(usual);
+        chosen.coin.into_iter().for_each(|coin| self.requests.named.note(coin));
+        Ok(chosen)
+    }
+
+    /// The free coins that the keys of cancelled or conflicted orders name, those for `subject` first and
+    /// then the newest. Another copy could still carry such an order out. The owner may now be ordering it
+    /// anew, so the new order spends that coin, and at most one of the two is mined.
+    fn coins_of_ended_orders(&self, subject: &impl Serialize) -> Vec<OutPoint> {
+        let (funds, subject) = (Coins::of(self).for_trade(), self.hash_subject(subject));
+        let named = funds.coin.iter().chain(&funds.tokens).filter_map(|output| {
+            let (binding, id) = self.requests.last_on_coin(&output.outpoint)?;
+            let has_ended = self.activities.get(id).ok()?.has_ended;
+            has_ended.then_some((binding.subject == subject, id, binding.coin))
+        });
+        let mut named = Vec::from_iter(named);
+        named.sort_unstable();
+        named.into_iter().rev().take(REMEMBERED_PREVIEWS).map(|(.., coin)| coin).collect()
+    }
+
+    /// A coin to take the place of one that another preview has named, so that both orders can be placed.
+    fn spare_coin(&self, usual: OutPoint) -> Option<OutPoint> {
+        let named = &self.requests.named;
+        let coins = named.recency(usual).map(|_| self.funds().coin)?;
+        let least = coins.iter().find(|coin| coin.outpoint == usual)?.value;
+        let fit =
+            coins.iter().filter(|coin| coin.confirmed && !coin.is_promised && coin.value >= least);
+        fit.min_by_key(|coin| (named.recency(coin.outpoint), coin.value)).map(|coin| coin.outpoint)
+    }
+
+    /// The input of a new order that its key should name, which is the `wanted` one if it has that. An
+    /// unconfirmed input goes next, so that a cancellation of its parent ends the key with the order.
+    pub(crate) fn coin_to_name(
+        &self,
+        tx: &Transaction,
+        wanted: Option<OutPoint>,
+    ) -> Option<OutPoint> {
+        let inputs = tx.input.iter().filter(|input| self.can_tag(input));
+        inputs.map(|input| input.previous_output).max_by_key(|coin| {
+            let is_unconfirmed = self.graph.open.contains(&coin.txid);
+            let value = self.graph.output(coin).map(|output| output.value);
+            (Some(*coin) == wanted, is_unconfirmed, self.is_base_coin(coin), value)
+        })
+    }
+}
