@@ -6,7 +6,7 @@
 
 **Fixed.** A round ended after 1.5 s if most of the roster agreed, so a stale majority shut out an honest provider that was a little slower. That limit is gone, and a round now waits for every visit that is still open.
 After an outage, the failure of a visit that was lost in that outage also let the round end. Only visits of the round itself count now.
-The real dialler also gave up after 5 s, where the model waited 8 s. Both now use one limit, which `a_silent_provider_has_the_eight_seconds_that_a_round_gives_it` in `crates/node/src/net/dial.rs` tests.
+The real dialler also gave up after 5 s, where the model waited 8 s. Both now use one limit, which `a_silent_provider_has_the_eight_seconds_that_a_round_gives_it` in `crates/node/src/net/dial/mod.rs` tests.
 A provider that missed a round used to have no say on later blocks either: see [N4](N4.md).
 
 **The cost.** One provider that hangs, drops packets or signs a block without giving its header now delays every start and wake by 8 to 10 s, where it took 1.5 s. One that refuses calls delays none.

@@ -1,7 +1,7 @@
 # dead-addresses-hide-provider: a provider's third address is never tried
 
 - **State:** fixed
-- **Test:** `crates/node/src/net/dial.rs::the_last_of_eight_addresses_is_tried_in_time_though_the_others_are_silent`
+- **Test:** `crates/node/src/net/dial/mod.rs::the_last_of_eight_addresses_is_tried_in_time_though_the_others_are_silent`
 - **Found by:** a model that tested the connectors
 
 Addresses were tried one after another for 5 s each, and the whole dial had 8 s.
