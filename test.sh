@@ -7,7 +7,7 @@ PATH=$PATH:/usr/sbin:/sbin
 
 # shellcheck source=scripts/need.sh
 . scripts/need.sh
-need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm ip:iproute2 nft:nftables unshare:util-linux \
+need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm ip:iproute2 nft:nftables microsocks:microsocks unshare:util-linux \
   "${CHROMIUM:-chromium}":chromium
 need_venv
 

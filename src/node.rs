@@ -1,18 +1,26 @@
 //! `kestrel node`: runs a lite node until it is told to stop.
 
-use kestrel_node::{Hooks, Node};
+use std::sync::Arc;
+
+use kestrel_node::{Hooks, Node, Proxy};
 
 use crate::cli::{Context, Settings, log};
 
 pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
     let settings = prepare(settings, context)?;
+    let mut hooks = Hooks::default();
+    if let Some(proxy) = settings.proxy()? {
+        tracing::info!(%proxy, "every connection goes through the proxy");
+        hooks.transport = Arc::new(Proxy::new(proxy));
+    }
+    let settings = Settings { proxy: None, ..settings };
     let mut config = settings.node_config(context)?;
     if settings.relay == Some(false) {
         config.listen = None;
     } else if config.listen.is_none() {
         config.listen_as_usual();
     }
-    serve(Node::start(config, Hooks::default())?)
+    serve(Node::start(config, hooks)?)
 }
 
 /// Reads the settings file, starts the log, and guards against bad sectors.

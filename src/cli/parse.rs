@@ -17,6 +17,19 @@ pub fn socket_address(text: &str) -> Result<SocketAddr> {
     address.ok().context("write an IP address and a port, such as 127.0.0.1:7412")
 }
 
+/// A name other than `localhost` is refused, since looking it up would go round the proxy.
+pub fn proxy(text: &str) -> Result<SocketAddr> {
+    let text = text.trim().to_ascii_lowercase();
+    let address = match text.split_once("://") {
+        Some(("socks5" | "socks5h", address)) => socket_address(address).ok(),
+        Some(_) => None,
+        None => socket_address(&text).ok(),
+    };
+    address.filter(|address| address.port() != 0).context(
+        "write the IP address and port of a SOCKS5 proxy that needs no password, such as 127.0.0.1:9050",
+    )
+}
+
 /// A path that may start with `~`, which shells leave alone in `--option=~/x` and within quotes.
 pub fn path() -> impl TypedValueParser<Value = PathBuf> {
     PathBufValueParser::new()

@@ -71,6 +71,9 @@ settings! {
         /// The port that your router forwards to --listen, if it is another one
         #[arg(long, env = "KESTREL_PUBLIC_PORT", value_name = "PORT")]
         public_port: u16,
+        /// Make every connection through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050, and accept none
+        #[arg(long, env = "KESTREL_PROXY", value_name = "IP:PORT")]
+        proxy: String,
         /// Cap on upload, in Mbit/s [default: what the node measures; 95 for a provider]
         #[arg(long, env = "KESTREL_UPLOAD_MBIT", value_name = "N")]
         upload_mbit: f64,
@@ -199,6 +202,14 @@ impl Settings {
         Ok(())
     }
 
+    pub fn proxy(&self) -> anyhow::Result<Option<SocketAddr>> {
+        self.proxy
+            .as_deref()
+            .map(parse::proxy)
+            .transpose()
+            .context("cannot use the setting `proxy`")
+    }
+
     fn shipped_snapshot(&self) -> Option<PathBuf> {
         Some(self.network.as_ref()?.with_file_name(SNAPSHOT_FILE)).filter(|path| path.exists())
     }
@@ -206,6 +217,7 @@ impl Settings {
     /// The checks that need no network file, so that `provider init` saves nothing that `run` refuses.
     fn validate(&self) -> anyhow::Result<()> {
         log::level(self.log.as_deref())?;
+        self.proxy()?;
         if let Some(mbit) = self.upload_mbit {
             let (least, most) = UPLOAD_MBIT.into_inner();
             ensure!(
@@ -250,7 +262,12 @@ impl Settings {
         Ok(Network::read(path)?)
     }
 
+    /// A command that honours `proxy` takes it out first, so that no other can ignore it unnoticed.
     pub fn node_config(&self, context: &Context) -> anyhow::Result<Config> {
+        ensure!(
+            self.proxy.is_none(),
+            "only `kestrel node` can use a proxy; remove the setting `proxy`"
+        );
         let mut config = Config::new(context.folder()?, self.read_network(context)?);
         let installed =
             config.network.release.map(|it| config.folder.join(Pin(it.hash).file_name()));

@@ -154,6 +154,22 @@ impl Internet {
         relay
     }
 
+    /// Nodes that start from now on know the providers only by names, which do not resolve yet.
+    pub fn name_providers(&self) {
+        let path = self.folder.path().join("network.toml");
+        let rename = |text: String, number| {
+            text.replace(&self.family.provider(number).to_string(), &format!("p{number}.example"))
+        };
+        fs::write(&path, (0..PROVIDERS).fold(fs::read_to_string(&path).unwrap(), rename)).unwrap();
+    }
+
+    /// Only this test's own mount namespace sees the list of hosts.
+    pub fn publish_names(&self) {
+        let line = |number| format!("{} p{number}.example\n", self.family.provider(number));
+        fs::write("/run/hosts", String::from_iter((0..PROVIDERS).map(line))).unwrap();
+        sh("mount -n --bind /run/hosts /etc/hosts");
+    }
+
     /// Returns the hash of a new block with a mean load.
     pub fn mine(&self) -> String {
         self.base.client().mine(&Order::extend(1, Load::new(140, 2_000))).unwrap();

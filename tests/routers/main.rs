@@ -7,6 +7,7 @@ mod bad_days;
 mod internet;
 #[path = "../programs/mod.rs"]
 mod programs;
+mod proxy;
 mod responder;
 
 use std::process::{Command, ExitCode};
@@ -31,6 +32,7 @@ const TESTS: &[(&str, fn())] = &[
     ("a_node_follows_once_a_dead_or_captive_network_lets_go", bad_days::outages),
     ("a_node_whose_address_changes_in_mid_download_catches_up", bad_days::move_in_mid_download),
     ("a_node_with_only_ipv6_reaches_ipv4_providers_through_nat64", bad_days::nat64),
+    ("a_node_with_a_proxy_sends_nothing_another_way", proxy::nothing_leaves_another_way),
 ];
 
 fn main() -> ExitCode {

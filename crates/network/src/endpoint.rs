@@ -52,6 +52,10 @@ impl Endpoint {
         }
     }
 
+    pub fn is_onion(&self) -> bool {
+        matches!(self, Self::Name(host, _) if host.trim_end_matches('.').ends_with(".onion"))
+    }
+
     /// Its IP address, if it is plain that this is on the dialler's own machine.
     pub fn loopback(&self) -> Option<IpAddr> {
         match self {

@@ -14,6 +14,7 @@ use tokio::net::{TcpSocket, TcpStream};
 
 use crate::clock::{Clock, SystemClock};
 use crate::limits::{STALL_TIMEOUT, UNSENT_BYTES};
+use crate::net::proxy::Proxy;
 use crate::net::udp::Udp;
 
 /// A byte stream, under TLS.
@@ -77,6 +78,11 @@ pub trait Transport: Send + Sync {
 
     fn gateway(&self) -> Gateway {
         Gateway::Absent
+    }
+
+    /// With a proxy, the node looks up no name or route, and binds no socket for other nodes.
+    fn proxy(&self) -> Option<&Proxy> {
+        None
     }
 }
 

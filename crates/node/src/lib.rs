@@ -44,6 +44,7 @@ pub use hooks::{
 };
 pub use limits::LEASE;
 pub use market::Market;
+pub use net::proxy::Proxy;
 pub use net::udp::Udp;
 pub use net::visit::{visit, visit_over_quic};
 pub use node::Node;

@@ -52,13 +52,15 @@ impl Node {
             bound => bound,
         };
         let api = config.api.map(bind_api).transpose()?;
-        let mut listener = match config.listen {
+        let is_direct = hooks.transport.proxy().is_none();
+        let mut listener = match config.listen.filter(|_| is_direct) {
             Some(address) if config.listen_if_able => net::bind_if_able(address),
             listen => listen.map(|address| net::bind("other nodes", address)).transpose()?,
         };
         let udp = match listener.as_mut().zip(config.listen) {
             Some((listener, wanted)) => listener.bind_udp_beside(wanted),
-            None => net::bind_udp((config.usual_ip(), 0).into()),
+            None if is_direct => net::bind_udp((config.usual_ip(), 0).into()),
+            None => None,
         };
         let (api_address, listen) =
             (api.as_ref().map(|it| it.address), listener.as_ref().map(|it| it.address));

@@ -311,7 +311,7 @@ impl Links {
         let task = spawn_local(async move {
             match links.ports.dialler.dial(&route).await {
                 Ok(secured) => {
-                    if let Target::Provider(_) = target {
+                    if let (Target::Provider(_), None) = (target, links.driver.transport.proxy()) {
                         links.ports.note_provider(secured.link.address);
                     }
                     if let Some(flow) = secured.channel.flow() {

@@ -53,6 +53,8 @@ impl Ports {
             Endpoint::Ip(address) => std::slice::from_ref(address),
             Endpoint::Name(..) => &ANY_PUBLIC_HOST,
         });
+        // Behind a proxy, this computer's own routes say nothing about the way to a provider.
+        let addresses = addresses.filter(|_| driver.transport.proxy().is_none());
         let location = RefCell::new(Location::new(source_for as _, addresses.copied()));
         Ok(Self { identity, listener, quic, dialler, mapping, location })
     }

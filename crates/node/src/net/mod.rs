@@ -4,6 +4,7 @@ pub mod close;
 pub mod dial;
 pub mod link;
 pub mod mapping;
+pub mod proxy;
 pub mod quic;
 pub mod tls;
 pub mod udp;

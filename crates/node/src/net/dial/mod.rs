@@ -74,7 +74,17 @@ impl Dialler {
         starts_with_ipv6: bool,
         route: &Route,
     ) -> io::Result<Secured> {
+        if let Some(proxy) = self.transport.proxy() {
+            return match route.private || !endpoint.is_private() {
+                true => timeout(DIAL_TIMEOUT, proxy.call(endpoint, &route.keys)).await?,
+                false => Err(io::Error::other(NO_ADDRESS)),
+            };
+        }
         let (ips, port) = match endpoint {
+            // No name server may be asked for it (RFC 7686).
+            _ if endpoint.is_onion() => {
+                return Err(io::Error::other(format!("only Tor can reach {endpoint}")));
+            }
             Endpoint::Ip(address) => (vec![address.ip()], address.port()),
             Endpoint::Name(host, port) => (self.resolver.resolve(host).await?, *port),
         };
