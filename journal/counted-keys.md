@@ -64,7 +64,8 @@ The ledger's entries on its fixed keys are just what they would be if nothing ha
 | The third | KST waits for the search | One slow provider holds every trader's KST |
 | The third, for copies that skipped blocks | Only token transactions extend the reach, so a replay shows them all | Every restore and every move onto a release waits for the search. The wallet must save how far it has replayed |
 
-The last is the cheapest that closes the gap, and it has not been built. Until then the gap needs software that ignores the descriptors' range, and only ever gives too few tokens.
+The last is the cheapest that closes the gap, and it has not been built. It would let one provider that answers no wallet hold the KST of every restore.
+Nor can it use today's mark for skipped blocks, which every restart and every proven run sets. More keys on the token chains alone would only move the gap. Meanwhile the gap needs software that ignores the descriptors' range, and only ever gives too few tokens.
 
 ## Room for more addresses
 

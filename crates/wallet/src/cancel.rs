@@ -289,6 +289,7 @@ impl Wallet {
         let is_foreign = |txid: &Txid| self.graph.txs[txid].made.is_none();
         match () {
             _ if recovers && parent.block.is_none() => None,
+            _ if self.may_be_spent_in_gap(from) => Some(Basis::Doubtful),
             _ if !self.view().is_sound(from.txid) => Some(Basis::Doubtful),
             _ if ancestry(&self.graph, [from.txid]).iter().any(is_foreign) => Some(Basis::Removed),
             _ => Some(Basis::Sound),
@@ -362,7 +363,9 @@ impl Wallet {
         };
         let coins = Coins::of(self);
         let mut settled = coins.for_payment();
-        settled.retain(|coin| self.is_final(&self.graph.txs[&coin.outpoint.txid]));
+        settled.retain(|coin| {
+            !coin.may_be_spent && self.is_final(&self.graph.txs[&coin.outpoint.txid])
+        });
         let free = || {
             let paid = from(settled.coin.clone()).or_else(|_| from(coins.for_payment().coin));
             paid.or_else(|_| from(coins.for_trade().coin))

@@ -28,6 +28,8 @@ pub(crate) struct Spendable {
     /// It is in a share that a taker may still sign, in what some provider lists as another copy's
     /// order or, for a payment, in a refused swap.
     pub is_promised: bool,
+    /// It is older than some blocks that could not be searched.
+    pub may_be_spent: bool,
 }
 
 impl Spendable {
@@ -156,6 +158,7 @@ impl Coins {
                 confirmed: true,
                 chain: 0,
                 is_promised: is_promised(&outpoint),
+                may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
             };
             let line = if is_ripe { Line::Spendable } else { Line::Maturing };
             coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), is_counted);
@@ -210,6 +213,7 @@ impl Coins {
                     confirmed: false,
                     chain: cluster,
                     is_promised: is_promised(&outpoint),
+                    may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
                 };
                 coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), true);
             }

@@ -385,7 +385,8 @@ fn choose_with(
 }
 
 /// Outputs worth `target` together: the smallest that is enough alone, or else the largest few.
-/// Those promised to a taker go last. Confirmed ones go first if a few of them will do, since a
+/// Those that may be spent go last, after those promised to a taker.
+/// Confirmed ones go first if a few of them will do, since a
 /// stranger can send any number of tiny ones. None if all of them are not enough.
 fn choose(
     outputs: &[Spendable],
@@ -396,8 +397,10 @@ fn choose(
         return Ok(Some(Vec::new()));
     }
     let mut outputs = outputs.to_vec();
-    if outputs.iter().filter(|output| !output.is_promised).map(&worth).sum::<u64>() >= target {
-        outputs.retain(|output| !output.is_promised);
+    for is_better in [|it: &Spendable| !it.may_be_spent, |it: &Spendable| !it.is_promised] {
+        if outputs.iter().filter(|output| is_better(output)).map(&worth).sum::<u64>() >= target {
+            outputs.retain(is_better);
+        }
     }
     outputs.sort_by_key(|output| std::cmp::Reverse(worth(output)));
     let confirmed = outputs.iter().filter(|output| output.confirmed).take(MAX_SHARE_INPUTS);

@@ -1,13 +1,14 @@
 //! The history as CSV.
 
-use crate::api::{Activity, State, Units};
+use crate::api::{Activity, State, Uncounted, Units};
+use crate::reach::Reach;
 use crate::{Asset, Error, Wallet};
 
 impl Wallet {
     /// One row for each item, oldest first, with amounts in whole tokens and coins. It is refused
     /// unless the history is whole. The amounts are what has moved on the chain, so the tokens sum to
     /// the token balance, and the coin less the fees to the coin balance. An unknown amount of tokens is
-    /// left empty, and a last row then has the sum of all such amounts.
+    /// left empty, and a last row then has the sum of all such amounts. Another takes away what no balance counts.
     /// No cell holds text from another party, so none can be a spreadsheet formula.
     pub fn csv(&self) -> Result<String, Error> {
         if let Some((from, why)) = self.incomplete() {
@@ -55,6 +56,15 @@ impl Wallet {
             let total: i128 = entries.values().map(|entry| i128::from(entry.amount.0)).sum();
             let rest = Units(total - known_tokens).decimal(Asset::TOKEN);
             row(&["", "", "unknown", &rest, "0", "0", "", "", "", "", "", ""].map(String::from));
+        }
+        let Uncounted { tokens, coin } = Reach::of(self).uncounted();
+        if (tokens, coin) != (Units(0), Units(0)) {
+            // The uncounted tokens are the ledger's, which must be at the history's block.
+            self.has_entries_at_tip().then_some(()).ok_or(Error::Unsynced)?;
+            let (tokens, coin) =
+                (Units(-tokens.0).decimal(Asset::TOKEN), Units(-coin.0).decimal(Asset::COIN));
+            row(&["", "", "uncounted", &tokens, &coin, "0", "", "", "", "", "", ""]
+                .map(String::from));
         }
         let bytes = writer.into_inner().expect("memory takes every write");
         Ok(String::from_utf8(bytes).expect("made of strings"))

@@ -67,6 +67,15 @@ impl Wallet {
             && self.graph.txs[&txid].order < self.search.known_before_loss
     }
 
+    /// Whether an output may have been spent in blocks that no provider has. The ledger would tell if
+    /// its tokens had moved, but nothing tells of base coin.
+    pub(crate) fn may_be_spent_in_gap(&self, output: &OutPoint) -> bool {
+        let Some(below) = self.search.lost_below() else { return false };
+        let block = self.graph.txs.get(&output.txid).and_then(|parent| parent.block);
+        !self.entries.contains_key(output)
+            && (block.is_some_and(|block| block.height < below) || self.may_lie_in_gap(output.txid))
+    }
+
     /// Whether a run's proof has shown a token transaction, whose Merkle branch the search has yet to
     /// bring. The ledger need not tell of it, since the tokens may have come and gone again.
     pub(crate) fn awaits_branches(&self) -> bool {

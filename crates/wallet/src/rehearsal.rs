@@ -149,6 +149,7 @@ impl Wallet {
             confirmed: false,
             chain: 1,
             is_promised: false,
+            may_be_spent: false,
         };
         funds.coin.push(made(2 * nth, Branch::CoinChange, change, 0));
         if token_change > 0 {

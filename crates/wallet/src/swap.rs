@@ -168,6 +168,7 @@ impl Wallet {
                 confirmed: !self.graph.open.contains(&outpoint.txid),
                 chain: 0,
                 is_promised: false,
+                may_be_spent: false,
             })
         });
         Ok(own.collect())

@@ -95,6 +95,24 @@ fn what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in() {
 }
 
 #[test]
+fn the_csv_sums_to_the_totals_though_the_history_lists_uncounted_funds() {
+    let (mut world, made, _) = market();
+    world.pay(&script_at(&made, TOKEN_CHAIN, world.network.ring_keys), 546, 1_234);
+    world.mine(1);
+    let mut found = made.restored(&mut world, 0);
+    let (totals, csv) = (totals(&mut found, &mut world), found.wallet.csv().unwrap());
+    let sum = |column| -> i128 {
+        let cells = csv.lines().skip(1).map(|row| row.split(',').nth(column).unwrap());
+        cells
+            .filter(|cell| !cell.is_empty())
+            .map(|cell| (cell.parse::<f64>().unwrap() * 1e8).round() as i128)
+            .sum()
+    };
+    assert!(csv.contains(",receive,1234,"), "{csv}");
+    assert_eq!((sum(3) / 100_000_000, sum(4) - sum(5)), totals, "{csv}");
+}
+
+#[test]
 fn payments_that_run_on_past_the_ring_count_in_every_copy() {
     let (mut world, mut made, _) = market();
     let (old, (tokens, coin)) = (made.copied(&world), totals(&mut made, &mut world));

@@ -6,7 +6,8 @@ use kestrel_wallet::{Action, Archive};
 
 use super::{SECOND, failing, is_current, missed, pass};
 use crate::providers::{Line, Provider};
-use crate::trader::{market, sell, send};
+use crate::trader::{COIN, Trader, market, sell, send};
+use crate::world::World;
 
 #[test]
 fn a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay() {
@@ -156,5 +157,46 @@ fn a_backups_payment_whose_tokens_have_moved_in_pruned_blocks_does_not_count_the
             (tokens.total, tokens.pending, tokens.spendable),
             (Units(923), Units(0), spendable)
         );
+    }
+}
+
+#[test]
+fn a_backups_coin_that_was_spent_in_pruned_blocks_ties_up_no_tokens() {
+    for has_deposit_first in [true, false] {
+        let (mut world, mut payer, mut other) = market();
+        let (mut copy, to) = (payer.backed_up(&world), other.wallet.receive(false));
+        payer.place(&mut world, send(&to.coin_address, 5_000));
+        world.mine(40);
+        copy.skip(&world);
+        let mut line = Line::to([Provider::pruned(30)]);
+        let mut mine = |world: &mut World, copy: &mut Trader, has_deposit: bool| {
+            if has_deposit {
+                world.pay(&copy.wallet.receive(false).coin_script, 10 * COIN, 0);
+            }
+            world.mine(1);
+            copy.skip(world);
+            pass(&mut line, world, copy, &[0], 5);
+        };
+        let place = |world: &mut World, copy: &mut Trader, action: Action| {
+            copy.wallet.place(&world.shown(), 0, &action.into()).unwrap();
+            copy.save();
+            let parcel = std::iter::from_fn(|| copy.wallet.poll_send()).last().unwrap();
+            let tx = parcel.transactions.last().unwrap();
+            let refusal = world.send(tx.clone()).err().map(|_| "bad-txns-inputs-missingorspent");
+            copy.wallet.submitted(tx.compute_txid(), refusal);
+            refusal
+        };
+        mine(&mut world, &mut copy, has_deposit_first);
+        let refusal = place(&mut world, &mut copy, send(&to.token_address, 77));
+        assert_eq!(refusal.is_none(), has_deposit_first);
+        if refusal.is_some() {
+            let id = copy.items().iter().map(|item| item.id).max().unwrap();
+            assert!(place(&mut world, &mut copy, Action::Cancel(id)).is_some());
+            mine(&mut world, &mut copy, true);
+            assert_eq!(place(&mut world, &mut copy, Action::Cancel(id)), None);
+        }
+        mine(&mut world, &mut copy, false);
+        let left = Units(if has_deposit_first { 923 } else { 1_000 });
+        assert_eq!(copy.balance(&world).tokens.spendable, left);
     }
 }
