@@ -67,3 +67,24 @@ fn only_the_first_block_waits_for_providers_that_have_gone() {
     assert!(report.waits["after"].p99_s <= 12.0, "{report}");
     assert!(report.missed.is_empty(), "open bug absent-majority-delays-every-block: {report}");
 }
+
+#[test]
+#[should_panic(expected = "open bug down-provider-delays-every-wake")]
+fn a_provider_that_has_long_been_down_holds_no_balance_for_long() {
+    let outage = "[[step]]\nat_s = 0\ndo = 'pause'\nproviders = [3]\n";
+    let late_return = RETURN.replace("at_s = 5", "at_s = 70");
+    let report = outcome_of(&format!("{HOMES}{outage}{late_return}")).report;
+    let wait = report.waits["main"].p99_s;
+    assert!(wait <= 3.0, "open bug down-provider-delays-every-wake: {report}");
+}
+
+#[test]
+#[should_panic(expected = "open bug false-dissenter-holds-every-block")]
+fn a_provider_that_dissents_from_every_block_soon_delays_none() {
+    let blocks = "[[step]]\nat_s = 30\ndo = 'mine'\nrepeat = 8\nevery_s = 20\n\
+                  [[step]]\nat_s = 200\ndo = 'mine'\nevent = 'main'\n";
+    let report =
+        outcome_of(&format!("{HOMES}{blocks}{}", provider_3_tells("false-dissent"))).report;
+    let wait = report.waits["main"].p99_s;
+    assert!(wait <= 1.2, "open bug false-dissenter-holds-every-block: {report}");
+}
