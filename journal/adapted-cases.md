@@ -1,0 +1,50 @@
+# Reproductions that wire 6 changed
+
+A model that wrote none of the code ran all 113 outside reproductions, unchanged, on 32f0cfce. Of these, 98 passed, five showed bugs that were still open, and ten no longer fitted the product.
+Each of the ten has an adapted copy, which passes. No copy has a looser verdict or a longer wait for it.
+
+| Case | Why the original stopped | What the copy does | How it was seen to fail |
+|---|---|---|---|
+| made-up-coin-passes-unspent-check | Its mock taker spoke an older wire | See below. After the refusal, the mock must also get an honest swap signed | With a real coin in place of the made-up one |
+| taker-crashes-maker, taker-sets-makers-cancellation-fee | The same | The same | They were not. No build has both their bugs and these messages |
+| lying-maker-blocks-every-order | Its mock maker spoke an older wire | The script is unchanged | With a limit that leaves out the honest offer |
+| genesis-block-spend-sells-phantom-tokens | The same | A refusal passes only if the maker was asked, and the control must buy. The original passed on any error | It was not. The refusal names the genesis block, and the control buys 1,000 KST |
+| refused-swap-reads-unsigned | It delayed the first `gettxout`, which is now the maker's probe, so the slow taker won the race. Its pause also outlasted the taker's wait for providers. It stops on a42652a4 too | It delays the first question about a real coin until the rival has bought, and pauses nobody. The full node's calls show the taker starting again on the rival's change | It was not |
+| quote-stays-unlisted-after-an-absence | A restart now pauses quotes, so the original exits 1 | It resumes the quote once the node is synced. That may by itself list the quote, so the case no longer shows that a node does so unasked | Without the resume |
+| put-back-folder-fills-quote-again | The same pause kept its first purchase from happening | It resumes after each start, also in the folder that was put back | With a second quote in that folder |
+| false-release-outlives-its-fix | Nodes use no unsigned release | The only provider's key signs the false release blindly | It was not, by this model |
+| old-verdict-blocks-upgraded-node | It needs a build of 5b2e521, which was not at hand, and which can't read a signed network file | It writes that release's verdict by hand: the pin without undo steps. The node must also use the release. So the case now trusts our account of what 5b2e521 wrote | With another pin in the verdict |
+
+The mocks in `rig_review.py` now greet with version 6, name a provider by the first 8 bytes of its key, end a firm with an empty tag, and answer `Ping` with `Pong`. A ping does not count as being asked.
+
+## The record under faults
+
+The load has ten traders, three copies of wallets, the issuer, and four providers that each have a `litecoind`. Its providers fail, hang and go stale, but do not lie. Its faults and their timing are unchanged.
+Its clients now send most previews' keys, take a preview when a bare key is refused, send some keys to two running copies, resume quotes after a restart, allow a crossing that was refused, and resume most streams by cursor.
+
+The checker reads descriptors with origins, and knows the five new codes. It has eight new rules:
+
+| Rule | Promise | Source |
+|---|---|---|
+| N1 | The reserve is a part of `with_tokens` | trading.md |
+| N2 | A wallet with no copy never blames a key on one | idempotency.md |
+| N3 | An order with `allow_crossing` is not refused as `crossed` | api.md |
+| N4 | All copies together pay a key once, or trade at most its amount | idempotency.md |
+| N5 | The chain holds a payment at most once, and never one that was refused or whose key has expired | idempotency.md |
+| N6 | After a restart, a quote is paused and signs nothing until it is resumed or changed | promises.md |
+| N7 | An event keeps its cursor, and the history gives that cursor | api.md |
+| N8 | A fresh address is new, unless it is marked as reused | api.md |
+
+Each of them failed on a record that was falsified for it, except the half of N4 that counts payments.
+
+Four rules were narrowed after the first run had broken them:
+
+| Rule | Now | Why |
+|---|---|---|
+| A repeat gives the same items | A key that went to two copies may also give mined swaps | idempotency.md says that it gives the version that was mined. N4 limits their sum |
+| A node with an honest provider is synced | Not while half of the providers are out and three blocks come within 10 s | promises.md states that limit |
+| An offer's cancellation is not lost | A synced node must make it again within 5 s. The rule had refused any text in `paused` | promises.md says that the wallet cancels anew, and `paused` has other uses |
+| An item whose ancestor was replaced 6 blocks ago is conflicted | Not within 10 s of a fork of 6 blocks or more, which brings those blocks at once | The manual gives no deadline. The rule that allows 8 tips is unchanged |
+
+Three runs made 46,000 calls. No balance was wrong, and no key was carried out twice. With these rules, seeds 2 and 3 pass on dca54b1d. Seed 1, on 32f0cfce, breaks two rules.
+One is a bug: a copy misstates the price and fee of another copy's swap. The other is the last rule above: four items stayed `reorged` for 10 to 23 s after a fork, while providers were down.
