@@ -203,7 +203,13 @@ impl Wallet {
     /// Moves an offer's tokens. Only a marked spend takes the entry from under the offer's signature.
     pub(crate) fn draft_withdrawal(&self, lot: OutPoint) -> Draft {
         let held = self.entries.get(&lot).map(|entry| entry.amount);
-        let made = || self.graph.txs.get(&lot.txid)?.created(lot.vout);
+        let made = || {
+            self.graph
+                .txs
+                .get(&lot.txid)?
+                .created(lot.vout)
+                .or_else(|| self.tokens_of_ended_offer(lot))
+        };
         let inputs = self.graph.output(&lot).map(|prevout| (self.input(lot), prevout.clone()));
         self.draft_to_self(Vec::from_iter(inputs), held.or_else(made).unwrap_or_default().0)
     }

@@ -77,15 +77,26 @@ impl Wallet {
             && paid.all(|output| self.keys.owner(&output.script_pubkey).is_some())
     }
 
-    /// The entry that one of the wallet's unconfirmed outputs had, or was to have.
+    /// What an offer's output held before a mined transaction spent it.
+    pub(crate) fn tokens_of_ended_offer(&self, lot: OutPoint) -> Option<Tokens> {
+        self.activities.listed.get(&lot).and(self.graph.mined_spender(&lot))?;
+        self.amount_on(&lot)
+    }
+
+    /// The entry that an unconfirmed output or an ended offer had, or was to have.
     fn recorded_entry(&self, outpoint: OutPoint) -> Option<(OutPoint, Entry)> {
+        let tokens =
+            self.unconfirmed_tokens(outpoint).or_else(|| self.tokens_of_ended_offer(outpoint));
+        let tokens = tokens.filter(|&tokens| tokens > Tokens::ZERO)?;
+        Some((outpoint, Entry::new(tokens, owner(&self.graph.output(&outpoint)?.script_pubkey))))
+    }
+
+    fn unconfirmed_tokens(&self, outpoint: OutPoint) -> Option<Tokens> {
         let parent = self.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none())?;
         // A deposit that only the search found was never replayed, but what spends it was.
         let spenders = self.graph.spenders(&outpoint).flat_map(|(_, known)| &known.moved);
         let spent = spenders.flat_map(|moved| &moved.spent).find(|(from, _)| *from == outpoint);
-        let tokens = parent.created(outpoint.vout).or(spent.map(|(_, tokens)| *tokens));
-        let tokens = tokens.filter(|&tokens| tokens > Tokens::ZERO)?;
-        Some((outpoint, Entry::new(tokens, owner(&self.graph.output(&outpoint)?.script_pubkey))))
+        parent.created(outpoint.vout).or(spent.map(|(_, tokens)| *tokens))
     }
 
     /// Passes `psbt` only if, on any fork that mines it, the wallet changes by `least` or better.

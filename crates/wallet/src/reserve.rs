@@ -12,7 +12,9 @@ use crate::coins::Coins;
 use crate::draft::{Fee, Funded, output};
 use crate::graph::{Made, Moved, spends};
 use crate::keys::Branch;
-use crate::limits::{FEE_RATE_KVB, PRESIGNED_COINS, RESERVE_ESTIMATES, RESERVE_RATE_KVB};
+use crate::limits::{
+    FEE_RATE_KVB, PRESIGNED_COINS, RESERVE_ESTIMATES, RESERVE_RATE_KVB, TRACED_FORK_BLOCKS,
+};
 use crate::order::Item;
 use crate::pending::ancestry;
 use crate::plan::Plan;
@@ -62,8 +64,10 @@ impl Wallet {
             self.is_final(&self.graph.txs[&coin.txid])
                 && self.graph.spenders(&coin).all(|(_, known)| known.input_of(&lot).is_some())
         };
-        let mut sent =
-            self.graph.spenders(&lot).filter(|(_, known)| known.made.is_some() && !known.dead);
+        let mut sent = self
+            .graph
+            .spenders(&lot)
+            .filter(|(_, known)| (known.made.is_some() || known.block.is_some()) && !known.dead);
         if sent.any(|(_, known)| known.spends().filter(|&from| from != lot).all(is_safe)) {
             return Vec::new();
         }
@@ -92,11 +96,36 @@ impl Wallet {
         cancellations.collect()
     }
 
+    /// Whether another copy of the wallet has ended the offer on `lot` with a coin that a fork could take.
+    fn may_reopen(&self, lot: &OutPoint) -> bool {
+        self.graph.mined_spender(lot).is_some_and(|(txid, known)| {
+            known.made.is_none()
+                && known.tx.input.len() > 1
+                && known.block.is_some_and(|block| self.depth(block) < TRACED_FORK_BLOCKS)
+                && matches!(self.activities.purpose(txid, known), Some((_, Role::Cancel)))
+        })
+    }
+
+    /// The items with such an offer that [`Wallet::presign_cancellations`] has yet to cover.
+    pub fn offers_that_may_reopen(&self) -> Vec<u64> {
+        let is_covered = |lot: &OutPoint, id: u64| {
+            let mut kept = self.activities.get(id).into_iter().flat_map(|item| &item.presigned);
+            kept.any(|kept| kept.tx.input[0].previous_output == *lot)
+        };
+        let listed = self.activities.listed.iter();
+        listed
+            .filter(|(lot, id)| self.may_reopen(lot) && !is_covered(lot, **id))
+            .map(|(_, id)| *id)
+            .collect()
+    }
+
     /// Sees to it that each output of a cancelled offer has a signed cancellation that outlasts the loss of a coin.
-    pub(crate) fn presign_cancellations(&mut self, ledger: &dyn Ledger, id: u64) {
+    pub fn presign_cancellations(&mut self, ledger: &dyn Ledger, id: u64) {
         let item = self.activities.get(id).ok();
         let Some(item) = item.filter(|item| item.is_cancel_asked(&self.graph)) else { return };
-        for lot in item.threats(&self.graph).into_iter().filter_map(|threat| threat.lot) {
+        let open = item.threats(&self.graph).into_iter().filter_map(|threat| threat.lot);
+        let ended = item.offers.iter().map(|(lot, _)| *lot).filter(|lot| self.may_reopen(lot));
+        for lot in Vec::from_iter(open.chain(ended)) {
             let reserve = self.spend_reserve(lot).map(|funded| vec![funded]);
             for funded in reserve.unwrap_or_else(|| self.spend_each_coin(lot)) {
                 // The gate may refuse it while the opening is in too long a chain. The next order tries again.

@@ -21,6 +21,8 @@ pub(super) struct Canceller {
     /// How things stood when each item was last cancelled, or could not be. Until that changes,
     /// another try would end the same way.
     tried: BTreeMap<u64, (BlockId, u64, bool)>,
+    /// The block and the event at which it last signed ahead for other copies' cancellations.
+    presigned_at: Option<(BlockId, u64)>,
 }
 
 impl Canceller {
@@ -28,6 +30,7 @@ impl Canceller {
         if !turn.ledger.is_synced() {
             return;
         }
+        self.presign(turn);
         let (stalled, lost) = (turn.wallet.stalled_swaps(), turn.wallet.lost_cancellations());
         let is_stalled = |id: &u64| stalled.iter().any(|(its, _)| its == id);
         self.stalled.retain(|id, _| is_stalled(id));
@@ -57,6 +60,22 @@ impl Canceller {
                 self.cancel(turn, id, "the live swap has stalled");
             }
         }
+    }
+
+    /// A restored wallet may be locked before it has signed any order, and must still replace a lost cancellation.
+    fn presign(&mut self, turn: &mut Turn) {
+        let state = Some((turn.ledger.block(), turn.wallet.last_event()));
+        if self.presigned_at == state || turn.wallet.check_unlocked().is_err() {
+            return;
+        }
+        for id in turn.wallet.offers_that_may_reopen() {
+            if turn.wallet.ready_to_sign(turn.ledger).is_err() {
+                turn.has_reached(turn.now() + SEARCH_POLL);
+                return;
+            }
+            turn.wallet.presign_cancellations(turn.ledger, id);
+        }
+        self.presigned_at = state;
     }
 
     fn cancel(&mut self, turn: &mut Turn, id: u64, why: &'static str) {

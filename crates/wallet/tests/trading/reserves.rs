@@ -1,7 +1,7 @@
 //! An offer's output holds the fee of its cancellation.
 
 use kestrel_wallet::api::{State, Units};
-use kestrel_wallet::{Action, Error, Order};
+use kestrel_wallet::{Action, Error, Order, Origin, Signer, Wallet};
 
 use crate::cheat::Cheat;
 use crate::orders::preview;
@@ -114,5 +114,32 @@ fn a_cancellation_from_the_reserve_is_placed_on_the_terms_of_its_preview() {
         seller.place(&mut world, order);
         wait(&mut world, &mut seller, 1);
         assert_eq!(seller.state(id), State::Cancelled);
+    }
+}
+
+#[test]
+fn a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has_undone() {
+    for is_from_words in [false, true] {
+        let (mut world, _, other) = market();
+        let mut seller = Trader::lockable(&mut world, 3);
+        let (id, _) = seller.list(&mut world, 400, 50_000);
+        let script = seller.wallet.receive(true).coin_script;
+        let mut copy = seller.backed_up(&world);
+        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
+        wait(&mut world, &mut seller, 1);
+        seller.place(&mut world, dear_cancel(id));
+        wait(&mut world, &mut seller, 1);
+        if is_from_words {
+            let (vault, signer) = (seller.wallet.vault().clone(), Signer::new(&seller.seed(), 1));
+            copy = seller.restored_unsynced(&world, 0);
+            copy.wallet = Wallet::create(world.network, vault, signer, Origin::Restored);
+        }
+        copy.unlock();
+        tend(&mut world, &mut copy);
+        copy.restart(&world);
+        fork(&mut world, &mut copy, 3, vec![rival]);
+        (0..2).for_each(|_| tend(&mut world, &mut copy));
+        assert_eq!((copy.wallet.info().locked, copy.state(id)), (true, State::Cancelled));
+        assert_all_free(&mut world, &mut copy);
     }
 }

@@ -82,6 +82,9 @@ pub fn quoted(world: &World, maker: &mut Trader) -> (u64, Terms) {
 /// Makes the cancellations that a node would.
 pub fn tend(world: &mut World, trader: &mut Trader) {
     trader.sync(world);
+    for id in trader.wallet.offers_that_may_reopen() {
+        trader.wallet.presign_cancellations(&world.shown(), id);
+    }
     for id in trader.wallet.lost_cancellations() {
         let _ = trader.wallet.cancel_unattended(&world.shown(), 0, id);
     }
