@@ -59,3 +59,33 @@ A model that wrote none of these changes read each test against release a42652a4
 | K8's two tests, and the market's test of migration | As strict for the new rule. The same amounts must be found, and must count after a migration. The refusal of `look_further` went with its mechanism |
 | `after_a_lap_only_paid_keys_are_free_…` | Stricter. The old test required an unpaid address to be handed out again |
 | The restore of two years | Stricter: 10,000 far keys in place of 20, with the same limits |
+
+## Offers' reserves, outspends and cursors
+
+| Check | Verdict |
+|---|---|
+| The tests of lost cancellations cancel at 20 units a virtual byte | As strict for new offers: the cancellation still takes a coin, and no assertion changed. But no test then lost the coin of an offer with no reserve, which hid that [K4](bugs/K4.md) had widened. `a_locked_wallet_ends_an_offer_with_no_reserve_…` mends that |
+| `the_lines_of_a_balance_add_up_…` | Stricter: `waiting` has an exact value |
+| K4's test | Stricter: no later deposit, and three variants |
+| K15's test | As strict. The taker signs a swap behind a cheap parent, and the maker must not complete it. A taker that is misled by its provider stands in for the hand-built cheat |
+| `images.rs` resumes by cursor | Weaker, since the bug was about bare numbers. `a_disk_image_refuses_a_bare_event_number_…` covers those again, within [a limit](bugs/disk-image-repeats-event-numbers.md) |
+| `an_offer_that_a_large_transaction_has_spent_…` | As strict on what a trader sees. The test makes the call to the provider itself, so it does not show that a node makes it |
+| The page shows `total_fee` | As strict: the page must show a sum that it can't work out |
+| The audit's `listed_trades_have_their_terms` | Stricter: one value in place of two |
+| The audit resumes by cursor | As strict. `a_final_swap_survives_power_loss_…` still resumes by number |
+| The scripts' rig for wire 6 | Only the version and a route's length differ |
+
+## Quotes that pause at a restart
+
+| Check | Verdict |
+|---|---|
+| The tests of stamps and revisions | Their mechanism has gone. The replacements require that no book lists the quote, also after a withdrawal that no provider heard, which is stricter |
+| `Trader::restart` keeps quotes active | As strict: the wallet's tests still trade after a restart. It left the worker's own carrying of that state untested, which `a_failed_save_neither_pauses_…` mends |
+| A node with nothing under way stops at once | As strict: a maker has its own exact time |
+| The tests of an order that runs out of time | As strict: the same assertions. The old set-up must now trade within 7 s |
+| `with_unmined_stake` | Only its set-up has changed |
+| The audit accepts `crossed` | Fair for a new code. The audit does not judge whether such a refusal was due |
+| Deaf makers hear two calls, and count each request once | As strict: they still miss the signed swap, and the same outcomes are required |
+| `limits.rs` previews against a second maker | Nearly as strict. The warning is the same, but is now read from a preview of the other side |
+| The two scripts resume after each start | As strict. The put-back folder's quote must stay within its amount even when resumed |
+| The page's note on unlocking | Only the wording has changed |

@@ -2,10 +2,12 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
+use kestrel_node::api::Condition;
 use kestrel_node::folder::{read_address, read_token};
+use kestrel_protocol::Reason;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -14,6 +16,8 @@ use ureq::{Agent, Body, RequestBuilder};
 
 /// Longer than any long poll or swap negotiation.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a command waits for a node that is on its way to being synced.
+const WAKE_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Client {
     agent: Agent,
@@ -77,8 +81,8 @@ impl Client {
         path: &str,
         query: &[(&str, &str)],
     ) -> anyhow::Result<T> {
-        let request = self.agent.get(self.url(path)).query_pairs(query.iter().copied());
-        self.decode(self.authorised(request).call())
+        let request = || self.agent.get(self.url(path)).query_pairs(query.iter().copied());
+        self.once_awake(|| self.decode(self.authorised(request()).call()))
     }
 
     pub fn post<T: DeserializeOwned>(
@@ -86,7 +90,39 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        self.decode(self.authorised(self.agent.post(self.url(path))).send_json(body))
+        self.once_awake(|| {
+            self.decode(self.authorised(self.agent.post(self.url(path))).send_json(body))
+        })
+    }
+
+    /// Repeats a call that was refused by a node that had just started or woken, if that syncs in a moment.
+    fn once_awake<T>(&self, call: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let is_unsynced = |refusal: &ApiError| {
+            refusal.has_code("unsynced") || refusal.body["state"] == "unsynced"
+        };
+        match call() {
+            Err(error) if error.downcast_ref().is_some_and(is_unsynced) && self.await_sync() => {
+                call()
+            }
+            result => result,
+        }
+    }
+
+    fn await_sync(&self) -> bool {
+        let (deadline, mut cursor) = (Instant::now() + WAKE_PATIENCE, String::new());
+        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+            let query = [("after", cursor), ("wait", left.as_secs_f64().to_string())];
+            let reply = self.agent.get(self.url("/v1/status")).query_pairs(query).call();
+            let Ok(condition) = self.decode::<Condition>(reply) else { break };
+            match condition.code {
+                Reason::Current => return true,
+                Reason::Starting | Reason::CatchingUp | Reason::AwaitingProviders => {
+                    cursor = condition.cursor
+                }
+                _ => break,
+            }
+        }
+        false
     }
 
     /// Posts an order, with its idempotency key if it has one.

@@ -56,7 +56,7 @@ fn describe(history: &History) -> String {
         lines += &row([
             &item.id.to_string(),
             &item.utc(),
-            &item.kind.to_string(),
+            &text::kind(item),
             &tokens,
             &coin,
             &fee,

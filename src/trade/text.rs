@@ -17,6 +17,10 @@ pub fn block(block: BlockId) -> String {
     format!("block {block}")
 }
 
+pub fn kind(item: &Activity) -> String {
+    item.purpose.map_or(item.kind.to_string(), |purpose| purpose.to_string())
+}
+
 pub fn state(item: &Activity) -> String {
     match (item.state, item.depth, &item.offer) {
         (State::Confirmed, Some(depth), _) => format!("confirmed, depth {depth} of {FINAL_DEPTH}"),
@@ -49,6 +53,14 @@ pub fn item(item: &Activity) -> String {
         ("coin", Some(change(item.coin, Asset::COIN))),
         ("fee", item.fee.map(|fee| fee.named(Asset::COIN))),
         ("to", item.to.clone()),
+        ("raises", item.raises.map(|id| format!("the fee of item {id}"))),
+        (
+            "raised by",
+            item.raised_by
+                .iter()
+                .map(|id| format!("item {id}"))
+                .reduce(|all, one| all + ", " + &one),
+        ),
         (
             "quote",
             item.quote.filter(|&quote| quote != item.id).map(|quote| format!("item {quote}")),
@@ -72,7 +84,7 @@ pub fn item(item: &Activity) -> String {
                 .and_then(|offer| offer.text.clone()),
         ),
     ];
-    format!("{} {}, {}\n{}", item.kind, item.id, item.utc(), table(lines))
+    format!("{} {}, {}\n{}", kind(item), item.id, item.utc(), table(lines))
 }
 
 fn takers(LiveQuote { least, least_fee_rate, .. }: &LiveQuote) -> String {

@@ -45,3 +45,16 @@ fn a_listing_that_crosses_the_book_is_refused_unless_its_trader_allows_that() {
     trader.run::<Activity>("sell 100 --for 0.00299990 --live --fee-budget 0 --yes");
     maker.expect_book(&[(100, 250_000), (100, 299_990)], &[(100, 300_000)]);
 }
+
+#[test]
+fn a_node_that_has_not_heard_the_book_lists_only_if_its_trader_allows_that() {
+    let floor = Floor::new();
+    let [seller] = floor.traders(["seller"]);
+    seller.sleep_during(|| {
+        for line in ["sell 100 --for 0.0018", "sell 100 --for 0.0018 --live"] {
+            assert_refused(&seller, line, "has not heard the book");
+        }
+        let item: Activity = seller.run("sell 100 --for 0.0018 --allow-crossing --yes");
+        assert!(item.offer.unwrap().text.is_some());
+    });
+}

@@ -16,7 +16,7 @@ use kestrel_wallet::api::{Activity, Addresses, Balance, History};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::bench::{Bench, LOAD, call, eventually};
+use crate::bench::{Bench, LOAD, agent, call, eventually, url};
 use crate::programs;
 
 pub const TOKENS: i128 = 1_000;
@@ -110,9 +110,13 @@ impl Floor {
         Self { bench, provider: Some(provider).into(), _relay: relay }
     }
 
+    pub fn stop_provider(&self) {
+        self.bench.stop(self.provider.lock().unwrap().take().unwrap());
+    }
+
     pub fn restart_provider(&self) {
+        self.stop_provider();
         let mut provider = self.provider.lock().unwrap();
-        self.bench.stop(provider.take().unwrap());
         self.bench.expect_current(provider.insert(self.bench.provider(0)));
     }
 
@@ -233,6 +237,13 @@ impl Trader<'_> {
         let token = format!("Bearer {}", kestrel_node::folder::read_token(&self.folder()).unwrap());
         let (_, body) = call(self.node.as_ref().unwrap(), path, &[("authorization", &token)]);
         serde_json::from_value(body.clone()).map_err(|_| body.to_string())
+    }
+
+    /// It reads no body, and so serves for a stream.
+    pub fn status_of(&self, path: &str) -> u16 {
+        let token = format!("Bearer {}", kestrel_node::folder::read_token(&self.folder()).unwrap());
+        let request = agent().get(url(self.node.as_ref().unwrap(), path));
+        request.header("authorization", token).call().unwrap().status().as_u16()
     }
 
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: Value) -> T {

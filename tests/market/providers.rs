@@ -111,3 +111,61 @@ fn nobody_signs_on_the_word_of_a_provider_that_is_behind() {
     });
     assert!(outcome.unwrap_err().contains("taken or withdrawn"));
 }
+
+#[test]
+fn no_provider_reads_current_while_the_node_hears_none() {
+    let floor = Floor::new();
+    let trader = floor.newcomer("trader");
+    floor.stop_provider();
+    let table = eventually(|| {
+        let table: Value = trader.get("/v1/providers")?;
+        if table["code"] == "no_provider" { Ok(table) } else { Err(table.to_string()) }
+    });
+    assert_eq!(table["providers"][0]["standing"], "silent");
+}
+
+#[test]
+fn a_disk_image_refuses_a_bare_event_number_that_it_has_not_given_out() {
+    let floor = Floor::new();
+    let [mut trader] = floor.traders(["trader"]);
+    let event = |trader: &crate::floor::Trader, query| {
+        let history: Value = trader.get(&format!("/v1/wallet/history{query}")).unwrap();
+        history["event"].as_u64().unwrap()
+    };
+    let (shared, image) = (event(&trader, ""), trader.disk.fork());
+    let quote = |tokens| format!("sell {tokens} --for 0.001 --live --fee-budget 0 --yes");
+    trader.run::<Activity>(&quote(100));
+    let lost = event(&trader, "");
+    trader.lose_power();
+    trader.disk = image;
+    trader.start();
+    (1..4).for_each(|tokens| drop(trader.run::<Activity>(&quote(tokens))));
+    assert!(event(&trader, "?by_trade=true") > lost);
+    let resumed = |number| trader.status_of(&format!("/v1/wallet/events?after={number}"));
+    assert_eq!((resumed(lost), resumed(shared)), (410, 200));
+    trader.run::<Activity>(&quote(4));
+    assert_eq!(resumed(event(&trader, "")), 200);
+}
+
+#[test]
+fn one_quote_is_withdrawn_while_its_node_is_in_conflict() {
+    let floor = Floor::new();
+    let ([maker], bench) = (floor.traders(["maker"]), &floor.bench);
+    let [withdrawn, cancelled, kept] = [(); 3]
+        .map(|()| maker.run::<Activity>("sell 100 --for 0.001 --live --fee-budget 0 --yes").id);
+    floor.stop_provider();
+    let liar = Liar::new(bench.network.id(), bench.network.mark, Some((0, key(0))));
+    let lies = vec![Lie::WrongLedgerHash];
+    liar.switch().set(Some(Lying { lies, toward: 1.0, together: false, plot: 1 }));
+    let hooks = Hooks { tap: Box::new(liar), ..bench.hooks() };
+    let _liar = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    floor.mine(0);
+    let state = || maker.get::<Value>("/v1/status").unwrap()["state"].clone();
+    eventually(|| (state() == "conflict").then_some(()).ok_or(state().to_string()));
+
+    maker.post::<Activity>(&format!("/v1/market/quotes/{withdrawn}/withdraw"), json!({}));
+    maker.run::<Activity>(&format!("offer cancel {cancelled} --yes"));
+    assert_eq!(state(), "conflict");
+    let open: kestrel_market::api::OpenQuotes = maker.get("/v1/market/quotes").unwrap();
+    assert_eq!(Vec::from_iter(open.items.iter().map(|item| item.id)), [kept]);
+}

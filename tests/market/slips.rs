@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, TcpListener};
 
 use kestrel_wallet::api::{Addresses, History, Info};
+use serde_json::json;
 
 use crate::floor::Floor;
 use crate::programs::{self, refuses};
@@ -59,4 +60,47 @@ fn an_order_whose_reply_is_lost_is_not_called_refused() {
         }
     });
     refuses(&mut programs::command(folder.path(), &line), "may have been placed");
+}
+
+#[test]
+fn a_preview_warns_of_a_fee_that_is_a_large_part_of_the_price() {
+    let floor = Floor::new();
+    let [maker, taker] = floor.traders(["maker", "taker"]);
+    maker.text("sell 400 --for 0.004 --live --fee-budget 0 --yes").unwrap();
+    taker.expect_book(&[(400, 400_000)], &[]);
+    let Addresses { coin_address, token_address, .. } = maker.run("receive");
+    for (line, warns) in [
+        ("buy 2 --for 0.00002", true),
+        ("buy 200 --for 0.002", false),
+        ("sell 2 --for 0.00002", true),
+        (&format!("send {coin_address} 0.00001"), true),
+        (&format!("send {token_address} 5"), false),
+    ] {
+        let preview = taker.text(&format!("{line} --fee-rate 2 --dry-run")).unwrap();
+        assert_eq!(preview.contains("Check the fee"), warns, "{preview}");
+    }
+}
+
+#[test]
+fn a_command_waits_for_a_node_that_has_just_woken_and_not_for_one_that_is_offline() {
+    for (code, complaint) in [("current", "the second answer"), ("no_provider", "the first answer")]
+    {
+        let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let line = format!("balance --data-dir . --api {}", node.local_addr().unwrap());
+        let status =
+            |code| json!({"state": "unsynced", "reason": "", "code": code, "cursor": code});
+        let replies = [
+            (503, json!({"code": "unsynced", "message": "the first answer"})),
+            (200, status("starting")),
+            (200, status(code)),
+            (404, json!({"code": "no_wallet", "message": "the second answer"})),
+        ];
+        std::thread::spawn(move || {
+            for ((status, body), mut caller) in replies.into_iter().zip(node.incoming().flatten()) {
+                BufReader::new(&caller).lines().map_while(Result::ok).find(String::is_empty);
+                let _ = write!(caller, "HTTP/1.1 {status} -\r\nconnection: close\r\n\r\n{body}");
+            }
+        });
+        refuses(&mut programs::command(tempfile::tempdir().unwrap().path(), &line), complaint);
+    }
 }

@@ -243,12 +243,13 @@ fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
 #[test]
 fn the_example_bot_quotes_both_sides_and_earns_its_margin() {
     let floor = Floor::new();
-    let [maker, taker] = floor.traders(["maker", "taker"]);
+    let [mut maker, taker] = floor.traders(["maker", "taker"]);
+    let folder = maker.folder();
     let program =
         Path::new(env!("CARGO_BIN_EXE_kestrel")).with_file_name("examples").join("market_maker");
     let command = || {
         let mut bot = Command::new(&program);
-        bot.arg(maker.folder()).args(["--tokens", "100", "--price", "100000", "--margin", "500"]);
+        bot.arg(&folder).args(["--tokens", "100", "--price", "100000", "--margin", "500"]);
         bot
     };
     let bot = command().stdout(Stdio::null()).spawn();
@@ -265,6 +266,23 @@ fn the_example_bot_quotes_both_sides_and_earns_its_margin() {
     floor.mine(1);
     taker.expect_book(&[(100, 105_000)], &[(100, 95_000)]);
     assert_eq!(maker.holdings(), (TOKENS, COIN + 52_500 - 48_750 - maker.fees()));
+
+    drop(bot);
+    for quote in maker.get::<Value>("/v1/market/quotes").unwrap()["items"].as_array().unwrap() {
+        let price = quote["coin"].as_str().unwrap().trim_start_matches('-');
+        let longer = json!({"price": price, "per": "100", "seconds": 3_600});
+        maker.post::<Activity>(&format!("/v1/market/quotes/{}/change", quote["id"]), longer);
+    }
+    maker.stop();
+    taker.expect_book(&[], &[]);
+    maker.start();
+    let ends = || {
+        let quotes: Value = maker.get("/v1/market/quotes").unwrap();
+        [0, 1].map(|at| quotes["items"][at]["expires"].as_u64().unwrap())
+    };
+    let (paused, bot) = (ends(), Running(command().stdout(Stdio::null()).spawn().unwrap()));
+    taker.expect_book(&[(100, 105_000)], &[(100, 95_000)]);
+    assert_eq!(ends(), paused, "the bot has resumed its quotes, and not waited to renew them");
 
     drop(bot);
     let stopped = command().arg("--stop").output().unwrap();

@@ -11,7 +11,7 @@ import { eventually, PATIENCE_MS } from "./world.js";
 const SCREENSHOTS = "out/page";
 export const [WIDE, NARROW] = [
   { width: 1280, height: 900 },
-  { width: 360, height: 740 },
+  { width: 320, height: 740 },
 ];
 
 export function launch() {

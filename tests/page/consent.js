@@ -258,4 +258,38 @@ export function consent(world, browser) {
     await tab.sees("new preview", tab.dialog);
     assert.equal((await newestItem()).id, id);
   });
+
+  it("keeps an order in doubt in sight through a restart, a new link and a reload", async () => {
+    const banner = tab.page.getByRole("region", { name: /^In doubt/ });
+    const loseReply = async (/** @type {string} */ Amount) => {
+      await previewPayment({ Amount });
+      await tab.button("Confirm and sign").waitFor();
+      const lose = (/** @type {import("playwright-core").Route} */ route) =>
+        route.fetch().then(() => route.abort());
+      await tab.page.route("**/v1/wallet/send", lose, { times: 1 });
+      await tab.press("Confirm and sign");
+      await tab.sees("may or may not be placed", tab.dialog);
+    };
+    await tab.page.reload();
+    await loseReply("13");
+    await node.kill();
+    await node.start();
+    await node.call("/v1/wallet/unlock", { passphrase: PASSPHRASE });
+    await tab.dialog.waitFor({ state: "hidden" });
+    await tab.review("doubt");
+    await tab.page.getByLabel("Link", { exact: true }).fill(node.link);
+    await tab.press("Open");
+    await tab.sees("Confirmed", tab.region("Balance"));
+    await tab.press("Show it", banner);
+    await tab.confirm("Payment sent");
+    assert.equal(await banner.count(), 0);
+    /** @type {Activities} */
+    const { items } = await node.call("/v1/wallet/history");
+    assert.equal(items.filter(({ tokens }) => tokens === "-13").length, 1);
+
+    await loseReply("14");
+    await tab.page.reload();
+    await tab.press("Dismiss", banner);
+    await banner.waitFor({ state: "detached" });
+  });
 }

@@ -53,7 +53,8 @@ export function making(world, browser) {
     await tab.confirm("Merge sent");
     await tab.sees("1 output.", card);
     await tab.visit("History");
-    await tab.sees(/^Move within the wallet #/);
+    for (const title of [/^Split #/, /^Merge #/]) await tab.sees(title);
+    await tab.sees("counts only what has moved on the chain");
   });
 
   it("shows a quote's fee budget, changes the quote in one step, and withdraws all", async () => {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, it } from "node:test";
-import { Tab } from "./browser.js";
+import { NARROW, Tab } from "./browser.js";
 
 const MARKUP = `<img src=x onerror="document.title='run'"><b>bold</b>`;
 
@@ -357,7 +357,10 @@ export function oddReplies(world, browser) {
       warnings: [],
       unit_price: null,
     };
-    await tab.page.route("**/bump", (route) => route.fulfill({ json }));
+    await tab.page.route("**/bump", (route) => {
+      const { fee_rate = json.fee_rate } = route.request().postDataJSON();
+      return route.fulfill({ json: { ...json, fee_rate } });
+    });
     await tab.sees(/^Pending$/);
     await tab.press("Send #1");
     await tab.press("Raise the fee");
@@ -371,8 +374,49 @@ export function oddReplies(world, browser) {
     json.total_fee = "1500";
     await tab.press("Close");
     await tab.press("Send #1");
+    await tab.dialog.getByLabel("New fee rate").fill("9,5");
     await tab.press("Raise the fee");
     await tab.sees(/^0.000015 coin$/, tab.dialog);
+    await tab.sees("9.5 units a virtual byte", tab.dialog);
+
+    await tab.page.setViewportSize(NARROW);
+    const total = tab.dialog.getByText(/^0.000015 coin$/);
+    assert.equal(await total.evaluate((element) => element.getClientRects().length), 1);
+  });
+
+  it("links an item and the child that raises its fee", async () => {
+    await alter("/v1/wallet/history", (real) => ({ items: [{ ...real.items[0], id: 1 }] }));
+    await alter("/v1/wallet/history/ID", ({ id }) =>
+      id === 1 ? { raised_by: [2] } : { purpose: "bump", raises: 1 },
+    );
+    await tab.press(/#1$/);
+    await tab.press("item #2");
+    await tab.sees("Fee raise #2", tab.dialog);
+    await tab.press("item #1");
+    await tab.sees("Fee raised by", tab.dialog);
+  });
+
+  it("titles a receipt by what became of the order, and gives a cancellation's cost", async () => {
+    const item = {
+      id: 1,
+      kind: "send",
+      state: "conflicted",
+      tokens: "-5",
+      coin: "0",
+      fee: "0",
+      paused: null,
+    };
+    await alter("/v1/wallet/history/ID", () => item);
+    await tab.page.route("**/v1/wallet/send", (route) =>
+      route.request().postDataJSON().dry_run ? route.continue() : route.fulfill({ json: item }),
+    );
+    await tab.order("Send");
+    await tab.fill({ To: world.told(/address=(\w+)/), Amount: "5" });
+    await tab.press("Preview");
+    await tab.press("Confirm and sign");
+    await tab.sees("The order did not go through", tab.dialog);
+    Object.assign(item, { state: "cancelled", fee: "432" });
+    await tab.sees("0.00000432 coin", tab.dialog);
   });
 
   it("refuses to turn a string into markup, even for a script of its own", async () => {

@@ -60,23 +60,24 @@ impl BestRows {
         Self { levels, is_known: gossip.knows_best(1, now) }
     }
 
-    /// Refuses a listing on `terms` that would give away more than a swap's fee.
+    /// Refuses a listing on `terms` that would give away more than a swap's fee, or that may do so unseen.
     pub fn check(&self, wallet: &Wallet, terms: Terms) -> Result<(), Error> {
         let costly = self.crossing(wallet, terms).filter(|crossing| crossing.is_costly);
-        costly.map_or(Ok(()), |crossing| Err(Error::Crossed(crossing.text)))
+        let is_known = self.is_known.then_some(()).ok_or(Error::BookUnknown);
+        costly.map_or(is_known, |crossing| Err(Error::Crossed(crossing.text)))
     }
 
     /// Adds to the preview of a listing what [`BestRows::check`] would say, and any smaller crossing.
     pub fn advise(&self, wallet: &Wallet, mut preview: Preview) -> Outcome {
         let side = if preview.tokens.0 > 0 { Side::Buy } else { Side::Sell };
         let terms = Terms::new(side, Units(preview.tokens.0.abs()), Units(preview.coin.0.abs()));
-        match terms.ok().and_then(|terms| self.crossing(wallet, terms)) {
-            Some(Crossing { text, is_costly }) => {
-                preview.advice.warn(format!("Check the price: {text}."));
-                preview.crosses = is_costly;
-            }
-            None if !self.is_known => preview.advice.warn(UNKNOWN.into()),
-            None => {}
+        if !self.is_known {
+            preview.advice.warn(UNKNOWN.into());
+            preview.crosses = true;
+        }
+        if let Some(crossing) = terms.ok().and_then(|terms| self.crossing(wallet, terms)) {
+            preview.advice.warn(format!("Check the price: {}.", crossing.text));
+            preview.crosses |= crossing.is_costly;
         }
         Outcome::Preview(preview)
     }

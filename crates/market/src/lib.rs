@@ -37,7 +37,7 @@ pub use gossip::{Gossip, Output};
 pub use host::{Switchboard, Switched};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
 pub use maker::{Maker, Settlement, Step};
-pub use price::{coins_each, price_warning};
+pub use price::{coins_each, fee_warning, price_warning};
 pub use row::{Row, RowId, Source};
 pub use spends::WholeBlock;
 pub use trade::Trade;

@@ -1,6 +1,7 @@
 //! Telling a trader that a price is far worse than what others have been getting.
 
-use kestrel_wallet::Side;
+use kestrel_wallet::api::Units;
+use kestrel_wallet::{Asset, Side};
 
 use crate::limits::ODD_PRICE_SHARE;
 
@@ -24,6 +25,17 @@ pub fn price_warning(side: Side, unit_price: f64, mut recent: Vec<f64>) -> Optio
         format!(
             "Check the price: it is {percent}% {way} that of recent swaps, {} coin per KST.",
             coins_each(usual)
+        )
+    })
+}
+
+/// A warning if the fee is a large part of the base coin that an order pays or brings in.
+pub fn fee_warning(Units(coin): Units, Units(fee): Units) -> Option<String> {
+    let percent = (fee * 100).checked_div(coin.abs())?;
+    (fee as f64 > coin.abs() as f64 * ODD_PRICE_SHARE).then(|| {
+        format!(
+            "Check the fee: it is {percent}% of the {} that changes hands.",
+            Units(coin.abs()).named(Asset::COIN)
         )
     })
 }

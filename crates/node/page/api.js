@@ -33,7 +33,7 @@ export function adoptToken(text) {
   const token = /#token=([0-9a-f]+)/i.exec(text)?.[1];
   if (!token) return false;
   link = { token };
-  sessionStorage.clear();
+  sessionStorage.removeItem("session");
   return true;
 }
 

@@ -3,8 +3,8 @@
 import { adoptToken, sessionToken } from "./api.js";
 import { closeDialog, drawDialog } from "./dialog.js";
 import { h, keepingFocus, patch } from "./dom.js";
-import { ordersUnderWay } from "./review.js";
 import { changes, feeds, isSynced, redraw, state } from "./state.js";
+import { unsettledOrders } from "./unsettled.js";
 import { balance } from "./views/balance.js";
 import { book } from "./views/book.js";
 import { chart } from "./views/chart.js";
@@ -46,6 +46,8 @@ function guardSecrets() {
     forgetSeed();
     eraseSecrets(app);
   }
+  // No dialog works without a session, and one would hide the form that asks for the link.
+  if (last.session && !session) closeDialog();
   last = { session, locked };
 }
 
@@ -55,7 +57,7 @@ function draw() {
   const content = (state.view !== "network" && welcome()) || VIEWS[state.view]();
   const reminder = state.view !== "wallet" && seedReminder();
   const attributes = { key: state.view, tabindex: -1, class: isSynced() ? "stack" : "stack stale" };
-  const top = h("div.top", {}, masthead(Object.keys(VIEWS)), alarm(), ordersUnderWay());
+  const top = h("div.top", {}, masthead(Object.keys(VIEWS)), alarm(), unsettledOrders());
   patch(app, [top, h("main", attributes, reminder, resumeReminder(), content)]);
   drawDialog();
   document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;

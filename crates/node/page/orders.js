@@ -20,7 +20,7 @@ const UNDER_WAY =
  * @param {[string, Child][]} moved What the order moves, for when it all stays in the wallet.
  * @returns {() => Promise<import("./review.js").Plan & { preview: Preview }>}
  */
-export function walletOrder(title, path, body, done = "Order placed", moved = []) {
+export function walletOrder(title, path, body, done = outcome, moved = []) {
   return async () => {
     /** @type {Preview} */
     const preview = await post(path, { ...body, dry_run: true });
@@ -52,9 +52,10 @@ export function walletOrder(title, path, body, done = "Order placed", moved = []
  * A cancellation of an item, or a higher fee for it. The item is shown in place of the order's legs.
  * @param {"cancel" | "bump"} verb
  * @param {import("./state.js").Feed<Activity>} subject
+ * @param {number} [namedRate]
  * @returns {Order}
  */
-export function amendment(verb, subject) {
+export function amendment(verb, subject, namedRate) {
   return async () => {
     const item = subject.value;
     if (!item) throw subject.error ?? new Error("the node does not answer");
@@ -64,7 +65,12 @@ export function amendment(verb, subject) {
         ? ["Cancel", cancellationOutcome, "Fee to cancel"]
         : ["Raise the fee of", "Fee raised", "Fee of the new transaction"];
     const path = `/v1/wallet/history/${item.id}/${verb}`;
-    const plan = await walletOrder(`${action} ${titleOf(item)}`, path, {}, done)();
+    const plan = await walletOrder(
+      `${action} ${titleOf(item)}`,
+      path,
+      { fee_rate: namedRate },
+      done,
+    )();
     const { fee, fee_rate: rate, total_fee: total, block } = plan.preview;
     /** @type {[string, Child][]} */
     const terms = [
@@ -79,7 +85,14 @@ export function amendment(verb, subject) {
 }
 
 /** @param {Activity[]} items */
+function outcome([{ state, refusal }]) {
+  if (state === "conflicted" || state === "cancelled") return "The order did not go through";
+  return refusal?.of === "order" ? "Providers refuse the order" : "Order placed";
+}
+
+/** @param {Activity[]} items */
 function cancellationOutcome([{ state, offer }]) {
+  if (state === "conflicted") return "Another transaction ended it first";
   if (state !== "confirmed" && state !== "final") return "Cancellation sent";
   return offer ? "A buyer took it first" : "It went through before the cancellation";
 }

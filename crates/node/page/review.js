@@ -3,9 +3,10 @@
 import { get, post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
-import { duration } from "./format.js";
-import { canTrade, feeds, itemFeed, redraw } from "./state.js";
+import { amount, duration } from "./format.js";
+import { canTrade, feeds, itemFeed } from "./state.js";
 import { explain, problem, Task } from "./task.js";
+import { isAnyUnderWay, track } from "./unsettled.js";
 import { describeState, legs, titleOf } from "./views/states.js";
 import { refresh } from "./watch.js";
 import { badge, button, facts, field, form, note, submitButton, unknown } from "./widgets.js";
@@ -20,6 +21,10 @@ const OUTDATED = ["changed", "no_match", "key_expired", "key_undecided", "key_un
 /** The failures after which the order may be placed all the same. */
 const UNCERTAIN = ["unreachable", "failed", "stopping", "in_progress", "outcome_unknown"];
 
+/** Failures whose cause may have passed by the time that they are read. @type {Record<string, string>} */
+const PASSING = { unreachable: "The node did not answer.", bad_token: "The node has restarted." };
+
+const NEEDS_LINK = "The node has restarted. Close this, and give the page its link again.";
 const IN_DOUBT =
   "This order may or may not be placed. Confirming again here is safe: it is placed only once. If you close this, look at the history before ordering again.";
 const RESUMES =
@@ -56,8 +61,6 @@ const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.
 /** @typedef {(isRenewal: boolean) => Promise<Plan>} Order It asks the node for a preview. */
 
 const starting = new Task();
-/** The titles of confirmed orders that await the node's reply, by what opens their dialogs. @type {Map<() => void, string>} */
-const underWay = new Map();
 
 /**
  * Reviews an order that has no form of its own in which to show a refusal.
@@ -77,7 +80,7 @@ export async function review(order, onPlaced, outdated) {
   const { title, path, key, terms, warnings, subject, unsigned } = plan;
   const body = plan.crosses ? { ...plan.body, allow_crossing: true } : plan.body;
   // Amending or withdrawing can't trade twice, and must never have to wait.
-  if (underWay.size > 0 && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
+  if (isAnyUnderWay() && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
   const task = new Task();
   // The owner's unlocking would list paused quotes again, at prices that may be stale. A holder's does not.
   const isBrief = hasQuotes && plan.unlockS === undefined;
@@ -87,6 +90,7 @@ export async function review(order, onPlaced, outdated) {
   const show = () => openDialog(title, content, subject && [subject]);
   // These tell the trader what became of the order, so they stay until it is confirmed again.
   let [refusal, isInDoubt] = ["", false];
+  const tracked = { title, show, isUnderWay: false };
 
   /** @param {string | undefined} passphrase */
   const submit = async (passphrase) => {
@@ -112,16 +116,20 @@ export async function review(order, onPlaced, outdated) {
   /** @param {Record<string, string>} values */
   const place = async ({ passphrase }) => {
     refusal = "";
-    underWay.set(show, title);
-    redraw();
+    tracked.isUnderWay = true;
+    track(tracked, true);
     try {
-      showReceipt(plan.receipt(await submit(passphrase).finally(() => underWay.delete(show))));
+      const reply = await submit(passphrase).finally(() => (tracked.isUnderWay = false));
+      track(tracked, false);
+      showReceipt(plan.receipt(reply));
       onPlaced?.();
     } catch (cause) {
       const code = cause instanceof Refusal ? cause.code : "";
       // A new preview has a new key, which would not stop an order that another copy has placed.
       const mayBeElsewhere = code === "key_undecided" || feeds.wallet.value?.other_copy;
-      if (OUTDATED.includes(code) && !(isInDoubt && mayBeElsewhere)) {
+      const isOutdated = OUTDATED.includes(code) && !(isInDoubt && mayBeElsewhere);
+      track(tracked, isInDoubt && !isOutdated);
+      if (isOutdated) {
         return await review(order, onPlaced, plan).catch((again) =>
           showRefusal(`${whatChanged(plan)} ${explain(again)}`),
         );
@@ -129,7 +137,7 @@ export async function review(order, onPlaced, outdated) {
       // The trader may have closed the dialog while waiting, and must still learn of this.
       show();
       if (code === "wrong_passphrase") throw cause;
-      refusal = `${isInDoubt ? "" : "The order was not placed. "}${explain(cause)}`;
+      refusal = `${isInDoubt ? "" : "The order was not placed. "}${PASSING[code] ?? explain(cause)}`;
     } finally {
       void refresh();
     }
@@ -149,7 +157,7 @@ export async function review(order, onPlaced, outdated) {
           "label.check",
           {},
           h("input", { type: "checkbox", name: "crossing", required: true }),
-          "List at this price, although the book has a better one",
+          "List at this price, even if the book has a better one",
         ),
       hasQuotes &&
         !isBrief &&
@@ -157,6 +165,7 @@ export async function review(order, onPlaced, outdated) {
         note(RESUMES),
       refusal && problem(refusal, "refusal"),
       isInDoubt && problem(IN_DOUBT, "doubt"),
+      feeds.wallet.error?.code === "bad_token" && note(NEEDS_LINK),
       unsigned
         ? [task.problem(), submitButton(unsigned, task)]
         : consent(task, label, plan.unlockS),
@@ -169,23 +178,6 @@ async function mayHaveQuotes() {
   /** @type {{ items: Activity[] } | undefined} */
   const open = await get("/v1/market/quotes").catch(() => {});
   return open?.items.length !== 0;
-}
-
-/** Closing its dialog does not stop an order, so every view names those that are under way. */
-export function ordersUnderWay() {
-  return [...underWay].map(([show, title]) =>
-    h(
-      "section.alarm.warn",
-      { "aria-label": `Under way: ${title}` },
-      h(
-        "p",
-        { role: "status" },
-        h("strong", {}, `An order is under way: ${title}.`),
-        " Its receipt will open here. ",
-        button("Show it", show, { class: "small" }),
-      ),
-    ),
-  );
 }
 
 /**
@@ -255,11 +247,18 @@ function showRefusal(message) {
 function progress(feed) {
   if (!feed.value) return unknown(feed);
   const { tone, label, meaning } = describeState(feed.value);
+  const { to, fee, state } = feed.value;
+  const hasCancellationFee =
+    ["cancelling", "cancelled"].includes(state) && fee !== null && fee !== "0";
   return h(
     "div.note.plain.item",
     {},
     h("p", {}, h("strong", {}, titleOf(feed.value)), " ", badge(tone, label)),
-    facts([...legs(feed.value), ["To", feed.value.to && h("code", {}, feed.value.to)]]),
+    facts([
+      ...legs(feed.value),
+      ["To", to && h("code", {}, to)],
+      ["Fees, with the cancellation", hasCancellationFee && amount(fee, "coin")],
+    ]),
     h("p.hint", {}, meaning),
   );
 }

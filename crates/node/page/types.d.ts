@@ -140,6 +140,9 @@ interface Activity {
   refusal: { of: "order" | "bump" | "cancellation"; reason: string } | null;
   paused: string | null;
   quote: number | null;
+  purpose: "split" | "merge" | "migration" | "bump" | null;
+  raises: number | null;
+  raised_by: number[];
   live: { least: Units; least_fee_rate: number; fee_budget: Units; needs_resume: boolean } | null;
 }
 

@@ -40,6 +40,7 @@ const FILES: &[(&str, &str)] = files![
     "review.js",
     "state.js",
     "task.js",
+    "unsettled.js",
     "views.css",
     "views/balance.js",
     "views/book.js",

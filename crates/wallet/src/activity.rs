@@ -6,7 +6,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Kind, State};
+use crate::api::{Kind, Purpose, State};
 use crate::events::EventLog;
 use crate::graph::Known;
 use crate::postings::Quoted;
@@ -50,6 +50,12 @@ pub(crate) struct Activity {
     /// It has read `cancelled` or `conflicted` with a transaction to its name.
     pub has_ended: bool,
     pub is_sweep: bool,
+    pub purpose: Option<Purpose>,
+    /// The item whose fee it raises as a child, and the children that raise its own.
+    pub raises: Option<u64>,
+    pub raised_by: Vec<u64>,
+    /// Its last place in [`Activities::timeline`], counted from 1.
+    place: u64,
     /// It splits a quote's stock. Nobody has ordered it, so no conflict makes the wallet give it up.
     pub is_restock: bool,
     pub presigned: Vec<Presigned>,
@@ -87,6 +93,8 @@ pub(crate) fn is_on_offer(state: State) -> bool {
 pub(crate) struct Activities {
     /// Ids count from 1.
     items: Vec<Activity>,
+    /// Each item's id when it was opened, and again whenever it was a listing that traded.
+    timeline: Vec<u64>,
     pub listed: BTreeMap<OutPoint, u64>,
     /// Items whose state can change without a reorganisation.
     pub unsettled: BTreeSet<u64>,
@@ -118,6 +126,47 @@ impl Activities {
 
     pub fn open(&mut self, activity: Activity) {
         self.items.push(activity);
+        self.move_to_front(self.last_id());
+    }
+
+    fn move_to_front(&mut self, id: u64) {
+        self.timeline.push(id);
+        self.items[id as usize - 1].place = self.timeline.len() as u64;
+    }
+
+    /// The places below `before` with their items, the latest first.
+    pub fn latest(&self, before: u64) -> impl Iterator<Item = (u64, u64)> {
+        let places = (1..before.min(self.timeline.len() as u64 + 1)).rev();
+        let all = places.map(|place| (place, self.timeline[place as usize - 1]));
+        all.filter(|&(place, id)| self.items[id as usize - 1].place == place)
+    }
+
+    pub fn set_state(&mut self, id: u64, state: State) -> Option<()> {
+        let item = self.edit(id)?;
+        let is_mined = |state| matches!(state, State::Confirmed | State::Final);
+        let is_sale =
+            !item.offers.is_empty() && is_mined(state) && !item.state.is_some_and(is_mined);
+        item.set_state(state);
+        if is_sale {
+            self.move_to_front(id);
+        }
+        Some(())
+    }
+
+    /// Notes that a quote's last fill has taken its item over.
+    pub fn fill(&mut self, id: u64, time: u64) -> Option<()> {
+        self.edit(id)?.filled_at = Some(time);
+        self.move_to_front(id);
+        Some(())
+    }
+
+    pub fn set_purpose(&mut self, id: u64, purpose: Purpose, raises: Option<u64>) -> Option<()> {
+        let item = self.edit(id)?;
+        (item.purpose, item.raises) = (Some(purpose), raises);
+        if let Some(parent) = raises {
+            self.edit(parent)?.raised_by.push(id);
+        }
+        Some(())
     }
 
     pub fn list(&mut self, id: u64, outpoint: OutPoint, offer: Option<Offer>) -> Option<()> {

@@ -211,6 +211,17 @@ impl Wallet {
         }
     }
 
+    pub(crate) fn choose_tokens(
+        &self,
+        held: &[Spendable],
+        tokens: u64,
+        key_coin: Option<OutPoint>,
+    ) -> Result<Vec<Spendable>, Error> {
+        let spendable = held.iter().map(|output| output.tokens).sum();
+        let chosen = choose_with(key_coin, held, tokens, |output| output.tokens)?;
+        chosen.ok_or_else(|| self.short_of_tokens(tokens, spendable))
+    }
+
     /// Adds token inputs for `tokens`, and an output for what they hold beyond that.
     pub(crate) fn fund_tokens(
         &self,
@@ -219,7 +230,7 @@ impl Wallet {
         tokens: u64,
         key_coin: Option<OutPoint>,
     ) -> Result<(), Error> {
-        self.give_tokens(draft, &choose_tokens(&held, tokens, key_coin)?, tokens);
+        self.give_tokens(draft, &self.choose_tokens(&held, tokens, key_coin)?, tokens);
         Ok(())
     }
 
@@ -268,10 +279,8 @@ impl Wallet {
             let chosen = choose_with(fee.key_coin, &coins, short, |coin| {
                 coin.value.saturating_sub(input_fee)
             })?;
-            let chosen = chosen.ok_or(Error::InsufficientCoin {
-                needed: short.saturating_add(input_fee),
-                spendable,
-            })?;
+            let chosen = chosen
+                .ok_or_else(|| self.short_of_coin(short.saturating_add(input_fee), spendable))?;
             let inputs = draft.spends().chain(chosen.iter().map(|coin| coin.outpoint));
             match self.owed_for_parents(inputs, fee.rate) {
                 owed if owed <= allowed => break (chosen, owed),
@@ -310,7 +319,7 @@ impl Wallet {
         let for_parents = self.owed_for_parents(draft.spends(), fee.rate);
         let cost = fee.with_parents(draft.vbytes(), for_parents);
         let value = spendable.checked_sub(cost).filter(|&value| value >= least);
-        let value = value.ok_or(Error::InsufficientCoin { needed: cost + least, spendable })?;
+        let value = value.ok_or_else(|| self.short_of_coin(cost + least, spendable))?;
         draft.outputs[0].value = Amount::from_sat(value);
         check_relay(draft.vbytes(), cost)?;
         let psbt = draft.finish(None, self.network.mark)?;
@@ -354,16 +363,6 @@ pub(crate) fn check_relay(vbytes: u64, fee: u64) -> Result<(), Error> {
             coin(most)
         ))
     })
-}
-
-pub(crate) fn choose_tokens(
-    held: &[Spendable],
-    tokens: u64,
-    key_coin: Option<OutPoint>,
-) -> Result<Vec<Spendable>, Error> {
-    let spendable = held.iter().map(|output| output.tokens).sum();
-    let chosen = choose_with(key_coin, held, tokens, |output| output.tokens)?;
-    chosen.ok_or(Error::InsufficientTokens { needed: tokens, spendable })
 }
 
 /// As [`choose`], with `required` among them if it is one of `outputs`. The usual choice stands if it

@@ -16,8 +16,6 @@ pub(crate) fn items(ids: &[u64]) -> String {
     format!("item{} {list}", if ids.len() == 1 { "" } else { "s" })
 }
 
-const HELD: &str = "; any more is in an offer or a swap, or waits for a block";
-
 /// [`Error::code`] is stable, and the text may change.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -47,10 +45,10 @@ pub enum Error {
         "the offer's tokens are not in the ledger: it is taken, cancelled or not yet confirmed"
     )]
     OfferUnknown,
-    #[error("this needs {needed} KST, and {spendable} can be spent now{HELD}")]
-    InsufficientTokens { needed: u64, spendable: u64 },
-    #[error("this needs {} with the fee, and {} can be spent now{HELD}", coin(*.needed), coin(*.spendable))]
-    InsufficientCoin { needed: u64, spendable: u64 },
+    #[error("this needs {needed} KST, and {spendable} can be spent now{held}")]
+    InsufficientTokens { needed: u64, spendable: u64, held: String },
+    #[error("this needs {} with the fee, and {} can be spent now{held}", coin(*.needed), coin(*.spendable))]
+    InsufficientCoin { needed: u64, spendable: u64, held: String },
     #[error("a higher fee needs {} more, which is not free; wait, or cancel item {id} and order it again", coin(*.needed))]
     NoCoinToBump { id: u64, needed: u64 },
     #[error("this needs more coins than fit in a transaction; send part to yourself first")]
@@ -61,6 +59,10 @@ pub enum Error {
         "{0}; to list at that price all the same, use --allow-crossing, or `allow_crossing` in the API"
     )]
     Crossed(String),
+    #[error(
+        "the node has not heard the book, and can't compare your price with it; try again, or list without that by --allow-crossing, or `allow_crossing` in the API"
+    )]
+    BookUnknown,
     #[error("refused to sign: {0}")]
     Unsafe(String),
     #[error(
@@ -109,7 +111,7 @@ impl Error {
             Self::WalletExists => "wallet_exists",
             Self::Locked => "locked",
             Self::WrongPassphrase => "wrong_passphrase",
-            Self::Unsynced => "unsynced",
+            Self::Unsynced | Self::BookUnknown => "unsynced",
             Self::Rescanning(_) => "rescanning",
             Self::BadRequest(_) => "bad_request",
             Self::BadSeed(_) => "bad_seed",

@@ -23,7 +23,7 @@ impl Wallet {
             |cells: &[String]| writer.write_record(cells).expect("memory takes every write");
         row(&[
             "id", "time", "kind", "tokens", "coin", "fee", "status", "depth", "height", "block",
-            "txid", "to",
+            "txid", "to", "purpose",
         ]
         .map(String::from));
         let (mut known_tokens, mut has_unknown) = (0, false);
@@ -48,6 +48,7 @@ impl Wallet {
                 cell(item.block.map(|block| block.hash.to_string())),
                 cell(item.txid.map(|txid| txid.to_string())),
                 cell(item.to.clone()),
+                cell(item.purpose.map(|purpose| purpose.to_string())),
             ]);
         }
         if has_unknown {
@@ -55,7 +56,7 @@ impl Wallet {
             let entries = self.history_entries().ok_or(Error::Unsynced)?;
             let total: i128 = entries.values().map(|entry| i128::from(entry.amount.0)).sum();
             let rest = Units(total - known_tokens).decimal(Asset::TOKEN);
-            row(&["", "", "unknown", &rest, "0", "0", "", "", "", "", "", ""].map(String::from));
+            row(&["", "", "unknown", &rest, "0", "0", "", "", "", "", "", "", ""].map(String::from));
         }
         let Uncounted { tokens, coin } = Reach::of(self).uncounted();
         if (tokens, coin) != (Units(0), Units(0)) {

@@ -5,7 +5,7 @@ use kestrel_ledger::{Payload, Tokens};
 
 use crate::activity::{Activity, Role, is_on_offer};
 use crate::amounts::Amounts;
-use crate::api::{self, History, Kind, Listed, State, Units};
+use crate::api::{self, History, Kind, Listed, Purpose, State, Units};
 use crate::graph::is_recovery;
 use crate::legs::Legs;
 use crate::{Error, Offer, Side, Wallet};
@@ -15,13 +15,28 @@ impl Wallet {
     /// are not yet final, conflicted or cancelled.
     pub fn history(&self, before: Option<u64>, limit: usize, open_only: bool) -> History {
         let end = before.unwrap_or(u64::MAX).min(self.activities.last_id() + 1);
-        let mut ids: Box<dyn Iterator<Item = u64>> = match open_only {
-            true => Box::new(self.activities.unsettled.range(..end).rev().copied()),
-            false => Box::new((1..end).rev()),
-        };
+        match open_only {
+            true => {
+                self.page(self.activities.unsettled.range(..end).rev().map(|&id| (id, id)), limit)
+            }
+            false => self.page((1..end).rev().map(|id| (id, id)), limit),
+        }
+    }
+
+    /// The same, but an offer or a quote that has traded comes at its trade. `before` is an earlier page's `next`.
+    pub fn history_by_trade(&self, before: Option<u64>, limit: usize, open_only: bool) -> History {
+        let latest = self.activities.latest(before.unwrap_or(u64::MAX));
+        self.page(
+            latest.filter(|(_, id)| !open_only || self.activities.unsettled.contains(id)),
+            limit,
+        )
+    }
+
+    /// `order` has each item's place and its id.
+    fn page(&self, mut order: impl Iterator<Item = (u64, u64)>, limit: usize) -> History {
         let items: Vec<_> =
-            ids.by_ref().take(limit).filter_map(|id| self.activity(id).ok()).collect();
-        let next = ids.next().map(|id| id + 1);
+            order.by_ref().take(limit).filter_map(|(_, id)| self.activity(id).ok()).collect();
+        let next = order.next().map(|(place, _)| place + 1);
         let (incomplete_from, incomplete) = self.incomplete().unzip();
         let why_unknown = || {
             incomplete
@@ -137,6 +152,9 @@ impl Wallet {
                 .map(String::from),
             quote: activity.quote,
             live: self.live_quote(id),
+            purpose: activity.purpose.or(activity.is_restock.then_some(Purpose::Split)),
+            raises: activity.raises,
+            raised_by: activity.raised_by.clone(),
         })
     }
 

@@ -62,6 +62,7 @@ mod scan;
 pub mod searcher;
 mod seed;
 mod share;
+mod shortfall;
 mod signing;
 mod stalled;
 mod stock;

@@ -5,7 +5,7 @@ use kestrel_ledger::Tokens;
 use serde::Serialize;
 
 use crate::activity::Role;
-use crate::api::{Advice, Agreed, Holding, Kind, Outcome, Preview, Units};
+use crate::api::{Advice, Agreed, Holding, Kind, Outcome, Preview, Purpose, Units};
 use crate::check::Checked;
 use crate::draft::Funded;
 use crate::error::items;
@@ -57,6 +57,17 @@ impl Action {
         match self {
             Self::Send { to, amount } => Self::Send { to: tidy_address(to), amount: *amount },
             other => other.clone(),
+        }
+    }
+
+    /// What its new item is for if that stays within the wallet, and the item whose fee it raises.
+    fn purpose(&self) -> Option<(Purpose, Option<u64>)> {
+        match self {
+            Self::Split { .. } => Some((Purpose::Split, None)),
+            Self::Merge { .. } => Some((Purpose::Merge, None)),
+            Self::Migrate => Some((Purpose::Migration, None)),
+            Self::Bump(id) => Some((Purpose::Bump, Some(*id))),
+            _ => None,
         }
     }
 
@@ -194,7 +205,12 @@ impl Wallet {
                 }
                 let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
                 order.agreed.allows(&preview, is_sweep)?;
+                let purpose =
+                    order.action.purpose().filter(|_| matches!(plan.item, Item::New { .. }));
                 let id = self.sign_plan(ledger, time, plan, &checked)?;
+                if let Some((purpose, raises)) = purpose {
+                    self.record(Record::Purposed { id, purpose, raises });
+                }
                 let stands_for =
                     |quote: &u64| self.postings.get(*quote).is_some_and(|it| it.item == id);
                 let quote = self.postings.of_item(id).filter(stands_for);

@@ -362,11 +362,9 @@ impl Wallet {
         let [coin, tokens] = [coins.coin(), coins.tokens()]
             .map(|sums| sums.of(&Line::FREE_SOON).0.try_into().unwrap_or(0));
         match terms.side {
-            Side::Buy if coin < terms.price => {
-                Err(Error::InsufficientCoin { needed: terms.price, spendable: coin })
-            }
+            Side::Buy if coin < terms.price => Err(self.short_of_coin(terms.price, coin)),
             Side::Sell if tokens < terms.tokens.0 => {
-                Err(Error::InsufficientTokens { needed: terms.tokens.0, spendable: tokens })
+                Err(self.short_of_tokens(terms.tokens.0, tokens))
             }
             _ => Ok(()),
         }

@@ -7,7 +7,7 @@ use kestrel_ledger::SpendProof;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Negotiation, Role};
-use crate::api::{Kind, State};
+use crate::api::{Kind, Purpose, State};
 use crate::entries::HeldChange;
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
@@ -189,6 +189,12 @@ pub(crate) enum Record {
     },
     /// The file has been restored or copied.
     Copied,
+    /// What a payment within the wallet was ordered for.
+    Purposed {
+        id: u64,
+        purpose: Purpose,
+        raises: Option<u64>,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -128,7 +128,7 @@ impl Wallet {
             }
             Intent::Take(offer) => self.draft_take(ledger, offer)?,
             Intent::Live(terms) => {
-                let own = tokens_for(*terms, &funds.tokens, fee.key_coin)?;
+                let own = tokens_for(self, *terms, &funds.tokens, fee.key_coin)?;
                 token_change =
                     own.iter().map(|it| it.tokens).sum::<u64>().saturating_sub(terms.tokens.0);
                 self.draft_swap(*terms, &self.usual_share(terms.mirrored()), &own)

@@ -198,8 +198,8 @@ impl Wallet {
         match terms.side {
             _ if chosen.len() > MAX_SHARE_INPUTS => Err(Error::TooManyInputs),
             _ if short(&chosen) == 0 => Ok(chosen),
-            Side::Buy => Err(Error::InsufficientCoin { needed, spendable }),
-            Side::Sell => Err(Error::InsufficientTokens { needed, spendable }),
+            Side::Buy => Err(self.short_of_coin(needed, spendable)),
+            Side::Sell => Err(self.short_of_tokens(needed, spendable)),
         }
     }
 

@@ -25,7 +25,7 @@ use crate::activity::{Negotiation, Role};
 use crate::api::State;
 use crate::check::{Checked, is_signed, require};
 use crate::coins::{Coins, Funds, Spendable};
-use crate::draft::{Draft, Fee, OUTPUT_VBYTES, choose_tokens, output, value_of};
+use crate::draft::{Draft, Fee, OUTPUT_VBYTES, output, value_of};
 use crate::graph::spends;
 use crate::keys::Branch;
 use crate::limits::{
@@ -237,11 +237,11 @@ impl Wallet {
         let Funds { coin, tokens } = self.swap_funds(ledger)?;
         let inputs = match earlier {
             Some(id) => self.proposed_inputs(id, terms)?,
-            None => tokens_for(terms, &tokens, fee.key_coin)?,
+            None => tokens_for(self, terms, &tokens, fee.key_coin)?,
         };
         if terms.side == Side::Sell {
             // A fork may have taken the tokens of an earlier version.
-            choose_tokens(&inputs, terms.tokens.0, None)?;
+            self.choose_tokens(&inputs, terms.tokens.0, None)?;
         }
         let mut draft = self.draft_swap(terms, theirs, &inputs);
         if let Some(id) = earlier {
@@ -432,11 +432,12 @@ fn block_key() -> ProprietaryKey {
 
 /// The token outputs with which a taker gives its side of `terms`.
 pub(crate) fn tokens_for(
+    wallet: &Wallet,
     terms: Terms,
     held: &[Spendable],
     key_coin: Option<OutPoint>,
 ) -> Result<Vec<Spendable>, Error> {
-    choose_tokens(held, if terms.side == Side::Sell { terms.tokens.0 } else { 0 }, key_coin)
+    wallet.choose_tokens(held, if terms.side == Side::Sell { terms.tokens.0 } else { 0 }, key_coin)
 }
 
 /// A maker asks providers about all of the taker's inputs in one query, and refuses more.

@@ -112,8 +112,7 @@ impl Wallet {
             self.graph.txs[txid].spends().find(|from| self.own_key(from).is_some())
         };
         let coin = free.or_else(used).and_then(|at| Some((at, self.graph.output(&at)?.clone())));
-        let (outpoint, output) =
-            coin.ok_or(Error::InsufficientCoin { needed: self.network.dust, spendable: 0 })?;
+        let (outpoint, output) = coin.ok_or_else(|| self.short_of_coin(self.network.dust, 0))?;
         let signature = self.sign_message(outpoint, message).ok_or(Error::Locked)?;
         Ok(Bond { outpoint, output, signature })
     }

@@ -232,7 +232,10 @@ impl Wallet {
             Record::Completed(completeness) => self.search.load_completeness(completeness),
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
             Record::Held(change) => self.entries.load(change),
-            Record::Dated { id, time } => self.activities.edit(id)?.filled_at = Some(time),
+            Record::Dated { id, time } => self.activities.fill(id, time)?,
+            Record::Purposed { id, purpose, raises } => {
+                self.activities.set_purpose(id, purpose, raises)?
+            }
             Record::ReachedFar => self.keys.keep_far_keys(),
             Record::Ringed => self.is_ringed = true,
             Record::Opened { kind, time, to } => {
@@ -290,7 +293,7 @@ impl Wallet {
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {
-                self.activities.edit(id)?.set_state(state);
+                self.activities.set_state(id, state)?;
                 self.announce(Change::Activity { id, state, block, item: None });
             }
             Record::Reorganised { from, to } => {

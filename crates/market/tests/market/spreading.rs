@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
+use kestrel_ledger::Tokens;
 use kestrel_market::limits::{BEST_LISTINGS, BOOK_INTEREST, BOOK_SLOTS};
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Gossip, Listing, Output};
+use kestrel_market::{Book, Gossip, Listing, Output, Sheet, Stall};
 use kestrel_protocol::PeerId;
+use kestrel_wallet::{Posting, Side, Terms};
 use proptest::prelude::*;
 
 use crate::stock::{Stock, network};
 use crate::swarm::Swarm;
+use crate::trader::{market, send};
+use crate::world::World;
 
 const PEER: PeerId = PeerId(1);
 
@@ -220,4 +224,38 @@ fn peers_that_announce_a_listing_again_and_never_send_it_hide_it_for_one_turn_ea
         }
     }
     assert_eq!(lone.gossip.book().get(&listing.id()), Some(&listing));
+}
+
+#[test]
+fn relays_pass_on_the_withdrawal_of_a_sheet_whose_stake_is_spent() {
+    for withdraws in [false, true] {
+        let ((mut world, mut maker, mut other), mut swarm) = (market(), Swarm::new(8, 0, 1));
+        let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 90_000 };
+        maker.wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(1), 600)).unwrap();
+        let stake = maker.wallet.outputs(&world.shown()).unwrap().outputs[0].outpoint;
+        let stall = Stall { key: [1; 32], routes: Vec::new(), quotes: maker.wallet.open_quotes(0) };
+        let height = world.base.tip().height();
+        let [sheet, withdrawal] = [(stall, 1), (Stall::default(), 2)].map(|(stall, serial)| {
+            Listing::Sheet(Sheet::sign(&maker.wallet, stake, stall, height, serial).unwrap().into())
+        });
+        let rows = |swarm: &mut Swarm, world: &World| {
+            swarm.run(&world.shown(), 20.0);
+            Vec::from_iter(
+                swarm.nodes.iter().map(|node| node.gossip.book().rows(Side::Sell, swarm.now).len()),
+            )
+        };
+        swarm.publish(0, sheet, &world.shown());
+        assert_eq!(rows(&mut swarm, &world), [1; 8]);
+        maker.place(&mut world, send(&other.wallet.receive(false).token_address, 5));
+        world.mine(1);
+        assert_eq!(rows(&mut swarm, &world), [0; 8]);
+        if withdraws {
+            swarm.publish(0, withdrawal, &world.shown());
+            rows(&mut swarm, &world);
+        }
+        // Each relay must know by now, since no note passes after the fork.
+        swarm.passes = Box::new(|_, _, _| false);
+        world.reorganise(1, Vec::new());
+        assert_eq!(rows(&mut swarm, &world), [usize::from(!withdraws); 8]);
+    }
 }

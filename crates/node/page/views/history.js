@@ -9,6 +9,9 @@ import { badge, blockTag, button, card, segments, table, unknown } from "../widg
 import { depth, inspect } from "./item.js";
 import { describeState, timeOf, titleOf } from "./states.js";
 
+const CSV_NOTE =
+  "The CSV has every item, oldest first, with times in UTC. It counts only what has moved on the chain, so open and failed items have amounts of 0 there.";
+
 const exporting = new Task();
 
 export function recentHistory() {
@@ -37,6 +40,7 @@ export function fullHistory() {
     [filter, button(exporting.busy ? "Exporting…" : "Export CSV", () => exporting.run(save))],
     exporting.problem(),
     items(feeds.history),
+    h("p.hint", { key: "csv" }, CSV_NOTE),
     h(
       "div.actions",
       { key: "pager" },

@@ -1,5 +1,6 @@
 // One item of the history in full, with the ways to amend it. It follows the item while it is open.
 
+import { get, readNumber } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { amount, change, count, dateTime } from "../format.js";
@@ -7,7 +8,7 @@ import { amendment } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade, itemFeed } from "../state.js";
 import { Task } from "../task.js";
-import { badge, blockTag, button, copyable, facts, unknown } from "../widgets.js";
+import { badge, blockTag, button, copyable, facts, field, form, unknown } from "../widgets.js";
 import { askChange } from "./quotes.js";
 import { describeState, FINAL_DEPTH, timeOf, titleOf } from "./states.js";
 
@@ -15,12 +16,23 @@ import { describeState, FINAL_DEPTH, timeOf, titleOf } from "./states.js";
 export function inspect(item) {
   const [feed, task] = [itemFeed(item), new Task()];
   const content = () =>
-    feed.value ? [details(feed.value), task.problem(), actions(feed, task)] : unknown(feed);
+    feed.value ? [details(feed.value, task), task.problem(), actions(feed, task)] : unknown(feed);
   openDialog(titleOf(item), content, [feed]);
 }
 
-/** @param {Activity} item */
-function details(item) {
+/**
+ * @param {Activity} item
+ * @param {Task} task
+ */
+function details(item, task) {
+  const link = (/** @type {number} */ id) => [
+    button(
+      `item #${id}`,
+      () => task.run(async () => inspect(await get(`/v1/wallet/history/${id}`))),
+      { class: "link" },
+    ),
+    " ",
+  ];
   const { tone, label, meaning } = describeState(item);
   const unknownFee = item.coin === null ? "unknown" : "part of the base coin";
   return [
@@ -31,6 +43,8 @@ function details(item) {
       ["Tokens", change(item.tokens, "token")],
       ["Base coin", change(item.coin, "coin")],
       ["Network fee", item.fee === null ? unknownFee : amount(item.fee, "coin")],
+      ["Raises the fee of", item.raises !== null && link(item.raises)],
+      ["Fee raised by", item.raised_by.length > 0 && item.raised_by.map(link)],
       ["To", item.to && h("code", {}, item.to)],
       ["Ends", item.state === "negotiating" && item.expires !== null && dateTime(item.expires)],
       ["Belongs to", item.quote !== null && item.quote !== item.id && `quote #${item.quote}`],
@@ -59,19 +73,32 @@ function actions(feed, task) {
     isOpening || (["pending", "reorged", "cancelling"].includes(state) && item.paused === null);
   const isStuck = state === "cancelling" && (item.refusal !== null || item.paused !== null);
   const canCancel = isStuck || ["negotiating", "signed", "pending", "reorged"].includes(state);
-  const amend = (/** @type {string} */ label, /** @type {"cancel" | "bump"} */ verb) =>
-    button(label, () => task.run(() => review(amendment(verb, feed))), {
-      key: verb,
+  const raise = async (/** @type {Record<string, string>} */ { "new-rate": rate }) =>
+    review(amendment("bump", feed, await readNumber(rate, "fee_rate")));
+  const cancel = () => task.run(() => review(amendment("cancel", feed)));
+  const optional = {
+    inputmode: "decimal",
+    required: false,
+    placeholder: "A step up, or the estimate",
+  };
+  return form(
+    "amend",
+    task,
+    raise,
+    canBump && field("New fee rate, in units a virtual byte (optional)", "new-rate", optional),
+    h(
+      "div.actions",
+      { key: "amend" },
+      canBump && h("button", { key: "bump", disabled: !canTrade() }, "Raise the fee"),
+      state === "negotiating" &&
+        button("Change", () => askChange(item, feed), { key: "change", disabled: !canTrade() }),
       // Withdrawing a quote signs nothing.
-      disabled: !canTrade() && state !== "negotiating",
-    });
-  return h(
-    "div.actions",
-    { key: "amend" },
-    canBump && amend("Raise the fee", "bump"),
-    state === "negotiating" &&
-      button("Change", () => askChange(item, feed), { key: "change", disabled: !canTrade() }),
-    canCancel && amend("Cancel", "cancel"),
+      canCancel &&
+        button("Cancel", cancel, {
+          key: "cancel",
+          disabled: !canTrade() && state !== "negotiating",
+        }),
+    ),
   );
 }
 

@@ -53,7 +53,11 @@ export function outputsCard() {
     "Outputs",
     segments("Asset", ASSETS, asset, (value) => (asset = value)),
     outputs.length > 0 &&
-      table("Outputs", [">KST", ">Base coin", "State"], outputs.slice(0, ROWS).map(line)),
+      h(
+        "div.outputs",
+        {},
+        table("Outputs", [">KST", ">Base coin", "State"], outputs.slice(0, ROWS).map(line)),
+      ),
     h(
       "p.hint",
       {},

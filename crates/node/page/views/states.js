@@ -16,6 +16,13 @@ const KINDS = {
   unknown: "Unknown",
 };
 
+const PURPOSES = {
+  split: "Split",
+  merge: "Merge",
+  migration: "Move of older funds",
+  bump: "Fee raise",
+};
+
 /** @typedef {{ tone: import("../widgets.js").Tone, label: string, meaning: string }} Description */
 
 /** @type {Record<Activity["state"], Description>} */
@@ -116,9 +123,10 @@ export function describeState({ state, offer, refusal, paused, expires, txid, li
 
 /** @param {Activity} item */
 export function titleOf(item) {
-  const { kind, id, to, quote } = item;
+  const { kind, id, to, quote, purpose } = item;
+  if (purpose) return `${PURPOSES[purpose]}${quote === null ? "" : " for a quote"} #${id}`;
   if (kind !== "send" || !isInternal(item)) return `${KINDS[kind]} #${id}`;
-  return `${to ? "Send to yourself" : quote === null ? "Move within the wallet" : "Split for a quote"} #${id}`;
+  return `${to ? "Send to yourself" : "Move within the wallet"} #${id}`;
 }
 
 /**

@@ -72,16 +72,20 @@ impl Poll {
     }
 }
 
+fn unknown(parameter: &str) -> ApiError {
+    ApiError::bad_request("bad_request", format!("this route has no parameter {parameter:?}"))
+}
+
 /// The node's state, its reason and its block.
 #[utoipa::path(get, path = "/v1/status", tag = "node", params(Poll), responses(
     (status = 200, description = "In every state", body = StatusReply),
-    (status = 400, description = "`bad_wait`", body = ErrorBody),
+    (status = 400, description = "`bad_request` or `bad_wait`", body = ErrorBody),
 ))]
 async fn status(
     State(handle): State<Handle>,
     RawQuery(query): RawQuery,
 ) -> Result<Json<StatusReply>, ApiError> {
-    let view = Poll::parse(query, |_, _| Ok(()))?.view(&handle).await;
+    let view = Poll::parse(query, |name, _| Err(unknown(name)))?.view(&handle).await;
     let reach = handle.reach();
     let catch_up = handle.catch_up().filter(|_| !view.is_synced());
     Ok(Json(StatusReply {
@@ -106,7 +110,7 @@ async fn status(
     responses(
         (status = 200, description = "The node is synced, and confirms these balances", body = ConfirmedBalances),
         (status = 503, description = "The node confirms nothing", body = UnconfirmedBalances),
-        (status = 400, description = "`bad_address`, `no_address`, `too_many_addresses` or `bad_wait`", body = ErrorBody),
+        (status = 400, description = "`bad_request`, `bad_address`, `no_address`, `too_many_addresses` or `bad_wait`", body = ErrorBody),
     )
 )]
 async fn balances(
@@ -115,11 +119,11 @@ async fn balances(
 ) -> Result<Response, ApiError> {
     let mut asked = Vec::new();
     let poll = Poll::parse(query, |name, text| {
-        if name == "address" {
-            let unreadable =
-                |cause| ApiError::bad_request("bad_address", format!("{text:?}: {cause}"));
-            asked.push((text.to_owned(), text.parse::<Owner>().map_err(unreadable)?));
+        if name != "address" {
+            return Err(unknown(name));
         }
+        let unreadable = |cause| ApiError::bad_request("bad_address", format!("{text:?}: {cause}"));
+        asked.push((text.to_owned(), text.parse::<Owner>().map_err(unreadable)?));
         Ok(())
     })?;
     match asked.len() {

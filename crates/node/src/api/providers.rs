@@ -33,7 +33,11 @@ async fn providers(State(handle): State<Handle>) -> Result<Json<ProvidersReply>,
         target: view.target.into(),
         roster: newest.number,
         providers: entries
-            .map(|(report, listed)| {
+            .map(|(mut report, listed)| {
+                // The cross-check keeps a standing for longer than the node stays synced on it.
+                if view.reason == Reason::NoProvider && report.standing == Standing::Current {
+                    report.standing = Standing::Silent;
+                }
                 let checking = is_being_checked(&report, view.reason, view.target.height);
                 entry(report, newest.find(&listed.key).unwrap_or(listed), checking)
             })

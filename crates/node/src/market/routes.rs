@@ -8,6 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use kestrel_market::OrderError;
 use kestrel_market::api::{Book, Order, Traded, Trades};
+use kestrel_market::fee_warning;
 use kestrel_wallet::Side;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
@@ -129,6 +130,7 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
     })?;
     if dry_run {
         purse.issue_key(&mut traded.key);
+        fee_warning(traded.price, traded.fee).into_iter().for_each(|text| traded.advice.warn(text));
         market.advise(side, &mut traded.advice).await;
         earlier.into_iter().for_each(|warning| traded.advice.warn(warning));
     }

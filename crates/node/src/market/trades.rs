@@ -7,7 +7,7 @@ use std::time::Instant;
 use kestrel_chain::BlockId;
 use kestrel_market::api::{self, Trades};
 use kestrel_market::limits::LATEST_SWAPS;
-use kestrel_market::{Trade, price_warning};
+use kestrel_market::{Trade, fee_warning, price_warning};
 use kestrel_wallet::api::{Advice, Outcome};
 use kestrel_wallet::{Ledger, Side};
 
@@ -19,10 +19,16 @@ use crate::limits::{MAX_TRADES, TRADE_BLOCKS, TRADE_READING};
 pub(super) struct Cache(BTreeMap<BlockId, Vec<Trade>>);
 
 impl Market {
-    /// Adds to a preview the warning of a bad price.
+    /// Adds to a preview the warnings of a bad price and a high fee.
     pub(super) async fn advised(&self, mut outcome: Outcome) -> Outcome {
         if let Outcome::Preview(preview) = &mut outcome {
             self.0.purse.issue_key(&mut preview.key);
+            // The coin in a payment of tokens only carries them.
+            if preview.advice.unit_price.is_some() || preview.tokens.0 == 0 {
+                fee_warning(preview.coin, preview.fee)
+                    .into_iter()
+                    .for_each(|text| preview.advice.warn(text));
+            }
             let side = if preview.tokens.0 > 0 { Side::Buy } else { Side::Sell };
             self.advise(side, &mut preview.advice).await;
         }

@@ -6,6 +6,7 @@ use axum::http::HeaderMap;
 use axum::response::sse::{self, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
+use kestrel_wallet::Error;
 use kestrel_wallet::api::{Cursor, Event};
 use kestrel_wallet::limits::IDLE_SEARCH;
 use serde::Deserialize;
@@ -19,6 +20,13 @@ use crate::api::ApiError;
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new().routes(routes!(events))
+}
+
+impl Purse {
+    /// Call this before a reply gives out an event's number.
+    pub(super) fn note_told(&self, number: u64) {
+        self.0.told.send_modify(|told| *told = Some(number).max(*told));
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -42,10 +50,15 @@ async fn events(
     let header =
         headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into());
     let after = header.or(resume.map_err(bad_request)?.0.after);
+    let told = purse.0.told.subscribe();
     let start = purse.serve(move |wallet, _| {
         let Some(after) = after.as_deref().map(str::trim) else { return Ok(wallet.cursor()) };
-        let cursor: Cursor =
-            after.parse().map_or_else(|_| after.parse(), |number| wallet.cursor_at(number))?;
+        let cursor: Cursor = match after.parse() {
+            // Nobody has read this event, so the number is from a history that the disk has lost.
+            Ok(number) if Some(number) > *told.borrow() => return Err(Error::EventsExpired),
+            Ok(number) => wallet.cursor_at(number)?,
+            Err(_) => after.parse()?,
+        };
         wallet.events_after(cursor).map(|_| cursor)
     });
     // If a client falls too far behind, the stream ends, and its next try is told why.
@@ -55,6 +68,7 @@ async fn events(
         let _ = tokio::time::timeout(IDLE_SEARCH / 2, newer).await.is_ok();
         let events = purse.serve(move |wallet, _| wallet.events_after(after)).await.ok()?;
         let last = events.last().map_or(after, |event| event.cursor);
+        purse.note_told(last.number);
         Some((stream::iter(events), (last, purse)))
     });
     let events = batches

@@ -35,7 +35,7 @@ impl From<Error> for ApiError {
             | TooManyInputs
             | Unsafe(_)
             | BadFile(_) => StatusCode::UNPROCESSABLE_ENTITY,
-            Unsynced | Rescanning(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Unsynced | BookUnknown | Rescanning(_) => StatusCode::SERVICE_UNAVAILABLE,
             Storage(_) | InDoubt(_) => StatusCode::INSUFFICIENT_STORAGE,
         };
         Self::new(status, error.code(), error)
@@ -147,8 +147,8 @@ impl Purse {
 
     pub(crate) fn refusal(&self, error: Error) -> ApiError {
         let view = self.0.handle.view();
-        let explain = error == Error::Unsynced && !view.is_synced();
-        let mut refusal = ApiError::from(error);
+        let explain = matches!(error, Error::Unsynced | Error::BookUnknown) && !view.is_synced();
+        let mut refusal = ApiError::from(if explain { Error::Unsynced } else { error });
         if explain {
             refusal.body.message += &format!(": {}", view.reason);
         }

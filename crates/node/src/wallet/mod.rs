@@ -62,6 +62,8 @@ struct Shared {
     search: Notify,
     /// The height that the search has come to.
     scanned: watch::Sender<u32>,
+    /// The highest event number that a client can have got from this history. None until the file is read.
+    told: watch::Sender<Option<u64>>,
     /// When a client last asked about the wallet, in seconds of elapsed time.
     attended: AtomicU64,
     /// It changes only under the file's lock, together with the keys.
@@ -99,6 +101,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         unread: Mutex::default(),
         swarm,
         progress: watch::Sender::new(None),
+        told: watch::Sender::new(None),
         least_fee_rate: watch::Sender::new(0),
         unlocked: watch::Sender::new(None),
         parcels,
@@ -136,7 +139,8 @@ impl Purse {
         self.with_file(|purse, file| {
             let Shared { parcels, progress, least_fee_rate, .. } = &*purse.0;
             let result = purse.with_ledger(|ledger| {
-                file.wallet()?;
+                let saved = file.wallet()?.last_event();
+                purse.0.told.send_modify(|told| _ = told.get_or_insert(saved));
                 purse.catch_up(file);
                 file.run(ledger, |wallet| work(wallet, ledger), |parcel| drop(parcels.send(parcel)))
             });

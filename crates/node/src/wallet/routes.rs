@@ -5,9 +5,9 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use kestrel_wallet::Error;
 use kestrel_wallet::api::{Activity, Addresses, Balance, History, Outputs, Receive};
 use kestrel_wallet::limits::SEARCH_GRACE;
+use kestrel_wallet::{Error, Wallet};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
@@ -66,13 +66,17 @@ async fn item(State(purse): State<Purse>, id: Id) -> Reply<Activity> {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct Page {
-    /// Only items with lower ids.
+    /// An earlier page's `next`. Without `by_trade` that means only items with lower ids.
     before: Option<u64>,
     /// 100 unless given, and at most 10,000.
     limit: Option<usize>,
     /// Only items that are not yet final, conflicted or cancelled.
     #[serde(default)]
     open: bool,
+    /// Lists an offer or a quote that has traded at its trade, and not by its id. Follow such a reply's
+    /// events by its `cursor` only.
+    #[serde(default)]
+    by_trade: bool,
 }
 
 /// The history, newest first. It is served while the node is unsynced too, as of its `block`.
@@ -82,10 +86,11 @@ async fn history(
     State(purse): State<Purse>,
     page: Result<Query<Page>, QueryRejection>,
 ) -> Reply<History> {
-    let Query(Page { before, limit, open }) = page.map_err(bad_request)?;
+    let Query(Page { before, limit, open, by_trade }) = page.map_err(bad_request)?;
     let limit = limit.unwrap_or(HISTORY_PAGE).clamp(1, LONGEST_HISTORY_PAGE);
     let history = purse.recall(move |wallet, fault| {
-        let mut history = wallet.history(before, limit, open);
+        let read = if by_trade { Wallet::history_by_trade } else { Wallet::history };
+        let mut history = read(wallet, before, limit, open);
         if let Some(fault) = fault {
             let next = history.block.map_or(0, |block| block.height + 1);
             history.incomplete_from = history.incomplete_from.or(Some(next));
@@ -93,7 +98,12 @@ async fn history(
         }
         Ok(history)
     });
-    Ok(Json(history.await?))
+    let history = history.await?;
+    // The page asks by trade each second, and must not vouch for a program's bare number.
+    if !by_trade {
+        purse.note_told(history.event);
+    }
+    Ok(Json(history))
 }
 
 /// The whole history at one block, oldest first, in whole tokens and coins. Refused unless it is whole.
@@ -104,7 +114,7 @@ async fn history_csv(State(purse): State<Purse>) -> Result<Response, ApiError> {
     let deadline = Instant::now() + SEARCH_GRACE;
     let csv = loop {
         // A CSV has no place to say that it is only as last saved.
-        let whole = |wallet: &kestrel_wallet::Wallet, fault: Option<&Error>| match fault {
+        let whole = |wallet: &Wallet, fault: Option<&Error>| match fault {
             Some(fault) => {
                 Err(Error::Storage(format!("the export would not be whole, since {fault}")))
             }

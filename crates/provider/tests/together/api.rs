@@ -69,6 +69,8 @@ fn bad_and_foreign_calls_are_refused_with_a_code() {
     for (path, header, status, code) in [
         ("/v1/balances", None, 400, Some("no_address")),
         ("/v1/balances?address=kst1oops", None, 400, Some("bad_address")),
+        (&format!("{}&adress=x", bench.balances_path()), None, 400, Some("bad_request")),
+        ("/v1/status?afer=x", None, 400, Some("bad_request")),
         (&many, None, 400, Some("too_many_addresses")),
         ("/v1/status?after=x&wait=-1", None, 400, Some("bad_wait")),
         ("/v1/nothing", None, 404, Some("not_found")),

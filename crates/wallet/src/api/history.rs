@@ -21,6 +21,16 @@ pub enum Kind {
     Unknown,
 }
 
+/// What a `send` within the wallet is for. The chain does not show it, so a restore from words lacks it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    Split,
+    Merge,
+    Migration,
+    Bump,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[schema(as = SwapState)]
@@ -84,6 +94,12 @@ pub struct Activity {
     pub quote: Option<u64>,
     /// Set while the item is an open quote.
     pub live: Option<LiveQuote>,
+    pub purpose: Option<Purpose>,
+    /// The item whose fee this one raises, by spending its change.
+    pub raises: Option<u64>,
+    /// The items that raise this one's fee in that way. Each lists its own fee.
+    #[serde(default)]
+    pub raised_by: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -66,4 +66,4 @@ macro_rules! display_in_lower_case {
         }
     )*};
 }
-display_in_lower_case!(Kind, State, Holding, OutputState);
+display_in_lower_case!(Kind, Purpose, State, Holding, OutputState);

@@ -44,6 +44,7 @@ mod restoring;
 mod searching;
 mod standby;
 mod steps;
+mod telling;
 mod trader;
 mod truth;
 mod two_years;

@@ -1,0 +1,33 @@
+//! Telling a trader who is short of funds where the rest of them are.
+
+use crate::api::Units;
+use crate::coins::{Coins, Line};
+use crate::{Asset, Error, Wallet};
+
+impl Wallet {
+    pub(crate) fn short_of_tokens(&self, needed: u64, spendable: u64) -> Error {
+        let coins = Coins::of(self);
+        let held = held(|lines| coins.tokens().of(lines), spendable, Asset::TOKEN);
+        Error::InsufficientTokens { needed, spendable, held }
+    }
+
+    pub(crate) fn short_of_coin(&self, needed: u64, spendable: u64) -> Error {
+        let coins = Coins::of(self);
+        let held = held(|lines| coins.coin().of(lines), spendable, Asset::COIN);
+        Error::InsufficientCoin { needed, spendable, held }
+    }
+}
+
+/// A clause for each part of a balance that the order could not use.
+fn held(sum: impl Fn(&[Line]) -> Units, spendable: u64, asset: Asset) -> String {
+    let waiting = Units(sum(&Line::FREE_SOON).0 - i128::from(spendable));
+    let parts = [
+        (waiting, "waits for a block or a swap"),
+        (sum(&[Line::Offered]), "is in offers"),
+        (sum(&[Line::WithTokens]), "is held with your KST"),
+        (sum(&[Line::Detached]), "is detached"),
+        (sum(&[Line::Maturing]), "is maturing"),
+    ];
+    let parts = parts.into_iter().filter(|(units, _)| units.0 > 0);
+    parts.map(|(units, place)| format!("; {} more {place}", units.named(asset))).collect()
+}
