@@ -20,7 +20,7 @@ const UNDER_WAY =
  * @param {[string, Child][]} moved What the order moves, for when it all stays in the wallet.
  * @returns {() => Promise<import("./review.js").Plan & { preview: Preview }>}
  */
-export function walletOrder(title, path, body, done = outcome, moved = []) {
+export function walletOrder(title, path, body, done = "Order placed", moved = []) {
   return async () => {
     /** @type {Preview} */
     const preview = await post(path, { ...body, dry_run: true });
@@ -42,7 +42,10 @@ export function walletOrder(title, path, body, done = outcome, moved = []) {
       warnings: preview.warnings,
       crosses: preview.crosses,
       summary: summarise(preview),
-      receipt: (item) => ({ title: done, items: [item] }),
+      receipt: (item) => ({
+        title: typeof done === "string" ? ([now]) => failure(now) ?? done : done,
+        items: [item],
+      }),
       preview,
     };
   };
@@ -84,10 +87,10 @@ export function amendment(verb, subject, namedRate) {
   };
 }
 
-/** @param {Activity[]} items */
-function outcome([{ state, refusal }]) {
+/** @param {Activity} item */
+function failure({ state, refusal }) {
   if (state === "conflicted" || state === "cancelled") return "The order did not go through";
-  return refusal?.of === "order" ? "Providers refuse the order" : "Order placed";
+  return refusal?.of === "order" ? "Providers refuse the order" : undefined;
 }
 
 /** @param {Activity[]} items */

@@ -97,3 +97,5 @@ pub(crate) const PRESIGNED_COINS: usize = 32;
 
 /// How many earlier keys' coins a preview weighs when it chooses its own.
 pub(crate) const REMEMBERED_PREVIEWS: usize = 32;
+/// Unasked, the wallet outbids a lost cancellation only for up to this many times its fee.
+pub(crate) const RENEWAL_FEE_FACTOR: u64 = 2;

@@ -8,6 +8,7 @@ use crate::api::State;
 use crate::draft::Fee;
 
 use crate::limits::FEE_RATE_KVB;
+use crate::limits::RENEWAL_FEE_FACTOR;
 use crate::pending::whole_fee;
 use crate::plan::Plan;
 use crate::postings::Part;
@@ -102,7 +103,7 @@ impl Wallet {
         Some(match self.check_unlocked() {
             _ if threats.is_empty() || is_receipt => return None,
             Ok(()) if self.read(activity).has_lost_cancellation() => {
-                "its cancellation was lost, and is made again once there is coin for the fee"
+                "its cancellation was lost, and is made again as soon as the wallet can sign and pay for one"
             }
             Err(_) if self.read(activity).has_lost_cancellation() => {
                 "its cancellation was lost, and is made again once the wallet is unlocked"
@@ -141,7 +142,7 @@ impl Wallet {
             Some((swap, _)) if activity.negotiation.is_some() => {
                 self.plan_cheap_cancel(id, swap)?
             }
-            _ => self.plan_cancel(id, None)?,
+            _ => self.plan_renewal(id)?,
         };
         let quote = activity.quote.filter(|_| activity.negotiation.is_some());
         self.carry_out(ledger, time, plan)?;
@@ -150,6 +151,17 @@ impl Wallet {
         }
         self.restate();
         Ok(())
+    }
+
+    /// A cancellation in place of a lost one. Outbidding that and all that rests on it may cost any sum, and
+    /// gains little: a mempool that holds the lost one ends the offer with that.
+    fn plan_renewal(&self, id: u64) -> Result<Plan, Error> {
+        let (item, plan) = (self.activities.get(id)?, self.plan_cancel(id, None)?);
+        if plan.funded.fee <= RENEWAL_FEE_FACTOR * self.dearest_cancellation(item) {
+            return Ok(plan);
+        }
+        let is_other = |txid| !item.txs.contains(&(txid, Role::Cancel));
+        self.plan_cancel_with(id, &|draft| self.outbid(draft, None, is_other)).or(Ok(plan))
     }
 
     /// A cancellation that costs no more than the owner has agreed to. For a taker that is its own

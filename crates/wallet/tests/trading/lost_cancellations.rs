@@ -210,3 +210,25 @@ fn a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_pay
     assert_eq!((seller.wallet.info().locked, seller.state(id)), (true, State::Cancelled));
     assert_all_free(&mut world, &mut seller);
 }
+
+#[test]
+fn a_cancellation_that_is_made_anew_does_not_pay_for_all_that_rested_on_the_lost_one() {
+    let (mut world, mut seller, other) = market();
+    let (id, _) = seller.list(&mut world, 100, 9_000);
+    seller.place(&mut world, Action::Send { to: stranger(2).0, amount: None });
+    let script = seller.wallet.receive(true).coin_script;
+    wait(&mut world, &mut seller, 1);
+    shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+    wait(&mut world, &mut seller, 1);
+    let agreed = seller.place(&mut world, dear_cancel(id)).fee;
+    wait(&mut world, &mut seller, 1);
+    seller.place(&mut world, at(400.0, send(&stranger(1).0, 100_000)));
+    wait(&mut world, &mut seller, 1);
+    world.reorganise(3, Vec::new());
+    world.base.forget_pending();
+    crate::steps::deposit(&mut world, &mut seller, 900_000);
+    assert_eq!(seller.wallet.lost_cancellations(), [id]);
+    tend(&mut world, &mut seller);
+    let item = seller.wallet.activity(id).unwrap();
+    assert!(item.state == State::Cancelled && item.fee <= agreed, "{item:?} for {agreed:?}");
+}
