@@ -64,7 +64,7 @@ impl Wallet {
             self.has_entries_at_tip().then_some(()).ok_or(Error::Unsynced)?;
             let (tokens, coin) =
                 (Units(-tokens.0).decimal(Asset::TOKEN), Units(-coin.0).decimal(Asset::COIN));
-            row(&["", "", "uncounted", &tokens, &coin, "0", "", "", "", "", "", ""]
+            row(&["", "", "uncounted", &tokens, &coin, "0", "", "", "", "", "", "", ""]
                 .map(String::from));
         }
         let bytes = writer.into_inner().expect("memory takes every write");
