@@ -54,9 +54,9 @@ impl Timer {
         let begins_again = match self.line {
             // After so long a silence, the node was probably cut off when it asked.
             Line::Unproven(at) if spoke_at >= at => now > at + self.patience / 2,
-            Line::Down(at) if spoke_at >= at => {
-                // One drop ends many connections at the same instant.
-                self.restarts += u8::from(now > self.began);
+            // One drop ends many connections at the same instant, and must not use up every restart.
+            Line::Down(at) if spoke_at >= at && now > self.began => {
+                self.restarts += 1;
                 true
             }
             _ => return false,
