@@ -301,8 +301,9 @@ fn a_crowd_of_buyers_gets_its_purchases_into_blocks() {
         let Outcome { report, traded, .. } = play(&timeline, &Settings::new(&timeline)).unwrap();
         let waits = &report.waits["main"];
         // More buyers come in this one block than an order passes over rows.
-        assert!(report.passed() && waits.never == 0 && waits.count >= 36, "{report}");
-        assert_eq!(traded, [waits.count as usize]);
+        let bought = waits.count - waits.never;
+        assert!(report.passed() && report.swaps_refused == 0 && bought >= 36, "{report}");
+        assert_eq!((waits.count, traded), (40, vec![bought as usize]));
     }
 }
 

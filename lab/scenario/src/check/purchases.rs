@@ -1,6 +1,6 @@
 //! Times each `purchase` step, from the step until its swap is in a miner's mempool.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::{Delivery, Hash, Millis, Purchase};
 
@@ -32,17 +32,20 @@ impl Purchases {
         self.open > 0
     }
 
-    /// A swap that never arrived is excused only if a rival's for the same row did.
+    /// A mempool takes a second swap for one row only in place of the first, so the last to arrive is the
+    /// one that gets mined. Every other purchase has failed.
     pub fn finish(&self) -> impl Iterator<Item = (usize, Delivery)> {
-        let swaps = self.steps.values().filter_map(|(_, swap)| swap.as_ref());
-        let sold: BTreeSet<_> = swaps
-            .filter(|swap| self.arrivals.contains_key(&swap.txid))
-            .map(|swap| swap.row)
-            .collect();
+        let swaps = self.steps.values().filter_map(|(_, swap)| *swap);
+        let mut arrived =
+            Vec::from_iter(swaps.filter_map(|swap| Some((*self.arrivals.get(&swap.txid)?, swap))));
+        arrived.sort_by_key(|(at, _)| *at);
+        let mut winners = BTreeMap::new();
+        winners.extend(arrived.into_iter().map(|(at, swap)| (swap.row, (at, swap))));
         self.steps.iter().map(move |(&step, &(began, swap))| {
-            let delivery = match swap.map(|swap| (self.arrivals.get(&swap.txid), swap.row)) {
-                Some((Some(arrived), _)) => Delivery::After(arrived.saturating_sub(began)),
-                Some((None, row)) if sold.contains(&row) => Delivery::Interrupted,
+            let delivery = match swap.and_then(|swap| winners.get(&swap.row)) {
+                Some(&(at, winner)) if swap == Some(winner) => {
+                    Delivery::After(at.saturating_sub(began))
+                }
                 _ => Delivery::Never,
             };
             (step, delivery)
@@ -55,7 +58,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_purchase_that_lost_a_race_is_left_out_of_the_waits() {
+    fn a_purchase_that_loses_a_race_or_is_replaced_never_ends() {
         let swap = |txid, row| Some(Purchase { txid: Hash([txid; 32]), row: Hash([row; 32]) });
         let mut purchases = Purchases::default();
         (0..5).for_each(|step| purchases.begin(step, 100));
@@ -64,7 +67,11 @@ mod tests {
         }
         purchases.arrived(Hash([1; 32]), 600);
         assert!(purchases.is_waiting());
-        let (won, lost, never) = (Delivery::After(500), Delivery::Interrupted, Delivery::Never);
-        assert!(purchases.finish().map(|(_, it)| it).eq([won, lost, never, never, never]));
+        let (won, never) = (Delivery::After, Delivery::Never);
+        let waits =
+            |purchases: &Purchases| Vec::from_iter(purchases.finish().map(|(_, wait)| wait));
+        assert_eq!(waits(&purchases), [won(500), never, never, never, never]);
+        purchases.arrived(Hash([2; 32]), 700);
+        assert_eq!(waits(&purchases), [never, won(600), never, never, never]);
     }
 }
