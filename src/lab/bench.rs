@@ -67,11 +67,15 @@ pub struct Traffic {
     /// How many of a block's transfers each spend the one before
     #[arg(long, default_value_t = 0)]
     chained: u32,
+    /// The shape of the transfers, as in a scenario's world
+    #[arg(long, default_value = "uniform", value_parser = ["uniform", "wallets"])]
+    traffic: String,
 }
 
 impl Traffic {
     fn shape(&self) -> Shape {
-        let Self { seed, outputs, blocks, load, chained } = *self;
+        let Self { seed, outputs, blocks, load, chained, .. } = *self;
+        let load = Load { wallets: self.traffic == "wallets", ..load };
         let transfers = load.transfers.saturating_sub(chained);
         let load = Load { transfers, chained: load.chained + load.transfers - transfers, ..load };
         Shape { seed, live_outputs: outputs, blocks, load }

@@ -1,7 +1,7 @@
 //! What a scenario's world and chain events mean for a base chain. Both players go by this.
 
 use kestrel_chain::{BlockId, Params};
-use kestrel_scenario::{BlockShape, BlockSize, ChainEvent, Start, Timeline, World};
+use kestrel_scenario::{BlockShape, BlockSize, ChainEvent, Start, Timeline, Traffic, World};
 use kestrel_traffic::{History, Load};
 
 use crate::Order;
@@ -18,7 +18,8 @@ pub fn history(timeline: &Timeline, end_time: u32) -> History {
 }
 
 pub fn load(world: &World, size: BlockSize) -> Load {
-    Load::new(world.transfers(size), world.other_transactions)
+    let wallets = world.traffic == Traffic::Wallets;
+    Load { wallets, ..Load::new(world.transfers(size), world.other_transactions) }
 }
 
 fn shaped(load: Load, shape: BlockShape) -> Load {

@@ -49,6 +49,17 @@ fn every_generated_load_is_valid_on_any_branch() {
 }
 
 #[test]
+fn wallets_traffic_is_valid_on_any_branch() {
+    let mut node = FullNode::new(&history(END));
+    for depth in 0..5 {
+        let order = Order::reorganise(depth, Load { wallets: true, ..Load::new(100, 10) }, 50);
+        let blocks = node.prepare(&order, NOW).unwrap();
+        node.release(&blocks, NOW);
+        assert_eq!(node.tip().id(), blocks.last().unwrap().id());
+    }
+}
+
+#[test]
 fn a_load_is_cut_to_the_weight_limit() {
     let mut node = FullNode::new(&History { live_outputs: 5_000, ..history(END) });
     mine(&mut node, Order::extend(1, Load::new(100, 20_000)));

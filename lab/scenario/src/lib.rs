@@ -35,7 +35,7 @@ pub use report::{Checks, Report, Resources, WaitFigures};
 pub use summary::{Promise, Summary};
 pub use timeline::{
     Event, EventId, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start, Step,
-    Timeline, WaitLimits, World, millis,
+    Timeline, Traffic, WaitLimits, World, millis,
 };
 pub use trading::{Books, Cheat, Delivery, Holdings, Item, Move, Placed, Purchase, Receipt};
 pub use wallet::{MinedItem, Movement, WalletBalance, WalletHistory, is_wallet_file};

@@ -206,6 +206,16 @@ impl Default for Run {
     }
 }
 
+/// The shape of generated transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Traffic {
+    /// Every coin and owner is drawn afresh.
+    Uniform,
+    /// As Kestrel's own wallets make them.
+    Wallets,
+}
+
 /// The base chain and the token. The defaults are the standard world.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -227,6 +237,7 @@ pub struct World {
     pub blocks_before_snapshot: u32,
     /// The size of those blocks.
     pub history: BlockSize,
+    pub traffic: Traffic,
     /// The first this many nodes have funded wallets.
     pub traders: u32,
     /// Standing offers in the book at time zero, whose sellers are away.
@@ -262,6 +273,7 @@ impl Default for World {
             snapshot_age_blocks: 100,
             blocks_before_snapshot: 0,
             history: BlockSize::Mean,
+            traffic: Traffic::Uniform,
             traders: 0,
             offers: 0,
         }

@@ -72,7 +72,7 @@ impl<'a> Filler<'a> {
         (0..load.plain_spends).for_each(|_| self.detach(Stamp::None));
         (0..load.tiny).for_each(|index| self.tiny(index % 2 == 0));
         let start = self.txs.len();
-        self.waves(load.transfers, if load.bare { 0 } else { load.others });
+        self.waves(load.transfers, if load.bare { 0 } else { load.others }, load.wallets);
         if load.bare {
             self.scatter_bare_ids(start, load.others);
         }
@@ -85,7 +85,7 @@ impl<'a> Filler<'a> {
     }
 
     /// Plans as many independent transactions as the coins allow, and makes them in parallel.
-    fn waves(&mut self, mut transfers: u32, mut others: u32) {
+    fn waves(&mut self, mut transfers: u32, mut others: u32, wallets: bool) {
         while transfers + others > 0 {
             let coins = &self.planner.coins;
             let width =
@@ -94,7 +94,11 @@ impl<'a> Filler<'a> {
             for _ in 0..width {
                 if self.planner.rng.random_ratio(transfers, transfers + others) {
                     transfers -= 1;
-                    plans.extend(self.planner.transfer());
+                    plans.extend(if wallets {
+                        self.planner.wallet_transfer()
+                    } else {
+                        self.planner.transfer()
+                    });
                 } else {
                     others -= 1;
                     plans.push(self.planner.other());

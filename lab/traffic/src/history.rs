@@ -75,6 +75,8 @@ impl History {
 pub struct Load {
     /// Sends, merges and swaps, of about 245 bytes.
     pub transfers: u32,
+    /// The transfers have the keys, coins and layout of Kestrel's own wallets.
+    pub wallets: bool,
     /// Transactions that touch no tokens. One in 256 is marked by chance.
     pub others: u32,
     /// Further transfers, each spending the one before.
@@ -108,6 +110,7 @@ impl Load {
         Self {
             transfers,
             others,
+            wallets: false,
             chained: 0,
             bad_payloads: 0,
             plain_spends: 0,

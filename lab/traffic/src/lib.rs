@@ -21,6 +21,7 @@ mod owners;
 mod plan;
 mod shapes;
 mod traders;
+mod wallet_shapes;
 mod world;
 
 pub use block::{Block, Origin, Tx};

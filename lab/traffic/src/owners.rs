@@ -17,6 +17,11 @@ impl Owner {
     /// Owns nothing, so its witness unlocks no coin.
     pub const THIEF: Self = Self(u32::MAX - 1);
 
+    /// One of the keys in all wallets' rings. They lie above the owners that are drawn.
+    pub fn ring_key(number: u32) -> Self {
+        Self((1 << 31) + number)
+    }
+
     pub fn faucet(index: u32) -> Self {
         Self(u32::MAX - 2 - index % FAUCETS)
     }

@@ -104,7 +104,7 @@ impl Planner<'_> {
         }
     }
 
-    fn claim_tokens(&mut self, held: bool) -> Option<Move> {
+    pub fn claim_tokens(&mut self, held: bool) -> Option<Move> {
         self.coins.claim(self.coins.token_slots(), held, &mut self.rng)
     }
 

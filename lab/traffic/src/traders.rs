@@ -22,11 +22,11 @@ use crate::history::Load;
 use crate::limits::{BUSY_PERCENT, BUSY_RANK_BITS, CARRIER_SATS, MARK, SPACING_S, SUBSIDY};
 use crate::plan::{amounts, pay};
 
-const WALLETS: u32 = 200_000;
+pub(crate) const WALLETS: u32 = 200_000;
 /// The wallet's own figure.
-const RING_KEYS: u32 = 500;
+pub(crate) const RING_KEYS: u32 = 500;
 /// The rest are sends. This share is an assumption.
-const SWAP_PERCENT: u32 = 70;
+pub(crate) const SWAP_PERCENT: u32 = 70;
 
 /// A wallet's chains of keys.
 #[derive(Clone, Copy)]
@@ -109,14 +109,14 @@ impl Traders {
             OutPoint::new(Txid::from_byte_array(self.rng.random()), self.rng.random_range(0..2));
         let output = [(); 2].map(|()| {
             let script = [&[0, 20], &self.rng.random::<[u8; 20]>()[..]].concat();
-            pay(script.into(), self.amount())
+            pay(script.into(), amount(&mut self.rng))
         });
         transaction([from], output.into())
     }
 
     fn transfer(&mut self) -> Transaction {
         let (tokens, fee, taker) =
-            (self.amount(), self.rng.random_range(200..5_000), self.trader());
+            (amount(&mut self.rng), self.rng.random_range(200..5_000), self.trader());
         let (mut inputs, mut payments) = (Vec::new(), Vec::new());
         let mut due = fee + CARRIER_SATS;
         if self.rng.random_ratio(SWAP_PERCENT, 100) {
@@ -197,13 +197,6 @@ impl Traders {
         self.rng.random_range(0..10 * needed)
     }
 
-    /// From 10,000 to 100,000,000, evenly on a log scale. Half are round, as people type them.
-    fn amount(&mut self) -> u64 {
-        let unit = 10u64.pow(self.rng.random_range(3..7));
-        let amount = self.rng.random_range(10 * unit..100 * unit);
-        if self.rng.random() { amount / unit * unit } else { amount }
-    }
-
     fn trader(&mut self) -> u32 {
         let is_busy = self.rng.random_ratio(BUSY_PERCENT, 100);
         if is_busy { self.busy() } else { self.rng.random_range(0..WALLETS) }
@@ -214,6 +207,13 @@ impl Traders {
         let first = 1u32 << self.rng.random_range(0..BUSY_RANK_BITS);
         self.rng.random_range(first..2 * first)
     }
+}
+
+/// From 10,000 to 100,000,000, evenly on a log scale. Half are round, as people type them.
+pub(crate) fn amount(rng: &mut impl Rng) -> u64 {
+    let unit = 10u64.pow(rng.random_range(3..7));
+    let amount = rng.random_range(10 * unit..100 * unit);
+    if rng.random() { amount / unit * unit } else { amount }
 }
 
 /// A taproot script that is as random as a real one.

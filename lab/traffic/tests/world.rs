@@ -82,6 +82,18 @@ fn the_ledger_stays_near_its_size_and_keeps_its_supply() {
 }
 
 #[test]
+fn wallets_pay_to_fresh_keys_and_consolidate_to_keep_the_ledgers_size() {
+    let load = Load { wallets: true, ..Load::new(140, 10) };
+    let (world, blocks) = play(&history(4, 3_000, 80, load));
+    let ledger = ledger_after(&world, &blocks);
+    let owners = BTreeSet::from_iter(ledger.entries.values().map(|entry| entry.owner));
+    assert!(ledger.entries.len().abs_diff(3_000) < 300, "{}", ledger.entries.len());
+    assert!(owners.len() > 2_500, "{}", owners.len());
+    let amounts = ledger.entries.values().map(|entry| entry.amount);
+    assert_eq!(Tokens::checked_sum(amounts), Some(Tokens(TOKEN_SUPPLY)));
+}
+
+#[test]
 fn standard_loads_give_standard_bundles() {
     let (mut world, blocks) = play(&history(5, 30_000, 0, Load::EMPTY));
     for (load, kilobytes) in [(Load::MEAN, 97..103), (Load::FULL, 780..810)] {
