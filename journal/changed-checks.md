@@ -89,3 +89,17 @@ A model that wrote none of these changes read each test against release a42652a4
 | `limits.rs` previews against a second maker | Nearly as strict. The warning is the same, but is now read from a preview of the other side |
 | The two scripts resume after each start | As strict. The put-back folder's quote must stay within its amount even when resumed |
 | The page's note on unlocking | Only the wording has changed |
+
+## One poll, the wallet's view and networks that half work
+
+A model that wrote none of these changes read each test against the one that it replaced.
+
+| Check | Verdict |
+|---|---|
+| The annexes' tests read `stuck_at` from the table of providers | As strict: the same values at the same times |
+| The wallet tests' harness works out each provider's presence | As strict on the wallet, but these tests no longer run the product's 45 s. `rules/downtime.rs` does, to the second for a start, a wake and a stuck provider. After an outage it allows 43 to 63 s |
+| `an_old_folder_and_the_words_…` with pruned providers | **Weaker on availability, and left so:** the old total was a guess. It also took any `WrongState` for the refusal, and now requires the cause |
+| `most_providers_choose_the_cause_…` | Stricter on the cause, since the liars now agree. **Weaker on the words:** no liar shared the true cause. `neither_the_first_nor_the_last_provider_chooses_the_reason` is back for that |
+| The model retries submissions and ignores stale providers' refusals | No limit has changed, and the model now runs the nodes' own code |
+| `its_wallets_show_what_they_showed_…` | It replaces nothing. Its fixtures leave out the `paused` texts and two balance lines of `returned-order`, whose mechanism has gone. It still compares both totals with the chain's |
+| The test router keeps a PCP nonce for each address | As strict for each mapping, which is what a real router checks |

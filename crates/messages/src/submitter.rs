@@ -206,6 +206,15 @@ mod tests {
     }
 
     #[test]
+    fn neither_the_first_nor_the_last_provider_chooses_the_reason() {
+        let (mut submitter, calls) = sending(4);
+        for (call, error) in calls.iter().zip(["lie", "true", "true", "another lie"]) {
+            reply(&mut submitter, call, Some(error), true);
+        }
+        assert_eq!(told(&mut submitter, START), [Some("true").into()]);
+    }
+
+    #[test]
     fn a_quick_refusal_waits_for_the_others_and_is_overturned_by_them() {
         let (mut submitter, calls) = sending(3);
         reply(&mut submitter, &calls[0], Some("lie"), true);

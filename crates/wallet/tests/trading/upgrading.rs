@@ -182,7 +182,8 @@ fn an_old_folder_and_the_words_give_no_total_until_the_search_has_followed_them_
     assert!(matches!(late.wallet.balance(&world.shown()), Err(Error::Rescanning(_))));
     late.sync(&mut world);
     // Its providers have pruned the blocks that put those keys within reach.
-    assert!(matches!(late.wallet.balance(&world.shown()), Err(Error::WrongState(_))));
+    let refusal = late.wallet.balance(&world.shown());
+    assert!(matches!(refusal, Err(Error::WrongState(why)) if why.contains("have pruned")));
     assert_eq!(early.restored(&mut world, 0).balance(&world).tokens.total, old.tokens);
 }
 
