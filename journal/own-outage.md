@@ -33,4 +33,12 @@ Now the second call goes out only when a refusal would end the round.
 
 A peer can make a connection end as if the line had dropped, so a round begins again at most three times.
 
-A line that drops packets silently gives no reason at all. A node that hears nobody [finds that out](half-working-networks.md#how-to-find-the-end-of-an-outage). But if it fails after some provider has been heard in the round, and stays down until the deadline, the missing providers are absent, as if they had hung.
+A line that drops packets silently gives no reason at all. A node that hears nobody [finds that out](half-working-networks.md#how-to-find-the-end-of-an-outage). If it fails after some provider has been heard, the round's [last test](bugs/silent-outage-uses-up-a-round.md) finds that out at 6.5 s.
+A silent drop that is over by then leaves the visits to the transports' own retries and to the last call.
+
+| Option for that test | Verdict |
+|---|---|
+| Wait for a later statement | A firewall passes it, and heartbeats are 10 s apart |
+| Test at 0.7 s, as after a failed visit | It misses a drop after that, and most wakes on a slow line would pay a dial |
+| Test at the deadline | Every wake takes one more dial's time while a provider hangs |
+| **Test at 6.5 s, beside the wait** | Chosen. It costs one dial in each round that waits for a hung provider. A relay that refuses it costs that round 6.5 s, once |

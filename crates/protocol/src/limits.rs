@@ -87,6 +87,8 @@ pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
 pub const ROUND_DEADLINE: Duration = secs(10);
 /// How long a round stands still while the node's own network refuses new connections.
 pub(crate) const LONGEST_BLOCKAGE: Duration = secs(30);
+/// A round that has lasted this long tests the line. That leaves time to connect before the first visits time out.
+pub(crate) const LAST_TEST_AFTER: Duration = DIAL_TIMEOUT.saturating_sub(ANSWER_TAKES);
 /// For the nonces that it gets, a provider asks its full node for the tip this often at once...
 pub(crate) const TIP_CHECK_BURST: u32 = 16;
 /// ...and once more in each of these.

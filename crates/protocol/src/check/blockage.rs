@@ -1,4 +1,4 @@
-//! A spell in which the node's own network refuses new connections, and may still pass the open ones.
+//! A spell in which the node's own network refuses or drops new connections, and may still pass the open ones.
 //!
 //! Statements go on arriving then, so only a new connection shows that it is over.
 
@@ -54,10 +54,12 @@ impl Blockage {
     pub fn step(&mut self, now: Duration) -> Option<Step> {
         let (first_at, test_at) = self.first_at.zip(self.test_at)?;
         let end = first_at + LONGEST_BLOCKAGE;
-        Some(if self.has_connected || now >= end {
+        if self.has_connected || now >= end {
             self.test_at = None;
-            Step::BeginAgain
-        } else if now >= test_at {
+            // Time alone does not show that the line is back. The round then waits to hear a provider.
+            return self.has_connected.then_some(Step::BeginAgain);
+        }
+        Some(if now >= test_at {
             // The pauses double, since the tested hosts may be shedding a crowd.
             self.test_at = Some(end.min(now + SLOW_DIAL.max(now - first_at)));
             Step::TestLine

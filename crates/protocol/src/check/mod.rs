@@ -16,6 +16,7 @@ mod dissent;
 mod downtime;
 mod growth;
 mod inquiry;
+mod last_test;
 mod mismatch;
 mod proofs;
 pub(crate) mod roster;

@@ -5,13 +5,15 @@
 //! show signs that the minority which answered is stale.
 //!
 //! The node's own outage must cost no provider its say. So the deadline is a [`Timer`]'s, and a round
-//! ends early on a provider's refusal only if that is repeated while the line is shown to work.
+//! ends early on a provider's refusal only if that is repeated while the line is shown to work. It ends
+//! on a provider's silence only after its [`LastTest`].
 
 use std::time::Duration;
 
 use kestrel_poll::{Poll, ProviderSet, Rule, Timer};
 
 use super::blockage::{Blockage, Step};
+use super::last_test::{self, LastTest};
 use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE, SLOW_DIAL};
 use crate::{CloseReason, ProviderId};
 
@@ -40,6 +42,7 @@ pub(super) struct Round {
     has_tested: bool,
     retry: Option<Retry>,
     blockage: Blockage,
+    last_test: LastTest,
 }
 
 /// A second call to the providers whose visits failed, with a test of the node's own line beside it.
@@ -77,6 +80,8 @@ pub(super) struct Tally {
     /// Relays keep no connection to these.
     pub blamed: ProviderSet,
     pub most_agree: bool,
+    /// The node makes the calls that the round asks for.
+    pub dials: bool,
     /// Most providers have answered, or have an anchor by which a relayed statement can answer.
     pub relays_suffice: bool,
     /// Those that answered are a minority, and would not be with those that have signed higher blocks.
@@ -107,6 +112,7 @@ impl Round {
             has_tested,
             retry,
             blockage,
+            last_test: LastTest::default(),
         }
     }
 
@@ -172,9 +178,10 @@ impl Round {
     /// A test or a visit that began at `began` has got through.
     pub fn on_connected(&mut self, began: Duration) {
         self.blockage.on_connected(began);
+        self.last_test.on_connected(began);
     }
 
-    /// A test of the line has failed before its time was up.
+    /// A test of the line that began at `began` has failed.
     pub fn on_line_refused(&mut self, now: Duration, began: Duration) {
         if began >= self.timer().began() && self.blockage.may_begin(now) {
             self.on_cut_off(now);
@@ -189,7 +196,7 @@ impl Round {
         (self.timed_out, self.failed) = Default::default();
         self.retry.iter_mut().for_each(|retry| retry.line_works = false);
         if self.poll.timer.on_cut_off(now) {
-            self.stage = Stage::Calling;
+            (self.stage, self.last_test) = (Stage::Calling, LastTest::default());
         }
     }
 
@@ -230,6 +237,27 @@ impl Round {
         Calls {
             ask: if would_end { awaited } else { ProviderSet::default() },
             line_test: Some(self.line_test()),
+        }
+    }
+
+    /// When the last test next needs attention. There is none unless its failure would stop the clock.
+    fn last_test_due(&self, now: Duration, tally: Tally) -> Option<Duration> {
+        let is_needed =
+            tally.dials && self.timer().deadline().is_some() && self.blockage.may_begin(now);
+        self.last_test.deadline(self.timer().began()).filter(|_| is_needed)
+    }
+
+    fn advance_last_test(&mut self, now: Duration, tally: Tally) -> Option<LineTest> {
+        self.last_test_due(now, tally)?;
+        match self.last_test.step(now, self.timer().began())? {
+            last_test::Step::Dial { is_first } => {
+                let test = self.line_test();
+                Some(LineTest { tries_relays: test.tries_relays && is_first, ..test })
+            }
+            last_test::Step::Fail => {
+                self.on_line_refused(now, now);
+                None
+            }
         }
     }
 
@@ -279,10 +307,18 @@ impl Round {
             (self.stage, ask) = (Stage::LastCall, self.awaited());
         }
 
+        let last_test = self.advance_last_test(now, tally);
+        let last_test_due = self.last_test_due(now, tally);
+        let is_testing = self.last_test.is_open() && last_test_due.is_some();
+        let trusts_silence = !is_testing && !self.timer().is_cut_off();
         let stage_ends = self.stage_ends(tally);
         let in_reach = if tally.most_agree { self.awaited() } else { missing };
-        let needed = if tally.most_agree { in_reach.without(tally.overdue) } else { missing };
-        let has_run_out = self.stage == Stage::LastCall && now >= stage_ends;
+        let needed = match (tally.most_agree, trusts_silence) {
+            (true, true) => in_reach.without(tally.overdue),
+            (true, false) => missing.without(self.refused()),
+            (false, _) => missing,
+        };
+        let has_run_out = trusts_silence && self.stage == Stage::LastCall && now >= stage_ends;
         if has_run_out && !in_reach.is_empty()
             || present.is_empty() && missing.without(self.refused()).is_empty()
         {
@@ -292,11 +328,13 @@ impl Round {
         } else {
             let calls = self.examine_failures(now, tally);
             let retest = (blockage == Some(Step::TestLine)).then_some(self.line_test());
-            let calls = Calls { ask: ask.with(calls.ask), line_test: retest.or(calls.line_test) };
-            let tests = [self.blockage.deadline(), self.test_due(tally)];
+            let line_test = retest.or(last_test).or(calls.line_test);
+            let calls = Calls { ask: ask.with(calls.ask), line_test };
+            let stage_ends = Some(stage_ends).filter(|end| *end > now || trusts_silence);
+            let times = [stage_ends, self.blockage.deadline(), self.test_due(tally), last_test_due];
             Decision::Continue {
                 calls,
-                until: tests.into_iter().flatten().fold(stage_ends, Ord::min),
+                until: times.into_iter().flatten().min().unwrap_or(Duration::MAX),
             }
         }
     }

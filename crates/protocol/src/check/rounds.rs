@@ -85,6 +85,7 @@ impl Open {
         roster: &Roster,
         target: &Chain,
         overdue: ProviderSet,
+        dials: bool,
     ) -> Decision {
         let answered = || roster.iter().filter(|(_, watch)| self.has_answered(now, watch));
         let agrees = |(_, watch): &(ProviderId, &Watch)| {
@@ -101,6 +102,7 @@ impl Open {
         let is_about_block = matches!(self.question, Question::Block(_));
         let tally = Tally {
             overdue,
+            dials,
             relays_suffice: roster.is_majority(anchored.count()),
             looks_stale: self.question == Question::Tip
                 && !roster.is_majority(answered().count())
@@ -207,7 +209,7 @@ impl Rounds {
         let overdue =
             roster.those(|watch| !self.knows_tip && Downtime::is_overdue(watch.heard, clock));
         for (place, open) in self.open.iter_mut().enumerate() {
-            let decision = open.decide(now, roster, &choice.target, overdue);
+            let decision = open.decide(now, roster, &choice.target, overdue, true);
             let round = &open.round;
             if open.question == Question::Tip {
                 self.online_since = round.timer().began();
@@ -264,7 +266,7 @@ impl Rounds {
         target: &Chain,
     ) {
         let Some(open) = self.open.first_mut() else { return self.knows_tip = true };
-        match open.decide(now, roster, target, ProviderSet::default()) {
+        match open.decide(now, roster, target, ProviderSet::default(), false) {
             Decision::Continue { until, .. } => alarm.set(until),
             Decision::End { .. } => (self.open, self.knows_tip) = (Vec::new(), true),
         }

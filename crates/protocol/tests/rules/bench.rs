@@ -164,6 +164,13 @@ impl Bench {
         self.settle();
     }
 
+    /// The node's network ends the dials that are under way, as a captive portal does.
+    pub fn reset_dials(&mut self) {
+        let reason = CloseReason::Reset;
+        self.inputs.extend(self.dials.drain(..).map(|(_, peer, _)| Input::Closed { peer, reason }));
+        self.settle();
+    }
+
     /// Starts the node with a referral to one relay, which admits it and then says nothing.
     pub fn meet_relay(&mut self) -> PeerId {
         self.relay = Some((([11, 0, 0, 1], 7411).into(), None));

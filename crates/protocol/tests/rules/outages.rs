@@ -198,3 +198,70 @@ fn a_former_relay_shows_at_once_that_a_captive_portal_has_let_go() {
     bench.wait(2);
     assert_eq!(bench.shows(), Ok("a1"));
 }
+
+/// The lengths of an outage after which a starting node has shown the block of its `quick` stale providers.
+fn outages_that_favour_the_quick(quick: u8, set_outage: fn(&mut Bench, bool)) -> Vec<u64> {
+    let shows_stale_block = |&length: &u64| {
+        let mut bench = Bench::new(3);
+        for honest in &mut bench.providers[quick.into()..] {
+            (honest.tip, honest.dial_takes) = ("a9".into(), Duration::from_secs(5));
+        }
+        bench.wait(1);
+        set_outage(&mut bench, true);
+        let is_shown = (0..length + 40).any(|second| {
+            if second == length {
+                set_outage(&mut bench, false);
+            }
+            bench.wait(1);
+            bench.shows() == Ok("a1")
+        });
+        assert!(is_shown || bench.shows() == Ok("a9"), "after {length} s");
+        is_shown
+    };
+    (7..70).filter(shows_stale_block).collect()
+}
+
+#[test]
+fn a_line_that_goes_silent_after_the_first_answers_costs_no_provider_its_say() {
+    for quick in [1, 2] {
+        let silence = |bench: &mut Bench, is_on| bench.change(0..3, |script| script.mute = is_on);
+        assert_eq!(outages_that_favour_the_quick(quick, silence), [0; 0]);
+    }
+}
+
+#[test]
+fn an_outage_in_which_nobody_is_heard_may_last_longer_than_a_firewall_is_believed() {
+    for quick in [1, 2] {
+        let portal = |bench: &mut Bench, is_on: bool| {
+            bench.outage = is_on.then_some(Reset);
+            bench.change(0..3, |script| script.mute = is_on);
+            bench.reset_dials();
+        };
+        assert_eq!(outages_that_favour_the_quick(quick, portal), [0; 0]);
+    }
+}
+
+#[test]
+fn a_firewall_that_swallows_dials_lets_no_minority_carry_a_block() {
+    for end in 8..40 {
+        let mut bench = Bench::synced(5);
+        bench.change(2..5, |honest| (honest.is_unrelayed, honest.stands_firm) = (true, true));
+        bench.reach(0..2, "a2");
+        for second in 0..80 {
+            let dial_takes = Duration::from_secs(if second < end { 1_000 } else { 2 });
+            bench.providers.iter_mut().for_each(|script| script.dial_takes = dial_takes);
+            assert_never_shows(&mut bench, "a2", 1);
+        }
+    }
+}
+
+#[test]
+fn hosts_that_let_every_test_of_the_line_hang_hold_a_round_for_a_bounded_time() {
+    let mut bench = Bench::synced(3);
+    bench.change(1..3, |script| script.mute = true);
+    bench.providers[0].dial_takes = Duration::from_secs(1_000);
+    bench.reach(0..1, "a2");
+    // A heartbeat, 14.5 s until the test has failed, 30 s with the clock stopped, and one more round.
+    bench.wait(65);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
