@@ -36,6 +36,7 @@ pub const DELIVERED_BYTES: u64 = 128 << 10;
 /// The least time between two tests of TCP beside one stalled QUIC connection.
 pub const TCP_TEST_INTERVAL: Duration = Duration::from_secs(5);
 /// What fits the 1,280 bytes that every IPv6 path must carry. Some tunnels drop larger packets silently.
+#[cfg(unix)]
 pub const TCP_SEGMENT_BYTES: u32 = 1_220;
 /// A dial gives up on a name's first look-up a little before the machine gives up on the dial, so that
 /// the delay is not held against the provider.
