@@ -28,3 +28,16 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A frozen provider [delays the base-coin total](../docs/performance.md#failures-trading-and-the-laptop) by 2 s for about 80 s. The likely cause is the wait for its filters while it still [counts in the search](whole-blocks.md).
 
 Not tried: false proofs on real nodes, since the unchanged verifier accepts none; a very large mempool; and a laptop that really sleeps.
+
+These concern a provider's overload. They come from reading the code, and none is measured:
+
+- `Visitors::receive` admits by a byte budget for each whole second, so a crowd is admitted in a burst. When 8,192 visitors are present it evicts the oldest, who may be in mid-handshake.
+- Nothing ties admission to the processor time that is really free. A shed TCP caller still costs an accept, a task and a turn of the machine.
+- `LONGEST_RETRY` is 30 s, so 200,000 nodes dial a dead provider about 9,000 times a second, each over QUIC and TCP.
+- `dialler/outage.rs` adds 1.1 dials a second for a node that has no peer and hears no provider, unless its last dial was hung up on. Through a proxy a hang-up reads as `Local`, so such a node keeps that pace.
+
+These concern laptops' networks:
+
+- An awake node with only TCP took 7.8 s to be ready after a silent outage of 45 s.
+- Behind a captive portal that hangs up, a node that never had a relay can wait up to 30 s.
+- A node does not notice that UDP is throttled, if more than about 0.5 Mbit/s gets through.

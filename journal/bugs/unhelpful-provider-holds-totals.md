@@ -6,3 +6,5 @@
 
 A wallet gives a base-coin total at a block only once every provider that it hears has been searched that far, since any one of them may be the only honest one.
 A provider that keeps signing statements and answers no lookup is therefore waited for without end. Tokens are not affected, and no figure is wrong.
+
+[A fallback on proven filters](../unhelpful-providers.md) has been tried.
