@@ -23,7 +23,11 @@ PROVIDERS = ["p0", "p1", "liar"]
 TIP, INVALID, UNSHARED = 13, 95, 375
 EXPORT = "tokens,coin,fee\n1000,0.00099,0\n-10,0,0.0000051\n"
 BANK, PAYEE, DEALER = (b"\x51\x20" + bytes([byte] * 32) for byte in (1, 2, 3))
-OURS = [output_script(key) for key in islice(output_keys(WORDS, TOKEN_RECEIVING), 11)]
+RING, COIN_RING = (
+    [output_script(key) for key in islice(output_keys(WORDS, chain), RING_KEYS)]
+    for chain in (TOKEN_RECEIVING, (0, 0))
+)
+OURS = RING[:11]
 FAR = output_script(next(output_keys(WORDS, TOKEN_RECEIVING, RING_KEYS)))
 
 
@@ -56,6 +60,8 @@ class Story:
         self._restore()
         self._restore_late()
         self._linger()
+        self._keep_shop()
+        self._restart_a_maker()
 
     def item(self, call: str, number: int) -> Json:
         return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
@@ -260,6 +266,38 @@ class Story:
         self.call(
             "late wallet", 501, "/v1/wallet/balance", self.calls["wallet"].reply
         ).host = "late"
+
+    def _keep_shop(self) -> None:
+        """The wallet hands out a whole ring of addresses, and then again one that has been paid."""
+        handed = [("fresh", 1.5, OURS[0]), *((f"fresh {n}", 30, s) for n, s in enumerate(RING))]
+        for (name, at, script), coin in zip(handed, COIN_RING, strict=False):
+            reply = {"token_address": address(script), "coin_address": address(coin)}
+            self.call(name, at, "/v1/wallet/receive", reply, body={"fresh": True})
+        self.calls["fresh 0"].reply["token_reused"] = True
+        refusal = {"code": "no_fresh_address"}
+        self.call("none fresh", 31, "/v1/wallet/receive", refusal, 409, {"fresh": True})
+
+    def _restart_a_maker(self) -> None:
+        """Another wallet posts a quote, which is paused after a restart until it is resumed."""
+        self.lines.append(record.Wallet(180, "maker", "other words", "new"))
+        self.change(180, "maker", "start", "up")
+        self.change(185, "maker", "kill", "down", "start", "up")
+        quote = self.items[5] | {"id": 1, "state": "negotiating", "live": {"needs_resume": False}}
+        paused = quote | {"live": {"needs_resume": True}}
+        history = self.calls["history"].reply | {"event": 1, "items": [quote]}
+        terms = {"side": "buy", "tokens": "10", "price": "100"}
+        lines = {"total": "0", "pending": "0", "spendable": "0"}
+        empty: Json = {"block": self.ids[TIP], "tokens": lines | {"detached": "0"}}
+        empty["coin"] = {**lines, "block": self.ids[TIP], "unheard_providers": 0}
+        for call in (
+            self.call("bid", 182, "/v1/market/quotes", quote, body=terms, key="bid"),
+            self.call("paused", 186, "/v1/wallet/history", history | {"items": [paused]}),
+            self.call("still paused", 187, "/v1/wallet/history", history | {"items": [paused]}),
+            self.call("resume", 188, "/v1/market/quotes/resume", {"items": [quote]}, body={}),
+            self.call("listed again", 189, "/v1/wallet/history", history),
+            self.call("maker's wallet", 501, "/v1/wallet/balance", empty),
+        ):
+            call.host = "maker"
 
     def _linger(self) -> None:
         self.lines.append(record.Played("everything", 0, 500, None))

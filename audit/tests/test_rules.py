@@ -14,18 +14,32 @@ from kestrel_audit.judge.rules.completeness import (
     only_spent_remainders_stay_unknown,
 )
 from kestrel_audit.judge.rules.conflict import outrun_nodes_refuse
+from kestrel_audit.judge.rules.copies import key_refusals_are_true
+from kestrel_audit.judge.rules.crashes import restarts_keep_the_newest_snapshot
 from kestrel_audit.judge.rules.freshness import (
     lonely_nodes_sign_nothing,
     no_block_is_shown_for_long,
 )
 from kestrel_audit.judge.rules.history import failed_items_moved_nothing, final_transfers_are_listed
-from kestrel_audit.judge.rules.orders import restores_sign_nothing_early
+from kestrel_audit.judge.rules.orders import keys_give_the_same_items, restores_sign_nothing_early
 from kestrel_audit.judge.rules.quotes import fills_have_a_recent_price
 from kestrel_audit.judge.rules.service import rosters_only_rise
 from kestrel_audit.judge.verdict import examine, report
 from kestrel_audit.record import Event, Mempool, Played, Upgraded, What
 
-from .story import BANK, EXPORT, FAR, INVALID, OURS, PAYEE, PROVIDERS, UNSHARED, Story, address
+from .story import (
+    BANK,
+    COIN_RING,
+    EXPORT,
+    FAR,
+    INVALID,
+    OURS,
+    PAYEE,
+    PROVIDERS,
+    UNSHARED,
+    Story,
+    address,
+)
 from .toy_chain import transaction
 
 Forgery = Callable[[Story], object]
@@ -90,6 +104,47 @@ def pay_twice(story: Story) -> None:
 def pay_after_a_refusal(story: Story) -> None:
     for call in ("send", "send again", "send elsewhere"):
         answer(call, 422, {"code": "insufficient_coin"})(story)
+
+
+def pay_from_a_full_disk_elsewhere(story: Story) -> None:
+    pay_after_a_refusal(story)
+    answer("send elsewhere", 507, {"code": "storage"})(story)
+
+
+def mine_a_bump_elsewhere_too(story: Story) -> None:
+    story.item("copy's last history", 2).update(txid=story.items[3]["txid"])
+
+
+def await_signatures(*, is_upgraded: bool = True, resumes_at: int = 10) -> Forgery:
+    def forge(story: Story) -> None:
+        story.lines += [Upgraded(150.5)] * is_upgraded
+        status = story.calls["resumed"].reply
+        story.call("signed", 154, "/v1/status", status | {"resumed": story.figures(resumes_at)})
+        status.update(release="unsigned", resumed=story.figures(1))
+
+    return forge
+
+
+def doubt_a_cancellation(number: int, previewed: float) -> Forgery:
+    """The maker restarts at 185, and its quote is item 1."""
+
+    def forge(story: Story) -> None:
+        path, refusal = f"/v1/wallet/history/{number}/cancel", {"code": "key_unverifiable"}
+        story.call("look", previewed, path, {"key": "k"}, body={"dry_run": True}).host = "maker"
+        story.call("doubt", 187, path, refusal, 409, {}, "k").host = "maker"
+
+    return forge
+
+
+def repeat_with_another_swap(*, is_other_copys: bool) -> Forgery:
+    def forge(story: Story) -> None:
+        order = story.calls["buy"]
+        fill = {"item": story.items[3] | {"id": 9, "txid": "33" * 32}}
+        repeat = story.call("buy again", 207, order.path, order.reply, 200, order.body, order.key)
+        repeat.reply["fills"].append(fill)
+        story.calls["buy elsewhere"].reply["fills"] += [fill] * is_other_copys
+
+    return forge
 
 
 def pay_again_elsewhere(story: Story) -> None:
@@ -314,6 +369,17 @@ FORGERIES: dict[str, list[Forgery]] = {
         item(6, state="negotiating"),
         fill_after_withdrawing_all,
     ],
+    "restarts_pause_quotes": [
+        reply("paused", "items", 0, "live", needs_resume=False),
+        answer("resume", 409, {"code": "crossed"}),
+        reply("still paused", "items", 0, state="pending", txid="33" * 32),
+    ],
+    "fresh_addresses_await_no_payer": [
+        reply("fresh 0", token_reused=False),
+        reply("fresh 20", token_address=address(OURS[0]), token_reused=True),
+        reply("fresh 20", coin_address=address(COIN_RING[0]), coin_reused=True),
+    ],
+    "fresh_addresses_run_out_last": [answer("fresh 400", 409, {"code": "no_fresh_address"})],
     "no_fee_is_paid_for_nothing": [item(4, state="cancelled"), item(4, state="conflicted")],
     "true_proofs_are_never_called_false": [
         lambda story: story.change(520, "node", "proofs", detail=("false-proof-1.evidence",))
@@ -362,6 +428,8 @@ FORGERIES: dict[str, list[Forgery]] = {
     ],
     "invalid_blocks_are_not_confirmed": [confirm(100, INVALID), confirm(235, INVALID)],
     "restarts_keep_the_newest_snapshot": [
+        await_signatures(is_upgraded=False),
+        await_signatures(resumes_at=1),
         reply("resumed", resumed=None),
         lambda story: story.calls["resumed"].reply.update(resumed=story.figures(9)),
     ],
@@ -415,12 +483,15 @@ FORGERIES: dict[str, list[Forgery]] = {
         search_anew(["all are pruned"], 203),
     ],
     "keys_give_the_same_items": [
+        repeat_with_another_swap(is_other_copys=False),
         reply("send again", id=8),
         answer("send again", 409, {"code": "key_reused"}),
     ],
-    "payments_are_made_once": [pay_twice, pay_after_a_refusal],
-    "keys_hold_across_copies": [pay_again_elsewhere, buy_more_elsewhere],
+    "payments_are_made_once": [pay_twice, pay_after_a_refusal, pay_from_a_full_disk_elsewhere],
+    "keys_hold_across_copies": [pay_again_elsewhere, buy_more_elsewhere, mine_a_bump_elsewhere_too],
     "key_refusals_are_true": [
+        doubt_a_cancellation(1, 186),
+        doubt_a_cancellation(2, 184),
         answer("send elsewhere", 409, {"code": "key_expired"}),
         answer("sell", 409, {"code": "key_used_elsewhere"}),
         doubt_a_key_with_no_other_copy,
@@ -428,11 +499,13 @@ FORGERIES: dict[str, list[Forgery]] = {
     "mined_payments_arrived": [item(2, state="cancelled")],
     "nothing_is_done_unasked": [item(7, to=address(BANK))],
     "fills_keep_to_the_limit": [
+        reply("buy", "fills", 0, "item", coin=None),
         reply("buy", "fills", 0, "item", coin="-2001"),
         reply("buy", tokens="101"),
         reply("preview", "fills", 0, price="2001"),
     ],
     "fills_add_up": [
+        reply("buy elsewhere", "fills", 0, "item", coin=None),
         reply("buy", price="1999"),
         reply("preview", price="1999"),
         reply("buy", "fills", 0, "item", state="cancelled"),
@@ -574,6 +647,9 @@ class Rules(unittest.TestCase):
         for rule, change in (
             (only_spent_remainders_stay_unknown, copied_item(2, tokens=None)),
             (fills_have_a_recent_price, raise_the_price(46)),
+            (restarts_keep_the_newest_snapshot, await_signatures()),
+            (key_refusals_are_true, doubt_a_cancellation(1, 184)),
+            (keys_give_the_same_items, repeat_with_another_swap(is_other_copys=True)),
             (restores_sign_nothing_early, search_anew(["all are pruned"], 207)),
         ):
             story = Story()

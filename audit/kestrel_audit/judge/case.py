@@ -172,6 +172,9 @@ class Case:
         items = (item for call in others if call.got < order.sent for item in placed_items(call))
         return {item["txid"] for item in items if item["txid"]}
 
+    def purse_of(self, call: Call) -> Purse | None:
+        return self._purse(call.host, call.sent, call.got)
+
     def last_purses(self) -> list[Purse]:
         return [purses[-1] for purses in self._purses_on.values() if purses]
 
@@ -204,7 +207,7 @@ class Case:
         return begun[-1] if begun and begun[-1].wallet.at <= since else None
 
     def _file(self, call: Call) -> None:
-        if not (purse := self._purse(call.host, call.sent, call.got)):
+        if not (purse := self.purse_of(call)):
             return
         purse.calls.append(call)
         if call.key:

@@ -201,11 +201,22 @@ class Stage:
         for owner in owners:
             await self.await_synced(owner.host, has_wallet=True)
 
-    def change_build(self) -> None:
-        """Whatever starts from now on is the newest build. No host may be running."""
+    async def change_build(self) -> None:
+        """Whatever starts from now on is the newest build. No host may be running.
+
+        Providers get the network file with the release's signatures. Half of the other hosts
+        replace only the program, and must get the signatures from the providers.
+        """
         if self.world.binary != self._newest:
             self.world.binary = self._newest
+            older = self.world.copy_release("before-upgrade")
+            hosts = [h for h in self.fleet.hosts if not h.post and h.release == self.world.work]
+            for host in self.world.dice("upgrade").sample(hosts, len(hosts) // 2):
+                host.release = older
             self.world.recorder.add(record.Upgraded(time.time()))
+            plain = [host for host in self.fleet.providers if not host.hooked]
+            attested = await asyncio.gather(*map(_attest, plain))
+            await self.world.sign_release(self.world.network_file, attested)
 
     async def upgrade(self) -> None:
         """Restarts every running host on the newest build, unless that is what they run."""
@@ -213,7 +224,7 @@ class Stage:
             async with holding(self.fleet.hosts):
                 running = [host for host in self.fleet.hosts if host.is_wanted]
                 await stop_all(running, "stop")
-                self.change_build()
+                await self.change_build()
                 await start_all(running)
 
     async def build_release(self, name: str) -> Path:
@@ -271,6 +282,13 @@ class Stage:
         return all(
             await asyncio.gather(*(until(partial(is_there, h), _SETTLE_S, 0.5) for h in hosts))
         )
+
+
+async def _attest(provider: Host) -> str:
+    """The provider's own signature of its release. The judge sees if it gives none."""
+    args = ["provider", "attest", str(provider.network_file), *provider.rpc_flags()]
+    call = await Client(provider).command(args, expect="ok")
+    return call.reply["signature"] if call.ok else ""
 
 
 async def _confirmed(host: Host, *, has_wallet: bool) -> record.Json:

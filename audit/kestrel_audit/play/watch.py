@@ -73,5 +73,6 @@ async def follow_events(host: Host) -> None:
                     if line.startswith(b"data:") and line.endswith(b"\n"):
                         data = json.loads(line.removeprefix(b"data:"))
                         host.world.recorder.add(Event(host.name, opened, time.time(), data))
-                        last = data["cursor"]
+                        # An older build's events have only their numbers.
+                        last = data.get("cursor", str(data["number"]))
         await asyncio.sleep(0.2)

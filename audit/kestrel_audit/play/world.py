@@ -3,7 +3,9 @@
 import json
 import random
 import re
+import shutil
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -84,8 +86,16 @@ class World:
         material = f"{self.seed} {index}".encode()
         return SigningKey(blake3(material, derive_key_context="kestrel lab provider key").digest())
 
-    async def sign_release(self, network_file: Path) -> None:
-        """Signs for every provider, since some have yet to run, and others are made to lie."""
+    def copy_release(self, name: str) -> Path:
+        """Gives a new folder with the network file and the snapshot as they are now."""
+        folder = self.work / name
+        folder.mkdir()
+        for file in (self.network_file, self.release_file):
+            shutil.copy(file, folder)
+        return folder
+
+    async def sign_release(self, network_file: Path, attested: Sequence[str] = ()) -> None:
+        """Signs for each provider that has not attested. Some have yet to run, and others lie."""
         if not (tally := await self._snapshot("gather", network_file, [])):
             # The build is from before there were signatures.
             return
@@ -95,11 +105,11 @@ class World:
         claim = facts["pin"] + facts["ledger_hash"]
         message = b"kestrel release 1\0" + bytes.fromhex(tally["network_id"])
         message += height.to_bytes(4, "little") + bytes.fromhex(block)[::-1] + bytes.fromhex(claim)
-        signatures = [
-            f"kestrelsig1{bytes(key.verify_key).hex()}{height:08x}{block}{claim}"
-            + key.sign(message).signature.hex()
-            for key in map(self.provider_key, range(len(tally["providers"])))
-        ]
+        signatures = []
+        for key in map(self.provider_key, range(len(tally["providers"]))):
+            signer = f"kestrelsig1{bytes(key.verify_key).hex()}"
+            made = f"{signer}{height:08x}{block}{claim}{key.sign(message).signature.hex()}"
+            signatures.append(next((own for own in attested if own.startswith(signer)), made))
         if not (await self._snapshot("gather", network_file, signatures))["signed"]:
             raise RuntimeError("the providers' signatures of the release were refused")
 

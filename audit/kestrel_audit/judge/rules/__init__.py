@@ -4,6 +4,7 @@ import inspect
 
 from ..rule import Rule
 from . import (
+    addresses,
     amounts,
     balances,
     completeness,
@@ -21,6 +22,7 @@ from . import (
 )
 
 _MODULES = (
+    addresses,
     balances,
     freshness,
     conflict,

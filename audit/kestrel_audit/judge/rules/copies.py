@@ -2,12 +2,13 @@
 
 import re
 from collections.abc import Iterator
+from itertools import chain
 
 from ...bitcoin import shown, unshown
 from ...record import Call
-from ..case import SIGNING, Case, Purse, placed_items
+from ..case import MINED, SIGNING, Case, Purse, placed_items
 from ..rule import Check
-from ..terms import QUOTES, lot
+from ..terms import QUOTES, lot, quote_terms
 from ..tree import Link
 
 # A node may answer from a chain that was the best this long ago.
@@ -31,8 +32,8 @@ def keys_hold_across_copies(case: Case) -> Iterator[Check]:
 def key_refusals_are_true(case: Case) -> Iterator[Check]:
     """An expired key's order is not mined, and a key that was used elsewhere went to two copies.
 
-    A key is unverifiable only if it is a quote's, if the wallet has been in another place, or if
-    the refusal names a spend that other software made with the wallet's words.
+    A key is unverifiable only if it is a quote's from before a restart, if the wallet has been in
+    another place, or if the refusal names a spend that other software made with the wallet's words.
     """
     for purse in case.purses:
         is_alone = purse.is_original and not any(
@@ -51,10 +52,25 @@ def key_refusals_are_true(case: Case) -> Iterator[Check]:
             elif call.code == "key_used_elsewhere":
                 holds = any(attempt.elsewhere for attempt in case.attempts[call.key])
             elif call.code == "key_unverifiable":
-                holds = call.route.startswith(QUOTES) or not is_alone or _names_burn(case, call)
+                holds = not is_alone or _is_old_quotes(case, purse, call) or _names_burn(case, call)
             else:
                 continue
             yield Check(holds, call, call.reply)
+
+
+def _is_old_quotes(case: Case, purse: Purse, order: Call) -> bool:
+    """Whether it posts, changes or cancels a quote, with the key of an earlier run's preview."""
+    started = case.timeline.lives[order.host].last_start(order.got)
+    previews = (c for c in purse.answers(order.route) if c.body and c.body.get("dry_run"))
+    cancellations = (
+        f"/v1/wallet/history/{number}/cancel"
+        for view in purse.views
+        for number, item in view.items.items()
+        if item["state"] == "negotiating"
+    )
+    posted = [f"/v1/wallet/history/{number}/cancel" for number in quote_terms(purse)]
+    is_quotes = order.route.startswith(QUOTES) or order.route in chain(posted, cancellations)
+    return is_quotes and any(c.reply.get("key") == order.key and c.sent < started for c in previews)
 
 
 def _names_burn(case: Case, refusal: Call) -> bool:
@@ -65,10 +81,20 @@ def _names_burn(case: Case, refusal: Call) -> bool:
 
 
 def _mined(case: Case, purse: Purse, key: str, tip: Link) -> dict[str, int]:
-    """The transactions on a chain that any reply to a key has named, and the tokens of each."""
+    """The transactions on a chain that any copy has shown for a key, and the tokens of each."""
     moves = case.held(purse, tip).moves
     named = {txid for call in case.attempts[key] if call.ok for txid in _txids(call)}
+    named |= set(_later_versions(case, key))
     return {txid: abs(moves[txid].tokens) for txid in named & moves.keys()}
+
+
+def _later_versions(case: Case, key: str) -> Iterator[str]:
+    """What the key's items were mined as in the end. After a bump, no reply need name that."""
+    for call in case.attempts[key]:
+        if call.ok and call.route != "/v1/wallet/sell" and (purse := case.purse_of(call)):
+            for view in purse.views[-1:]:
+                items = (view.items.get(item["id"]) for item in placed_items(call))
+                yield from (item["txid"] for item in items if item and item["state"] in MINED)
 
 
 def _txids(call: Call) -> Iterator[str]:

@@ -2,11 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from math import inf
 
 from ...record import Call
 from ..case import Case
 from ..rule import Check
-from ..timeline import Life
+from ..timeline import LAG_S, LAPSE_S, Life
 from ..tree import Link
 
 
@@ -14,14 +15,20 @@ def restarts_keep_the_newest_snapshot(case: Case) -> Iterator[Check]:
     """A node resumes from the newest snapshot that it called complete and that stayed on the chain.
 
     It is excused if its files have been damaged, or if it has been in `conflict` since.
+    A node that awaits its release's signatures is judged a second after it last said so.
     """
     claims: dict[str, dict[Link, Call]] = defaultdict(dict)
     judged = set()
+    awaited: dict[str, float] = {}
     for call in case.calls:
         if call.route not in ("/v1/status", "/v1/balances") or call.expect or not call.status:
             continue
         life = case.timeline.lives[call.host]
         started = life.last(["start"], call.sent)
+        if _awaits_signatures(case, call, started):
+            awaited[call.host] = call.got
+        if call.sent < awaited.get(call.host, -inf) + LAG_S:
+            continue
         if call.route == "/v1/status" and started == life.last(["start"], call.got):
             owed = [
                 link
@@ -39,6 +46,13 @@ def restarts_keep_the_newest_snapshot(case: Case) -> Iterator[Check]:
                 claims[call.host][snapshot] = call
         if call.reply["state"] == "conflict":
             claims[call.host].clear()
+
+
+def _awaits_signatures(case: Case, status: Call, started: float) -> bool:
+    """Only an upgrade leaves a host with a network file that lacks them."""
+    is_upgraded = -inf < case.upgraded(status.host) <= started
+    is_early = status.sent < started + LAPSE_S
+    return is_upgraded and is_early and status.reply.get("release") == "unsigned"
 
 
 def _is_owed(case: Case, life: Life, snapshot: Link, claim: Call, started: float) -> bool:

@@ -21,17 +21,29 @@ def fills_keep_to_the_limit(case: Case) -> Iterator[Check]:
     """An order or its preview trades no more than was asked, each part within the limit."""
     for call in _market_orders(case):
         side, tokens = call.route.rpartition("/")[2], int(call.body["tokens"])
-        fair = all(is_fair(item, side, tokens, int(call.body["limit"])) for item in _fills(call))
-        yield Check(fair and int(call.reply["tokens"]) <= tokens, call, (call.body, call.reply))
+        # Only another copy's swap can have an unknown leg.
+        fair = all(
+            call.elsewhere or item["txid"] in case.signed_elsewhere(call)
+            if None in (item["tokens"], item["coin"])
+            else is_fair(item, side, tokens, int(call.body["limit"]))
+            for item in _fills(call)
+        )
+        yield Check(
+            fair and int(call.reply["tokens"] or 0) <= tokens, call, (call.body, call.reply)
+        )
 
 
 def fills_add_up(case: Case) -> Iterator[Check]:
-    """An order or its preview has at most 8 swaps, and the sums of those that have not failed."""
+    """An order or its preview has at most 8 swaps, and the sums of those that have not failed.
+
+    A sum is unknown if one of its parts is.
+    """
     for call in _market_orders(case):
         items = _fills(call)
-        moved = [legs(item) for item in items if item["state"] not in ("cancelled", "conflicted")]
-        sums = [sum(abs(leg[side]) for leg in moved) for side in (0, 1)]
-        stated = [int(call.reply["tokens"]), int(call.reply["price"])]
+        moved = [item for item in items if item["state"] not in ("cancelled", "conflicted")]
+        sides = ([item[name] for item in moved] for name in ("tokens", "coin"))
+        sums = [None if None in side else str(sum(abs(int(leg)) for leg in side)) for side in sides]
+        stated = [call.reply["tokens"], call.reply["price"]]
         yield Check(len(items) <= _MOST_FILLS and stated == sums, call, call.reply)
 
 

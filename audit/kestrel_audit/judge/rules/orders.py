@@ -79,14 +79,22 @@ def restores_sign_nothing_early(case: Case) -> Iterator[Check]:
 
 
 def keys_give_the_same_items(case: Case) -> Iterator[Check]:
-    """Repeating an acknowledged order with its key names the same items, or asks for patience."""
+    """Repeating an acknowledged order with its key names the same items, or asks for patience.
+
+    It may also name the versions that another copy has signed for that key.
+    """
     for purse in case.purses:
         for first in purse.acknowledged():
             for call in purse.orders[first.key or ""]:
                 if call is first or call.got < first.got or call.body != first.body:
                     continue
                 if call.ok:
-                    yield Check(_ids(call) == _ids(first), call, (first.reply, call.reply))
+                    theirs, own = case.signed_elsewhere(call), _ids(first)
+                    items = placed_items(call)
+                    ids = sorted(
+                        i["id"] for i in items if i["id"] in own or i["txid"] not in theirs
+                    )
+                    yield Check(ids == own, call, (first.reply, call.reply))
                 elif call.code not in (*UNSURE_CODES, *PASSING_CODES):
                     yield Check(False, call, (first.reply, call.reply))
 
@@ -107,7 +115,9 @@ def payments_are_made_once(case: Case) -> Iterator[Check]:
                     c for c in calls[-1:] if c.code in UNSURE_CODES and not is_refused
                 ]
                 elsewhere = (c for c in case.attempts[key] if c.elsewhere and c.body["to"] == to)
-                standing += [c for c in elsewhere if c.ok or c.code in UNSURE_CODES]
+                standing += [
+                    c for c in elsewhere if c.ok or (c.code in UNSURE_CODES and c.code != "storage")
+                ]
                 allowed = {0, *(int(call.body["amount"]) for call in standing[:1])}
                 paid = {
                     (state.tokens if to.startswith("kst") else state.coin_received)[script]

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from math import inf
 
-from ...record import Json
+from ...record import UNSURE_CODES, Call, Json
 from ..case import Case, Purse, View
 from ..rule import Check
 from ..terms import QUOTES, Term, legs, quote_of, quote_terms
@@ -63,6 +63,31 @@ def withdrawn_quotes_sign_nothing(case: Case) -> Iterator[Check]:
                 yield Check(not new, view.call, new)
 
 
+def restarts_pause_quotes(case: Case) -> Iterator[Check]:
+    """After a restart, a quote says that it is paused and gains no fill, until it is resumed."""
+    for purse in case.purses:
+        quotes, life = quote_terms(purse), case.timeline.lives[purse.wallet.host]
+        resumptions = list(_resumptions(purse))
+        fills_at_start: dict[float, set[int]] = {}
+        for view in purse.views if quotes else ():
+            started = life.last_start(view.call.sent)
+            paused = {n for n, terms in quotes.items() if terms[0].acknowledged < started}
+            for call in resumptions:
+                if started < call.got and call.sent < view.call.got:
+                    paused -= _quotes_named(call, view)
+            fills = list(_fills(view, quotes))
+            before = fills_at_start.setdefault(started, {item["id"] for item in fills})
+            new = [i for i in fills if quote_of(i) in paused and i["id"] not in before]
+            live = [
+                item
+                for item in view.items.values()
+                if quote_of(item) in paused and item["state"] == "negotiating"
+            ]
+            if new or live:
+                says_so = all((item.get("live") or {}).get("needs_resume") for item in live)
+                yield Check(says_so and not new, view.call, (live, new))
+
+
 def no_fee_is_paid_for_nothing(case: Case) -> Iterator[Check]:
     """While both sides are at work, no live swap ends in a cancellation that nobody ordered.
 
@@ -96,6 +121,23 @@ def _fills(view: View, quotes: dict[int, list[Term]]) -> Iterator[Json]:
         for item in view.items.values()
         if quote_of(item) in quotes and item["txid"] and item["kind"] != "send"
     )
+
+
+def _resumptions(purse: Purse) -> Iterator[Call]:
+    """The calls that may have resumed a quote. The repeat of an acknowledged change does not."""
+    done = set()
+    for call in purse.calls:
+        if call.route.startswith(QUOTES) and call.route.endswith(("/resume", "/change")):
+            if call.key not in done and (call.ok or call.code in UNSURE_CODES):
+                yield call
+            if call.ok and call.key:
+                done.add(call.key)
+
+
+def _quotes_named(call: Call, view: View) -> set[int]:
+    """A route with no item's number names them all."""
+    name = call.route.split("/")[-2]
+    return {quote_of(item) for n, item in view.items.items() if name in ("quotes", str(n))}
 
 
 def _held(terms: list[Term], since: float, until: float) -> list[Term]:

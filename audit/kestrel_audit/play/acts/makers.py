@@ -161,6 +161,8 @@ async def straggler_must_upgrade(stage: Stage) -> None:
     await owner.order("/v1/wallet/sell", {"tokens": "10", "price": "50000"})
     await stage.mine_for(owner)
     await host.stop("stop")
+    # An older build refuses a network file with signatures.
+    host.release = stage.world.copy_release("stragglers-release")
     await stage.upgrade()
     if stage.world.binary != older:
         async with host.turn:

@@ -40,7 +40,7 @@ async def blackout(stage: Stage) -> None:
     fleet = stage.fleet
     async with holding(fleet.hosts):
         await asyncio.gather(*(host.stop(stage.faults.any_ending(host)) for host in fleet.hosts))
-        stage.change_build()
+        await stage.change_build()
         await start_all(fleet.nodes + fleet.lying_relays)
         await asyncio.sleep(4)
         await start_all(fleet.providers)
