@@ -103,3 +103,31 @@ A model that wrote none of these changes read each test against the one that it 
 | The model retries submissions and ignores stale providers' refusals | No limit has changed, and the model now runs the nodes' own code |
 | `its_wallets_show_what_they_showed_…` | It replaces nothing. Its fixtures leave out the `paused` texts and two balance lines of `returned-order`, whose mechanism has gone. It still compares both totals with the chain's |
 | The test router keeps a PCP nonce for each address | As strict for each mapping, which is what a real router checks |
+
+## The audit since a42652a4
+
+A model that wrote none of these changes read each against the manual.
+
+| Check | Verdict |
+|---|---|
+| `lonely_nodes_…` allow 29 s, and a restart in place counts only after damage | Stricter |
+| `listed_trades_have_their_terms` with a reserve | As strict: it requires the spent output's true value |
+| `own_items_are_exact` leaves out what another copy signed first | As strict. The other copy must have given that very txid before the order came here |
+| `balance_lines_add_up` bounds `offer_reserves` | The sum is as strict. The reserves are only bounded, so too low a figure passes |
+| `payments_are_made_once` counts other copies' replies | **It was weaker, and is mended.** Another copy's `storage` excused a payment, though that code refuses for certain |
+| `keys_hold_across_copies` | **It was weaker, and is mended.** It saw only the txids in replies, and so missed a bumped version. It still misses an offer's bumped opening |
+| `key_refusals_are_true` | **It was weaker, and is mended.** Any quote's key could be `key_unverifiable`. The node must now have restarted since the preview |
+| The `ring` act stops at any refusal after a lap | **It was weaker, and is mended** by `fresh_addresses_run_out_last`, for the code `no_fresh_address` |
+| The codes `key_undecided` and `crossed` are accepted | **Weaker than the manual, and left so.** No rule asks whether either is true, or whether a crossing listing was accepted |
+| Events resume by cursor, and the player signs each release | **Both broke `--upgrade-from`, and are mended.** The player died on the older build's events, and left the older release unsigned |
+
+The reviewer then changed these rules after they had failed on 533fb373. Each has new forgeries, but no second reader has checked them.
+
+| Rule | Change, and its ground |
+|---|---|
+| `restarts_keep_the_newest_snapshot` | An upgraded node that calls its release `unsigned` is judged a second after it last does, and at most 56 s after its start. [Its ledger is in quarantine](../docs/storage.md#signatures) until then, and must still come back |
+| `key_refusals_are_true` | Cancelling a quote counts as [a change to one](../docs/idempotency.md#why-it-holds) |
+| `keys_give_the_same_items` | A repeat must name all its first items, and may add those whose txids another copy gave for that key. [The reply is the version that was mined](../docs/idempotency.md#what-a-repeat-gets) |
+| `fills_keep_to_the_limit`, `fills_add_up` | The judge died on an unknown leg. Only another copy's swap may have one, and the sum must then be unknown too |
+
+The new rules `restarts_pause_quotes` and `fresh_addresses_await_no_payer` catch a real build too: a42652a4, which made neither promise, breaks both.
