@@ -131,3 +131,30 @@ The reviewer then changed these rules after they had failed on 533fb373. Each ha
 | `fills_keep_to_the_limit`, `fills_add_up` | The judge died on an unknown leg. Only another copy's swap may have one, and the sum must then be unknown too |
 
 The new rules `restarts_pause_quotes` and `fresh_addresses_await_no_payer` catch a real build too: a42652a4, which made neither promise, breaks both.
+
+## Keys that the chain enforces
+
+| Check | Verdict |
+|---|---|
+| Eight tests of withheld coins, and two `insufficient_coin` assertions | Their mechanism has gone. They kept an order that a copy had *called placed* from being replaced. Such a key now gets `key_undecided`, which the remaining tests require |
+| Tests of a known copy's long wait, and of previews' rounds | Stricter until a declaration, since the key is refused at once. **Weaker after one, and left so:** providers have 5 s, where they had 45 s |
+| Two tests that a restored wallet spares a lost order's coin | **Weaker without need, and mended.** `a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` checks it again, for words too, though not on real nodes |
+| `a_copy_does_not_call_an_order_placed_…` | As strict on safety. **Weaker on progress, and left so:** an image that never saw the order's parent refuses the key until a restart |
+| `the_repeat_of_an_evicted_order_shuts_that_out` | As strict. It requires that the first version can't be mined, where the old test required a refusal |
+| `a_previews_key_holds_across_running_copies_…` | Stricter: both copies sign, and no mempool is shown |
+| `an_older_folder_does_not_repeat_an_order_…` | As strict. Release a42652a4 also tagged every swap with the order's key, so the old set-up could not occur |
+| `previews_that_name_one_coin_are_each_carried_out_once` | Its mechanism has gone. Its replacement has three coins, and another test requires the refusal with one. The author of that change wrote this row |
+
+## The audit, the lab and other platforms
+
+| Check | Verdict |
+|---|---|
+| `own_items_are_exact` | As strict for what a copy signed itself. It leaves out only txids that another copy had given before the call |
+| `payments_are_made_once` | As strict: a payee still has nothing or one amount |
+| Repeats on another copy are judged by `rules/copies.py` | These calls are new. The rule counts only txids that replies name, and does not check the replies' figures, so it missed [a wrong price](bugs/copys-repeat-misstates-price.md) |
+| `payments_are_undone` waits for its payer | Set-up only |
+| `providers-gone` is an expected failure | **Weaker, as an open bug.** Its limit is unchanged, every other limit still binds, and the wait may not pass 12 s |
+| `wake-10` is the headline of `day-*` scenarios | As strict, since only new scenarios have that name |
+| `a_network_file_survives_editors` | Stricter: UTF-16 must be read, and another encoding is still refused by name |
+| `a_failed_sync_says_whether_the_file_is_there` | Stricter: it fixes the number of syncs |
+| `no_port_is_taken_that_would_outlive_a_crash_for_good` | The same assertion, through more of the product |

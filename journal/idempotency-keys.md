@@ -74,5 +74,5 @@ Previews take turns among the confirmed coins that give the same fee. The wallet
 - A market order's later swaps fail with an earlier one, as they always did in a wallet with one coin.
 - The order after a failed one may need one more input, 58 virtual bytes.
 - Of two previews that had to name one coin, the second must be made again.
-- A restored wallet no longer waits for providers' lists before it picks coins, so it [replaces a lost unmined order](bugs/unwaiting-order-replaces-lost-one.md) more readily than before.
+- A restored wallet no longer waits for providers' lists before it picks coins. It asks when its search ends, so an order in the next round trip can [replace a lost unmined one](bugs/unwaiting-order-replaces-lost-one.md).
 - After a declaration, a restored wallet's bare keys have only a disk image's 5 s, where they had 45 s.

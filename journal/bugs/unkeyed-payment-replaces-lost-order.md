@@ -1,7 +1,7 @@
 # unkeyed-payment-replaces-lost-order: a restored wallet's payment with no key replaced an unmined one
 
-- **State:** no fix possible
-- **Test:** `crates/wallet/tests/trading/preview_keys.rs::previews_name_different_coins_and_are_each_carried_out_once`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment`
 - **Found by:** a model that tested the fixes for keys
 
 A rent with a key waited in the mempool, and the wallet was restored. A payment with no key took the rent's coin at a higher fee, although another coin was free.
@@ -14,4 +14,5 @@ A rent with a key waited in the mempool, and the wallet was restored. A payment 
 
 **What is left.** [Some orders don't wait](unwaiting-order-replaces-lost-one.md). The [limits of sparing](copy-replaces-order-it-calls-placed.md) stay: a payment still takes a listed coin if no other will do.
 
-**Since then.** That wait was removed with the move to [keys that the chain enforces](../idempotency-keys.md), so this can happen again. It is part of [a stated limit](unwaiting-order-replaces-lost-one.md), which the wait narrowed and could not close.
+**Since then.** That wait went with the move to [keys that the chain enforces](../idempotency-keys.md), and the bug came back. A copy now asks for the lists once in each run, as soon as its search has caught up, and no order waits.
+An order that comes before any answer falls under [a stated limit](unwaiting-order-replaces-lost-one.md).

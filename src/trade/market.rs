@@ -167,7 +167,7 @@ impl Deal {
         let mut key = None;
         if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
             key = preview.key;
-            (order.limit, order.max_fee) = (Some(preview.limit), Some(preview.max_fee));
+            (order.limit, order.max_fee) = (Some(preview.limit), preview.max_fee);
             order.fee_rate = Some(preview.fee_rate);
             // With --yes nobody has read the preview, and what was agreed is the limit.
             order.agreed = if consent.yes { Vec::new() } else { preview.agreed };
@@ -221,8 +221,10 @@ impl Deal {
     }
 
     fn describe(&self, traded: &Traded, title: &str) -> String {
-        let (tokens, coin) =
-            (|units: Units| units.named(Asset::TOKEN), |units: Units| units.named(Asset::COIN));
+        let tokens = |units: Units| units.named(Asset::TOKEN);
+        let coin = |units: Option<Units>| {
+            units.map_or("an unknown amount".into(), |units| units.named(Asset::COIN))
+        };
         let fill = |fill: &Fill| {
             let how = match (&fill.item, fill.kind) {
                 (Some(item), _) => format!("item {}, {}", item.id, text::state(item)),
@@ -244,7 +246,8 @@ impl Deal {
             ("fees", Some(fees)),
             (
                 "limit",
-                self.price.map(|it| format!("{} for {}, pro rata", coin(it), tokens(self.tokens))),
+                self.price
+                    .map(|it| format!("{} for {}, pro rata", coin(Some(it)), tokens(self.tokens))),
             ),
         ];
         let skipped = traded.skipped.iter().map(|cause| ("skipped", Some(cause.clone())));

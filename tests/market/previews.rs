@@ -75,12 +75,19 @@ fn a_dry_run_refuses_what_its_order_would_and_bounds_its_fees() {
 
     let shown: Traded = taker.run("buy 5900 --dry-run");
     let body = |max_fee: i128| serde_json::json!({"tokens": "5900", "limit": shown.limit, "max_fee": max_fee.to_string()});
-    assert_eq!(taker.post::<Value>("/v1/market/buy", body(shown.fee.0))["code"], "changed");
-    let bought: Traded =
-        serde_json::from_value(taker.post::<Value>("/v1/market/buy", body(shown.max_fee.0)))
-            .unwrap();
+    assert_eq!(
+        taker.post::<Value>("/v1/market/buy", body(shown.fee.unwrap().0))["code"],
+        "changed"
+    );
+    let bought: Traded = serde_json::from_value(
+        taker.post::<Value>("/v1/market/buy", body(shown.max_fee.unwrap().0)),
+    )
+    .unwrap();
     assert_eq!(bought.tokens.0, 5_900);
-    assert!(2 * shown.fee.0 < bought.fee.0 && bought.fee <= shown.max_fee, "{shown:?} {bought:?}");
+    assert!(
+        2 * shown.fee.unwrap().0 < bought.fee.unwrap().0 && bought.fee <= shown.max_fee,
+        "{shown:?} {bought:?}"
+    );
 }
 
 #[test]

@@ -39,7 +39,7 @@ fn a_buyer_finds_the_offers_of_a_seller_who_is_offline() {
     assert_eq!(buyer.run::<Traded>("buy 350 --dry-run").limit.0, 70_000);
     let order = "buy 600 --for 0.0012 --yes --key once";
     let bought: Traded = buyer.run(order);
-    assert_eq!((bought.tokens.0, bought.price.0, bought.fills.len()), (300, 50_000, 2));
+    assert_eq!((bought.tokens.0, bought.price.unwrap().0, bought.fills.len()), (300, 50_000, 2));
     buyer.lose_power();
     buyer.start();
     let ids = |traded: &Traded| {
@@ -59,7 +59,7 @@ fn a_buyer_finds_the_offers_of_a_seller_who_is_offline() {
     rival.expect_book(&asks[2..], &[]);
     seller.start();
     assert_eq!(seller.holdings(), (TOKENS - 300, COIN + 50_000 - seller.fees()));
-    assert_eq!(buyer.holdings(), (TOKENS + 300, COIN - 50_000 - bought.fee.0));
+    assert_eq!(buyer.holdings(), (TOKENS + 300, COIN - 50_000 - bought.fee.unwrap().0));
     let Trades { trades, .. } = rival.get("/v1/market/trades").unwrap();
     let mut trades: Vec<_> = trades.iter().map(|trade| (trade.tokens.0, trade.price.0)).collect();
     trades.sort_unstable();
@@ -75,8 +75,8 @@ fn live_quotes_are_traded_in_parts_across_a_crash_until_cancelled() {
     taker.expect_book(&[(400, 400_000)], &[(400, 200_000)]);
     assert!(taker.text("sell 49 --now --dry-run").is_err());
     assert!(taker.text("buy 30 --for 0.00029999 --yes").is_err());
-    assert_eq!(taker.run::<Traded>("buy 30 --for 0.0003 --yes").price.0, 30_000);
-    assert_eq!(taker.run::<Traded>("sell 70 --now --for 0.0003 --yes").price.0, 35_000);
+    assert_eq!(taker.run::<Traded>("buy 30 --for 0.0003 --yes").price.unwrap().0, 30_000);
+    assert_eq!(taker.run::<Traded>("sell 70 --now --for 0.0003 --yes").price.unwrap().0, 35_000);
 
     maker.lose_power();
     floor.mine(2);

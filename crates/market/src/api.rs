@@ -182,15 +182,16 @@ pub struct Traded {
     pub block: BlockId,
     /// The sums over the fills that are not cancelled or conflicted. None has moved until it confirms.
     pub tokens: Units,
-    pub price: Units,
+    /// Null, like the fees, if a fill's is.
+    pub price: Option<Units>,
     /// The part of `tokens` whose maker has not completed the swap, or that is being cancelled. It may
     /// still go through, so order it again only once its item is cancelled or conflicted.
     #[serde(default)]
     pub undecided: Units,
     /// In a dry run, an estimate: the taker also pays for the inputs that each maker brings.
-    pub fee: Units,
+    pub fee: Option<Units>,
     /// The most that the fees can come to. Pass a dry run's with the order, to hold it to that.
-    pub max_fee: Units,
+    pub max_fee: Option<Units>,
     /// Base units for a virtual byte.
     pub fee_rate: f64,
     /// The order's limit. If it named none, the tightest that allows these fills.
@@ -215,8 +216,9 @@ pub struct Fill {
     pub row: Option<String>,
     pub kind: Option<RowKind>,
     pub tokens: Units,
-    pub price: Units,
-    pub fee: Units,
+    /// Null, like `fee`, if another copy of the wallet signed the swap and this one can't tell the two apart.
+    pub price: Option<Units>,
+    pub fee: Option<Units>,
     /// The swap in the wallet's history. Null in a dry run.
     pub item: Option<Activity>,
 }
@@ -227,22 +229,25 @@ impl Fill {
             row: Some(fill.row.to_string()),
             kind: Some(fill.source.kind()),
             tokens: fill.terms.tokens.0.into(),
-            price: fill.terms.price.into(),
-            fee: fee.into(),
+            price: Some(fill.terms.price.into()),
+            fee: Some(fee.into()),
             item: None,
         }
     }
 
-    pub fn made(item: Activity, fill: Option<&crate::Fill>) -> Self {
-        let size = |leg: Option<Units>| Units(leg.unwrap_or_default().0.abs());
-        Self {
+    /// Refuses a swap whose tokens are unknown, since any figure might lead to ordering the rest again.
+    pub fn made(item: Activity, fill: Option<&crate::Fill>) -> Result<Self, kestrel_wallet::Error> {
+        let size = |leg: Option<Units>| leg.map(|leg| Units(leg.0.abs()));
+        let unknown = || kestrel_wallet::Error::KeyUsedElsewhere(format!("item {}", item.id));
+        Ok(Self {
             row: fill.map(|fill| fill.row.to_string()),
             kind: fill.map(|fill| fill.source.kind()),
-            tokens: size(item.tokens),
-            price: size(item.coin),
+            tokens: size(item.tokens).ok_or_else(unknown)?,
+            // An item's coin includes a fee that is unknown.
+            price: size(item.fee.and(item.coin)),
             fee: size(item.fee),
             item: Some(item),
-        }
+        })
     }
 
     fn is_in(&self, states: [State; 2]) -> bool {
@@ -262,8 +267,9 @@ impl Traded {
             || fills.iter().filter(|fill| !fill.is_in([State::Cancelled, State::Conflicted]));
         let undecided = fills.iter().filter(|fill| fill.is_in([State::Signed, State::Cancelling]));
         let undecided = Units(undecided.map(|fill| fill.tokens.0).sum());
-        let agreed =
-            done().map(|fill| Tranche { tokens: fill.tokens, price: fill.price }).collect();
+        let agreed = done()
+            .filter_map(|fill| Some(Tranche { tokens: fill.tokens, price: fill.price? }))
+            .collect();
         let is_planned_live = |fill: &Fill| fill.item.is_none() && fill.kind == Some(RowKind::Live);
         let warning = "If the maker of a live quote does not sign after you have, that swap is \
             cancelled for you, which costs at most what its fee would have.";
@@ -277,9 +283,9 @@ impl Traded {
             ));
         }
         let tokens = Units(done().map(|fill| fill.tokens.0).sum());
-        let price = Units(done().map(|fill| fill.price.0).sum());
-        let fee = Units(fills.iter().map(|fill| fill.fee.0).sum());
-        let advice = Advice::new(Some((tokens, price)), warnings);
+        let price = done().map(|fill| Some(fill.price?.0)).sum::<Option<_>>().map(Units);
+        let fee = fills.iter().map(|fill| Some(fill.fee?.0)).sum::<Option<_>>().map(Units);
+        let advice = Advice::new(price.map(|price| (tokens, price)), warnings);
         Self {
             block,
             tokens,

@@ -188,7 +188,7 @@ function tradeReceipt(side, planned, { fills, skipped }) {
     const sum = (/** @type {"tokens" | "price"} */ leg, /** @type {string[]} */ states) =>
       fills
         .filter((_, at) => states.includes(items[at].state))
-        .reduce((total, fill) => total + BigInt(fill[leg]), 0n);
+        .reduce((total, fill) => total + BigInt(fill[leg] ?? 0), 0n);
     const sent = ["pending", "confirmed", "final", "reorged"];
     const undecided = sum("tokens", ["signed", "cancelling"]);
     return { traded: sum("tokens", sent), price: sum("price", sent), undecided };
@@ -202,7 +202,7 @@ function tradeReceipt(side, planned, { fills, skipped }) {
     terms: (items) => {
       const { traded, price } = tally(items);
       const total = { tokens: String(traded), price: String(price) };
-      return traded > 0n && fills.length > 1
+      return traded > 0n && fills.length > 1 && fills.every((fill) => fill.price !== null)
         ? sideLegs(side, { ...total, unit_price: Number(price) / Number(traded) })
         : [];
     },

@@ -210,7 +210,7 @@ interface Traded extends Advice {
   max_fee: Units;
   fee_rate: number;
   limit: Units;
-  fills: { tokens: Units; price: Units; item: Activity | null }[];
+  fills: { tokens: Units; price: Units | null; item: Activity | null }[];
   agreed: object[];
   key: string;
   skipped: string[];

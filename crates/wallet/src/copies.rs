@@ -41,10 +41,15 @@ impl Wallet {
         Ok(())
     }
 
+    /// Whether the wallet was restored or copied, and has not been declared the only copy since.
+    pub(crate) fn is_copy(&self) -> bool {
+        self.copies.is_copy || !self.copies.was_declared() && self.coverage().first.is_some()
+    }
+
     /// Why the wallet believes that it has another copy, if it does.
     pub(crate) fn sign_of_other_copy(&self) -> Option<String> {
-        let Copies { is_copy, declared_at, known_then } = self.copies;
-        if is_copy || declared_at.is_none() && self.coverage().first.is_some() {
+        let Copies { declared_at, known_then, .. } = self.copies;
+        if self.is_copy() {
             return Some("this wallet was restored or copied".into());
         }
         // A search may find older transactions after the declaration, which has covered those.

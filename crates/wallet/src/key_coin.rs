@@ -18,7 +18,8 @@ use crate::graph::{Known, is_recovery};
 use crate::keys::Branch;
 use crate::preview_key::Binding;
 use crate::tags::{Tagger, is_tag};
-use crate::{Error, PreviewKey, Tagged, Wallet};
+use crate::versions::amounts;
+use crate::{Action, Error, PreviewKey, Tagged, Wallet};
 
 impl Wallet {
     /// The key for an order of `subject` whose first transaction spends `coin`. A key that the trader
@@ -30,13 +31,22 @@ impl Wallet {
         subject: &impl Serialize,
     ) -> PreviewKey {
         let given = given.and_then(|key| key.parse().ok()).filter(PreviewKey::names_coin);
-        let binding = coin.map(|coin| Binding { coin, subject: self.hash_subject(subject) });
+        let binding =
+            coin.map(|coin| Binding { coin, subject: self.hash_subject(subject), amended: None });
         given.unwrap_or(PreviewKey::bound(binding))
     }
 
     pub(crate) fn hash_subject(&self, subject: &impl Serialize) -> [u8; 8] {
         let subject = postcard::to_stdvec(subject).expect("plain data always encodes");
         *self.salted(&subject).first_chunk().expect("32 bytes")
+    }
+
+    /// A hash of the item that an action amends, which is the same in every copy that has that item.
+    pub(crate) fn hash_amended(&self, action: &Action) -> Option<[u8; 8]> {
+        let (Action::Cancel(id) | Action::Bump(id)) = action else { return None };
+        let (txid, _) = self.activities.get(*id).ok()?.txs.first()?;
+        let first = &self.graph.txs[txid];
+        Some(self.hash_subject(&(first.tx.output.first(), amounts(first))))
     }
 
     pub(crate) fn is_base_coin(&self, output: &OutPoint) -> bool {

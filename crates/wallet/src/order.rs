@@ -153,8 +153,14 @@ impl Wallet {
     /// The outcome of an order that item `id` has already carried out. Its preview shows that item's
     /// figures, since those are what the order gives.
     fn repeat(&self, ledger: &dyn Ledger, id: u64, order: &Order) -> Result<Outcome, Error> {
+        let item = self.activity(id)?;
         if !order.dry_run {
-            return self.activity(id).map(Outcome::Placed);
+            return Ok(Outcome::Placed(item));
+        }
+        if [item.tokens, item.coin, item.fee].contains(&None) {
+            return Err(Error::WrongState(format!(
+                "this order is already placed, as item {id}, and the wallet does not know all of its figures"
+            )));
         }
         let warning =
             format!("This order is already placed, as item {id}. Nothing more will be signed.");
@@ -200,7 +206,8 @@ impl Wallet {
                 let mut preview = self.preview(ledger, &order.action, &plan, &checked);
                 if order.dry_run {
                     preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
-                    preview.key = Some(self.preview_key(key, coin, &order.action.tidied()));
+                    let key = self.preview_key(key, coin, &order.action.tidied());
+                    preview.key = Some(key.amending(self.hash_amended(&order.action)));
                     return Ok(Outcome::Preview(preview));
                 }
                 let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
@@ -251,9 +258,11 @@ impl Wallet {
             true => spends(tx).find(|from| self.own_key(from).is_some()),
             false => self.coin_to_name(tx, wanted),
         };
-        // Copies number their items differently, so only the coin tells which item was meant.
+        // Copies number their items differently, so the id does not tell which item was meant.
         let amended = PreviewKey::binding_of(key).filter(|_| action.is_amendment());
-        if amended.is_some_and(|binding| Some(binding.coin) != named) {
+        if amended.is_some_and(|binding| {
+            (Some(binding.coin), binding.amended) != (named, self.hash_amended(action))
+        }) {
             return Err(Error::Changed("that item is not as it was in the preview".into()));
         }
         // Without a tag, two copies would open offers at different prices on one output.

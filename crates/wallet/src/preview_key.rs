@@ -32,6 +32,8 @@ pub(crate) struct Binding {
     pub coin: OutPoint,
     /// A salted hash of what is ordered, so that every copy can refuse another order with this key.
     pub subject: [u8; 8],
+    /// For a bump or a cancellation, the same of what its item pays. Copies number their items differently.
+    pub amended: Option<[u8; 8]>,
 }
 
 impl PreviewKey {
@@ -49,7 +51,11 @@ impl PreviewKey {
     /// The one spelling of any idempotency key. A damaged preview's key is refused, since as a bare
     /// key it would place its order again.
     pub fn canonical(key: &str) -> Result<String, Error> {
-        match unpaste(key).to_ascii_lowercase().starts_with("kstkey1") {
+        let text = unpaste(key).to_ascii_lowercase();
+        // The checksum shows a key that has lost any part of its prefix.
+        let mut parts = text.split(|c: char| c == '1' || !c.is_ascii_alphanumeric());
+        let is_data = |part| format!("{PREFIX}1{part}").parse::<Self>().is_ok();
+        match text.contains("kstkey1") || parts.any(is_data) {
             true => key.parse::<Self>().map(String::from),
             false => Ok(key.into()),
         }
@@ -57,6 +63,10 @@ impl PreviewKey {
 
     pub(crate) fn bound(binding: Option<Binding>) -> Self {
         Self { binding, issue: None }
+    }
+
+    pub(crate) fn amending(self, amended: Option<[u8; 8]>) -> Self {
+        Self { binding: self.binding.map(|binding| Binding { amended, ..binding }), ..self }
     }
 
     pub(crate) fn binding_of(key: Option<&str>) -> Option<Binding> {

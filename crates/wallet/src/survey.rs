@@ -4,6 +4,9 @@
 //! [tags](crate::tags) in its mempool, and name its tip. What is no longer in that mempool is in the
 //! blocks up to that tip, which the search then covers. One honest provider that answers in time is
 //! enough. A liar can't guess a key's tag, and can only make the key wait. Nothing here is saved.
+//!
+//! New orders take listed coins last. So a wallet that knows itself to be a copy also asks once in each
+//! run, as soon as it has found its keys. No order waits for that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,7 +26,7 @@ use crate::{Error, Ledger, ProviderKey, Tagged, Wallet};
 
 #[derive(Default)]
 pub(crate) struct Survey {
-    /// When the newest round was opened, and the time that providers have in it.
+    /// Until when keys may go by the newest round, and the time that providers have in it.
     round: Option<(Duration, Timer)>,
     is_done: bool,
     reports: BTreeMap<ProviderKey, Report>,
@@ -42,8 +45,9 @@ struct Report {
 impl Survey {
     /// Begins a round, unless another key has just done so.
     pub fn renew(&mut self, now: Duration) {
-        if self.round.is_none_or(|(opened, _)| now >= opened + SURVEY_LIFE) {
-            (self.round, self.is_done) = (Some((now, Timer::new(now, SEARCH_GRACE))), false);
+        if self.round.is_none_or(|(until, _)| now >= until) {
+            self.round = Some((now + SURVEY_LIFE, Timer::new(now, SEARCH_GRACE)));
+            self.is_done = false;
             self.reports.values_mut().for_each(|report| report.tip = None);
         }
     }
@@ -85,6 +89,14 @@ impl Survey {
 }
 
 impl Wallet {
+    /// Begins a copy's first round. No key goes by that, since the other copy may still have been running.
+    pub(crate) fn survey_if_copy(&mut self, ledger: &dyn Ledger, now: Duration) {
+        let has_searched = || ledger.is_synced() && self.scanned() >= ledger.block().height;
+        if self.survey.round.is_none() && self.is_copy() && has_searched() {
+            self.survey.round = Some((Duration::ZERO, Timer::new(now, SEARCH_GRACE)));
+        }
+    }
+
     pub(crate) fn ask_for_tags(&self) -> Query {
         let owners = self.keys.watched().map(|key| fingerprint(&script_item(false, key)));
         let mut owners = Vec::from_iter(owners.take(MAX_PREFIXES));

@@ -87,7 +87,7 @@ fn have_different_keys(old: &Known, new: &Known) -> bool {
     !old.is_empty() && !new.is_empty() && old.is_disjoint(&new)
 }
 
-fn amounts(known: &Known) -> Vec<(u32, Tokens)> {
+pub(crate) fn amounts(known: &Known) -> Vec<(u32, Tokens)> {
     match Payload::from_transaction(&known.tx) {
         Ok(Payload::Transfer { amounts, .. }) => amounts,
         _ => Vec::new(),

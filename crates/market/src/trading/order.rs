@@ -146,7 +146,7 @@ impl Ticket {
             .filter(|_| is_repeat)
             .filter_map(|fill| wallet.item_under(&self.key_of(fill)?));
         let ids = BTreeSet::from_iter(own.chain(elsewhere));
-        let fills = ids.into_iter().map(|id| Ok(api::Fill::made(wallet.activity(id)?, None)));
+        let fills = ids.into_iter().map(|id| api::Fill::made(wallet.activity(id)?, None));
         Ok((fills.collect::<Result<_, Error>>()?, notes))
     }
 }
@@ -182,7 +182,7 @@ impl Progress {
         self.skipped.extend(stopped.err().map(|error| format!("the next swap: {error}")));
         let Self { block, fee_rate, limit, fills, skipped, most_fee, key, .. } = self;
         let traded = Traded::new(block, limit, fee_rate, fills, skipped);
-        Ok(Traded { max_fee: most_fee.map_or(traded.max_fee, Into::into), key, ..traded }.into())
+        Ok(Traded { max_fee: most_fee.map(Units::from).or(traded.max_fee), key, ..traded }.into())
     }
 }
 
@@ -401,7 +401,7 @@ impl Filling {
                             continue;
                         }
                         Ok(Milestone::Ended(id, stall)) => {
-                            let made = api::Fill::made(turn.wallet.activity(id)?, Some(&fill));
+                            let made = api::Fill::made(turn.wallet.activity(id)?, Some(&fill))?;
                             *self.done.fills.last_mut().expect("it was signed first") = made;
                             (
                                 fill,
@@ -515,12 +515,12 @@ impl Filling {
         id: u64,
     ) -> Result<(), Error> {
         ticket.remember(turn.wallet, self.done.fills.len(), id);
-        self.done.fills.push(api::Fill::made(turn.wallet.activity(id)?, Some(fill)));
+        self.done.fills.push(api::Fill::made(turn.wallet.activity(id)?, Some(fill))?);
         Ok(())
     }
 
     fn fees_left(&self) -> Option<u64> {
-        let paid: i128 = self.done.fills.iter().map(|fill| fill.fee.0).sum();
+        let paid: i128 = self.done.fills.iter().filter_map(|fill| Some(fill.fee?.0)).sum();
         self.max_fee.map(|most| most.saturating_sub(paid.try_into().unwrap_or(u64::MAX)))
     }
 

@@ -96,7 +96,7 @@ impl Scene {
             trading.turn(&mut self.buyer.wallet, &shown, &mut gossip, &situation);
             for effect in trading.commit(Ok(())) {
                 let (call, body) = match effect {
-                    Effect::Traded { result, .. } => return result.unwrap().price.0,
+                    Effect::Traded { result, .. } => return result.unwrap().price.unwrap().0,
                     Effect::Ask { call, service: Service::Wallet, body, .. } => {
                         let Some(Query::Outspends(asked)) = query::decode(&body) else { panic!() };
                         assert!(

@@ -574,7 +574,7 @@ fn a_price_that_has_moved_past_the_limit_costs_nothing_and_hides_the_maker_only_
         floor.reprice(100);
         floor.run(Duration::ZERO);
     }
-    assert_eq!(floor.buy(Duration::ZERO).unwrap().unwrap().price, Units(10_000));
+    assert_eq!(floor.buy(Duration::ZERO).unwrap().unwrap().price.unwrap(), Units(10_000));
 }
 
 #[test]
@@ -587,7 +587,7 @@ fn a_taker_follows_a_quote_that_was_withdrawn_and_posted_anew() {
     );
     wallet.withdraw_all();
     wallet.quote(&floor.world.shown(), 0, &Posting::new(terms, Tokens(50), 600)).unwrap();
-    assert_eq!(floor.buy(Duration::ZERO).unwrap().unwrap().price, Units(9_000));
+    assert_eq!(floor.buy(Duration::ZERO).unwrap().unwrap().price.unwrap(), Units(9_000));
 }
 
 #[test]

@@ -83,6 +83,7 @@ impl Searcher {
             errands.take_answers(&mut Context::new(provider, wallet, ledger, situation, calls));
         }
         let searching = search.poll(wallet, ledger, situation);
+        wallet.survey_if_copy(ledger, situation.now);
         for provider in &situation.providers {
             let errands = errands.entry(provider.key).or_default();
             let context = &mut Context::new(provider.key, wallet, ledger, situation, calls);

@@ -149,6 +149,24 @@ fn a_payment_and_a_purchase_that_are_previewed_together_both_go_through() {
 }
 
 #[test]
+fn a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment() {
+    for (copy, is_keyed) in COPIES[1..].iter().flat_map(|copy| [(copy, false), (copy, true)]) {
+        let (mut world, mut lost, _) = market();
+        deposit(&mut world, &mut lost, 2 * COIN);
+        let mut copy = copy(&lost, &mut world);
+        let order = with_key(&world, &mut lost, rent());
+        lost.place(&mut world, order);
+        copy.restart(&world);
+        copy.sync(&mut world);
+        let bill = at(50.0, send(&stranger(2).0, 9_000));
+        let bill = if is_keyed { with_key(&world, &mut copy, bill) } else { bill };
+        copy.place(&mut world, bill);
+        world.mine(1);
+        assert_eq!((rents_paid(&world), world.payments_to(&stranger(2).1)), (1, 1));
+    }
+}
+
+#[test]
 fn a_key_ends_in_every_copy_once_another_order_has_taken_its_coin() {
     let (mut world, mut payer, _) = market();
     let [first, second] =
@@ -305,7 +323,13 @@ fn a_pasted_key_is_the_same_key_and_a_damaged_one_is_refused() {
     for pasted in [key.to_uppercase(), format!(" \"{key}\" ")] {
         assert_eq!(PreviewKey::canonical(&pasted), Ok(key.clone()));
     }
-    for damaged in [&key[..key.len() - 1], &format!("{key}-retry")] {
+    for damaged in [
+        &key[..key.len() - 1],
+        &format!("{key}-retry"),
+        &key[1..],
+        &key[7..],
+        &format!("key {key}"),
+    ] {
         assert!(matches!(PreviewKey::canonical(damaged), Err(Error::BadRequest(_))));
     }
     assert_eq!(PreviewKey::canonical("Rent March"), Ok("Rent March".into()));
@@ -440,4 +464,31 @@ fn a_key_does_not_pass_a_payment_that_other_software_has_bumped_without_its_tag(
     let refusal = copy.order(&mut world, order);
     assert!(matches!(refusal, Err(Error::KeyUnverifiable(_))), "{refusal:?}");
     copy.place(&mut world, other);
+}
+
+#[test]
+fn the_key_of_an_amendment_leaves_another_payment_that_has_its_id_and_coin_in_a_copy() {
+    for amend in [Action::Cancel, Action::Bump] {
+        let (mut world, mut payer, _) = market();
+        let mut copy = payer.copied(&world);
+        let id = payer.place(&mut world, rent()).id;
+        let amendment = with_key(&world, &mut payer, amend(id));
+        assert_eq!(copy.place(&mut world, at(50.0, send(&stranger(2).0, 9_000))).id, id);
+        let refusal = copy.order(&mut world, amendment);
+        assert!(matches!(refusal, Err(Error::Changed(_))), "{refusal:?}");
+    }
+}
+
+#[test]
+fn a_copy_previews_no_fee_for_a_purchase_whose_fee_it_does_not_know() {
+    let (mut world, mut seller, mut buyer) = market();
+    let take = Action::Take(seller.list(&mut world, 100, 9_000).1);
+    buyer.sync(&mut world);
+    let order = with_key(&world, &mut buyer, take);
+    buyer.place(&mut world, order.clone());
+    world.mine(1);
+    let mut copy = buyer.restored(&mut world, 0);
+    assert_eq!(copy.place(&mut world, order.clone()).fee, None);
+    let refusal = preview(&mut copy, &world, order);
+    assert!(matches!(refusal, Err(Error::WrongState(_))), "{refusal:?}");
 }

@@ -13,7 +13,7 @@ fn previewed() -> (Floor, Order, Option<String>) {
     floor.run(seconds(5.0));
     let order = Order { tokens: 200_u64.into(), ..Order::default() };
     let preview = trade(&mut floor, Order { dry_run: true, ..order.clone() }, &None);
-    let order = Order { limit: Some(20_000_u64.into()), max_fee: Some(preview.max_fee), ..order };
+    let order = Order { limit: Some(20_000_u64.into()), max_fee: preview.max_fee, ..order };
     (floor, order, preview.key.map(|key| key.issued([1; 8], [2; 8]).to_string()))
 }
 
@@ -89,4 +89,18 @@ fn a_copy_gives_the_mined_swap_of_an_order_whose_later_swap_was_cancelled() {
     floor.nodes[TAKER].trader.put_back(&floor.world, &folder);
     floor.mine();
     assert_eq!(txids(&trade(&mut floor, order, &key)), txids(&traded)[..1]);
+}
+
+#[test]
+fn a_copy_gives_no_figure_for_a_swap_that_it_does_not_know() {
+    let (mut floor, order, key) = previewed();
+    let folder = floor.nodes[TAKER].trader.folder();
+    let first = trade(&mut floor, order.clone(), &key);
+    floor.nodes[TAKER].trader.put_back(&floor.world, &folder);
+    floor.mine();
+    let repeat = trade(&mut floor, order, &key);
+    assert_eq!((repeat.tokens, repeat.price, repeat.fee), (first.tokens, None, None));
+    for (told, truth) in repeat.fills.iter().zip(&first.fills) {
+        assert_eq!((told.price.or(truth.price), told.fee.or(truth.fee)), (truth.price, truth.fee));
+    }
 }

@@ -70,7 +70,7 @@ fn a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it() {
         resume(&mut floor);
         floor.settle();
         assert_eq!(floor.first_quote().paused, None);
-        assert_eq!(floor.buy(seconds(5.0)).unwrap().unwrap().price, Units(10_000));
+        assert_eq!(floor.buy(seconds(5.0)).unwrap().unwrap().price.unwrap(), Units(10_000));
     }
 }
 
@@ -193,7 +193,7 @@ fn a_maker_that_restarts_with_its_clock_set_back_replaces_its_old_sheet() {
     maker.lead = Duration::ZERO;
     floor.turn(MAKER);
     floor.run(seconds(5.0));
-    assert_eq!(floor.buy(seconds(30.0)).unwrap().unwrap().price, Units(9_900));
+    assert_eq!(floor.buy(seconds(30.0)).unwrap().unwrap().price.unwrap(), Units(9_900));
 }
 
 #[test]
@@ -208,7 +208,7 @@ fn a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order() {
             assert!(floor.world.base.utxo(&offer.outpoint, true).is_some());
         }
         let folder = floor.nodes[TAKER].trader.folder();
-        let price = floor.buy(seconds(5.0)).unwrap().unwrap().price;
+        let price = floor.buy(seconds(5.0)).unwrap().unwrap().price.unwrap();
         assert_eq!(price, Units(if is_standing { 9_000 } else { 10_000 }));
         let held = floor.tokens();
         floor.nodes[TAKER].trader.put_back(&floor.world, &folder);

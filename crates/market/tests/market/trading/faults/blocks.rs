@@ -83,7 +83,7 @@ fn an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent(
         assert_eq!(floor.asks(), 1);
         floor.nodes[TAKER].trading.order(Side::Buy, purchase(100, 11_000), None);
         floor.run(seconds(wait));
-        assert_eq!(floor.results.pop().unwrap().unwrap().price, Units(price));
+        assert_eq!(floor.results.pop().unwrap().unwrap().price.unwrap(), Units(price));
     }
 }
 
@@ -148,7 +148,7 @@ fn a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent() {
         let mut floor = Floor::with_spent_stake(0.3);
         floor.fetch_book(way);
         assert_eq!(floor.asks(), 0);
-        let price = floor.order(purchase(100, 10_000)).map(|traded| traded.price);
+        let price = floor.order(purchase(100, 10_000)).map(|traded| traded.price.unwrap());
         assert_eq!(price, Ok(Units(10_000)), "{way:?}");
     }
 }
@@ -216,7 +216,10 @@ fn a_node_that_wakes_with_an_older_sheet_on_the_spent_stake_waits_for_the_newer_
     floor.nodes[TAKER].gossip = sleeper;
     floor.fetch_book(FirstLook::BestRows);
     assert_eq!(floor.asks(), 0);
-    assert_eq!(floor.order(purchase(100, 10_000)).map(|traded| traded.price), Ok(Units(10_000)));
+    assert_eq!(
+        floor.order(purchase(100, 10_000)).map(|traded| traded.price.unwrap()),
+        Ok(Units(10_000))
+    );
 }
 
 #[test]
@@ -226,5 +229,8 @@ fn a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among
     floor.pass_notes(FirstLook::BestRows);
     floor.nodes[TAKER].gossip.look(&floor.world.shown(), floor.now);
     assert_eq!(floor.asks(), 0);
-    assert_eq!(floor.order(purchase(100, 10_000)).map(|traded| traded.price), Ok(Units(10_000)));
+    assert_eq!(
+        floor.order(purchase(100, 10_000)).map(|traded| traded.price.unwrap()),
+        Ok(Units(10_000))
+    );
 }

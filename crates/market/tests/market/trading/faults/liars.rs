@@ -47,7 +47,7 @@ fn whatever_error_a_maker_causes_its_row_is_passed_over_and_hidden() {
         let mut floor = Floor::with(2, Posting::new(ASK, Tokens(100), 600));
         floor.add_liar(lie);
         assert_eq!(floor.asks(), 2);
-        assert_eq!(floor.order(purchase(100, 10_000)).unwrap().price, Units(10_000));
+        assert_eq!(floor.order(purchase(100, 10_000)).unwrap().price.unwrap(), Units(10_000));
         assert_eq!(floor.asks(), 1);
     }
 }

@@ -271,7 +271,10 @@ fn quotes_that_share_a_stock_show_it_once_and_trade_what_their_preview_showed() 
         let order = Order { tokens: Units(1_800), ..Order::default() };
         let preview = trade(Order { dry_run: true, ..order.clone() });
         let done = trade(Order { limit: Some(preview.limit), agreed: preview.agreed, ..order });
-        assert_eq!((done.tokens, done.price), (depth.iter().sum::<u64>().into(), preview.price));
+        assert_eq!(
+            (done.tokens, done.price.unwrap()),
+            (depth.iter().sum::<u64>().into(), preview.price.unwrap())
+        );
     }
 }
 

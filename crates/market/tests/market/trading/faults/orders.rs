@@ -13,12 +13,12 @@ fn an_order_that_is_held_to_its_preview_never_does_worse() {
         floor.mine();
         let preview =
             floor.order(Order { limit: None, dry_run: true, ..purchase(200, 0) }).unwrap();
-        assert_eq!((preview.price, preview.limit), (Units(2_900), Units(20_000)));
+        assert_eq!((preview.price.unwrap(), preview.limit), (Units(2_900), Units(20_000)));
         if is_taken {
             floor.nodes[TAKER + 1].trader.place(&mut floor.world, Action::Take(lot));
         }
         match floor.order(Order { agreed: preview.agreed, ..purchase(200, 20_000) }) {
-            Ok(traded) => assert_eq!((is_taken, traded.price), (false, Units(2_900))),
+            Ok(traded) => assert_eq!((is_taken, traded.price.unwrap()), (false, Units(2_900))),
             Err(error) => {
                 assert!(matches!(error, OrderError::Wallet(Error::Changed(_))), "{error}");
                 assert!(is_taken && !floor.has_signed());
@@ -43,7 +43,7 @@ fn a_low_fee_rate_passes_over_only_the_makers_that_want_more() {
         floor.mine();
         floor.nodes.iter_mut().for_each(|node| node.trader.wallet.estimated([9; 32], 10_000));
         let traded = floor.order(Order { fee_rate: Some(1.0), ..purchase(100, 10_100) }).unwrap();
-        assert_eq!(traded.price, Units(price));
+        assert_eq!(traded.price.unwrap(), Units(price));
         assert_eq!(
             traded.skipped.iter().any(|it| it.contains("at least 5")),
             least_fee_rate.is_none()
@@ -85,7 +85,7 @@ fn a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview() {
     assert_eq!(prices, [110, 120]);
     let agreed = floor.order(preview).unwrap().agreed;
     assert_eq!(
-        floor.order(Order { agreed, ..purchase(100, 11_000) }).unwrap().price,
+        floor.order(Order { agreed, ..purchase(100, 11_000) }).unwrap().price.unwrap(),
         Units(11_000)
     );
 }

@@ -82,7 +82,7 @@ fn an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left() {
     let mut floor = Floor::with_sleepers(&[10_500]);
     let refusal = floor.order_with_a_pause(purchase(100, 11_000)).unwrap_err().to_string();
     assert!(refusal.contains("has left rows untried"), "{refusal}");
-    assert_eq!(floor.order(purchase(100, 11_000)).unwrap().price, Units(10_500));
+    assert_eq!(floor.order(purchase(100, 11_000)).unwrap().price.unwrap(), Units(10_500));
 }
 
 #[test]
@@ -97,7 +97,7 @@ fn a_first_order_gets_past_three_sleeping_makers() {
         floor.run(seconds(7.0));
         let traded = floor.results.pop().unwrap().unwrap();
         let absent = traded.skipped.iter().filter(|cause| cause.contains("can't be reached"));
-        assert_eq!((traded.price, absent.count()), (Units(10_500), 3));
+        assert_eq!((traded.price.unwrap(), absent.count()), (Units(10_500), 3));
         // The silence may have been the taker's own, so it hides only the maker that was asked to trade.
         assert_eq!(floor.asks(), if dry_run { 4 } else { 2 });
     }
@@ -107,7 +107,7 @@ fn a_first_order_gets_past_three_sleeping_makers() {
 fn an_order_that_gives_up_after_a_fill_says_that_it_left_rows_untried() {
     let mut floor = Floor::with_sleepers(&[5_000, 10_500]);
     let traded = floor.order_with_a_pause(purchase(200, 22_000)).unwrap();
-    assert_eq!(traded.price, Units(5_000));
+    assert_eq!(traded.price.unwrap(), Units(5_000));
     assert!(traded.skipped.last().unwrap().contains("ran out of time"), "{:?}", traded.skipped);
 }
 
