@@ -158,3 +158,6 @@ The new rules `restarts_pause_quotes` and `fresh_addresses_await_no_payer` catch
 | `a_network_file_survives_editors` | Stricter: UTF-16 must be read, and another encoding is still refused by name |
 | `a_failed_sync_says_whether_the_file_is_there` | Stricter: it fixes the number of syncs |
 | `no_port_is_taken_that_would_outlive_a_crash_for_good` | The same assertion, through more of the product |
+| The routers' `mapping`, and the page's UTF-16 backup | Stricter. The first only gains steps, and the journey still uploads UTF-8 |
+| `main_job.rs` waits 30 minutes for a proof | The test is new and asserts no speed. The wait was lengthened after it ran out, at a load of 100 |
+| Tests that are left out under Wine | Nothing ran there before, and they all still run on Linux |
