@@ -185,7 +185,7 @@ impl Host<'_> {
         let Traded { fee, .. } = self.run(&format!("{order} --yes"));
         self.site.mine_next_transaction();
         let price = tokens * 1_000;
-        assert_eq!(self.holdings(), (before.0 + tokens, before.1 - price - fee.0));
+        assert_eq!(self.holdings(), (before.0 + tokens, before.1 - price - fee.unwrap().0));
         assert_eq!(seller.holdings(), (sellers.0 - tokens, sellers.1 + price));
     }
 

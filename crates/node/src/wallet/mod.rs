@@ -31,7 +31,9 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::api::ApiError;
-use crate::limits::{BALANCE_PATIENCE, ORDER_SEARCH_WAIT, PULSE, UNREAD_BUNDLE_BYTES};
+use crate::limits::{
+    BALANCE_PATIENCE, ORDER_SEARCH_WAIT, PULSE, SURVEY_PROOF_AFTER, UNREAD_BUNDLE_BYTES,
+};
 use crate::{Handle, Setup};
 pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 use unlocking::Unlocking;
@@ -206,6 +208,20 @@ impl Purse {
             wallet.begin_key_check(ledger, &begun, action.as_ref(), handle.clock().elapsed())
         });
         let Some(height) = goal.await? else { return Ok(()) };
+        // The providers' time runs only once one of them has been heard, and no heartbeat wakes the search.
+        let prove_line = async {
+            tokio::time::sleep(SURVEY_PROOF_AFTER).await;
+            self.0.handle.hear_provider().await;
+            self.0.search.notify_one();
+            std::future::pending().await
+        };
+        tokio::select! {
+            checked = self.await_survey(key, height, deadline) => checked,
+            never = prove_line => never,
+        }
+    }
+
+    async fn await_survey(&self, key: String, height: u32, deadline: Instant) -> Result<(), Error> {
         // Every turn of the search marks this as changed.
         let mut turns = self.0.scanned.subscribe();
         loop {
