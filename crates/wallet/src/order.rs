@@ -251,6 +251,9 @@ impl Wallet {
             }
         }
         let coin = self.key_coin(key.filter(|_| !action.is_amendment()))?;
+        // Another coin would change what a split or a merge makes, and those pay nobody.
+        let pays = matches!(action, Action::Send { .. } | Action::Sell { .. } | Action::Take(_));
+        let wanted = wanted.filter(|_| pays);
         let mut plan = self.plan(ledger, action, rate, coin.or(wanted))?;
         let tx = &plan.funded.psbt.unsigned_tx;
         // An amendment's first input is that of its item.

@@ -130,7 +130,8 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
     })?;
     if dry_run {
         purse.issue_key(&mut traded.key);
-        fee_warning(traded.price, traded.fee).into_iter().for_each(|text| traded.advice.warn(text));
+        let warning = traded.price.zip(traded.fee).and_then(|(price, fee)| fee_warning(price, fee));
+        warning.into_iter().for_each(|text| traded.advice.warn(text));
         market.advise(side, &mut traded.advice).await;
         earlier.into_iter().for_each(|warning| traded.advice.warn(warning));
     }

@@ -492,3 +492,35 @@ fn a_copy_previews_no_fee_for_a_purchase_whose_fee_it_does_not_know() {
     let refusal = preview(&mut copy, &world, order);
     assert!(matches!(refusal, Err(Error::WrongState(_))), "{refusal:?}");
 }
+
+#[test]
+fn a_split_leaves_the_coin_of_a_failed_order_alone() {
+    let (mut world, mut payer, mut payee) = market();
+    conflicted_payment(&mut world, &mut payer, &payee.wallet.receive(false).token_address);
+    let largest = world.pay(&payer.wallet.receive(true).coin_script, 2 * COIN, 0);
+    wait(&mut world, &mut payer, 1);
+    for output in [None, Some(largest)] {
+        let split = Action::Split { asset: Holding::Coin, output, parts: 4 };
+        let psbt = preview(&mut payer, &world, split).unwrap().psbt.unwrap();
+        let inputs = psbt.parse::<bitcoin::Psbt>().unwrap().unsigned_tx.input;
+        assert_eq!(Vec::from_iter(inputs.iter().map(|input| input.previous_output)), [largest]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug adopted-version-adds-its-fee-to-the-price")]
+fn a_purchase_keeps_its_price_when_another_copys_version_is_mined() {
+    let (mut world, mut seller, mut buyer) = market();
+    let take = Action::Take(seller.list(&mut world, 100, 9_000).1);
+    deposit(&mut world, &mut buyer, 13_000);
+    let mut copy = buyer.copied(&world);
+    let order = with_key(&world, &mut buyer, at(1.0, take));
+    let first = buyer.place(&mut world, Order { fee_rate: Some(90.0), ..order.clone() });
+    world.base.forget_pending();
+    copy.place(&mut world, order);
+    world.mine(1);
+    buyer.sync(&mut world);
+    let item = buyer.wallet.activity(first.id).unwrap();
+    assert_eq!(item.state, State::Confirmed);
+    assert_eq!(item.coin, first.coin, "open bug adopted-version-adds-its-fee-to-the-price");
+}
