@@ -302,7 +302,7 @@ fn a_crowd_of_buyers_gets_its_purchases_into_blocks() {
         let waits = &report.waits["main"];
         // More buyers come in this one block than an order passes over rows.
         let bought = waits.count - waits.never;
-        assert!(report.passed() && report.swaps_refused == 0 && bought >= 36, "{report}");
+        assert!(report.passed() && waits.never == report.races_lost && bought >= 36, "{report}");
         assert_eq!((waits.count, traded), (40, vec![bought as usize]));
     }
 }

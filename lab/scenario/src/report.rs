@@ -41,6 +41,8 @@ pub struct Report {
     pub invalid_blocks_shown: u64,
     pub swaps_signed: u64,
     pub swaps_refused: u64,
+    /// Purchases that were signed, and whose row went to another buyer.
+    pub races_lost: u64,
     pub traders_audited: u64,
     /// Confirmed swaps in their books. Each swap has two sides.
     pub swap_sides_audited: u64,
@@ -113,6 +115,7 @@ impl Report {
             invalid_blocks_shown: summary.invalid_shown,
             swaps_signed: summary.swaps_signed,
             swaps_refused: summary.swaps_refused,
+            races_lost: summary.races_lost,
             traders_audited: summary.audits,
             swap_sides_audited: summary.swap_sides_audited,
             waits: BTreeMap::new(),

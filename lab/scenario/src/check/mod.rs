@@ -190,6 +190,7 @@ impl<'a> Checker<'a> {
     pub fn finish(mut self, at: Millis) -> Summary {
         self.judge.advance(at);
         self.on_all(Judge::finish);
+        self.judge.meter.summary.races_lost = self.purchases.races_lost();
         for (step, delivery) in std::mem::take(&mut self.purchases).finish() {
             self.delivered(step, delivery);
         }

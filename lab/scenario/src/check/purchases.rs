@@ -32,15 +32,32 @@ impl Purchases {
         self.open > 0
     }
 
-    /// A mempool takes a second swap for one row only in place of the first, so the last to arrive is the
-    /// one that gets mined. Every other purchase has failed.
-    pub fn finish(&self) -> impl Iterator<Item = (usize, Delivery)> {
-        let swaps = self.steps.values().filter_map(|(_, swap)| *swap);
-        let mut arrived =
-            Vec::from_iter(swaps.filter_map(|swap| Some((*self.arrivals.get(&swap.txid)?, swap))));
+    fn swaps(&self) -> impl Iterator<Item = Purchase> {
+        self.steps.values().filter_map(|(_, swap)| *swap)
+    }
+
+    /// The swap that got each row, and when it arrived. A mempool takes a second swap for one row only in
+    /// place of the first, so the last to arrive is the one that gets mined.
+    fn winners(&self) -> BTreeMap<Hash, (Millis, Purchase)> {
+        let arrival = |swap: Purchase| Some((*self.arrivals.get(&swap.txid)?, swap));
+        let mut arrived = Vec::from_iter(self.swaps().filter_map(arrival));
         arrived.sort_by_key(|(at, _)| *at);
         let mut winners = BTreeMap::new();
         winners.extend(arrived.into_iter().map(|(at, swap)| (swap.row, (at, swap))));
+        winners
+    }
+
+    /// How many signed swaps lost their row to another.
+    pub fn races_lost(&self) -> u64 {
+        let winners = self.winners();
+        let has_lost =
+            |swap: &Purchase| winners.get(&swap.row).is_some_and(|(_, winner)| winner != swap);
+        self.swaps().filter(has_lost).count() as u64
+    }
+
+    /// Every purchase that did not get its row has failed.
+    pub fn finish(&self) -> impl Iterator<Item = (usize, Delivery)> {
+        let winners = self.winners();
         self.steps.iter().map(move |(&step, &(began, swap))| {
             let delivery = match swap.and_then(|swap| winners.get(&swap.row)) {
                 Some(&(at, winner)) if swap == Some(winner) => {
@@ -73,5 +90,6 @@ mod tests {
         assert_eq!(waits(&purchases), [won(500), never, never, never, never]);
         purchases.arrived(Hash([2; 32]), 700);
         assert_eq!(waits(&purchases), [never, won(600), never, never, never]);
+        assert_eq!(purchases.races_lost(), 1);
     }
 }
