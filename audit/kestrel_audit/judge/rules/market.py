@@ -43,6 +43,9 @@ def fills_add_up(case: Case) -> Iterator[Check]:
         moved = [item for item in items if item["state"] not in ("cancelled", "conflicted")]
         sides = ([item[name] for item in moved] for name in ("tokens", "coin"))
         sums = [None if None in side else str(sum(abs(int(leg)) for leg in side)) for side in sides]
+        if any(item.get("fee", "0") is None for item in moved):
+            # An item's coin includes a fee that is unknown, so its price is unknown too.
+            sums[1] = None
         stated = [call.reply["tokens"], call.reply["price"]]
         yield Check(len(items) <= _MOST_FILLS and stated == sums, call, call.reply)
 

@@ -1,0 +1,9 @@
+# cancel-adds-unconfirmed-coin: a cancellation is signed although full nodes refuse it
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/cancelling.rs::a_cancellation_that_no_full_node_would_take_is_refused`
+- **Found by:** a model that tested restored and copied wallets
+
+A maker whose only base coin is unconfirmed change cancels a fill that mempools hold. The preview has no warning, and full nodes refuse the cancellation. The item then says so.
+
+**Cause.** The last resort of `fund_cancellation` may add an unconfirmed input, which BIP125 forbids in a replacement.
