@@ -164,6 +164,17 @@ impl Floor {
         self.bench.mine(Order::extend(1, LOAD));
     }
 
+    /// Waits until the provider will list this offer once its opening is mined.
+    pub fn await_handover(&self, item: &Activity) {
+        let (provider, lot) =
+            (self.provider.lock().unwrap(), item.offer.as_ref().unwrap().outpoint);
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        eventually(|| {
+            let lots = runtime.block_on(provider.as_ref().unwrap().market().expected());
+            lots.contains(&lot).then_some(()).ok_or(format!("the provider expects {lots:?}"))
+        });
+    }
+
     pub fn await_mempool(&self, count: usize) {
         eventually(|| {
             let pending: Vec<Value> =

@@ -169,3 +169,16 @@ fn one_quote_is_withdrawn_while_its_node_is_in_conflict() {
     let open: kestrel_market::api::OpenQuotes = maker.get("/v1/market/quotes").unwrap();
     assert_eq!(Vec::from_iter(open.items.iter().map(|item| item.id)), [kept]);
 }
+
+#[test]
+fn providers_expect_an_offer_whose_opening_has_got_a_higher_fee() {
+    let floor = Floor::new();
+    let [mut seller, buyer] = floor.traders(["seller", "buyer"]);
+    let mut item: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.await_handover(&item);
+    item = seller.run(&format!("bump {} --yes", item.id));
+    floor.await_handover(&item);
+    seller.stop();
+    floor.mine(1);
+    buyer.expect_book(&[(100, 100_000)], &[]);
+}

@@ -475,6 +475,8 @@ impl Wallet {
         let key = self.own_key(&outpoint).zip(self.custody.signer().ok());
         let offer = key.and_then(|(key, signer)| offer.signed_by(&self.network, signer, key));
         self.record(Record::Listed { id, outpoint, offer });
+        // A higher fee leaves the state as it was, but the market and clients must learn of the new text.
+        self.announce_again(id);
     }
 }
 
