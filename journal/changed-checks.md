@@ -90,6 +90,8 @@ A model that wrote none of these changes read each test against release a42652a4
 | The two scripts resume after each start | As strict. The put-back folder's quote must stay within its amount even when resumed |
 | The page's note on unlocking | Only the wording has changed |
 
+The test of crossing fails if no crossing counts as costly. The test of timed unlocking fails if either clock is ignored.
+
 ## One poll, the wallet's view and networks that half work
 
 A model that wrote none of these changes read each test against the one that it replaced.
