@@ -1,7 +1,7 @@
 //! Listings whose price the other side of the book already beats.
 
 use kestrel_wallet::api::Activity;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::floor::{Floor, Trader};
 
@@ -47,14 +47,22 @@ fn a_listing_that_crosses_the_book_is_refused_unless_its_trader_allows_that() {
 }
 
 #[test]
-fn a_node_that_has_not_heard_the_book_lists_only_if_its_trader_allows_that() {
+fn an_unheard_book_stops_a_quote_and_delays_an_offer() {
     let floor = Floor::new();
-    let [seller] = floor.traders(["seller"]);
-    seller.sleep_during(|| {
-        for line in ["sell 100 --for 0.0018", "sell 100 --for 0.0018 --live"] {
-            assert_refused(&seller, line, "has not heard the book");
-        }
-        let item: Activity = seller.run("sell 100 --for 0.0018 --allow-crossing --yes");
-        assert!(item.offer.unwrap().text.is_some());
+    let [seller, bidder] = floor.traders(["seller", "bidder"]);
+    std::thread::scope(|scope| {
+        let mut sale = None;
+        seller.miss_news_during(|| {
+            assert_refused(&seller, "sell 100 --for 0.0018 --live", "has not heard the book");
+            let item: Activity = seller.run("sell 100 --for 0.003 --yes");
+            assert!(item.offer.unwrap().text.is_some());
+
+            bidder.run::<Activity>("buy 100 --for 0.002 --live --fee-budget 0 --yes");
+            let cheap = json!({"tokens": "100", "price": "180000"});
+            sale = Some(scope.spawn(|| seller.post::<Value>("/v1/wallet/sell", cheap)));
+            // This is longer than any other order waits for the book.
+            std::thread::sleep(std::time::Duration::from_secs(4));
+        });
+        assert_eq!(sale.unwrap().join().unwrap()["code"], "crossed");
     });
 }

@@ -212,11 +212,17 @@ impl Trader<'_> {
         self.disk = disk;
     }
 
-    pub fn sleep_during(&self, events: impl FnOnce()) {
+    pub fn miss_news_during(&self, events: impl FnOnce()) {
         self.laptop.is_asleep.store(true, Ordering::SeqCst);
         events();
-        self.laptop.sleeps.fetch_add(1, Ordering::SeqCst);
         self.laptop.is_asleep.store(false, Ordering::SeqCst);
+    }
+
+    pub fn sleep_during(&self, events: impl FnOnce()) {
+        self.miss_news_during(|| {
+            events();
+            self.laptop.sleeps.fetch_add(1, Ordering::SeqCst);
+        });
         self.bench.expect_current(self.node.as_ref().unwrap());
     }
 

@@ -18,7 +18,9 @@ const UNKNOWN: &str = "The node has not heard the book yet, and can't compare yo
 #[derive(Clone, Debug)]
 pub struct BestRows {
     levels: Vec<Level>,
+    /// Whether a quorum of carriers have shown their rows, and whether any has.
     is_known: bool,
+    is_heard: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,14 +59,23 @@ impl BestRows {
             })
         };
         let levels = side(Side::Sell).chain(side(Side::Buy)).collect();
-        Self { levels, is_known: gossip.knows_best(1, now) }
+        Self { levels, is_known: gossip.knows_best(1, now), is_heard: gossip.has_heard_book() }
     }
 
-    /// Refuses a listing on `terms` that would give away more than a swap's fee, or that may do so unseen.
+    pub fn is_heard(&self) -> bool {
+        self.is_heard
+    }
+
+    /// Refuses a quote on `terms` that would give away more than a swap's fee, or that may do so unseen.
     pub fn check(&self, wallet: &Wallet, terms: Terms) -> Result<(), Error> {
+        self.check_offer(wallet, terms)?;
+        self.is_heard.then_some(()).ok_or(Error::BookUnknown)
+    }
+
+    /// The same by the rows at hand. An offer can be sold as text, so peers that withhold the book must not stop it.
+    pub fn check_offer(&self, wallet: &Wallet, terms: Terms) -> Result<(), Error> {
         let costly = self.crossing(wallet, terms).filter(|crossing| crossing.is_costly);
-        let is_known = self.is_known.then_some(()).ok_or(Error::BookUnknown);
-        costly.map_or(is_known, |crossing| Err(Error::Crossed(crossing.text)))
+        costly.map_or(Ok(()), |crossing| Err(Error::Crossed(crossing.text)))
     }
 
     /// Adds to the preview of a listing what [`BestRows::check`] would say, and any smaller crossing.
@@ -73,7 +84,8 @@ impl BestRows {
         let terms = Terms::new(side, Units(preview.tokens.0.abs()), Units(preview.coin.0.abs()));
         if !self.is_known {
             preview.advice.warn(UNKNOWN.into());
-            preview.crosses = true;
+            // Only an offer has a transaction.
+            preview.crosses = !self.is_heard && preview.psbt.is_none();
         }
         if let Some(crossing) = terms.ok().and_then(|terms| self.crossing(wallet, terms)) {
             preview.advice.warn(format!("Check the price: {}.", crossing.text));

@@ -159,6 +159,15 @@ impl Gossip {
         })
     }
 
+    /// Whether at least one carrier has shown its best rows.
+    pub(crate) fn has_heard_book(&self) -> bool {
+        !self.round.drained.is_empty()
+            || self
+                .best
+                .as_ref()
+                .is_some_and(|best| best.coverage(Side::Buy, 1) != Coverage::Unknown)
+    }
+
     /// Whether it knows all of both sides.
     pub fn is_loaded(&self) -> bool {
         [Side::Sell, Side::Buy].into_iter().all(|side| self.coverage(side) == Coverage::Whole)

@@ -27,7 +27,7 @@ use kestrel_wallet::{Error, Ledger, Side, Wallet};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::limits::MARKET_NOTES;
+use crate::limits::{MARKET_NOTES, OFFER_BOOK_POLL, OFFER_BOOK_WAIT};
 use crate::wallet::Purse;
 use crate::{Handle, Setup};
 
@@ -177,6 +177,16 @@ impl Market {
                 return;
             }
         }
+    }
+
+    /// Waits for any carrier to show its rows. A node that is not synced fetches none.
+    async fn await_book(&self) {
+        let hearing = async {
+            while self.0.handle.view().is_synced() && !self.best_rows().await.is_heard() {
+                sleep(OFFER_BOOK_POLL).await;
+            }
+        };
+        let _ = timeout(OFFER_BOOK_WAIT, hearing).await;
     }
 
     /// The rows that a new listing's price is compared with.

@@ -66,7 +66,7 @@ impl Desk {
                 return wallet.place(ledger, time, &order);
             };
             if !order.dry_run && wallet.item_of_key(&order)?.is_none() {
-                rows.check(wallet, Terms::new(Side::Sell, tokens, price)?)?;
+                rows.check_offer(wallet, Terms::new(Side::Sell, tokens, price)?)?;
             }
             Ok(match wallet.place(ledger, time, &order)? {
                 Outcome::Preview(preview) => rows.advise(wallet, preview),
@@ -101,6 +101,9 @@ async fn send(desk: Desk, Body(body): Body<Send>) -> Reply<Outcome> {
 async fn sell(desk: Desk, Body(body): Body<Sell>) -> Reply<Outcome> {
     let action = Action::Sell { tokens: body.tokens, price: body.price };
     desk.market.0.purse.let_search_catch_up().await;
+    if !body.allow_crossing && !body.dry_run {
+        desk.market.await_book().await;
+    }
     let rows = desk.market.rows_to_compare(body.allow_crossing, body.dry_run).await;
     Desk { rows, ..desk }
         .place(
