@@ -500,12 +500,14 @@ FORGERIES: dict[str, list[Forgery]] = {
     "nothing_is_done_unasked": [item(7, to=address(BANK))],
     "fills_keep_to_the_limit": [
         reply("buy", "fills", 0, "item", coin=None),
+        reply("buy", "fills", 0, "item", fee=None),
         reply("buy", "fills", 0, "item", coin="-2001"),
         reply("buy", tokens="101"),
         reply("preview", "fills", 0, price="2001"),
     ],
     "fills_add_up": [
         reply("buy elsewhere", "fills", 0, "item", coin=None),
+        reply("buy elsewhere", "fills", 0, "item", fee=None),
         reply("buy", price="1999"),
         reply("preview", price="1999"),
         reply("buy", "fills", 0, "item", state="cancelled"),

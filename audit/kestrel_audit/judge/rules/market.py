@@ -21,16 +21,14 @@ def fills_keep_to_the_limit(case: Case) -> Iterator[Check]:
     """An order or its preview trades no more than was asked, each part within the limit."""
     for call in _market_orders(case):
         side, tokens = call.route.rpartition("/")[2], int(call.body["tokens"])
-        # Only another copy's swap can have an unknown leg.
+        # Only another copy's swap can have an unknown leg, or an unknown fee within its coin leg.
         fair = all(
             call.elsewhere or item["txid"] in case.signed_elsewhere(call)
-            if None in (item["tokens"], item["coin"])
+            if None in (item["tokens"], _price(item))
             else is_fair(item, side, tokens, int(call.body["limit"]))
             for item in _fills(call)
         )
-        yield Check(
-            fair and int(call.reply["tokens"] or 0) <= tokens, call, (call.body, call.reply)
-        )
+        yield Check(fair and int(call.reply["tokens"]) <= tokens, call, (call.body, call.reply))
 
 
 def fills_add_up(case: Case) -> Iterator[Check]:
@@ -41,7 +39,7 @@ def fills_add_up(case: Case) -> Iterator[Check]:
     for call in _market_orders(case):
         items = _fills(call)
         moved = [item for item in items if item["state"] not in ("cancelled", "conflicted")]
-        sides = ([item[name] for item in moved] for name in ("tokens", "coin"))
+        sides = [item["tokens"] for item in moved], [_price(item) for item in moved]
         sums = [None if None in side else str(sum(abs(int(leg)) for leg in side)) for side in sides]
         if any(item.get("fee", "0") is None for item in moved):
             # An item's coin includes a fee that is unknown, so its price is unknown too.
@@ -212,6 +210,10 @@ def listed_trades_are_on_the_chain(case: Case) -> Iterator[Check]:
 
 def _market_orders(case: Case) -> Iterator[Call]:
     return (call for call in case.calls if call.ok and call.route in _ORDERS)
+
+
+def _price(item: Json) -> Json:
+    return None if item.get("fee", "0") is None else item["coin"]
 
 
 def _fills(call: Call) -> list[Json]:

@@ -52,6 +52,8 @@ class _Market:
             await stage.await_synced(owner.host, has_wallet=True)
         await stage.await_service()
         self.maker, *self.takers = (Trader(o, stage.chain, forgetful=False) for o in owners)
+        # A node refuses a listing until it has heard the book.
+        await must("the maker to know the book", partial(_knows_the_book, self.maker.owner))
         terms = {"side": self._side, "tokens": str(amount), "price": str(amount * _RATES[0])}
         quote = await self.maker.owner.order("/v1/market/quotes", terms | {"seconds": 3600})
         self._quote = quote["id"]
@@ -109,6 +111,11 @@ class _Market:
                 tasks.create_task(repeat(step))
             yield
             closing.set()
+
+
+async def _knows_the_book(owner: Owner) -> bool:
+    book = await owner.client.call(_BOOK)
+    return book.ok and book.reply["complete"]
 
 
 async def _sees_a_quote(owner: Owner, is_ask: bool) -> bool:
@@ -209,11 +216,7 @@ async def book_is_fetched(stage: Stage) -> None:
         for _ in range(3):
             for relay in stage.fleet.lying_relays:
                 relay.lie(["drop-swaps"])
-
-            async def has_it_all() -> bool:
-                book = await reader.client.call(_BOOK)
-                return book.ok and book.reply["complete"]
-
+            has_it_all = partial(_knows_the_book, reader)
             await must(f"{reader.host.name} to know the whole book", has_it_all)
             for _ in range(10):
                 await has_it_all()
