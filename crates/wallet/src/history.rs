@@ -199,10 +199,16 @@ impl Wallet {
         let known = &self.graph.txs[&txid];
         let sales = self.sales_in(known);
         if self.may_lack_inputs(known) {
-            return Legs { tokens: self.tokens_without_parents(txid, &sales), coin: None };
+            return Legs {
+                tokens: self.tokens_without_parents(txid, &sales),
+                coin: self.signed_coin_leg(known),
+            };
         }
         let legs = self.legs(txid, |at| !sales.contains(&at));
-        Legs { coin: legs.coin.map(|coin| coin + self.fee(known).unwrap_or(0)), ..legs }
+        // Only a swap that is known from the chain alone has an unknown fee inside its coin leg.
+        let fee =
+            self.fee(known).or_else(|| self.signed_versions(known).next().is_none().then_some(0));
+        Legs { coin: legs.coin.zip(fee).map(|(coin, fee)| coin + fee), ..legs }
     }
 
     /// The token leg, apart from `sales`, where it can be told without knowing whose the inputs are.

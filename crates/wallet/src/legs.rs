@@ -5,11 +5,11 @@ use kestrel_chain::is_marked;
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
-use crate::activity::Role;
 use crate::amounts::Amounts;
 use crate::draft::value_of;
 use crate::graph::{Known, is_recovery};
 use crate::keys::{Branch, KeyId};
+use crate::versions::have_same_terms;
 
 /// Changes to the wallet's holdings. None is unknown.
 #[derive(Clone, Copy, Default)]
@@ -151,12 +151,34 @@ impl Wallet {
         if self.is_all_own(known) {
             return self.left_to_miners(known, known.spends());
         }
-        // Another copy's version of an order has all of its inputs, and adds only the wallet's.
-        let item = self.activities.get(known.activity?).ok()?;
-        let (old, made) = item.versions(&self.graph, Role::Deal).find_map(|(_, old)| {
-            let is_kept = old.spends().all(|from| known.input_of(&from).is_some());
-            Some((old, old.made.as_ref().filter(|_| is_kept)?))
+        self.raised_fee(known).or_else(|| {
+            let price = self.signed_coin_leg(known).filter(|_| !self.may_lack_inputs(known))?;
+            Some(price - self.net_coin(known)?)
+        })
+    }
+
+    /// The coin leg of another copy's swap, if this copy has signed a version on the same terms.
+    pub(crate) fn signed_coin_leg(&self, known: &Known) -> Option<i128> {
+        let (old, made) = self.signed_versions(known).find(|(old, _)| {
+            have_same_terms(old, known)
+                && [old, known].iter().all(|it| self.sales_in(it).is_empty())
         })?;
+        Some(self.net_coin(old)? + i128::from(made.fee))
+    }
+
+    /// The change in the wallet's base coin, fee included.
+    fn net_coin(&self, known: &Known) -> Option<i128> {
+        let spent = known.spends().filter(|from| self.own_key(from).is_some());
+        let spent: Vec<_> = spent.map(|from| self.graph.output(&from)).collect::<Option<_>>()?;
+        let paid = known.tx.output.iter().filter(|to| self.keys.owner(&to.script_pubkey).is_some());
+        Some(i128::from(value_of(paid)) - i128::from(value_of(spent)))
+    }
+
+    /// The fee of another copy's version that has all of an order's inputs, and adds only the wallet's.
+    fn raised_fee(&self, known: &Known) -> Option<i128> {
+        let (old, made) = self
+            .signed_versions(known)
+            .find(|(old, _)| old.spends().all(|from| known.input_of(&from).is_some()))?;
         let added = known.spends().filter(|from| old.input_of(from).is_none());
         let brought = i128::from(made.fee) + i128::from(value_of(&old.tx.output));
         Some(brought + self.left_to_miners(known, added)?)

@@ -8,7 +8,7 @@ use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
 use crate::activity::Role;
-use crate::graph::Known;
+use crate::graph::{Known, Made};
 use crate::keys::Branch;
 use crate::record::Record;
 use crate::tags::is_tag;
@@ -36,6 +36,13 @@ impl Wallet {
             self.record(Record::Linked { id, txid, role });
             self.record(Record::Listed { id, outpoint: lot, offer: None });
         }
+    }
+
+    /// The versions that this copy has signed of the deal in a transaction's item.
+    pub(crate) fn signed_versions(&self, known: &Known) -> impl Iterator<Item = (&Known, &Made)> {
+        let item = known.activity.and_then(|id| self.activities.get(id).ok());
+        let versions = item.into_iter().flat_map(|item| item.versions(&self.graph, Role::Deal));
+        versions.filter_map(|(_, old)| Some((old, old.made.as_ref()?)))
     }
 
     /// Whether two transactions with an input in common are the wallet's, and differ only in their fees.
@@ -76,6 +83,15 @@ impl Wallet {
         outputs.retain(|output| !output.script_pubkey.is_op_return());
         outputs
     }
+}
+
+/// Whether two swaps trade the same tokens at one price. Output 0 has the price, and also the tokens'
+/// carrier unless the seller has token change, so the swaps must agree in that too.
+pub(crate) fn have_same_terms(old: &Known, new: &Known) -> bool {
+    let (was, is) = (amounts(old), amounts(new));
+    Wallet::is_swap(old)
+        && old.tx.output.first() == new.tx.output.first()
+        && (was.first(), was.len()) == (is.first(), is.len())
 }
 
 /// A new idempotency key means a new order, even if it pays the same. Versions keep their order's tag.

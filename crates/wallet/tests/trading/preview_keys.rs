@@ -508,7 +508,6 @@ fn a_split_leaves_the_coin_of_a_failed_order_alone() {
 }
 
 #[test]
-#[should_panic(expected = "open bug adopted-version-adds-its-fee-to-the-price")]
 fn a_purchase_keeps_its_price_when_another_copys_version_is_mined() {
     let (mut world, mut seller, mut buyer) = market();
     let take = Action::Take(seller.list(&mut world, 100, 9_000).1);
@@ -517,10 +516,28 @@ fn a_purchase_keeps_its_price_when_another_copys_version_is_mined() {
     let order = with_key(&world, &mut buyer, at(1.0, take));
     let first = buyer.place(&mut world, Order { fee_rate: Some(90.0), ..order.clone() });
     world.base.forget_pending();
-    copy.place(&mut world, order);
+    let mined = copy.place(&mut world, order);
     world.mine(1);
     buyer.sync(&mut world);
     let item = buyer.wallet.activity(first.id).unwrap();
     assert_eq!(item.state, State::Confirmed);
-    assert_eq!(item.coin, first.coin, "open bug adopted-version-adds-its-fee-to-the-price");
+    assert_eq!((item.coin, item.fee), (first.coin, mined.fee));
+    fork(&mut world, &mut buyer, 1, Vec::new());
+    let item = buyer.wallet.activity(first.id).unwrap();
+    assert_eq!((item.tokens, item.coin), (first.tokens, first.coin), "after a fork");
+}
+
+#[test]
+#[should_panic(expected = "open bug adopted-offer-loses-its-price")]
+fn an_offer_keeps_its_price_when_another_copys_opening_is_mined() {
+    let (mut world, mut seller, _) = market();
+    let mut copy = seller.copied(&world);
+    let order = with_key(&world, &mut seller, at(1.0, sell(100, 9_000)));
+    let first = seller.place(&mut world, Order { fee_rate: Some(2.0), ..order.clone() });
+    world.base.forget_pending();
+    copy.place(&mut world, order);
+    wait(&mut world, &mut seller, 1);
+    let item = seller.wallet.activity(first.id).unwrap();
+    assert_eq!(item.state, State::Signed);
+    assert_eq!(item.coin, first.coin, "open bug adopted-offer-loses-its-price");
 }
