@@ -34,7 +34,7 @@ These concern a provider's overload. They come from reading the code, and none i
 - `Visitors::receive` admits by a byte budget for each whole second, so a crowd is admitted in a burst. When 8,192 visitors are present it evicts the oldest, who may be in mid-handshake.
 - Nothing ties admission to the processor time that is really free. A shed TCP caller still costs an accept, a task and a turn of the machine.
 - `LONGEST_RETRY` is 30 s, so 200,000 nodes dial a dead provider about 9,000 times a second, each over QUIC and TCP.
-- `dialler/outage.rs` adds 1.1 dials a second for a node that has no peer and hears no provider, unless its last dial was hung up on. Through a proxy a hang-up reads as `Local`, so such a node keeps that pace.
+- `dialler/outage.rs` adds 1.1 dials a second for a node that has no peer and hears no provider, unless a dial was hung up on or slowly refused. Through a proxy a hang-up reads as `Local`, so such a node keeps that pace.
 
 These concern laptops' networks:
 

@@ -441,3 +441,9 @@ fn providers_carry_half_of_a_release_storm_while_its_relays_are_busy() {
     let Outcome { report, history_sent, .. } = play(&timeline, &Settings::new(&timeline)).unwrap();
     assert!(report.passed() && history_sent.0 > history_sent.1, "{history_sent:?}\n{report}");
 }
+
+#[test]
+fn nodes_that_an_overloaded_provider_refuses_do_not_keep_it_overloaded() {
+    let seeds = [730_100_670, 730_100_696, 730_100_780, 730_101_731, 730_101_739, 730_102_175];
+    family("crowd", seeds.into_iter());
+}

@@ -341,7 +341,7 @@ impl Machine {
             self.directory.on_probe_ended(self.out.now, id, peer.is_greeted());
         } else if peer.dialled.is_some() {
             self.alarms.review.ring();
-            self.dialler.on_closed(id, &peer, reason);
+            self.dialler.on_closed(self.out.now, id, &peer, reason);
             self.report_close(&peer, reason);
         }
         self.headers.on_closed(&peer.headers);

@@ -258,8 +258,8 @@ impl Dialler {
         self.relays.was_turned_away |= peer.is_joining_relay() && peer.lineage.is_none();
     }
 
-    pub fn on_closed(&mut self, id: PeerId, peer: &Peer, reason: CloseReason) {
-        self.outage.on_closed(peer, reason);
+    pub fn on_closed(&mut self, now: Duration, id: PeerId, peer: &Peer, reason: CloseReason) {
+        self.outage.on_closed(now, peer, reason);
         self.introductions.on_closed(id);
         if !peer.is_greeted() {
             self.on_turned_away(peer);

@@ -5,7 +5,8 @@
 //! nobody dials one provider after another, and calls the others again as soon as anyone answers.
 //!
 //! A node that has a live peer is not cut off, so providers that die draw no such dials from the fleet. A provider
-//! that sheds a crowd hangs up just as a portal does, so after a hang-up the node dials only its former relays.
+//! that sheds a crowd hangs up just as a portal does, so after a hang-up or a slow refusal the node dials only
+//! its former relays.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -28,7 +29,8 @@ pub(super) struct OutageWatch {
     outage: Option<Outage>,
     /// The relays that the node has lost since its last outage, newest last.
     lost_relays: Vec<SocketAddr>,
-    /// The last dial to a provider that failed was answered, and then hung up on.
+    /// A provider has shown a sign of overload since the node last heard anyone. A later time-out does
+    /// not undo that, since an overloaded provider's answers come later and later.
     may_be_shed: bool,
 }
 
@@ -47,10 +49,15 @@ impl OutageWatch {
         (self.woke_at, self.outage, self.may_be_shed) = (now, None, false);
     }
 
-    pub fn on_closed(&mut self, peer: &Peer, reason: CloseReason) {
+    pub fn on_closed(&mut self, now: Duration, peer: &Peer, reason: CloseReason) {
         match peer.dialled {
             Some(Target::Provider(_)) if !peer.is_greeted() => {
-                self.may_be_shed = reason == CloseReason::Reset;
+                self.may_be_shed |= match reason {
+                    CloseReason::Reset => true,
+                    // The node's own router refuses at once. A slow refusal has waited in a queue.
+                    CloseReason::Refused => now >= peer.since + OUTAGE_DIAL_INTERVAL,
+                    CloseReason::TimedOut | CloseReason::Local => false,
+                };
             }
             Some(Target::Relay(address)) if peer.is_member() => {
                 if self.lost_relays.len() == OUTBOUND_RELAYS {
@@ -65,6 +72,7 @@ impl OutageWatch {
     pub fn plan(&mut self, view: &View, plan: &mut Plan, providers: &mut ProviderVisits) {
         let is_live = |peer: &Peer| peer.is_greeted() && peer.last_message_at >= self.woke_at;
         if view.peers.values().any(is_live) || view.roster.ids().any(|id| is_heard(view, id)) {
+            self.may_be_shed = false;
             if self.outage.take().is_some_and(|outage| outage.dialled.is_some()) {
                 self.lost_relays.clear();
                 call_the_rest(view, plan, providers);
