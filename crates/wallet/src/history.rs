@@ -190,7 +190,10 @@ impl Wallet {
             Some((txid, known)) => self.legs(txid, |at| Some(at) == known.input_of(outpoint)),
             None => Legs {
                 tokens: self.amount_on(outpoint).map(|amount| -i128::from(amount.0)),
-                coin: offer.map(|offer| offer.price.into()),
+                coin: offer
+                    .map(|offer| offer.price)
+                    .or_else(|| self.shared_price(outpoint.txid))
+                    .map(i128::from),
             },
         }
     }

@@ -56,6 +56,13 @@ impl Requests {
         self.on_coins.get(coin).copied()
     }
 
+    /// The keys of an item's order that no copy would take for another order.
+    pub fn bound_to(&self, item: u64) -> impl Iterator<Item = &str> {
+        let keys = self.done.iter().filter(move |(_, (_, id))| *id == item);
+        let keys = keys.map(|(key, _)| key.as_str());
+        keys.filter(|&key| PreviewKey::binding_of(Some(key)).is_some_and(|it| it.amended.is_none()))
+    }
+
     pub fn of_quote(&self, quote: u64) -> Option<&str> {
         self.of_quotes.get(&quote).map(String::as_str)
     }

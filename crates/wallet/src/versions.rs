@@ -45,6 +45,16 @@ impl Wallet {
         versions.filter_map(|(_, old)| Some((old, old.made.as_ref()?)))
     }
 
+    /// The price of the offer that another copy has opened for an item. An opening does not hold its
+    /// price, so only the tag of a key that fixes the price shows it to be the one signed here.
+    pub(crate) fn shared_price(&self, opening: Txid) -> Option<u64> {
+        let known = &self.graph.txs[&opening];
+        let id = known.activity?;
+        let offer = self.activities.get(id).ok()?.offers.iter().find_map(|(_, it)| it.as_ref())?;
+        let mut keys = self.requests.bound_to(id);
+        keys.any(|key| self.tagger(key).has_tagged(opening, &known.tx)).then_some(offer.price)
+    }
+
     /// Whether two transactions with an input in common are the wallet's, and differ only in their fees.
     /// A sweep's fee comes out of its payment.
     fn is_version(&self, old: &Known, new: &Known, is_sweep: bool) -> bool {

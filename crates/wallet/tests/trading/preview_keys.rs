@@ -528,16 +528,29 @@ fn a_purchase_keeps_its_price_when_another_copys_version_is_mined() {
 }
 
 #[test]
-#[should_panic(expected = "open bug adopted-offer-loses-its-price")]
 fn an_offer_keeps_its_price_when_another_copys_opening_is_mined() {
     let (mut world, mut seller, _) = market();
     let mut copy = seller.copied(&world);
     let order = with_key(&world, &mut seller, at(1.0, sell(100, 9_000)));
     let first = seller.place(&mut world, Order { fee_rate: Some(2.0), ..order.clone() });
     world.base.forget_pending();
+    let cheaper = Order { action: sell(100, 8_000), ..order.clone() };
+    assert_eq!(copy.order(&mut world, cheaper), Err(Error::KeyReused));
     copy.place(&mut world, order);
     wait(&mut world, &mut seller, 1);
     let item = seller.wallet.activity(first.id).unwrap();
-    assert_eq!(item.state, State::Signed);
-    assert_eq!(item.coin, first.coin, "open bug adopted-offer-loses-its-price");
+    assert_eq!((item.state, item.coin), (State::Signed, first.coin));
+}
+
+#[test]
+fn an_offer_takes_no_price_for_an_opening_that_shares_only_a_bare_key() {
+    let (mut world, mut seller, _) = market();
+    let mut copy = seller.copied(&world);
+    let order = |rate, price| Order { key: Some("bare".into()), ..at(rate, sell(100, price)) };
+    let first = seller.place(&mut world, order(2.0, 9_000));
+    world.base.forget_pending();
+    copy.place(&mut world, order(1.0, 8_000));
+    wait(&mut world, &mut seller, 1);
+    let item = seller.wallet.activity(first.id).unwrap();
+    assert_eq!((item.state, item.coin), (State::Signed, None));
 }
