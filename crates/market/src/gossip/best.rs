@@ -44,6 +44,11 @@ impl Best {
         now < self.began + BEST_FRESH
     }
 
+    /// Whether any carrier's rows have been read, even those of one that may lack some.
+    pub fn is_heard(&self) -> bool {
+        self.answered.len() > self.unread.len()
+    }
+
     pub fn forget(&mut self, peer: PeerId) {
         self.cuts.remove(&peer);
     }

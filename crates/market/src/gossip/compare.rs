@@ -54,6 +54,11 @@ impl Comparison {
         matches!(self.open, Some((1.., _)))
     }
 
+    /// Whether a carrier began it because the peer is known to have other listings.
+    pub fn follows_difference(&self) -> bool {
+        !self.back
+    }
+
     /// An answer that no summary asked for counts for nothing.
     pub fn answered(&mut self, is_sure: bool) {
         if self.open.take_if(|(tries, _)| *tries < COMPARE_TRIES).is_some() {

@@ -161,11 +161,7 @@ impl Gossip {
 
     /// Whether at least one carrier has shown its best rows.
     pub(crate) fn has_heard_book(&self) -> bool {
-        !self.round.drained.is_empty()
-            || self
-                .best
-                .as_ref()
-                .is_some_and(|best| best.coverage(Side::Buy, 1) != Coverage::Unknown)
+        !self.round.drained.is_empty() || self.best.as_ref().is_some_and(best::Best::is_heard)
     }
 
     /// Whether it knows all of both sides.
@@ -179,8 +175,14 @@ impl Gossip {
     }
 
     /// Whether a peer may take this node's word for what the book lacks.
+    ///
+    /// An idle carrier is sure of its empty book, and stays so when its own trader's look makes it ask
+    /// around. Otherwise carriers that look together would each wait for another to be sure.
     fn is_sure(&self, ledger: &dyn Ledger) -> bool {
-        let is_loading = |link: &Link| link.comparison.is_open() || link.supply.has_backlog();
+        let is_loading = |Link { comparison, supply, .. }: &Link| {
+            let may_differ = self.book.listings() > 0 || comparison.follows_difference();
+            comparison.is_open() && may_differ || supply.has_backlog()
+        };
         ledger.is_synced() && (self.has_compared() || !self.links.values().any(is_loading))
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_ledger::Tokens;
 use kestrel_market::limits::{BEST_LISTINGS, BOOK_INTEREST, BOOK_SLOTS};
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Gossip, Listing, Output, Sheet, Stall};
+use kestrel_market::{BestRows, Book, Gossip, Listing, Output, Sheet, Stall};
 use kestrel_protocol::PeerId;
 use kestrel_wallet::{Posting, Side, Terms};
 use proptest::prelude::*;
@@ -25,6 +25,33 @@ fn an_empty_book_sends_nothing_and_sets_no_timer() {
         assert_eq!((node.bytes_received, node.gossip.is_idle()), (0, true));
         assert_eq!(node.gossip.advance(&stock, swarm.now), None);
     }
+}
+
+/// Eight relays whose traders all look at once. The first relay's notes never arrive.
+fn look_together(stock: &Stock, listing: Option<Listing>) -> Swarm {
+    let mut swarm = Swarm::new(8, 0, 3);
+    swarm.passes = Box::new(|from, _, _| from != 0);
+    for node in &mut swarm.nodes {
+        listing.iter().for_each(|listing| node.gossip.publish(listing.clone(), stock, swarm.now));
+        node.gossip.look(stock, swarm.now);
+        node.gossip.advance(stock, swarm.now);
+    }
+    swarm.run(stock, 0.3);
+    swarm
+}
+
+#[test]
+fn relays_that_look_together_know_an_empty_book_at_once() {
+    let swarm = look_together(&Stock::new(), None);
+    assert!(swarm.nodes[1..].iter().all(|node| node.gossip.knows_best(1, swarm.now)));
+}
+
+#[test]
+fn relays_hear_the_book_from_each_other_although_none_is_sure_of_it() {
+    let mut stock = Stock::new();
+    let listing = stock.listing(1, 10, 1_000);
+    let swarm = look_together(&stock, Some(listing));
+    assert!(swarm.nodes[1..].iter().all(|node| BestRows::read(&node.gossip, swarm.now).is_heard()));
 }
 
 #[test]
