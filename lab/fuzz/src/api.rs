@@ -51,8 +51,6 @@ pub const HTTP: Target = Target {
 struct Server {
     router: Router,
     node: Node,
-    /// Keys begin with this, as the page's do. Any other would wait for providers, and there are none.
-    run: String,
     _folder: TempDir,
 }
 
@@ -105,22 +103,14 @@ impl Server {
                 Ok(())
             });
         let (node, router) = (node.unwrap(), router.unwrap());
-        let mut server = Self { node, router, run: String::new(), _folder: folder };
-        let session = server.reply(&request("GET /v1/session", ""), 4_096);
-        let session = session.trim_end_matches('\0').split_once("\r\n\r\n").unwrap().1;
-        server.run =
-            serde_json::from_str::<Value>(session).unwrap()["run"].as_str().unwrap().into();
+        let server = Self { node, router, _folder: folder };
         assert_eq!(server.answer(&post("/v1/wallet", json!({ "passphrase": "" }))), Some(200));
         server
     }
 
     /// The status of the first reply, if there is one.
     fn answer(&self, request: &[u8]) -> Option<u16> {
-        let request = match end_of(b"Idempotency-Key: ", request) {
-            Some(at) => [&request[..at], self.run.as_bytes(), &request[at..]].concat(),
-            None => request.to_vec(),
-        };
-        self.reply(&request, REPLY_BYTES).split(' ').nth(1)?.parse().ok()
+        self.reply(request, REPLY_BYTES).split(' ').nth(1)?.parse().ok()
     }
 
     /// The first so many bytes of the replies, padded with zeros.
@@ -147,7 +137,10 @@ fn end_of(part: &[u8], whole: &[u8]) -> Option<usize> {
 fn request(line: &str, body: &str) -> Vec<u8> {
     let guards =
         format!("Host: localhost\r\nOrigin: http://localhost\r\nAuthorization: Bearer {TOKEN}");
-    let rest = "Idempotency-Key: k\r\nContent-Type: application/json";
+    // Any other order's bare key needs a provider, and there is none.
+    let key =
+        if line.starts_with("POST /v1/wallet/history/") { "Idempotency-Key: k\r\n" } else { "" };
+    let rest = format!("{key}Content-Type: application/json");
     format!("{line} HTTP/1.1\r\n{guards}\r\n{rest}\r\n\r\n{body}").into()
 }
 
