@@ -153,13 +153,19 @@ impl Wallet {
 
     /// Refuses a new key that another run has given out, unless the chain enforces it.
     pub fn check_run_of_key(&self, key: &str, run: RunId) -> Result<(), Error> {
-        let is_foreign = |key: PreviewKey| !key.names_coin() && !key.is_from(run);
-        match !self.has_served(key) && key.parse().is_ok_and(is_foreign) {
-            true => Err(Error::KeyUnverifiable(
-                "it is from another node, or from before a restart. Preview the order again".into(),
-            )),
-            false => Ok(()),
-        }
+        let foreign = key.parse::<PreviewKey>().ok().filter(|key| !key.is_from(run));
+        let Some(foreign) = foreign.filter(|_| !self.has_served(key)) else { return Ok(()) };
+        let cause = match foreign.binding {
+            None => "it is from another node, or from before a restart. Preview the order again",
+            // A second version could never be mined, and its failure would read as the order's.
+            Some(Binding { coin, .. })
+                if self.may_be_spent_in_gap(&coin) && self.graph.mined_spender(&coin).is_none() =>
+            {
+                "providers have pruned blocks that may hold the order"
+            }
+            Some(_) => return Ok(()),
+        };
+        Err(Error::KeyUnverifiable(cause.into()))
     }
 
     /// Begins the survey for a new bare key, and gives the height for [`Wallet::check_key`]. None if the

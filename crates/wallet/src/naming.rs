@@ -60,7 +60,10 @@ impl Wallet {
         let named = funds.coin.iter().chain(&funds.tokens).filter_map(|output| {
             let (binding, id) = self.requests.last_on_coin(&output.outpoint)?;
             let has_ended = self.activities.get(id).ok()?.has_ended;
-            has_ended.then_some((binding.subject == subject, id, binding.coin))
+            let is_same = binding.subject == subject;
+            // Only the same order anew is worth replacing what another copy has spent the coin on.
+            let is_free = !output.may_be_spent && (is_same || !output.is_promised);
+            (has_ended && is_free).then_some((is_same, id, binding.coin))
         });
         let mut named = Vec::from_iter(named);
         named.sort_unstable();
@@ -72,8 +75,8 @@ impl Wallet {
         let named = &self.requests.named;
         let coins = named.recency(usual).map(|_| self.funds().coin)?;
         let least = coins.iter().find(|coin| coin.outpoint == usual)?.value;
-        let fit =
-            coins.iter().filter(|coin| coin.confirmed && !coin.is_promised && coin.value >= least);
+        let free = coins.iter().filter(|coin| !coin.is_promised && !coin.may_be_spent);
+        let fit = free.filter(|coin| coin.confirmed && coin.value >= least);
         fit.min_by_key(|coin| (named.recency(coin.outpoint), coin.value)).map(|coin| coin.outpoint)
     }
 

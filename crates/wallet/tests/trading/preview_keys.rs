@@ -13,10 +13,10 @@ use crate::steps::{assert_all_free, attempt, deposit, fork, quoted, signed, stra
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
-const RUN: RunId = [7; 8];
+pub const RUN: RunId = [7; 8];
 
 /// Previews an order, and gives it with the key that a node would have added.
-fn with_key(world: &World, trader: &mut Trader, order: impl Into<Order>) -> Order {
+pub fn with_key(world: &World, trader: &mut Trader, order: impl Into<Order>) -> Order {
     static PREVIEWS: AtomicU64 = AtomicU64::new(0);
     let (order, nonce) = (order.into(), PREVIEWS.fetch_add(1, Ordering::Relaxed).to_le_bytes());
     let key = preview(trader, world, order.clone()).unwrap().key.unwrap();

@@ -2,9 +2,10 @@
 
 use kestrel_wallet::api::{State, Units};
 use kestrel_wallet::query::Query;
-use kestrel_wallet::{Action, Archive};
+use kestrel_wallet::{Action, Archive, Error};
 
 use super::{SECOND, failing, is_current, missed, pass};
+use crate::preview_keys::{RUN, with_key};
 use crate::providers::{Line, Provider};
 use crate::trader::{COIN, Trader, market, sell, send};
 use crate::world::World;
@@ -199,4 +200,29 @@ fn a_backups_coin_that_was_spent_in_pruned_blocks_ties_up_no_tokens() {
         let left = Units(if has_deposit_first { 923 } else { 1_000 });
         assert_eq!(copy.balance(&world).tokens.spendable, left);
     }
+}
+
+#[test]
+fn a_backup_neither_repeats_a_key_nor_names_a_coin_that_pruned_blocks_may_have_spent() {
+    let (mut world, mut payer, mut other) = market();
+    let (mut copy, to) = (payer.backed_up(&world), other.wallet.receive(false).coin_address);
+    let order = with_key(&world, &mut payer, send(&to, 5_000));
+    payer.place(&mut world, order.clone());
+    world.mine(40);
+    copy.skip(&world);
+    world.pay(&copy.wallet.receive(false).coin_script, COIN / 10, 0);
+    world.mine(1);
+    copy.skip(&world);
+    pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
+
+    let key = order.key.unwrap();
+    let repeat = copy.wallet.check_run_of_key(&key, [9; 8]);
+    with_key(&world, &mut copy, send(&to, 6_000));
+    let second = with_key(&world, &mut copy, send(&to, 6_000));
+    copy.wallet.place(&world.shown(), 0, &second).unwrap();
+    copy.save();
+    let sent = copy.wallet.poll_send().unwrap().transactions.pop().unwrap();
+    let is_refused = matches!(repeat, Err(Error::KeyUnverifiable(_)));
+    assert_eq!((is_refused, world.send(sent).is_ok()), (true, true));
+    assert_eq!(copy.wallet.check_run_of_key(&key, RUN), Ok(()));
 }
