@@ -164,3 +164,24 @@ The new rules `restarts_pause_quotes` and `fresh_addresses_await_no_payer` catch
 | The routers' `mapping`, and the page's UTF-16 backup | Stricter. The first only gains steps, and the journey still uploads UTF-8 |
 | `main_job.rs` waits 30 minutes for a proof | The test is new and asserts no speed. The wait was lengthened after it ran out, at a load of 100 |
 | Tests that are left out under Wine | Nothing ran there before, and they all still run on Linux |
+
+## Keys that stay with their coin, the unheard book and lost races
+
+A model that wrote none of these changes read each against the one that it replaced, at b4697ccb. It ran none of them.
+
+| Check | Verdict |
+|---|---|
+| `previews_name_different_coins_…` and `a_key_ends_in_every_copy_…`, for `previews_that_name_one_coin_…` | As strict on safety: three keys pay exactly three times, and every kind of copy refuses an ended key. **Weaker on progress, and left so:** the second key on one coin is now refused |
+| `other_coins_make_up_for_…` | As strict, with the same 40 rates and an exact amount. As before, only the set-up says that the key names the small coin |
+| `a_preview_with_a_key_shows_…` | As strict. A higher rate now causes `changed`, and the count falls to one payment because the set-up makes no other |
+| `a_key_does_not_pass_a_payment_…` has a second coin | As strict on the refusal. **Weaker on its bounds:** the other key now names another coin, so the test would pass if the refusal ignored the payee |
+| The two tests of `key_rules.rs` | Stricter. Each rule keeps its assertions, and is also judged on whether an ended order revives |
+| `fills_add_up` with an unknown fee | As strict: it requires a null price, where it required a sum that included the fee. `fills_keep_to_the_limit` allows such a fee only in another copy's swap, and does not hold that fill to the limit |
+| The CSV's `purpose` in `payments.rs` | As strict: the same rows, with one more column |
+| The page's "Split" and "Merge", and its width of 320 px | Stricter: it requires two titles where one passed, and the view is narrower |
+| `the_example_bot_…` restarts its node | Stricter. It only gains steps |
+| `an_unheard_book_stops_a_quote_and_delays_an_offer` | As strict for quotes. **Weaker for offers, as the product now is:** one is made after 15 s without the book. A late book must still stop it. **Weaker without need:** the test no longer tries `--allow-crossing` while the book is unheard |
+| `neither_the_first_nor_the_last_…`, and the refusal's cause in `upgrading.rs` | Stricter. Both only add conditions |
+| `hosts_that_let_every_test_of_the_line_hang_…` | It replaces nothing. Its limit went from 55 to 65 s after it failed. The round takes 57 s by its author's measure, so the test catches a second stop of 30 s, but not a delay of up to 8 s |
+| `a_purchase_that_loses_a_race_or_is_replaced_never_ends` | Stricter: a lost or replaced purchase now counts against the percentiles |
+| `a_crowd_of_buyers_…` | **It was weaker at 8e682ac7, and 3caf6b53 mends it.** Four signed swaps could vanish and pass for lost races. It is now stricter than at first: all 40 purchases are counted, each failure needs a rival's swap for its row, and the block must hold as many swaps as won |

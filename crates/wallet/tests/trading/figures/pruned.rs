@@ -226,3 +226,17 @@ fn a_backup_neither_repeats_a_key_nor_names_a_coin_that_pruned_blocks_may_have_s
     assert_eq!((is_refused, world.send(sent).is_ok()), (true, true));
     assert_eq!(copy.wallet.check_run_of_key(&key, RUN), Ok(()));
 }
+
+#[test]
+#[should_panic(expected = "open bug gap-tokens-wait-for-a-block")]
+fn tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block() {
+    let (mut world, mut owner, _) = market();
+    let mut copy = owner.backed_up(&world);
+    world.pay(&owner.wallet.receive(false).token_script, 546, 500);
+    world.mine(40);
+    copy.skip(&world);
+    pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
+    let tokens = copy.balance(&world).tokens;
+    assert_eq!(tokens.total, Units(1_500));
+    assert_eq!(tokens.waiting, Units(0), "open bug gap-tokens-wait-for-a-block");
+}
