@@ -76,6 +76,13 @@ impl Wallet {
             && (block.is_some_and(|block| block.height < below) || self.may_lie_in_gap(output.txid))
     }
 
+    /// Whether pruned blocks may hold a spend of a coin, which may have come in those blocks too.
+    pub(crate) fn gap_may_hide_spender(&self, coin: &OutPoint) -> bool {
+        let may_have_come = self.search.lost_below().is_some() && self.own_key(coin).is_none();
+        (may_have_come || self.may_be_spent_in_gap(coin))
+            && self.graph.mined_spender(coin).is_none()
+    }
+
     /// Whether a run's proof has shown a token transaction, whose Merkle branch the search has yet to
     /// bring. The ledger need not tell of it, since the tokens may have come and gone again.
     pub(crate) fn awaits_branches(&self) -> bool {

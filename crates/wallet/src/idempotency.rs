@@ -158,9 +158,7 @@ impl Wallet {
         let cause = match foreign.binding {
             None => "it is from another node, or from before a restart. Preview the order again",
             // A second version could never be mined, and its failure would read as the order's.
-            Some(Binding { coin, .. })
-                if self.may_be_spent_in_gap(&coin) && self.graph.mined_spender(&coin).is_none() =>
-            {
+            Some(Binding { coin, .. }) if self.gap_may_hide_spender(&coin) => {
                 "providers have pruned blocks that may hold the order"
             }
             Some(_) => return Ok(()),

@@ -240,3 +240,17 @@ fn tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block() {
     assert_eq!(tokens.total, Units(1_500));
     assert_eq!(tokens.waiting, Units(0), "open bug gap-tokens-wait-for-a-block");
 }
+
+#[test]
+fn a_key_whose_coin_came_and_went_in_pruned_blocks_is_unverifiable() {
+    let (mut world, mut payer, mut other) = market();
+    let (mut copy, to) = (payer.backed_up(&world), other.wallet.receive(false).coin_address);
+    payer.place(&mut world, send(&to, 4_000));
+    let order = with_key(&world, &mut payer, send(&to, 5_000));
+    payer.place(&mut world, order.clone());
+    world.mine(40);
+    copy.skip(&world);
+    pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
+    let repeat = copy.wallet.check_run_of_key(&order.key.unwrap(), [9; 8]);
+    assert!(matches!(repeat, Err(Error::KeyUnverifiable(_))), "{repeat:?}");
+}
