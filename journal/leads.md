@@ -51,5 +51,7 @@ These concern bad days and the lab:
 
 These concern copies of a wallet:
 
-- Once, after a fork had removed an offer's opening, a copy's preview of the cancellation gave a `total_fee` of 359, and the item then cost 2,615. It left out the opening's fee.
+- In 2 of 12 random walks on `litecoind`, after a fork had removed an offer's opening, a copy's preview of the cancellation left out the opening's fee. One gave a `total_fee` of 359, and the item then cost 2,615.
 - If one key for a market order goes to two running copies at once, the later copy may sign a cancellation that races the other's swap. That was seen once in a recorded load, and the swap won.
+- A restored backup once read `conflicted`, with no fee, for a payment whose cancellation was mined.
+- In the audit's `twins`, a purchase that had adopted another copy's version had no fee while a fork had removed that. `own_items_are_exact` fails for it.
