@@ -555,3 +555,61 @@ fn an_offer_that_rests_on_a_swap_ends_once_the_lost_cancellation_of_that_is_made
     let moves = [&bought[..], &built, &cancelled].concat();
     trade_beside_a_copy(&[HONEST], moves.into_iter().map(|it| (it, (Fate::Replay, 0))));
 }
+
+#[test]
+#[should_panic(expected = "assertion `left == right` failed: Activity {\n    id: 10,")]
+fn a_copy_calls_an_offer_open_that_the_ledger_holds() {
+    use {Fate::*, Move::*};
+    let steps = [
+        ((SendTokens, 0, 245), (Search, 1434314428)),
+        ((Deposit, 2, 268), (Search, 760800700)),
+        ((Sell, 2, 86), (Outrun, 1148814227)),
+        ((SendTokens, 0, 102), (Outrun, 253872684)),
+        ((Swap(Side::Sell), 2, 252), (Outrun, 2759839577)),
+        ((Stall, 1, 176), (Outrun, 645944336)),
+        ((Deposit, 0, 17), (Search, 2334433773)),
+        ((SendTokens, 2, 277), (Outrun, 1734842118)),
+        ((Reorganise, 1, 8), (Rescan, 3535895627)),
+        ((Take, 2, 247), (Replay, 7595525)),
+        ((Mine, 2, 65), (Skip, 3920872469)),
+        ((Cancel, 2, 270), (Search, 460465015)),
+        ((Sync, 1, 233), (Replay, 2984223170)),
+        ((Move::Restart, 1, 227), (Replay, 241479875)),
+        ((Sell, 0, 132), (Replay, 1848400364)),
+        ((Cancel, 1, 267), (Late, 1866024233)),
+        ((Sync, 0, 143), (Search, 4111830298)),
+        ((Cancel, 1, 265), (Replay, 2935412093)),
+        ((Sync, 2, 299), (Replay, 2984528731)),
+        ((Stall, 0, 257), (Outrun, 3179640514)),
+        ((Mine, 0, 273), (Fate::Restart, 4175994876)),
+        ((Mine, 1, 78), (Search, 2039989316)),
+        ((Deposit, 1, 296), (OldFolder, 3264457522)),
+        ((Take, 1, 93), (Outrun, 471662931)),
+        ((Stall, 0, 27), (Replay, 1647605208)),
+        ((Reorganise, 1, 196), (Outrun, 179177863)),
+        ((Swap(Side::Buy), 1, 213), (FromBackup, 3328306705)),
+        ((Mine, 0, 62), (OldFolder, 1517834493)),
+        ((Stall, 0, 160), (Misled, 412107346)),
+        ((Sync, 0, 192), (Skip, 1206709544)),
+        ((SendCoin, 0, 47), (Fate::Restart, 3981927630)),
+        ((MissBlocks, 1, 239), (Replay, 3181654265)),
+        ((Stall, 2, 223), (Replay, 2394228980)),
+        ((MissBlocks, 1, 98), (Replay, 2849769771)),
+        ((Stall, 1, 39), (Search, 1384481220)),
+        ((Take, 0, 90), (Skip, 53262455)),
+        ((Cancel, 0, 22), (Replay, 469789678)),
+        ((Swap(Side::Sell), 2, 133), (Fate::Restart, 3143251051)),
+        ((Move::Restart, 1, 131), (Fate::Restart, 473267675)),
+        ((Swap(Side::Sell), 0, 105), (Fate::Restart, 3706430881)),
+        ((MissBlocks, 1, 132), (Replay, 1531702759)),
+        ((Take, 1, 133), (Fate::Restart, 2726844072)),
+        ((SendCoin, 1, 134), (Replay, 790569945)),
+        ((Cancel, 1, 189), (Fate::Restart, 3768325683)),
+        ((Mine, 0, 236), (Search, 1832824425)),
+        ((Cancel, 1, 156), (Fate::Restart, 443211333)),
+        ((Reorganise, 2, 30), (Replay, 1970009326)),
+        ((Take, 2, 108), (OldFolder, 3648060384)),
+        ((Mine, 2, 63), (Search, 1147138541)),
+    ];
+    trade_beside_a_copy(&[HONEST, [3; 32]], steps);
+}

@@ -1,0 +1,8 @@
+# held-history-closes-open-offer: a copy says that an offer is not open, although the ledger holds its tokens
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/random.rs::a_copy_calls_an_offer_open_that_the_ledger_holds`
+- **Found by:** the random test `a_copy_of_a_wallet_never_contradicts_it`, in one of about 2,000 fresh cases
+
+A copy's history is held at the shown block after forks, and its search has yet to place an offer's opening on that chain. The wallet has no entries for that block, so `is_live` takes the offer for unopened, and gives `open: false`.
+The item still reads `signed`. The ledger should decide, or the history should not claim that block. Until this is fixed, that random test can fail by chance.
