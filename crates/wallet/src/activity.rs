@@ -63,9 +63,10 @@ pub(crate) struct Activity {
     pub quote: Option<u64>,
     /// As last announced.
     pub state: Option<State>,
-    /// Whether its offer's tokens were in the ledger, when the wallet last had that at its tip.
+    /// Whether its offer's tokens were in the ledger, when the wallet last had that at the history's block.
     /// A sale since then makes it false.
     pub is_live: Option<bool>,
+    pub has_fork_since_stocked: bool,
 }
 
 impl Activity {
@@ -190,6 +191,18 @@ impl Activities {
         Some(others.into_iter().map(|(txid, _)| txid).collect())
     }
 
+    pub fn note_stocked(&mut self, id: u64, is_live: bool) -> Option<()> {
+        let item = self.edit(id)?;
+        (item.is_live, item.has_fork_since_stocked) = (Some(is_live), false);
+        Some(())
+    }
+
+    pub fn note_fork(&mut self) {
+        for &id in self.listed.values() {
+            self.items[id as usize - 1].has_fork_since_stocked = true;
+        }
+    }
+
     pub fn unsettle_all(&mut self) {
         self.stale = (1..=self.last_id()).collect();
     }
@@ -255,9 +268,11 @@ impl Wallet {
             if activity.state != Some(state) {
                 reports.push(Record::Changed { id, state, block: self.history_block() });
             }
-            if is_on_offer(state) && self.has_entries_at_tip() && self.search.horizon().is_none() {
-                let is_live = self.listing(activity).map(|(lot, _)| self.entries.contains_key(lot));
-                let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));
+            if is_on_offer(state)
+                && let Some((lot, _)) = self.listing(activity)
+            {
+                let saved = self.was_in_ledger(activity, lot);
+                let is_live = self.is_in_ledger(lot).filter(|&is_live| saved != Some(is_live));
                 reports.extend(is_live.map(|is_live| Record::Stocked { id, is_live }));
             }
             match state {

@@ -160,20 +160,28 @@ impl Wallet {
 
     /// Whether an offer's tokens are on its output at the history's block.
     fn is_live(&self, activity: &Activity, lot: &OutPoint) -> bool {
-        if let Some(entries) = self.history_block().and_then(|block| self.entries.at(block)) {
-            return entries.contains_key(lot);
-        }
-        if let Some(is_live) = activity.is_live {
-            // That was saved at a tip that may lie above the history's block.
-            let is_unopened = self.search.horizon().is_some()
-                && self.graph.txs[&lot.txid].was_mined
-                && self.listed_block(State::Confirmed, lot.txid).is_none();
-            return is_live && !is_unopened;
+        if let Some(is_live) = self.is_in_ledger(lot).or_else(|| self.was_in_ledger(activity, lot))
+        {
+            return is_live;
         }
         // The file does not say, and the search may have yet to find the sale.
         let is_searched = self.search.rescanning_from().is_none();
         self.graph.coins.contains_key(lot)
             && self.amount_on(lot).map_or(is_searched, |amount| amount > Tokens::ZERO)
+    }
+
+    /// None unless the wallet has its entries at the history's block.
+    pub(crate) fn is_in_ledger(&self, lot: &OutPoint) -> Option<bool> {
+        Some(self.entries.at(self.history_block()?)?.contains_key(lot))
+    }
+
+    /// The ledger's saved answer. A later fork may have taken the history below the offer's opening.
+    pub(crate) fn was_in_ledger(&self, activity: &Activity, lot: &OutPoint) -> Option<bool> {
+        let is_unopened = activity.has_fork_since_stocked
+            && self.search.horizon().is_some()
+            && self.graph.txs[&lot.txid].was_mined
+            && self.listed_block(State::Confirmed, lot.txid).is_none();
+        Some(activity.is_live? && !is_unopened)
     }
 
     /// The offer that goes with the split that is mined, or likeliest to be.

@@ -285,7 +285,7 @@ impl Wallet {
                 self.activities.edit(id)?.presigned.push(*cancellation)
             }
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
-            Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
+            Record::Stocked { id, is_live } => self.activities.note_stocked(id, is_live)?,
             Record::Keyed { key, request, id } => {
                 self.requests.insert(key, request, id, self.postings.get(id).is_some())
             }
@@ -297,6 +297,7 @@ impl Wallet {
                 self.announce(Change::Activity { id, state, block, item: None });
             }
             Record::Reorganised { from, to } => {
+                self.activities.note_fork();
                 self.graph.note_fork(from, self.search.trail().to_vec());
                 self.announce(Change::Reorganisation { from, to });
             }

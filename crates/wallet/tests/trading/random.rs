@@ -557,7 +557,6 @@ fn an_offer_that_rests_on_a_swap_ends_once_the_lost_cancellation_of_that_is_made
 }
 
 #[test]
-#[should_panic(expected = "assertion `left == right` failed: Activity {\n    id: 10,")]
 fn a_copy_calls_an_offer_open_that_the_ledger_holds() {
     use {Fate::*, Move::*};
     let steps = [
