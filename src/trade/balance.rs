@@ -57,6 +57,7 @@ fn describe(balance: &Balance) -> String {
             part(tokens.detached, token, ", spent as plain coin; `kestrel reattach` recovers them"),
         ),
         ("maturing", part(tokens.maturing, token, ", spendable 100 blocks after their recovery")),
+        ("pruned", part(tokens.pruned, token, ", spendable once a provider has their blocks")),
     ]);
     let reserved = some(*offer_reserves).map_or_else(String::new, |units| {
         format!(", of which offers hold {} for their cancellations", units.named(Asset::COIN))

@@ -220,7 +220,7 @@ export function oddReplies(world, browser) {
       maturing: "5",
     };
     await alter("/v1/wallet/balance", (real) => ({
-      tokens: { ...parts, offered: "12", detached: "3" },
+      tokens: { ...parts, offered: "12", detached: "3", pruned: "0" },
       coin: { ...real.coin, ...parts, with_tokens: "15" },
       offer_reserves: "4",
     }));

@@ -73,7 +73,7 @@ type Holding = Record<"spendable" | "swappable" | "waiting" | "maturing" | "pend
 
 interface Balance {
   block: Block;
-  tokens: Holding & Record<"total" | "offered" | "detached", Units>;
+  tokens: Holding & Record<"total" | "offered" | "detached" | "pruned", Units>;
   coin: Holding & {
     block: Block;
     total: Units | null;

@@ -89,6 +89,7 @@ impl Wallet {
             offered: lines.of(&[Line::Offered]),
             detached: lines.of(&[Line::Detached]),
             maturing: lines.of(&[Line::Maturing]),
+            pruned: lines.of(&[Line::Pruned]),
             swappable: sum(self
                 .swap_funds_among(&coins, ledger)?
                 .tokens

@@ -7,6 +7,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
 
 use crate::api::Units;
+use crate::coverage::Gap;
 use crate::graph::{Coin, is_pegout};
 use crate::keys::{Branch, KeyId};
 use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS};
@@ -77,6 +78,8 @@ pub(crate) enum Line {
     Offered,
     Detached,
     Maturing,
+    /// Tokens whose transaction is in pruned blocks. A spend must sign the output's value, which is there.
+    Pruned,
     /// Base coin that carries tokens, or that was sent to a token address.
     WithTokens,
 }
@@ -163,6 +166,7 @@ impl Coins {
             let line = if is_ripe { Line::Spendable } else { Line::Maturing };
             coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), is_counted);
         }
+        let is_search_over = matches!(coverage.gap, Some(Gap::Pruned { .. })) && !is_searching;
         for (outpoint, entry, coin) in joined(&wallet.entries, &wallet.graph.coins) {
             if coin.is_none()
                 && !spent.contains(outpoint)
@@ -170,8 +174,10 @@ impl Coins {
                 && reach.counts(outpoint)
             {
                 // An entry whose output is not spent waits for the search to find its transaction.
+                let is_pruned = is_search_over && wallet.graph.output(outpoint).is_none();
                 let line = match wallet.is_detached(outpoint) {
                     true => Line::Detached,
+                    false if is_pruned => or_claimed(outpoint, None, Line::Pruned),
                     false => or_claimed(outpoint, None, Line::Waiting),
                 };
                 coins.tokens.add(line, entry.amount.0);

@@ -31,7 +31,9 @@ impl Wallet {
                 Line::Contested => OutputState::Swappable,
                 Line::Offered => OutputState::Offered,
                 Line::Maturing => OutputState::Maturing,
-                Line::Waiting | Line::Detached | Line::WithTokens => OutputState::Waiting,
+                Line::Waiting | Line::Detached | Line::Pruned | Line::WithTokens => {
+                    OutputState::Waiting
+                }
             },
         };
         let mut outputs: Vec<_> = coins.outputs().iter().map(describe).collect();

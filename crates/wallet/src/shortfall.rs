@@ -27,6 +27,7 @@ fn held(sum: impl Fn(&[Line]) -> Units, spendable: u64, asset: Asset) -> String 
         (sum(&[Line::WithTokens]), "is held with your KST"),
         (sum(&[Line::Detached]), "is detached"),
         (sum(&[Line::Maturing]), "is maturing"),
+        (sum(&[Line::Pruned]), "came in pruned blocks, and needs a provider that has them"),
     ];
     let parts = parts.into_iter().filter(|(units, _)| units.0 > 0);
     parts.map(|(units, place)| format!("; {} more {place}", units.named(asset))).collect()

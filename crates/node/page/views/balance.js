@@ -36,6 +36,7 @@ export function balance() {
     holding("token", held.block, tokens, [
       ["In offers", tokens.offered],
       ["Detached", tokens.detached],
+      ["In blocks that providers have pruned", tokens.pruned],
     ]),
     holding("coin", coin.block, coin, [
       ["Carrying tokens", String(BigInt(coin.with_tokens) - BigInt(held.offer_reserves))],

@@ -38,7 +38,7 @@ pub struct Uncounted {
     pub coin: Units,
 }
 
-/// `total` + `pending` = `spendable` + `waiting` + `offered` + `detached` + `maturing`.
+/// `total` + `pending` = `spendable` + `waiting` + `offered` + `detached` + `maturing` + `pruned`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenBalance {
     /// What the ledger holds for the wallet's addresses.
@@ -59,6 +59,9 @@ pub struct TokenBalance {
     pub detached: Units,
     /// Recovered less than 100 blocks ago.
     pub maturing: Units,
+    /// Received in blocks that the providers have pruned. It can be spent once one of them has those blocks.
+    #[serde(default)]
+    pub pruned: Units,
 }
 
 /// `total` + `pending` = `spendable` + `waiting` + `with_tokens` + `maturing`.

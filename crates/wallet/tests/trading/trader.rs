@@ -384,7 +384,8 @@ impl Trader {
                 tokens.waiting,
                 tokens.offered,
                 tokens.detached,
-                tokens.maturing
+                tokens.maturing,
+                tokens.pruned
             ])
         );
         let lines = sum(&[coin.spendable, coin.waiting, coin.with_tokens, coin.maturing]);

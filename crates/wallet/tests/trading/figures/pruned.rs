@@ -228,7 +228,6 @@ fn a_backup_neither_repeats_a_key_nor_names_a_coin_that_pruned_blocks_may_have_s
 }
 
 #[test]
-#[should_panic(expected = "open bug gap-tokens-wait-for-a-block")]
 fn tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block() {
     let (mut world, mut owner, _) = market();
     let mut copy = owner.backed_up(&world);
@@ -238,7 +237,10 @@ fn tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block() {
     pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
     let tokens = copy.balance(&world).tokens;
     assert_eq!(tokens.total, Units(1_500));
-    assert_eq!(tokens.waiting, Units(0), "open bug gap-tokens-wait-for-a-block");
+    assert_eq!((tokens.waiting, tokens.pruned), (Units(0), Units(500)));
+    let all = send(&owner.wallet.receive(false).token_address, 1_500);
+    let refusal = copy.order(&mut world, all).unwrap_err().to_string();
+    assert!(refusal.contains("500 KST more came in pruned blocks"), "{refusal}");
 }
 
 #[test]
