@@ -377,7 +377,18 @@ impl Wallet {
             paid.or_else(|_| from(coins.for_trade().coin))
         };
         let tied = || {
-            let tied = self.tied_coins(&draft, &evicted).into_iter().filter(|it| may_join(it.0));
+            // A replacement may rest on no unconfirmed transaction that its rivals don't (BIP125, rule 2).
+            let rivals = Vec::from_iter(self.graph.conflicts_with(draft.spends()));
+            let is_replacement = price(&draft).is_ok_and(|fee| fee.replaced.is_some())
+                && rivals.iter().any(|&rival| self.view().is_sound(rival));
+            let is_relayed = |from: OutPoint| {
+                let mut spent = rivals.iter().flat_map(|rival| self.graph.txs[rival].spends());
+                !is_replacement
+                    || !self.graph.open.contains(&from.txid)
+                    || spent.any(|input| input.txid == from.txid)
+            };
+            let tied = self.tied_coins(&draft, &evicted).into_iter();
+            let tied = tied.filter(|&(from, _)| may_join(from) && is_relayed(from));
             let best = tied.max_by_key(|(from, prevout)| {
                 let is_confirmed = !self.graph.open.contains(&from.txid);
                 (is_confirmed == doubts.is_empty(), prevout.value)

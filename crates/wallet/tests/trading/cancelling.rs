@@ -182,14 +182,12 @@ fn a_stopped_item_advises_no_cancellation_while_that_of_its_parent_is_on_its_way
 }
 
 #[test]
-#[should_panic(expected = "open bug cancel-adds-unconfirmed-coin")]
 fn a_cancellation_that_no_full_node_would_take_is_refused() {
     let (mut world, mut maker, mut taker) = market();
-    let payment = maker.place(&mut world, send(&crate::steps::stranger(1).0, 9_000));
+    maker.place(&mut world, send(&crate::steps::stranger(1).0, 9_000));
     crate::steps::swap(&mut world, &mut maker, &mut taker);
-    let (fill, before) = (maker.items()[0].id, world.offered.len());
-    let _ = maker.order(&mut world, Action::Cancel(fill));
-    let mut inputs = world.offered[before..].iter().flat_map(|tx| &tx.input);
-    let adds_change = inputs.any(|input| Some(input.previous_output.txid) == payment.txid);
-    assert!(!adds_change, "open bug cancel-adds-unconfirmed-coin");
+    let fill = maker.items()[0].id;
+    let refusal = maker.order(&mut world, Action::Cancel(fill));
+    assert!(matches!(refusal, Err(kestrel_wallet::Error::InsufficientCoin { .. })), "{refusal:?}");
+    assert_eq!(maker.state(fill), State::Pending);
 }

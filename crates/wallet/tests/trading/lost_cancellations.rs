@@ -174,7 +174,8 @@ fn a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_f
 #[test]
 fn nothing_is_built_on_a_swap_whose_cancellation_is_lost() {
     let (mut world, mut maker, mut taker) = market();
-    let bill = maker.place(&mut world, send(&stranger(1).0, 1_000)).id;
+    // Another copy spends the coin that will pay for the cancellation.
+    let bill = maker.copied(&world).place(&mut world, send(&stranger(1).0, 1_000));
     let ((quote, ask), shown) = (quoted(&world, &mut maker), world.shown());
     let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
     let (_, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
@@ -183,8 +184,7 @@ fn nothing_is_built_on_a_swap_whose_cancellation_is_lost() {
     world.replaces = false;
     attempt(&mut world, &mut maker, Action::Cancel(quote));
     world.replaces = true;
-    let (_, cancelled) = agree(&mut maker, &mut world, Action::Cancel(bill));
-    world.mine_only(vec![signed(&world, &cancelled)]);
+    world.mine_only(vec![signed(&world, &bill)]);
     maker.sync(&mut world);
     assert_eq!(maker.wallet.lost_cancellations(), [quote]);
     // The wallet sends nothing that rests on what its owner has called off.
