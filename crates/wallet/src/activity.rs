@@ -299,7 +299,10 @@ impl Wallet {
     /// The transactions of an item whose fees are paid, are expected to be, or can't be told.
     pub(crate) fn counted<'a>(&'a self, activity: &Activity) -> impl Iterator<Item = &'a Known> {
         let is_of_old_chain = self.old_outcome(activity).is_some();
-        let is_unknown = |known: &Known| !known.dead && self.fee(known).is_none();
+        // If this copy has signed a version, the view tells which is expected.
+        let is_unknown = |known: &Known| {
+            !known.dead && self.signed_versions(known).next().is_none() && self.fee(known).is_none()
+        };
         let all = activity.txs.iter().map(|(txid, _)| (*txid, &self.graph.txs[txid]));
         let counted = all.filter(move |(txid, it)| match is_of_old_chain {
             true => self.listed_block(State::Confirmed, *txid).is_some(),

@@ -35,7 +35,11 @@ impl Wallet {
     /// Whether an input of this transaction may be the wallet's without its knowing. An input whose
     /// parent is unknown is a stranger's only if the wallet has seen everything before it.
     pub(crate) fn may_lack_inputs(&self, known: &Known) -> bool {
-        if known.made.is_some() || known.spends().all(|from| self.graph.output(&from).is_some()) {
+        let is_known = |from| {
+            self.graph.output(&from).is_some()
+                || self.signed_versions(known).any(|(old, _)| old.input_of(&from).is_some())
+        };
+        if known.made.is_some() || known.spends().all(is_known) {
             return false;
         }
         let coverage = self.coverage();

@@ -152,16 +152,20 @@ impl Wallet {
         is_change && !is_recovery(&known.tx)
     }
 
-    /// Whether two copies of the wallet have signed these for one key, and to the same effect.
-    pub(crate) fn is_same_order(&self, old: &Known, new: &Known) -> bool {
+    /// Whether two transactions have one key's tag on the same coin of the wallet's.
+    pub(crate) fn shares_tag(&self, old: &Known, new: &Known) -> bool {
         let mut tagged = old.tx.input.iter().filter(|input| is_tag(input.sequence));
-        let shares_tag = tagged.any(|input| {
+        tagged.any(|input| {
             let same = new.input_of(&input.previous_output).map(|at| &new.tx.input[at]);
             self.own_key(&input.previous_output).is_some()
                 && same.is_some_and(|same| same.sequence == input.sequence)
-        });
+        })
+    }
+
+    /// Whether two copies of the wallet have signed these for one key, and to the same effect.
+    pub(crate) fn is_same_order(&self, old: &Known, new: &Known) -> bool {
         // A swap's first output has its price.
-        shares_tag
+        self.shares_tag(old, new)
             && !self.only_takes_back(old)
             && !self.only_takes_back(new)
             && (self.is_all_own(old) || old.tx.output.first() == new.tx.output.first())

@@ -1,5 +1,7 @@
 //! What a trader can order: plan it, check it, and only then sign and record it.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_ledger::Tokens;
 use serde::Serialize;
@@ -14,7 +16,7 @@ use crate::keys::Branch;
 use crate::limits::FEE_RATE_KVB;
 use crate::naming::Funding;
 use crate::network::tidy_address;
-use crate::pending::txid_of;
+use crate::pending::{ancestry, txid_of};
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::{Asset, Destination, Error, Ledger, Network, Offer, PreviewKey, Wallet};
@@ -313,10 +315,14 @@ impl Wallet {
             ..Preview::new(ledger.block(), tokens, coin, fee.into())
         };
         if let Item::Old(id) = plan.item {
-            let evicted = self.graph.evicted_by(spends(&plan.funded.psbt.unsigned_tx));
+            let (graph, tx) = (&self.graph, &plan.funded.psbt.unsigned_tx);
             let counted = self.activities.get(id).into_iter().flat_map(|item| self.counted(item));
-            let kept = counted.filter(|known| !evicted.contains(&txid_of(&self.graph, known)));
-            let kept = kept.map(|known| self.fee(known)).sum::<Option<i128>>();
+            // A child brings back what the wallet no longer expects, such as another copy's removed opening.
+            let revived = ancestry(graph, spends(tx).map(|from| from.txid)).into_iter();
+            let revived = revived.filter(|txid| graph.txs[txid].activity == Some(id));
+            let mut kept = BTreeSet::from_iter(counted.map(|it| txid_of(graph, it)).chain(revived));
+            graph.evicted_by(spends(tx)).iter().for_each(|txid| _ = kept.remove(txid));
+            let kept = kept.iter().map(|txid| self.fee(&graph.txs[txid])).sum::<Option<i128>>();
             preview.total_fee = kept.map(|kept| Units(kept + i128::from(fee)));
         }
         preview.agreed.total_fee = preview.total_fee;

@@ -23,7 +23,10 @@ impl Wallet {
             let is_version = self.is_version(old, new, self.activities.get(id).ok()?.is_sweep)
                 && (role == Role::Cancel || !have_different_keys(old, new))
                 || old.made.is_some() && self.is_same_order(old, new);
-            is_version.then_some(((!old.dead, old.order), id, role))
+            // Without the order's tag, a cancellation can't be told from a merge of the same coins.
+            let cancels = || self.shares_tag(old, new) && self.only_takes_back(new);
+            let role = if is_version { role } else { cancels().then_some(Role::Cancel)? };
+            Some(((is_version, !old.dead, old.order), id, role))
         });
         let Some((_, id, role)) = versions.max_by_key(|(preference, ..)| *preference) else {
             return;

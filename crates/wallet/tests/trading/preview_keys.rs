@@ -451,10 +451,11 @@ fn a_second_take_previews_the_first_purchase_and_keeps_to_what_was_agreed() {
 #[test]
 fn a_key_does_not_pass_a_payment_that_other_software_has_bumped_without_its_tag() {
     let (mut world, mut payer, _) = market();
+    let same_coin = with_key(&world, &mut payer.copied(&world), send(&stranger(3).0, 9_000));
+    let order = with_key(&world, &mut payer, rent());
     deposit(&mut world, &mut payer, COIN);
     let mut copy = payer.backed_up(&world);
-    let [order, other] =
-        [rent(), send(&stranger(2).0, 9_000)].map(|action| with_key(&world, &mut payer, action));
+    let other = with_key(&world, &mut payer, send(&stranger(2).0, 9_000));
     let first = payer.place(&mut world, order.clone());
     let mut outputs = signed(&world, &first).output;
     outputs[1].value -= bitcoin::Amount::from_sat(5_000);
@@ -463,6 +464,9 @@ fn a_key_does_not_pass_a_payment_that_other_software_has_bumped_without_its_tag(
     copy.sync(&mut world);
     let refusal = copy.order(&mut world, order);
     assert!(matches!(refusal, Err(Error::KeyUnverifiable(_))), "{refusal:?}");
+    // The bump has spent this key's coin too, but pays another address.
+    let refusal = copy.order(&mut world, same_coin);
+    assert!(matches!(refusal, Err(Error::KeyUndecided(_))), "{refusal:?}");
     copy.place(&mut world, other);
 }
 
@@ -525,6 +529,7 @@ fn a_purchase_keeps_its_price_when_another_copys_version_is_mined() {
     fork(&mut world, &mut buyer, 1, Vec::new());
     let item = buyer.wallet.activity(first.id).unwrap();
     assert_eq!((item.tokens, item.coin), (first.tokens, first.coin), "after a fork");
+    assert_eq!(item.fee, first.fee, "its own version is expected again");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use kestrel_wallet::Action;
 use kestrel_wallet::api::{Holding, State};
 
+use crate::preview_keys::with_key;
 use crate::steps::{deposit, fork, stranger, tend, wait};
 use crate::trader::{Trader, market, sell, send};
 
@@ -120,4 +121,41 @@ fn offers_of_one_lot_at_two_prices_are_two_orders_though_neither_has_a_key() {
         let found = restored.items().remove(0).offer.unwrap();
         assert_eq!((found.outpoint, found.text), (cheap.offer.unwrap().outpoint, None));
     }
+}
+
+#[test]
+fn a_backup_calls_an_order_cancelled_once_another_copys_cancellation_is_mined() {
+    for kind in 0..4 {
+        let (mut world, mut payer, mut other) = market();
+        let (_, offer) = other.list(&mut world, 100, 9_000);
+        payer.sync(&mut world);
+        let tokens = send(&other.wallet.receive(false).token_address, 5);
+        let actions = [send(&stranger(1).0, 9_000), tokens, Action::Take(offer), sell(5, 900)];
+        let order = with_key(&world, &mut payer, actions[kind].clone());
+        let id = payer.place(&mut world, order).id;
+        let mut copy = payer.backed_up(&world);
+        let cancel = with_key(&world, &mut payer, Action::Cancel(id));
+        payer.place(&mut world, cancel.clone());
+        wait(&mut world, &mut payer, 1);
+        assert_eq!(copy.audit(&mut world), payer.audit(&mut world));
+        assert_eq!((copy.state(id), copy.facts()), (State::Cancelled, payer.facts()));
+        assert_eq!(copy.order(&mut world, cancel).unwrap().id, id);
+    }
+}
+
+#[test]
+fn the_preview_of_a_cancellation_counts_the_fee_of_an_opening_that_a_fork_has_removed() {
+    let (mut world, mut seller, _) = market();
+    deposit(&mut world, &mut seller, 50_000);
+    let mut copy = seller.copied(&world);
+    seller.list(&mut world, 250, 9_000);
+    copy.sync(&mut world);
+    fork(&mut world, &mut copy, 1, Vec::new());
+    let id = copy.items()[0].id;
+    let shown = crate::orders::preview(&mut copy, &world, Action::Cancel(id)).unwrap();
+    copy.place(&mut world, Action::Cancel(id));
+    wait(&mut world, &mut copy, 1);
+    let item = copy.wallet.activity(id).unwrap();
+    assert_eq!((item.state, item.fee), (State::Cancelled, shown.total_fee));
+    assert!(shown.total_fee > Some(shown.fee));
 }
