@@ -48,10 +48,3 @@ These concern bad days and the lab:
 - **The false dissenter** of the lab signs the parent of its real tip, and dissents from that tip. Its lead is always 1, so work never overrules it. It also signs no annex, so discounting its dissents would free KST, and base-coin totals would probably still wait for it as for a late provider.
 - **Two generators of wallets' traffic** exist. `lab bench run --wallets` makes only bundles, with real coin selection and no consolidation. `--traffic wallets` makes a valid chain with consolidation, but draws coins and ring keys at random, puts the payload last, and never spends a seller's proceeds.
 - **Live swaps have a longer tail than at a42652a4.** In the model's `market`, with 300 nodes and seeds 1 to 3, the p99 went from 0.96, 1.54 and 1.34 s to 1.10, 1.56 and 3.46 s at 533fb373. Medians are within 4%. It has not been traced.
-
-These concern copies of a wallet:
-
-- In 2 of 12 random walks on `litecoind`, after a fork had removed an offer's opening, a copy's preview of the cancellation left out the opening's fee. One gave a `total_fee` of 359, and the item then cost 2,615.
-- If one key for a market order goes to two running copies at once, the later copy may sign a cancellation that races the other's swap. That was seen once in a recorded load, and the swap won.
-- A restored backup once read `conflicted`, with no fee, for a payment whose cancellation was mined.
-- In the audit's `twins`, a purchase that had adopted another copy's version had no fee while a fork had removed that. `own_items_are_exact` fails for it.

@@ -1,7 +1,7 @@
 //! The cancellations that a wallet makes by itself: of live swaps that have stalled, and in place of
 //! those that were lost.
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, TxOut, Txid};
 
 use crate::activity::{Activity, Role};
 use crate::api::State;
@@ -13,6 +13,7 @@ use crate::pending::whole_fee;
 use crate::plan::Plan;
 use crate::postings::Part;
 use crate::record::Record;
+use crate::tags::is_tag;
 use crate::view::Doubt;
 use crate::{Error, Ledger, Wallet};
 
@@ -57,6 +58,15 @@ impl Wallet {
             _ if swap.doubt == Some(Doubt::Ended) => Some(Stalled::Revived),
             _ => self.verdicts.is_refused(txid).then_some(Stalled::Refused),
         }
+    }
+
+    /// The coin that has the tag of a swap's key. Another copy with that key spends the same coin, and
+    /// a cancellation would race that copy's swap.
+    pub fn tagged_coin(&self, id: u64) -> Option<(OutPoint, TxOut)> {
+        let (_, swap) = self.activities.get(id).ok()?.versions(&self.graph, Role::Deal).last()?;
+        let tagged = swap.tx.input.iter().filter(|input| is_tag(input.sequence));
+        let coin = tagged.map(|it| it.previous_output).find(|from| self.own_key(from).is_some())?;
+        Some((coin, self.graph.output(&coin)?.clone()))
     }
 
     /// Why the wallet leaves a maker's refused swap open, if it does.

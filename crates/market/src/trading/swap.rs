@@ -103,9 +103,10 @@ impl Swap {
                 (Ok(None), _) => {}
                 (Ok(Some(milestone)), _) => return Poll::Ready(Ok(milestone)),
                 (Err(failure), None) => return Poll::Ready(Err(failure)),
-                (Err(failure), Some(Signed { share, has_lapsed, .. })) => {
+                (Err(failure), Some(Signed { id, share, has_lapsed, .. })) => {
                     let time = if *has_lapsed { RIVAL_TIME } else { Duration::ZERO };
-                    let watch = SpendWatch::begin(turn, share.inputs.clone(), time);
+                    let coins = share.inputs.iter().cloned().chain(turn.wallet.tagged_coin(*id));
+                    let watch = SpendWatch::begin(turn, coins.collect(), time);
                     self.stage = Stage::Ending(failure.to_string(), watch);
                 }
             }
@@ -141,7 +142,7 @@ impl Swap {
             }
             Stage::Ending(cause, watch) => {
                 let id = self.signed.as_ref().expect("only a signed swap ends so").id;
-                // If the maker's coins are spent, the next block ends the swap one way or the other.
+                // If one of its coins is spent, the next block ends the swap one way or the other.
                 if !ready!(watch.poll(turn)) {
                     cancel(turn, id, "the maker did not complete the swap");
                 }

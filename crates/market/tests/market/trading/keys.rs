@@ -104,3 +104,38 @@ fn a_copy_gives_no_figure_for_a_swap_that_it_does_not_know() {
         assert_eq!((told.price.or(truth.price), told.fee.or(truth.fee)), (truth.price, truth.fee));
     }
 }
+
+#[test]
+fn a_running_copy_does_not_cancel_the_swap_that_another_has_made_with_the_same_key() {
+    for lag in (0..=100).step_by(10) {
+        let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
+        let mut floor = Floor::with(2, Posting::new(terms, Tokens(10), 600));
+        let stock = floor.nodes[MAKER].trader.wallet.receive(true).token_script;
+        floor.world.pay(&stock, 546, 1_000);
+        floor.mine();
+        floor.nodes[TAKER + 1].trader = floor.nodes[TAKER].trader.copied(&floor.world);
+        floor.mine();
+        floor.run(seconds(5.0));
+        let order = Order { tokens: 100_u64.into(), ..Order::default() };
+        let preview = trade(&mut floor, Order { dry_run: true, ..order.clone() }, &None);
+        let order = Order { limit: Some(10_000_u64.into()), ..order };
+        let key = preview.key.map(|key| key.issued([1; 8], [2; 8]).to_string());
+        for (node, delay) in floor.nodes[TAKER..].iter_mut().zip([100, 100 + lag]) {
+            node.delay = Duration::from_millis(delay);
+            node.trading.order(Side::Buy, order.clone(), key.clone());
+        }
+        floor.run(seconds(20.0));
+        let items = floor.nodes[TAKER..].iter().flat_map(|node| node.trader.items());
+        let states = Vec::from_iter(items.map(|item| item.state));
+        assert!(!states.contains(&State::Cancelling), "{lag} ms behind: {states:?}");
+        assert_eq!(floor.tokens()[TAKER], 1_100);
+        floor.world.reorganise(1, Vec::new());
+        floor.settle();
+        for node in &floor.nodes[TAKER..] {
+            let wallet = &node.trader.wallet;
+            let own =
+                wallet.item_under(key.as_ref().unwrap()).map(|id| wallet.activity(id).unwrap());
+            assert!(own.iter().all(|item| item.fee.and(item.coin).is_some()), "{own:?}");
+        }
+    }
+}
