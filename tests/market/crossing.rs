@@ -56,6 +56,10 @@ fn an_unheard_book_stops_a_quote_and_delays_an_offer() {
             assert_refused(&seller, "sell 100 --for 0.0018 --live", "has not heard the book");
             let item: Activity = seller.run("sell 100 --for 0.003 --yes");
             assert!(item.offer.unwrap().text.is_some());
+            let allowed = "sell 100 --for 0.003 --allow-crossing --yes";
+            assert!(seller.run::<Activity>(allowed).offer.unwrap().text.is_some());
+            let quote: Activity = seller.run(&format!("{allowed} --live --fee-budget 0"));
+            assert!(quote.live.is_some());
 
             bidder.run::<Activity>("buy 100 --for 0.002 --live --fee-budget 0 --yes");
             let cheap = json!({"tokens": "100", "price": "180000"});
