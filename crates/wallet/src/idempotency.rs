@@ -152,7 +152,7 @@ impl Wallet {
     }
 
     /// Refuses a new key that another run has given out, unless the chain enforces it.
-    pub fn check_run_of_key(&self, key: &str, run: RunId) -> Result<(), Error> {
+    pub fn require_verifiable_key(&self, key: &str, run: RunId) -> Result<(), Error> {
         let foreign = key.parse::<PreviewKey>().ok().filter(|key| !key.is_from(run));
         let Some(foreign) = foreign.filter(|_| !self.has_served(key)) else { return Ok(()) };
         let cause = match foreign.binding {

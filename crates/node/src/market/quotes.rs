@@ -94,7 +94,7 @@ async fn change(
             Ok(rows.advise(wallet, preview))
         }
         _ => {
-            key.iter().try_for_each(|key| wallet.check_run_of_key(key, run))?;
+            key.iter().try_for_each(|key| wallet.require_verifiable_key(key, run))?;
             wallet.once(key.as_deref(), &(id, change.identity()), |wallet| {
                 let listed = wallet.listed_by_change(ledger, time, id, &change)?;
                 rows.iter().zip(listed).try_for_each(|(rows, terms)| rows.check(wallet, terms))?;

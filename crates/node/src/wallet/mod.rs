@@ -204,7 +204,7 @@ impl Purse {
         let (deadline, begun) = (Instant::now() + ORDER_SEARCH_WAIT, key.clone());
         let (run, handle) = (self.run(), self.0.handle.clone());
         let goal = self.serve(move |wallet, ledger| {
-            wallet.check_run_of_key(&begun, run)?;
+            wallet.require_verifiable_key(&begun, run)?;
             wallet.begin_key_check(ledger, &begun, action.as_ref(), handle.clock().elapsed())
         });
         let Some(height) = goal.await? else { return Ok(()) };

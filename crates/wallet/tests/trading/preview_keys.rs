@@ -425,12 +425,12 @@ fn the_key_of_a_cancellation_ends_no_other_offer_that_has_its_id_in_a_copy() {
 fn a_key_that_names_no_coin_is_carried_out_only_by_its_run() {
     let (world, mut maker, _) = market();
     let key = PreviewKey::default().issued(RUN, [0; 8]).to_string();
-    assert_eq!(maker.wallet.check_run_of_key(&key, RUN), Ok(()));
-    let refusal = maker.wallet.check_run_of_key(&key, [8; 8]);
+    assert_eq!(maker.wallet.require_verifiable_key(&key, RUN), Ok(()));
+    let refusal = maker.wallet.require_verifiable_key(&key, [8; 8]);
     assert!(matches!(refusal, Err(Error::KeyUnverifiable(_))), "{refusal:?}");
     let quote = quoted(&world, &mut maker).0;
     maker.wallet.remember(Some(&key), &(), quote);
-    assert_eq!(maker.wallet.check_run_of_key(&key, [8; 8]), Ok(()));
+    assert_eq!(maker.wallet.require_verifiable_key(&key, [8; 8]), Ok(()));
 }
 
 #[test]

@@ -216,7 +216,7 @@ fn a_backup_neither_repeats_a_key_nor_names_a_coin_that_pruned_blocks_may_have_s
     pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
 
     let key = order.key.unwrap();
-    let repeat = copy.wallet.check_run_of_key(&key, [9; 8]);
+    let repeat = copy.wallet.require_verifiable_key(&key, [9; 8]);
     with_key(&world, &mut copy, send(&to, 6_000));
     let second = with_key(&world, &mut copy, send(&to, 6_000));
     copy.wallet.place(&world.shown(), 0, &second).unwrap();
@@ -224,7 +224,7 @@ fn a_backup_neither_repeats_a_key_nor_names_a_coin_that_pruned_blocks_may_have_s
     let sent = copy.wallet.poll_send().unwrap().transactions.pop().unwrap();
     let is_refused = matches!(repeat, Err(Error::KeyUnverifiable(_)));
     assert_eq!((is_refused, world.send(sent).is_ok()), (true, true));
-    assert_eq!(copy.wallet.check_run_of_key(&key, RUN), Ok(()));
+    assert_eq!(copy.wallet.require_verifiable_key(&key, RUN), Ok(()));
 }
 
 #[test]
@@ -253,6 +253,6 @@ fn a_key_whose_coin_came_and_went_in_pruned_blocks_is_unverifiable() {
     world.mine(40);
     copy.skip(&world);
     pass(&mut Line::to([Provider::pruned(30)]), &world, &mut copy, &[0], 5);
-    let repeat = copy.wallet.check_run_of_key(&order.key.unwrap(), [9; 8]);
+    let repeat = copy.wallet.require_verifiable_key(&order.key.unwrap(), [9; 8]);
     assert!(matches!(repeat, Err(Error::KeyUnverifiable(_))), "{repeat:?}");
 }
