@@ -129,6 +129,13 @@ pub const ANNEX_TAKES: Duration = ms(150);
 /// Blocks after which an overruled dissenter has its say again. For a provider that was
 /// overruled with a majority, it doubles each time.
 pub const CLEAN_RECORD_BLOCKS: u32 = 1_000;
+/// A provider's further rejections are discounted after this many false ones in that many blocks. A
+/// single one may be an operator's slip.
+pub(crate) const FALSE_REJECTIONS: usize = 2;
+/// The same for dissents from blocks that it only lacks.
+pub(crate) const FALSE_LACKS: usize = 3;
+/// Dissents that a node keeps for each provider and ground. The newest may be too young to judge.
+pub(crate) const KEPT_DISSENTS: usize = FALSE_LACKS + MAX_LAG as usize;
 /// How long a first blame lasts. Each further one doubles it.
 pub const FIRST_BLAME: Duration = secs(60);
 /// A provider that has been right for this long always counts again.

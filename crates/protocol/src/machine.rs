@@ -20,6 +20,7 @@ use crate::net::directory::Directory;
 use crate::net::disputes::Exchanges;
 use crate::net::download::Scheduler;
 use crate::net::effort::Effort;
+use crate::net::false_dissents::AskedAbout;
 use crate::net::false_proofs::Witnesses;
 use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
@@ -115,6 +116,7 @@ pub struct Machine {
     pub(crate) balancer: Balancer,
     pub(crate) gossip: Gossip,
     pub(crate) feeds: Feeds,
+    pub(crate) asked_about: AskedAbout,
     pub(crate) annexes: Annexes,
     pub(crate) downloads: Scheduler,
     pub(crate) uploads: Uploader,
@@ -171,6 +173,7 @@ impl Machine {
             balancer: Balancer::default(),
             gossip: Gossip::new(rules.roster.len()),
             feeds: Feeds::default(),
+            asked_about: AskedAbout::default(),
             annexes: Annexes::new(rules.roster.len()),
             downloads: Scheduler::new(),
             uploads: Uploader::default(),
@@ -332,6 +335,8 @@ impl Machine {
                 self.follow(|it, cx| it.on_headers(cx, id, parent, &headers))
             }
             Message::Statements(statements) => self.on_statements(id, statements),
+            Message::GetFalseDissents(provider) => self.on_get_false_dissents(id, provider),
+            Message::FalseDissents(evidence) => self.on_false_dissents(id, evidence),
             Message::Holds { from, to } => self.on_holds(id, from, to),
             Message::GetBundle { block, waited_ms } => {
                 self.serve(|it, cx| it.on_get_bundle(cx, id, block, waited_ms))

@@ -202,6 +202,11 @@ pub enum Message {
     Holders(Vec<SocketAddr>),
     /// Comes before `PastHashes` that do not reach back to the lowest height asked for.
     Release(Box<SignedRelease>),
+
+    /// Asks for this provider's statements whose dissents have turned out to be false.
+    GetFalseDissents(ProviderId),
+    /// The reply, if the sender has any.
+    FalseDissents(#[serde(with = "crate::statement::runs")] Vec<Arc<Statement>>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

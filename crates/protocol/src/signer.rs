@@ -23,8 +23,8 @@ use crate::sync::replay::{Replay, Rewind};
 use crate::sync::tree::{Tree, blocks_after, distance, lead};
 use crate::timing::Alarm;
 use crate::{
-    Claim, Event, NetworkId, Nonce, PastHashes, PeerId, Presence, ProviderId, ProviderReport,
-    Reason, RollbackCause, SignedPast, Standing, Statement,
+    Claim, Dissent, Event, Ground, NetworkId, Nonce, PastHashes, PeerId, Presence, ProviderId,
+    ProviderReport, Reason, RollbackCause, SignedPast, Standing, Statement,
 };
 
 /// A heavier branch that the full node has not followed.
@@ -79,7 +79,7 @@ pub(crate) struct Signer {
     doubts: Vec<Doubt>,
     /// Blocks that the full node rejected, newest last.
     rejected: Vec<BlockId>,
-    dissents: Vec<BlockId>,
+    dissents: Vec<Dissent>,
     /// Its ledger is at the full node's tip, or on its way there from close by.
     ready: bool,
 }
@@ -291,7 +291,7 @@ impl Signer {
             let Some(first) = branch.ancestor(fork + 1).map(Chain::id) else { continue };
             let rejected = self.rejected.iter().filter(|block| branch.contains(**block)).min();
             if let Some(&rejected) = rejected.filter(|block| !own.contains(**block)) {
-                self.dissents.push(rejected);
+                self.dissents.push(Dissent::new(rejected, Ground::Rejected));
                 continue;
             }
             if branch.work() == own.work() || self.doubts.iter().any(|doubt| doubt.first == first) {
@@ -315,7 +315,7 @@ impl Signer {
                 });
             }
             if alarm.reached(now, since + DISSENT_AFTER) {
-                self.dissents.push(first);
+                self.dissents.push(Dissent::new(first, Ground::Lacking));
             }
             self.doubts.push(Doubt { first, since, report_at });
         }

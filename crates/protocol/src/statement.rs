@@ -1,7 +1,7 @@
 //! What providers sign.
 
 use ed25519_dalek::{Signer, SigningKey};
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockHash, BlockId};
 use kestrel_ledger::LedgerHash;
 use serde::{Deserialize, Serialize};
 
@@ -26,11 +26,40 @@ pub struct Claim {
     /// Its own clock, in Unix milliseconds. It never goes back while it runs, and only answers to
     /// nonces share an instant.
     pub time_ms: u64,
-    /// Blocks that its full node rejects, or has not followed though they have more work.
-    pub dissents: Vec<BlockId>,
+    pub dissents: Vec<Dissent>,
     pub nonce: Option<Nonce>,
     #[serde(default)]
     pub annex: Option<Annex>,
+}
+
+/// A block that a provider's full node has not followed. The block's fields stand here by themselves,
+/// because the evidence that nodes have kept has them so, with no ground.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Dissent {
+    pub height: u32,
+    pub hash: BlockHash,
+    #[serde(default)]
+    pub ground: Ground,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ground {
+    /// The block's branch has more work, and the full node has given no verdict on it.
+    #[default]
+    Lacking,
+    /// The full node holds the block to be invalid.
+    Rejected,
+}
+
+impl Dissent {
+    pub fn new(BlockId { height, hash }: BlockId, ground: Ground) -> Self {
+        Self { height, hash, ground }
+    }
+
+    pub fn block(self) -> BlockId {
+        BlockId { height: self.height, hash: self.hash }
+    }
 }
 
 /// What a provider tells wallets about the block of a claim. The cross-check never reads it.
@@ -43,13 +72,20 @@ pub struct Annex {
 }
 
 impl Claim {
-    /// The bytes that the signature covers. A missing annex adds none, so the evidence that nodes
-    /// have kept from before there were annexes still verifies.
+    /// The bytes that the signature covers. The annex and the grounds come last, and only if there
+    /// are any, so the evidence that nodes have kept from before those still verifies.
     pub fn signed_bytes(&self, network: &NetworkId) -> Vec<u8> {
+        let Self { provider, block, ledger, time_ms, dissents, nonce, annex } = self;
+        let blocks: Vec<_> = dissents.iter().map(|dissent| dissent.block()).collect();
+        let grounds: Vec<_> = dissents.iter().map(|dissent| dissent.ground).collect();
+        let fields = (provider, block, ledger.unwrap_or_default(), time_ms, blocks, nonce);
         let prefix = [DOMAIN, network].concat();
-        let mut bytes = postcard::to_extend(self, prefix).expect("a vector takes any claim");
-        bytes.truncate(bytes.len() - usize::from(self.annex.is_none()));
-        bytes
+        let bytes = match (annex, grounds.contains(&Ground::Rejected)) {
+            (None, false) => postcard::to_extend(&fields, prefix),
+            (Some(_), false) => postcard::to_extend(&(fields, annex), prefix),
+            (_, true) => postcard::to_extend(&(fields, annex, grounds), prefix),
+        };
+        bytes.expect("a vector takes any claim")
     }
 
     pub fn sign(self, network: &NetworkId, key: &SigningKey) -> Statement {
@@ -109,7 +145,7 @@ pub(crate) mod runs {
         state: Option<State>,
         provider: ProviderId,
         time_ms: u64,
-        dissents: Vec<BlockId>,
+        dissents: Vec<Dissent>,
         nonce: Option<Nonce>,
         signature: [[u8; 32]; 2],
     }

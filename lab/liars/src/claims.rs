@@ -7,7 +7,9 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
-use kestrel_protocol::{Claim, Message, NetworkId, PastHashes, ProviderId, SignedPast, Statement};
+use kestrel_protocol::{
+    Claim, Dissent, Ground, Message, NetworkId, PastHashes, ProviderId, SignedPast, Statement,
+};
 use kestrel_scenario::Lie;
 
 use crate::babble::Babbler;
@@ -64,18 +66,26 @@ impl Claims {
         self.books = Books::default();
     }
 
-    /// The tip that the liar admits to, if that is not its real one.
-    fn pretence(&self, plot: &Plot) -> Option<(BlockId, LedgerHash)> {
+    /// The tip that the liar admits to, if that is not its real one. `is_asked` says that it answers a nonce.
+    fn pretence(&self, plot: &Plot, is_asked: bool) -> Option<(BlockId, LedgerHash)> {
         let behind = plot.lies().filter_map(|lie| match lie {
             Lie::Stale { blocks } => Some(blocks),
-            Lie::Frozen => Some(u32::MAX),
-            Lie::FalseDissent => Some(1),
+            Lie::Frozen | Lie::StubbornDissent => Some(u32::MAX),
+            Lie::FalseDissent | Lie::FalseLack => Some(1),
+            Lie::DissentWhenAsked if is_asked => Some(1),
             _ => None,
         });
         let tip = self.tip()?;
         let height = tip.height.saturating_sub(behind.max()?);
         let found = self.trail.iter().rev().find(|(block, _)| block.height <= height);
         found.or(self.trail.front()).copied().filter(|&(block, _)| block != tip)
+    }
+
+    fn false_dissent(&self, plot: &Plot, admitted: BlockId, tip: BlockId) -> Dissent {
+        let next = self.trail.iter().rev().find(|(block, _)| block.height == admitted.height + 1);
+        let block = next.filter(|_| plot.tells(Lie::StubbornDissent)).map_or(tip, |next| next.0);
+        let ground = if plot.tells(Lie::FalseLack) { Ground::Lacking } else { Ground::Rejected };
+        Dissent::new(block, ground)
     }
 
     /// The message as the plot wants it told, or `None` to say nothing. A provider that offers
@@ -86,7 +96,7 @@ impl Claims {
         false_tip: Option<BlockId>,
         message: Message,
     ) -> Option<Message> {
-        let shown = self.pretence(plot).map(|(block, _)| block);
+        let shown = self.pretence(plot, false).map(|(block, _)| block);
         let hides = |block: BlockId| shown.filter(|shown| block.height > shown.height);
         Some(match message {
             Message::Statements(statements) => {
@@ -163,10 +173,10 @@ impl Claims {
             self.reached(honest.block, ledger);
         }
         let mut claim: Claim = honest.clone();
-        if let Some((block, ledger)) = self.pretence(plot) {
+        if let Some((block, ledger)) = self.pretence(plot, honest.nonce.is_some()) {
             (claim.block, claim.ledger) = (block, Some(ledger));
-            if plot.tells(Lie::FalseDissent) && claim.block != honest.block {
-                claim.dissents = vec![honest.block];
+            if plot.lies().any(Lie::is_dissent) && block != honest.block {
+                claim.dissents = vec![self.false_dissent(plot, block, honest.block)];
             }
         }
         let forged = self.forger.as_mut().and_then(|forger| forger.hash_at(plot, claim.block));
@@ -247,8 +257,15 @@ mod tests {
     }
 
     #[test]
-    fn a_false_dissent_is_from_the_true_tip() {
-        assert_eq!(signed(Lie::FalseDissent)[4].dissents, [at(14).0]);
+    fn a_false_dissent_is_from_the_true_tip_unless_it_is_stubborn() {
+        for (lie, height, ground) in [
+            (Lie::FalseDissent, 14, Ground::Rejected),
+            (Lie::FalseLack, 14, Ground::Lacking),
+            (Lie::StubbornDissent, 11, Ground::Rejected),
+        ] {
+            assert_eq!(signed(lie)[4].dissents, [Dissent::new(at(height).0, ground)]);
+        }
+        assert_eq!(signed(Lie::DissentWhenAsked)[4].dissents, []);
     }
 
     #[test]

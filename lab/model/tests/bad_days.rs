@@ -79,12 +79,22 @@ fn a_provider_that_has_long_been_down_holds_no_balance_for_long() {
 }
 
 #[test]
-#[should_panic(expected = "open bug false-dissenter-holds-every-block")]
 fn a_provider_that_dissents_from_every_block_soon_delays_none() {
     let blocks = "[[step]]\nat_s = 30\ndo = 'mine'\nrepeat = 8\nevery_s = 20\n\
                   [[step]]\nat_s = 200\ndo = 'mine'\nevent = 'main'\n";
     let report =
         outcome_of(&format!("{HOMES}{blocks}{}", provider_3_tells("false-dissent"))).report;
     let wait = report.waits["main"].p99_s;
-    assert!(wait <= 1.2, "open bug false-dissenter-holds-every-block: {report}");
+    assert!(wait <= 1.2, "{report}");
+}
+
+#[test]
+fn no_kind_of_habitual_dissenter_keeps_a_waking_node_from_its_tokens() {
+    let blocks = "[[step]]\nat_s = 25\ndo = 'mine'\nrepeat = 5\nevery_s = 5\n";
+    let late_return = RETURN.replace("at_s = 5", "at_s = 50");
+    for lies in ["false-dissent", "false-lack", "stubborn-dissent", "frozen', 'false-dissent"] {
+        let report =
+            outcome_of(&format!("{HOMES}{blocks}{late_return}{}", provider_3_tells(lies))).report;
+        assert!(report.waits["main"].tokens.as_ref().unwrap().p99_s <= 3.0, "{lies}: {report}");
+    }
 }

@@ -48,8 +48,14 @@ pub enum Lie {
     ReplayStatements,
     /// Offers a long branch of headers with too little work.
     LowWorkHeaders,
-    /// Dissents from valid blocks.
+    /// Rejects each valid block until the next one comes.
     FalseDissent,
+    /// The same, but says only that it lacks the block.
+    FalseLack,
+    /// Rejects its true tip in its answers to nonces, and signs it in all other statements.
+    DissentWhenAsked,
+    /// Rejects the first block after the lie began, and never withdraws that.
+    StubbornDissent,
     /// Follows, signs and serves the branch of the invalid miner, when that has the most work.
     InvalidBlocks,
     /// Tells each caller that it comes from another address than it does.
@@ -66,7 +72,13 @@ pub enum Lie {
 impl Lie {
     /// Whether telling this lie can amount to telling `other`.
     pub fn may_include(self, other: Lie) -> bool {
-        self == other || self == Lie::Babble
+        self == other || self == Lie::Babble || other == Lie::FalseDissent && self.is_dissent()
+    }
+
+    /// Whether it is a way of dissenting from valid blocks.
+    pub fn is_dissent(self) -> bool {
+        use Lie::*;
+        matches!(self, FalseDissent | FalseLack | DissentWhenAsked | StubbornDissent)
     }
 }
 

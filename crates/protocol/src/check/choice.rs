@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_poll::ProviderSet;
 
-use super::dissent::is_alive;
+use super::dissent::{is_alive, rival};
 use super::roster::Roster;
 use super::vote::is_blocking;
 use super::watch::Watch;
@@ -22,6 +22,8 @@ pub(crate) struct Choice {
     contested: Vec<Chain>,
     /// Providers with a dissent that work has not settled. They stay current, however far back.
     pub dissenting: Vec<ProviderId>,
+    /// The dissents that hold only because their signers are not known for false ones.
+    pub minority: Vec<(ProviderId, BlockId)>,
     /// At least half of the voters dissent from a branch that leads by too much to ignore.
     pub conflict: bool,
     /// Work would overrule a dissent from this branch, but providers that are not heard could yet
@@ -38,8 +40,8 @@ pub(crate) struct HeldBranch {
 
 impl Choice {
     pub fn undisputed(target: Chain) -> Self {
-        let (disputed, contested, dissenting) = Default::default();
-        Self { target, disputed, contested, dissenting, conflict: false, to_poll: None }
+        let (disputed, contested, dissenting, minority) = Default::default();
+        Self { target, disputed, contested, dissenting, minority, conflict: false, to_poll: None }
     }
 
     /// A dissent of any depth can hold until its poll or its conflict ends. The ledger does not go
@@ -80,9 +82,7 @@ fn dissents_from<'a, Blocks: Iterator<Item = BlockId>>(
     let dissents = heard.filter_map(|(provider, watch)| {
         let blocks = named(watch).filter(|block| branch.contains(*block));
         let block = blocks.min_by_key(|block| (!watch.record.has_say_on(*block), *block))?;
-        // A dissenter that is merely behind does not add to the lead of the block that it disputes.
-        let parent = branch.ancestor(block.height)?.parent()?;
-        let rival = watch.tip.iter().chain([parent]).max_by_key(|chain| chain.work())?.clone();
+        let rival = rival(block, watch.tip.as_ref(), branch)?.clone();
         let lead = lead(branch, &rival, DECISIVE_LEAD);
         // A short lead stops no node, and work cannot be faked, so a barred provider has that much say.
         let counts = lead <= MAX_LAG || !watch.record.is_barred() || is_alive(&rival, branch);
@@ -145,9 +145,11 @@ pub(crate) fn choose(
         let half_may_dissent = !dissents.is_empty() && could_be_half(&dissents, roster, now);
         let mut end = branch.height();
         for Dissent { provider, block, lead, .. } in dissents {
+            // A longer lead is settled as for any dissenter, so no evidence spares the node a round.
+            let is_discounted = lead <= MAX_LAG && roster[provider].is_discounted_on(branch);
             let Watch { record, blamed, .. } = &mut roster[provider];
             let has_say = blamed.is_none() && !record.is_barred() && record.has_say_on(block);
-            if !half_dissent && !has_say {
+            if !half_dissent && (!has_say || is_discounted) {
                 // It cuts nothing, and still explains why its signer lacks the block.
                 dissenting.extend((lead <= MAX_LAG).then_some((provider, block)));
                 continue;
@@ -171,6 +173,8 @@ pub(crate) fn choose(
             } else if lead > MAX_LAG {
                 let new = || HeldBranch { branch: branch.clone(), dissents: Vec::new() };
                 choice.to_poll.get_or_insert_with(new).dissents.push((provider, block));
+            } else if !half_dissent && branch == tree.heaviest() {
+                choice.minority.push((provider, block));
             }
         }
         candidates.extend(branch.ancestor(end));

@@ -52,6 +52,17 @@ fn has_lost(block: BlockId, best: &Chain) -> bool {
     best.ancestor(block.height).is_some_and(|other| other.hash() != block.hash)
 }
 
+/// The best chain that a dissenter from `block` accepts, if that block is on `branch`. One that is merely
+/// behind does not add to the branch's lead.
+pub(super) fn rival<'a>(
+    block: BlockId,
+    tip: Option<&'a Chain>,
+    branch: &'a Chain,
+) -> Option<&'a Chain> {
+    let parent = branch.ancestor(block.height).filter(|it| it.id() == block)?.parent()?;
+    tip.into_iter().chain([parent]).max_by_key(|chain| chain.work())
+}
+
 /// Whether miners build `rival` too, with enough work since it left `branch` to count as alive.
 pub(super) fn is_alive(rival: &Chain, branch: &Chain) -> bool {
     rival.fork_point(branch).is_some_and(|fork| {

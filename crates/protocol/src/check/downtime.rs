@@ -35,6 +35,8 @@ pub(super) struct Symptoms {
     pub replaying_since: Option<Duration>,
     /// It is silent or late, or refuses a block that the node shows.
     pub has_dropped_out: bool,
+    /// It rejects a block that the node shows, as it has falsely done before. No wait brings its word on that.
+    pub refuses_by_habit: bool,
 }
 
 #[derive(Default)]
@@ -55,7 +57,8 @@ impl Downtime {
 
     /// Returns whether anything has changed that a wallet goes by.
     pub fn review(&mut self, symptoms: Symptoms, clock: &mut OnlineClock) -> bool {
-        let Symptoms { heard_at, far_since, replaying_since, has_dropped_out } = symptoms;
+        let Symptoms { heard_at, far_since, replaying_since, has_dropped_out, refuses_by_habit } =
+            symptoms;
         let (now, before) = (clock.now, (self.is_stuck, self.presence));
         let mut lags = far_since.into_iter().chain(replaying_since);
         self.is_stuck = heard_at.is_some()
@@ -66,6 +69,7 @@ impl Downtime {
         self.since = is_down.then(|| earliest.unwrap_or(now));
         self.presence = match self.since {
             None => Presence::Present,
+            Some(_) if refuses_by_habit => Presence::Lapsed,
             Some(since) if clock.has_lasted(since, SILENCE) => Presence::Lapsed,
             Some(_) => Presence::Expected,
         };

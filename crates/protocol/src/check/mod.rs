@@ -14,6 +14,7 @@ mod contact;
 mod dispute;
 mod dissent;
 mod downtime;
+mod false_dissents;
 mod growth;
 mod inquiry;
 mod last_test;
@@ -116,6 +117,7 @@ pub(crate) struct CrossCheck {
     mismatch: Mismatch,
     proofs: ProofGuard,
     showing: Showing,
+    minority_dissents: Vec<(ProviderId, BlockId)>,
     met_newer_version: bool,
     events: VecDeque<CheckEvent>,
     alarm: Alarm,
@@ -142,6 +144,7 @@ impl CrossCheck {
             mismatch: Mismatch::default(),
             proofs: ProofGuard::new(proven, is_confirmed, false_proof, takes_proofs),
             showing: Showing::new(verified, age),
+            minority_dissents: Vec::new(),
             met_newer_version: false,
             events: VecDeque::new(),
             alarm: Alarm::default(),
@@ -156,6 +159,11 @@ impl CrossCheck {
 
     pub fn proofs(&self) -> &ProofGuard {
         &self.proofs
+    }
+
+    /// The dissents that hold only because their signers are not known for false ones.
+    pub fn minority_dissents(&self) -> &[(ProviderId, BlockId)] {
+        &self.minority_dissents
     }
 
     /// When the target last gained work.
@@ -195,6 +203,12 @@ impl CrossCheck {
         if self.roster[provider].unresolved_since.is_none() {
             self.events.push_back(CheckEvent::Resolved(provider));
         }
+        self.alarm.ring();
+    }
+
+    /// Takes a checked statement that a peer gives as evidence of a false dissent.
+    pub fn on_past_statement(&mut self, statement: &Arc<Statement>, heaviest: &Chain) {
+        self.roster[statement.claim.provider].false_dissents.note(statement, heaviest);
         self.alarm.ring();
     }
 
@@ -422,6 +436,7 @@ impl CrossCheck {
                 break (choice, wanted);
             }
         };
+        self.minority_dissents.clone_from(&choice.minority);
         self.events.extend(self.contact.review(now, &mut self.alarm, &self.roster));
         for provider in self.vote(now, &choice).laggards_in_the_way().iter() {
             let is_due = self.roster[provider].inquiry.ask(now, &mut self.alarm);
@@ -520,6 +535,9 @@ impl CrossCheck {
         self.alarm = Alarm::silent();
         self.events.extend(self.roster.resolve(view.tree).into_iter().map(CheckEvent::Resolved));
         self.roster.notice_returns(view.now.elapsed);
+        for provider in self.roster.ids() {
+            self.roster[provider].review_dissents(view.now.elapsed, view.tree.heaviest());
+        }
         for (provider, blamed_at) in self.roster.lapse(view.now.elapsed) {
             // A provider that has signed the same lie since is blamed again at once.
             let watch = &self.roster[provider];

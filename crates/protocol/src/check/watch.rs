@@ -8,11 +8,12 @@ use kestrel_chain::{BlockId, Chain};
 use super::choice::Choice;
 use super::dissent::Record;
 use super::downtime::{Downtime, OnlineClock, Symptoms};
+use super::false_dissents::FalseDissents;
 use super::growth::Growth;
 use super::inquiry::Inquiry;
 use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, MAX_LAG, SILENCE};
 use crate::timing::Alarm;
-use crate::{Blame, Standing, Statement};
+use crate::{Blame, Dissent, Ground, Standing, Statement};
 
 /// Ties a provider's clock to this node's: it read `time_ms` no earlier than `asked_at`.
 #[derive(Clone, Copy)]
@@ -57,6 +58,7 @@ pub(crate) struct Watch {
     absent_since: Option<Duration>,
     pub(super) downtime: Downtime,
     pub(super) record: Record,
+    pub false_dissents: FalseDissents,
     pub blame: Option<Box<Blame>>,
     /// When the blame in force began, and when it lapses.
     pub blamed: Option<(Duration, Duration)>,
@@ -82,6 +84,7 @@ impl Watch {
             absent_since: None,
             downtime: Downtime::default(),
             record: Record::default(),
+            false_dissents: FalseDissents::default(),
             blame: None,
             blamed: None,
             standing: Standing::Silent,
@@ -123,6 +126,8 @@ impl Watch {
             replaying_since: self.replaying_since,
             has_dropped_out: matches!(self.standing, Standing::Silent | Standing::Late)
                 || self.dissents().any(|block| shown.contains(block)),
+            refuses_by_habit: self.false_dissents.discount(Ground::Rejected)
+                && self.grounds_against(shown).any(|ground| ground == Ground::Rejected),
         };
         self.downtime.review(symptoms, clock)
     }
@@ -214,8 +219,31 @@ impl Watch {
 
     /// The blocks that it dissents from, leaving out any that it builds on itself.
     pub fn dissents(&self) -> impl Iterator<Item = BlockId> {
+        self.standing_dissents().map(Dissent::block)
+    }
+
+    fn standing_dissents(&self) -> impl Iterator<Item = Dissent> {
         let claimed = self.latest.iter().flat_map(|latest| &latest.claim.dissents);
-        claimed.copied().filter(|block| self.tip.as_ref().is_some_and(|tip| !tip.contains(*block)))
+        claimed.copied().filter(|it| self.tip.as_ref().is_some_and(|tip| !tip.contains(it.block())))
+    }
+
+    fn grounds_against(&self, branch: &Chain) -> impl Iterator<Item = Ground> {
+        self.standing_dissents().filter(|it| branch.contains(it.block())).map(|it| it.ground)
+    }
+
+    /// Whether its false dissents discount every one that it now has from this branch.
+    pub(super) fn is_discounted_on(&self, branch: &Chain) -> bool {
+        self.grounds_against(branch).all(|ground| self.false_dissents.discount(ground))
+    }
+
+    /// Only a provider that is heard is judged, since a relay could pass off any old word as its last.
+    pub(super) fn review_dissents(&mut self, now: Duration, heaviest: &Chain) {
+        if self.is_heard(now)
+            && self.unresolved_since.is_none()
+            && let (Some(latest), Some(tip)) = (&self.latest, &self.tip)
+        {
+            self.false_dissents.review(latest, tip, heaviest);
+        }
     }
 
     /// The first block of `target` that it lacks, unless it keeps up or has signed a dissent.

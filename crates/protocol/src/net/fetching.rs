@@ -60,6 +60,7 @@ impl Machine {
     pub(crate) fn enlist(&mut self, id: PeerId) {
         if self.peers.get(&id).is_some_and(|peer| peer.is_source() == self.signer.is_some()) {
             self.enlist_for_runs(id);
+            self.ask_about_dissenters();
         }
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod directory;
 pub(crate) mod disputes;
 pub(crate) mod download;
 pub(crate) mod effort;
+pub(crate) mod false_dissents;
 pub(crate) mod false_proofs;
 pub(crate) mod feeds;
 pub(crate) mod fetching;

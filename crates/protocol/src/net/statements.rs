@@ -57,7 +57,7 @@ impl Machine {
         true
     }
 
-    fn refuse_statement(&mut self, from: PeerId) {
+    pub(super) fn refuse_statement(&mut self, from: PeerId) {
         if self.peers.get(&from).is_some_and(|peer| !peer.other_roster) {
             self.expel(from);
         }

@@ -35,6 +35,7 @@ impl Machine {
         }
         self.publish(reason, valid_until);
         self.watch_feeds();
+        self.ask_about_dissenters();
         self.report_progress();
     }
 

@@ -19,7 +19,12 @@ pub const TRUE_BUNDLE: &[u8] = b"true";
 #[derive(Clone, Default)]
 pub struct Script {
     pub tip: String,
+    /// A block that it rejects.
     pub dissent: Option<String>,
+    /// A block that it dissents from only because it lacks it.
+    pub lacks: Option<String>,
+    /// What it gives when it is asked for false dissents.
+    pub false_dissents: Vec<Arc<Statement>>,
     pub wrong_ledger: bool,
     /// Its ledger goes wrong at this height, as that of a node does which takes a false proof there.
     pub wrong_from: Option<u32>,
@@ -283,7 +288,10 @@ impl Bench {
         let ledger = ledger_at(block, script.wrong_from);
         let ledger = if script.wrong_ledger { LedgerHash([0xee; 32]) } else { ledger };
         let ledger = Some(ledger).filter(|_| !script.replaying);
-        let dissents = script.dissent.iter().map(|name| self.blocks[name].id()).collect();
+        let named = [(&script.lacks, Ground::Lacking), (&script.dissent, Ground::Rejected)];
+        let dissents = Vec::from_iter(named.into_iter().filter_map(|(name, ground)| {
+            Some(Dissent::new(self.blocks[name.as_ref()?].id(), ground))
+        }));
         let annex = script.annex;
         self.signed = (at(self.now).unix.as_millis() as u64).max(self.signed + 1);
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
@@ -461,6 +469,7 @@ impl Bench {
                 let release = (script.started_at > asked.from).then(|| self.release_of(provider));
                 release.into_iter().chain([Message::PastHashes { asked, signed }]).collect()
             }
+            Message::GetFalseDissents(_) => vec![Message::FalseDissents(script.false_dissents)],
             Message::GetFalseProof => Vec::from_iter(script.evidence.map(Message::FalseProof)),
             Message::GetSlices { block, .. } => vec![Message::NoSlices { block }],
             _ => vec![],

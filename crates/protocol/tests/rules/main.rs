@@ -9,6 +9,7 @@ mod deep_forks;
 mod disputes;
 mod dissent;
 mod downtime;
+mod false_dissents;
 mod joining;
 mod outages;
 mod proven;

@@ -164,6 +164,12 @@ impl Provider {
         self.answer.take().map(|statement| self.read(&statement.claim))
     }
 
+    /// The grounds of the dissents in its answer to a nonce.
+    pub fn grounds(&mut self) -> Vec<Ground> {
+        self.visit(Hello { nonce: Some([9; 16]), ..Hello::default() });
+        self.answer.take().unwrap().claim.dissents.iter().map(|it| it.ground).collect()
+    }
+
     pub fn let_ledger_run(&mut self) {
         self.inputs.extend(self.held_up.take().into_iter().flatten().map(Input::Done));
         self.give(Input::Tick);
@@ -185,7 +191,8 @@ impl Provider {
 
     fn read(&self, claim: &Claim) -> Brief {
         assert!(claim.ledger.is_none_or(|ledger| ledger == true_ledger(claim.block)));
-        let dissents: Vec<_> = claim.dissents.iter().map(|it| self.blocks.name(*it)).collect();
+        let dissents: Vec<_> =
+            claim.dissents.iter().map(|it| self.blocks.name(it.block())).collect();
         brief(self.blocks.name(claim.block), claim.ledger.is_some(), &dissents)
     }
 

@@ -13,9 +13,9 @@ use kestrel_chain::{BlockHash, BlockId, Header, Run, Span};
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_DISSENTS;
 use kestrel_protocol::{
-    Admission, Annex, Claim, Contact, Feed, Form, Heights, HeldRuns, Hello, Message, NetworkId,
-    NodeKey, Nonce, PastHashes, Profile, ProviderId, Reach, RunId, Service, SignedPast,
-    SignedRelease, SliceSet, SpanSet, Statement, VERSION, Welcome,
+    Admission, Annex, Claim, Contact, Dissent, Feed, Form, Ground, Heights, HeldRuns, Hello,
+    Message, NetworkId, NodeKey, Nonce, PastHashes, Profile, ProviderId, Reach, RunId, Service,
+    SignedPast, SignedRelease, SliceSet, SpanSet, Statement, VERSION, Welcome,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -121,6 +121,8 @@ impl Composer<'_> {
             Kind::GetFalseProof => Message::GetFalseProof,
             Kind::FalseProof => Message::FalseProof(self.piece()),
             Kind::HoldsRuns => Message::HoldsRuns(self.runs()),
+            Kind::GetFalseDissents => Message::GetFalseDissents(self.pick(&[0, 1, u8::MAX])),
+            Kind::FalseDissents => Message::FalseDissents(self.several(0, 4, Self::statement)),
             Kind::GetHolders => Message::GetHolders {
                 span: Span::of(block.height),
                 takes_proofs: self.style.random(),
@@ -310,7 +312,9 @@ impl Composer<'_> {
             block,
             ledger: self.pick(&[right, right, right, right.or(wrong), None, wrong]),
             time_ms: self.pick(&[now, now, now, odd_time]),
-            dissents: self.several(most_dissents.min(1), most_dissents, Self::block),
+            dissents: self.several(most_dissents.min(1), most_dissents, |it| {
+                Dissent::new(it.block(), it.pick(&[Ground::Lacking, Ground::Rejected]))
+            }),
             nonce: self.maybe(Self::nonce).flatten(),
             annex: self.maybe(|it| Annex {
                 digest: it.noise.random(),

@@ -78,4 +78,6 @@ kinds! {
     GetHolders: 1,
     Holders: 1,
     Release: 1,
+    GetFalseDissents: 1,
+    FalseDissents: 2,
 }

@@ -253,6 +253,19 @@ impl<'a> Storm<'a> {
         self.tell(at, lies, providers_share);
     }
 
+    pub fn dissent_falsely(&mut self, at: Millis) {
+        use Lie::*;
+        let lies = self.pick(&[
+            &[FalseLack][..],
+            &[DissentWhenAsked],
+            &[StubbornDissent],
+            &[StubbornDissent, FalseLack],
+            &[Frozen, FalseDissent],
+            &[Frozen, FalseLack],
+        ]);
+        self.tell(at, lies.to_vec(), 1.0);
+    }
+
     /// Adds a fault to a share of the seeds. It draws from a stream of its own, so the seeds that it
     /// spares keep their scenarios.
     pub fn aside(&mut self, stream: u64, share: f64, fault: fn(&mut Self, Millis)) {
@@ -319,10 +332,9 @@ impl<'a> Storm<'a> {
         let honest = self.providers().choose(&mut self.rng);
         for host in self.providers().chain(self.nodes()) {
             let disputes = self.steps.iter().any(|step| match &step.action {
-                Action::Host(who, HostEvent::Lie(lying)) if *who == host => lying
-                    .lies
-                    .iter()
-                    .any(|lie| matches!(lie, Lie::FalseDissent | Lie::InvalidBlocks)),
+                Action::Host(who, HostEvent::Lie(lying)) if *who == host => {
+                    lying.lies.iter().any(|lie| lie.is_dissent() || *lie == Lie::InvalidBlocks)
+                }
                 _ => false,
             });
             let is_cured = Some(host) == honest || disputes || matches!(host, Host::Node(_));
