@@ -6,7 +6,9 @@ use ed25519_dalek::SigningKey;
 use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
-use kestrel_protocol::{Annex, Claim, DecodeError, Form, Message, SliceSet, VERSION};
+use kestrel_protocol::{
+    Annex, Claim, DecodeError, Dissent, Form, Ground, Message, SliceSet, VERSION,
+};
 use proptest::prelude::*;
 
 const NETWORK: [u8; 32] = [0x11; 32];
@@ -59,6 +61,17 @@ fn a_missing_ledger_hash_is_written_as_zeros() {
     let statement = Arc::new(claim.sign(&NETWORK, &SigningKey::from_bytes(&[0x44; 32])));
     let bytes = hex::encode(encoded(&Message::Statements(vec![statement])));
     assert!(bytes.contains(&("22".repeat(32) + &"00".repeat(32) + "0003")), "{bytes}");
+}
+
+#[test]
+fn grounds_are_signed_last_and_only_with_a_rejection() {
+    let signed = |ground| {
+        Claim { dissents: vec![Dissent::new(block(), ground)], ..claim(3) }.signed_bytes(&NETWORK)
+    };
+    let bare = claim(3).signed_bytes(&NETWORK);
+    let lacking = [&bare[..bare.len() - 2], &[1, 0xe8, 7, 32], &[0x22; 32], &[0]].concat();
+    assert_eq!(signed(Ground::Lacking), lacking);
+    assert_eq!(signed(Ground::Rejected), [lacking, vec![0, 1, 1]].concat());
 }
 
 #[test]

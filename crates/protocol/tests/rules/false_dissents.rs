@@ -102,10 +102,10 @@ fn discounted_dissents_still_make_a_majority() {
 
 #[test]
 fn retracted_dissents_outlast_a_reorganisation_but_not_a_thousand_blocks() {
-    let mut bench = Bench::synced(5);
-    shown_despite(&mut bench, 2..5, Rejected);
-    bench.fork("b", "a1", 1_001);
     for (tip, shown) in [("b5", "b5"), ("b1001", "b1001"), ("b1002", "b1001")] {
+        let mut bench = Bench::synced(5);
+        shown_despite(&mut bench, 2..5, Rejected);
+        bench.fork("b", "a1", 1_001);
         dissent_from(&mut bench, 1, tip, Rejected);
         assert_eq!(bench.shows(), Ok(shown));
     }
