@@ -115,6 +115,12 @@ impl Layer {
             || self.changes().is_some_and(Changes::is_damaged)
     }
 
+    /// Checks the pages of its file that nothing has read since it was opened.
+    pub fn check_unread(&self) -> Result<()> {
+        let pages = self.on_disk().map(|table| table.pages());
+        pages.map_or(Ok(()), |pages| pages.check_once(0..pages.body_bytes()))
+    }
+
     /// How many changes to entries this layer holds unsorted.
     pub fn unsorted_changes(&self) -> usize {
         self.changes().map_or(0, Changes::len)

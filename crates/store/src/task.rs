@@ -92,9 +92,7 @@ impl Work {
 
     fn merge(&self) -> Result<Arc<Layer>> {
         // A start checks pages only as it reads them. Damage in the others would void this snapshot.
-        for pages in self.below.iter().filter_map(|layer| Some(layer.on_disk()?.pages())) {
-            pages.check_once(0..pages.body_bytes())?;
-        }
+        self.below.iter().try_for_each(|layer| layer.check_unread())?;
         let table = match self.target {
             Target::Snapshot => self.files.write_snapshot(&self.inputs),
             Target::Scratch | Target::ScratchOrMemory => self.files.write_scratch(&self.inputs),

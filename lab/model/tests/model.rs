@@ -449,9 +449,6 @@ fn nodes_that_an_overloaded_provider_refuses_do_not_keep_it_overloaded() {
 }
 
 #[test]
-#[should_panic(expected = "open bug snapshot-after-damage-is-lost")]
 fn a_snapshot_that_a_node_calls_complete_after_damage_outlasts_a_crash() {
-    let failures = Trial::new("shares".parse().unwrap(), 730_102_010).run().0.concat();
-    let is_lost = failures.contains("though its snapshot");
-    assert!(!is_lost, "open bug snapshot-after-damage-is-lost: {failures}");
+    family("shares", [730_102_010].into_iter());
 }

@@ -258,14 +258,17 @@ impl Store {
     /// Goes to the snapshot that a start would take, such as one that [`crate::Undo`] has written.
     pub fn reopen(&mut self) -> Result<()> {
         self.finish_flushes(0);
-        self.resume(&BTreeSet::new(), |_| true)
+        self.resume(&BTreeSet::new(), |_| true)?;
+        // The bottom table was checked as it came. Those that have waited for it may have gone bad.
+        find_damage(&self.layers()[1..]);
+        self.repair().map(drop)
     }
 
-    /// If any read, on any thread, has found damage: goes back to the newest snapshot without it,
-    /// and returns true. Otherwise it costs next to nothing.
+    /// If any read, on any thread, has found damage: goes back to the newest snapshot whose every page
+    /// is sound, and returns true. Otherwise it costs next to nothing.
     pub fn repair(&mut self) -> Result<bool> {
         let in_use = self.layers().iter().chain(&self.release);
-        let damaged: BTreeSet<String> = in_use
+        let mut damaged: BTreeSet<String> = in_use
             .filter(|layer| layer.is_damaged())
             .filter_map(|layer| layer.file_name())
             .map(str::to_owned)
@@ -280,9 +283,13 @@ impl Store {
             }
             return Ok(false);
         }
-        tracing::warn!(files = ?damaged, "falling back from damaged files");
-        self.resume(&damaged, |_| true)?;
-        Ok(true)
+        // Damage seldom keeps to one file, and a replay on top of more of it would be done twice.
+        loop {
+            tracing::warn!(files = ?damaged, "falling back from damaged files");
+            self.resume(&damaged, |_| true)?;
+            let Some(name) = find_damage(self.layers()) else { return Ok(true) };
+            damaged.insert(name.to_owned());
+        }
     }
 
     fn layers(&self) -> &[Arc<Layer>] {
@@ -302,4 +309,10 @@ impl Store {
         self.overlay = Overlay::default();
         Ok(())
     }
+}
+
+/// Checks the pages that nothing has read yet, and gives the lowest file that fails. That is then
+/// marked for [`Store::repair`].
+fn find_damage(layers: &[Arc<Layer>]) -> Option<&str> {
+    layers.iter().find(|layer| layer.check_unread().is_err())?.file_name()
 }

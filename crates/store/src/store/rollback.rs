@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kestrel_chain::{BlockId, Chain};
 
-use super::Store;
+use super::{Store, find_damage};
 use crate::abandoned::Abandoned;
 use crate::error::Result;
 use crate::layer::Layer;
@@ -56,10 +56,13 @@ impl Store {
 
     fn go_back_to_release(&mut self) -> Result<()> {
         let release = self.release.as_ref().map(|release| release.span().to.id);
-        self.resume_lower(|block| Some(block) == release)
+        self.resume_lower(|block| Some(block) == release)?;
+        find_damage(self.layers());
+        self.repair().map(drop)
     }
 
     fn go_back_to(&mut self, fork: &Fork, toward: &Chain) -> Result<()> {
+        let snapshots = self.snapshots();
         match self.recent.iter().rposition(|view| view.block().height <= fork.height) {
             Some(position) => {
                 let old = self.view().clone();
@@ -67,6 +70,10 @@ impl Store {
                 self.moved_back_from(&old);
             }
             None => self.roll_back(fork, toward)?,
+        }
+        // A crash now falls back on an older snapshot, which an earlier process may have written.
+        if self.snapshots() != snapshots {
+            find_damage(&self.layers()[..self.durable]);
         }
         self.repair().map(drop)
     }

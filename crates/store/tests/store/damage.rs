@@ -378,3 +378,31 @@ fn replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation() {
     file.seek(SeekFrom::Start(weight as u64)).and_then(|_| file.write_all(&[1])).unwrap();
     assert!(matches!(store.read(|view| view.entry(&spent)), Err(Error::Damaged { .. })));
 }
+
+#[test]
+fn a_snapshot_that_the_store_goes_back_to_has_no_unread_damage() {
+    let (world, sound, main) = node();
+    let (mut repairs, mut rewinds) = (0, 0);
+    for (part, is_rewound) in (1..40).flat_map(|part| [(part, false), (part, true)]) {
+        let disk = MemoryDisk::new();
+        for name in names(&sound) {
+            let mut bytes = sound.map(&name).unwrap().to_vec();
+            let at = bytes.len() * part / 40;
+            bytes[at] ^= 0x55;
+            replace_file(&disk, &name, &bytes).unwrap();
+        }
+        let mut store = world.open(&disk);
+        let opened = store.snapshots();
+        if is_rewound {
+            store.rewind(main.ancestor(RELEASE_HEIGHT).unwrap()).unwrap();
+        } else {
+            drop(world.check(store.view()));
+            store.repair().unwrap();
+        }
+        if store.snapshots() != opened {
+            *(if is_rewound { &mut rewinds } else { &mut repairs }) += 1;
+            assert!(store.view().scrub().is_ok(), "part {part}, rewound: {is_rewound}");
+        }
+    }
+    assert!(repairs > 0 && rewinds > 0, "{repairs} repairs and {rewinds} rewinds");
+}
