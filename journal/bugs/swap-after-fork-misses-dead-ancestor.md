@@ -8,4 +8,4 @@ A maker's swap read `pending` for 20 blocks, and the maker then paid to cancel w
 
 **Cause.** The wallet looked for ancestors only on the branch of the first fork after the signing.
 
-**Fix.** It walks the branch of every fork near the signing, earlier or later. An ancestor that the other side did not show, and that was in no branch that this wallet saw abandoned, stays [unknown](unseen-fork-hides-dead-ancestor.md).
+**Fix.** It walks the branch of every fork near the signing, earlier or later. [A later fix](unseen-fork-hides-dead-ancestor.md) covers the forks that the wallet did not see.

@@ -82,6 +82,7 @@ fn each_needed_call_that_the_full_node_forbids_is_named() {
         "sendrawtransaction",
         "submitblock",
         "gettxout",
+        "getchaintips",
         "getmempoolentry",
         "estimatesmartfee",
         "getrawmempool",

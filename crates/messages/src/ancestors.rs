@@ -1,4 +1,4 @@
-//! A provider's answer to [`Query::Ancestors`](crate::query::Query::Ancestors).
+//! A provider's answers about abandoned branches.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,9 @@ use bitcoin::Txid;
 use kestrel_chain::BlockId;
 
 use crate::filter::Indexed;
-use crate::limits::{MAX_PARENT_BYTES, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN, MAX_RELAYED_VBYTES};
+use crate::limits::{
+    MAX_PARENT_BYTES, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN, MAX_RELAYED_VBYTES, MAX_STALE_TIPS,
+};
 use crate::query::Answer;
 
 /// A provider's walk down an abandoned branch.
@@ -56,4 +58,9 @@ pub fn fit_one_answer(transactions: &[Vec<u8>]) -> bool {
     let most = if transactions.len() == 1 { MAX_RELAYED_VBYTES as usize } else { MAX_PARENT_BYTES };
     transactions.len() < MAX_RELAYED_CHAIN
         && transactions.iter().map(Vec::len).sum::<usize>() <= most
+}
+
+/// The stale tips that one answer holds, highest first.
+pub fn highest_tips(tips: impl IntoIterator<Item = BlockId>) -> Vec<BlockId> {
+    BTreeSet::from_iter(tips).into_iter().rev().take(MAX_STALE_TIPS).collect()
 }

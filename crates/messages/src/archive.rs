@@ -1,6 +1,8 @@
 //! What an honest provider answers a search, worked out from whole blocks with no index. Simulations
 //! use it in a provider's place.
 
+use std::collections::BTreeSet;
+
 use bitcoin::BlockHash;
 use kestrel_chain::BlockId;
 
@@ -8,7 +10,7 @@ use crate::filter::{self, Indexed};
 use crate::limits::MAX_QUERY_BLOCKS;
 use crate::lookup::Fingerprint;
 use crate::query::{Answer, Query};
-use crate::{Ancestors, Digest, Excerpt, Tagged};
+use crate::{Ancestors, Digest, Excerpt, Tagged, highest_tips};
 
 pub trait Archive {
     /// The height of the provider's tip.
@@ -17,6 +19,8 @@ pub trait Archive {
     fn block_at(&self, height: u32) -> Option<BlockId>;
     /// A block on any branch.
     fn indexed(&self, block: BlockHash) -> Option<&Indexed>;
+    /// The blocks of all branches. Those of the provider's chain may be left out.
+    fn blocks(&self) -> Vec<BlockId>;
 
     /// Whether the block at this height may have anything that a lookup asks for.
     fn may_have_hits(&self, _height: u32) -> bool {
@@ -36,6 +40,13 @@ pub trait Archive {
 
     fn digest(&self, block: BlockHash) -> Digest {
         Digest(self.recent(block).into_iter().map(|it| filter::hash(it.filter())).collect())
+    }
+
+    fn stale_tips(&self) -> Vec<BlockId> {
+        let stale = self.blocks().into_iter().filter(|&it| self.block_at(it.height) != Some(it));
+        let (stale, parents): (Vec<_>, BTreeSet<_>) =
+            stale.filter_map(|block| Some((block, self.indexed(block.hash)?.parent()))).unzip();
+        highest_tips(stale.into_iter().filter(|block| !parents.contains(&block.hash)))
     }
 
     /// None for a question that is no part of a search.
@@ -80,6 +91,7 @@ pub trait Archive {
                 }
                 ancestors.answer()
             }
+            Query::StaleTips => Answer::StaleTips(self.stale_tips()),
             Query::Tags(owners) => {
                 let tags = Tagged::select(self.tagged().into_iter(), owners)?;
                 Answer::Tags { tip: self.block_at(self.height())?, tags }

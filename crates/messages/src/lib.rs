@@ -14,7 +14,7 @@ mod submitter;
 pub mod tags;
 mod verdict;
 
-pub use ancestors::{Ancestors, fit_one_answer};
+pub use ancestors::{Ancestors, fit_one_answer, highest_tips};
 pub use archive::Archive;
 pub use digest::{Annex, Digest, Excerpt};
 pub use submitter::{Call, Submitter};

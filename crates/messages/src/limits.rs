@@ -55,3 +55,5 @@ pub(crate) const PROOF_REPLY_BYTES: usize = 250_000;
 /// Replies that the proofs of one block can take. A block holds at most 17,000 transactions, which
 /// come to 9.2 MB with their branches.
 pub const MAX_PROOF_PAGES: usize = 40;
+/// The abandoned branches that a provider names, and in which a wallet has it look for ancestors.
+pub const MAX_STALE_TIPS: usize = 32;

@@ -43,6 +43,8 @@ pub enum Query {
     },
     /// The inputs of the mempool's tagged transactions, whose [owners](Tagged::owner) begin so.
     Tags(Prefixes),
+    /// The tips of the abandoned branches whose blocks the provider has.
+    StaleTips,
 }
 
 /// Lists answer as many of the blocks as the provider could, in order.
@@ -81,6 +83,8 @@ pub enum Answer {
         tip: BlockId,
         tags: Vec<Tagged>,
     },
+    /// The [highest](crate::highest_tips) of them.
+    StaleTips(Vec<BlockId>),
 }
 
 /// A query that a driver is to send.

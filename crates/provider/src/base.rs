@@ -277,6 +277,19 @@ impl BaseNode {
         Ok(base_units(mempoolminfee))
     }
 
+    /// The tips of the branches beside the chain, of which the full node has received every block.
+    pub fn stale_tips(&self) -> Result<Vec<BlockId>, RpcError> {
+        #[derive(Deserialize)]
+        struct Tip {
+            height: u32,
+            hash: BlockHash,
+            status: String,
+        }
+        let mut tips: Vec<Tip> = self.rpc.call("getchaintips", json!([]))?;
+        tips.retain(|tip| ["valid-fork", "valid-headers"].contains(&tip.status.as_str()));
+        Ok(tips.into_iter().map(|Tip { height, hash, .. }| BlockId { height, hash }).collect())
+    }
+
     /// The first height that the full node still has, if it has pruned `block`.
     pub fn pruned_below(&self, block: BlockHash) -> Result<Option<u32>, RpcError> {
         let Some(first) = self.chain_info()?.pruneheight else { return Ok(None) };

@@ -11,7 +11,7 @@ use kestrel_messages::limits::{
 use kestrel_messages::lookup::Lookup;
 use kestrel_messages::outspend::{OutspendQuery, Purpose};
 use kestrel_messages::query::{self, Answer, Query};
-use kestrel_messages::{Ancestors, Annex, Digest, Excerpt};
+use kestrel_messages::{Ancestors, Annex, Digest, Excerpt, highest_tips};
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
 use kestrel_protocol::limits::HEARTBEAT;
@@ -37,6 +37,7 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
         mark: handle.network().mark,
         blocks: Cache::new(CACHED_BLOCKS),
         filters: Cache::new(CACHED_FILTERS),
+        stale_tips: Cache::new(1),
         mempool: Mempool::default(),
         fee_rate: Default::default(),
         indexing: Turns::new(PARALLEL_INDEXING),
@@ -88,6 +89,8 @@ struct Desk {
     mark: u8,
     blocks: Cache<Arc<Indexed>>,
     filters: Cache<Arc<Filter>>,
+    /// By the full node's tip. It reads its whole block index for them, so it is asked once for each.
+    stale_tips: Cache<Vec<BlockId>>,
     mempool: Mempool,
     fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
     indexing: Turns,
@@ -150,6 +153,7 @@ impl Caller {
             Query::Ancestors { wanted, block } => {
                 self.ancestors(Ancestors::new(&wanted, block)).await
             }
+            Query::StaleTips => self.stale_tips().await.map(Answer::StaleTips),
             Query::Tags(owners) => {
                 self.can_judge().then_some(())?;
                 self.desk.mempool.answer(&self.desk.base, owners).await
@@ -292,20 +296,31 @@ impl Caller {
     }
 
     async fn block(&self, hash: BlockHash) -> Option<Arc<Indexed>> {
-        if let Some(block) = self.desk.blocks.peek(hash) {
-            return Some(block);
+        let index = move |desk: &Desk| {
+            Indexed::new(&desk.base.raw_block(hash).ok()?, desk.mark).map(Arc::new)
+        };
+        self.cached(&self.desk.blocks, hash, index).await
+    }
+
+    async fn stale_tips(&self) -> Option<Vec<BlockId>> {
+        let read = |desk: &Desk| desk.base.stale_tips().ok().map(highest_tips);
+        let tip = self.desk.handle.view().target;
+        self.cached(&self.desk.stale_tips, tip.hash, read).await
+    }
+
+    async fn cached<T: Clone + Send + Sync + 'static>(
+        &self,
+        cache: &Cache<T>,
+        hash: BlockHash,
+        make: impl FnOnce(&Desk) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        if let Some(made) = cache.peek(hash) {
+            return Some(made);
         }
         // The turn comes first. Otherwise the first to ask for a block could keep all who share its
         // making behind a long queue of its own.
         let (turn, desk) = (self.desk.indexing.take(self.origin).await, self.desk.clone());
-        let make = async {
-            blocking(move || {
-                let _turn = turn;
-                Indexed::new(&desk.base.raw_block(hash).ok()?, desk.mark).map(Arc::new)
-            })
-            .await
-        };
-        self.desk.blocks.get(hash, make).await
+        cache.get(hash, async { blocking(move || (make(&desk), turn).0).await }).await
     }
 
     async fn pruned_below(&self, block: BlockHash) -> Option<u32> {

@@ -3,6 +3,7 @@
 //! them, and only the abandoned blocks tell what they spend.
 //!
 //! An input names its parent by its hash, so a provider can leave ancestors out and can't invent one.
+//! The branches that it names are only places to look: what ends an item is the search's proof of a rival.
 
 use std::collections::BTreeSet;
 
@@ -10,10 +11,9 @@ use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
 use kestrel_messages::fit_one_answer;
 
-use crate::graph::{Fork, Known, Parent};
+use crate::graph::{Known, Parent};
 use crate::limits::{
-    FINAL_DEPTH, MAX_KEPT_ANCESTOR_BYTES, MAX_TRACED_FORKS, MAX_WANTED_ANCESTORS,
-    TRACED_FORK_BLOCKS,
+    FINAL_DEPTH, MAX_KEPT_ANCESTOR_BYTES, MAX_WANTED_ANCESTORS, TRACED_FORK_BLOCKS,
 };
 use crate::lineage::Lineage;
 use crate::query::Query;
@@ -21,25 +21,6 @@ use crate::record::Record;
 use crate::search::shared_height;
 use crate::view::Doubt;
 use crate::{Ledger, Wallet};
-
-/// An abandoned branch, which may hold ancestors of an open transaction.
-pub(crate) struct OldBranch<'a> {
-    /// They would be in this block, or below.
-    pub top: BlockId,
-    fork: &'a Fork,
-}
-
-impl OldBranch<'_> {
-    /// A height up to which the chain agrees with this branch.
-    fn shared_height(&self, ledger: &dyn Ledger) -> u32 {
-        shared_height(&self.fork.trail, ledger)
-    }
-
-    /// Whether a walk down this branch has yet to read `block`.
-    pub fn reaches(&self, ledger: &dyn Ledger, block: BlockId) -> bool {
-        ledger.contains(block) != Some(true) && block.height > self.shared_height(ledger)
-    }
-}
 
 impl Wallet {
     /// The open transactions whose unknown ancestors may have been replaced: providers refuse them or
@@ -60,19 +41,19 @@ impl Wallet {
         })
     }
 
-    /// Where an orphan's ancestors may be. One that was mined had them all below it. Any other may rest
-    /// on what any fork near its signing sent back to the mempool, even an earlier fork.
-    pub(crate) fn old_branches(&self, txid: Txid) -> Vec<OldBranch<'_>> {
+    /// A height above which lie an orphan's abandoned ancestors, and so their rivals too. No provider
+    /// has a say in it, since a liar could show a true ancestor and then keep the search off its rival.
+    pub(crate) fn ancestors_floor(&self, ledger: &dyn Ledger, txid: Txid) -> u32 {
         let known = &self.graph.txs[&txid];
-        let (earlier, later) = self.graph.forks_around(known);
-        if let Some((top, fork)) = known.left.zip(later.first()) {
-            return vec![OldBranch { top, fork }];
+        let mut shared =
+            self.graph.forks_around(known).1.iter().map(|fork| shared_height(&fork.trail, ledger));
+        if let Some(height) = known.left.and_then(|_| shared.next()) {
+            return height;
         }
-        let oldest =
-            self.search.tip().map_or(0, |tip| tip.height.saturating_sub(TRACED_FORK_BLOCKS));
-        let recent = earlier.iter().rev().filter(|fork| fork.old_tip.height >= oldest);
-        let forks = later.iter().take(MAX_TRACED_FORKS).chain(recent.take(MAX_TRACED_FORKS));
-        forks.map(|fork| OldBranch { top: fork.old_tip, fork }).collect()
+        // What was never mined may rest on a fork that the wallet did not see.
+        let item = known.activity.and_then(|id| self.activities.get(id).ok());
+        let signed_at = item.map_or(u64::MAX, |item| item.filled_at.unwrap_or(item.time));
+        shared.fold(height_at(ledger, signed_at).saturating_sub(TRACED_FORK_BLOCKS), u32::min)
     }
 
     /// The transactions that this one needs, and of which the wallet has no copy.
@@ -110,12 +91,24 @@ impl Wallet {
         if parents.is_empty() || held + bytes > MAX_KEPT_ANCESTOR_BYTES {
             return 0;
         }
-        let shared = self.old_branches(txid).iter().map(|old| old.shared_height(ledger)).min();
-        let oldest = shared.unwrap_or(ledger.block().height) + 1;
+        let oldest = self.ancestors_floor(ledger, txid) + 1;
         let first = self.search.first().unwrap_or(self.network.genesis_height);
         self.record(Record::Descended { txid, parents });
         self.search.repeat_from(oldest.max(first));
         self.restate_unsettled();
         bytes
     }
+}
+
+/// About how high the chain was at a Unix time. Headers' times are out of order by hours at most.
+fn height_at(ledger: &dyn Ledger, time: u64) -> u32 {
+    let (mut low, mut high) = (0, ledger.block().height);
+    while low < high {
+        let middle = low.midpoint(high);
+        match ledger.header(middle).is_some_and(|header| u64::from(header.time) >= time) {
+            true => high = middle,
+            false => low = middle + 1,
+        }
+    }
+    low
 }

@@ -42,15 +42,15 @@ pub(crate) const MAX_INPUTS: usize = 700;
 pub const MAX_SHARE_INPUTS: usize = 12;
 /// The parents that one query for ancestors names.
 pub(crate) const MAX_WANTED_ANCESTORS: usize = 1_000;
-/// The forks before a transaction's signing, and again those after it, whose abandoned blocks are read
-/// for its ancestors. An earlier fork counts for this many blocks, which is about a day.
-pub(crate) const MAX_TRACED_FORKS: usize = 8;
+/// A fork this many blocks before a signing, which is about a day, may have left an ancestor unmined.
 pub(crate) const TRACED_FORK_BLOCKS: u32 = 1_400;
 /// A wallet takes no more of one transaction's abandoned ancestors from a provider that has added
 /// this many bytes, or has added to them this often. Each time makes it search again.
 pub(crate) const MAX_TRACED_BYTES: usize = 4 * MAX_PARENT_BYTES;
 pub(crate) const MAX_TRACINGS: usize = 8;
-/// What it keeps of them from all providers and starts together.
+/// The calls for them that one provider gets at one tip, since the branches that it names may be made up.
+pub(crate) const MAX_TRACING_CALLS: usize = 128;
+/// What a wallet keeps of them from all providers and starts together.
 pub(crate) const MAX_KEPT_ANCESTOR_BYTES: usize = 32 * MAX_TRACED_BYTES;
 /// The largest proof of base coin that a wallet keeps to list its quotes against.
 pub(crate) const MAX_STAKE_PROOF_BYTES: usize = 6_000;

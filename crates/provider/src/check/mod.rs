@@ -101,6 +101,7 @@ fn check_calls(findings: &mut Findings, base: &BaseNode) {
         "getblock",
         "getblockhash",
         "getblockheader",
+        "getchaintips",
         "getmempoolentry",
         "getrawmempool",
         "getrawtransaction",

@@ -37,6 +37,7 @@ struct Errands {
 enum Purpose {
     /// Of an orphan, from this block down.
     Ancestors(Txid, BlockId),
+    StaleTips,
     /// Of the mempool.
     Tags,
 }
@@ -112,6 +113,7 @@ impl Errands {
                 (Purpose::Ancestors(txid, block), Some(Answer::Ancestors { shown, next })) => {
                     self.traces.take((txid, block), (&shown, next), context)
                 }
+                (Purpose::StaleTips, Some(Answer::StaleTips(tips))) => self.traces.take_tips(tips),
                 (Purpose::Tags, Some(Answer::Tags { tip, tags })) => {
                     context.wallet.survey.note(context.situation.now, context.provider, tip, tags)
                 }

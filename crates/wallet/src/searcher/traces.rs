@@ -5,13 +5,20 @@ use std::collections::BTreeMap;
 
 use bitcoin::Txid;
 use kestrel_chain::BlockId;
+use kestrel_messages::highest_tips;
+use kestrel_messages::query::Query;
 
 use super::Context;
 use super::Purpose;
-use crate::limits::{MAX_TRACED_BYTES, MAX_TRACINGS};
+use crate::limits::{MAX_TRACED_BYTES, MAX_TRACING_CALLS, MAX_TRACINGS};
 
 #[derive(Default)]
-pub(super) struct Traces(BTreeMap<Txid, Trace>);
+pub(super) struct Traces {
+    by_orphan: BTreeMap<Txid, Trace>,
+    /// The abandoned branches that the provider names, and the tip at which it was last asked for them.
+    stale_tips: Vec<BlockId>,
+    asked_at: Option<BlockId>,
+}
 
 #[derive(Default)]
 struct Trace {
@@ -19,6 +26,14 @@ struct Trace {
     added: usize,
     /// By the block at which each began. No block is asked for again once the provider has read it.
     walks: BTreeMap<BlockId, Walk>,
+    round: Option<Round>,
+}
+
+/// The bounds on an orphan's walks while the chain has one tip.
+struct Round {
+    tip: BlockId,
+    floor: u32,
+    calls_left: usize,
 }
 
 struct Walk {
@@ -39,18 +54,33 @@ impl Traces {
         if !context.is_ready || context.cursor() < tip.height {
             return;
         }
-        let (wallet, mut due) = (&*context.wallet, Vec::new());
-        self.0.retain(|txid, _| wallet.graph.open.contains(txid));
+        let (wallet, ledger) = (&*context.wallet, context.ledger);
+        let (mut due, mut needs_tips) = (Vec::new(), false);
+        self.by_orphan.retain(|txid, _| wallet.graph.open.contains(txid));
         for txid in wallet.orphans() {
-            let Trace { added, walks } = self.0.entry(txid).or_default();
-            let known = wallet.graph.txs[&txid].foreign.len();
-            for branch in wallet.old_branches(txid).iter().filter(|_| *added < MAX_TRACED_BYTES) {
-                let walk = walks.entry(branch.top).or_insert(Walk {
-                    next: branch.top,
-                    asked_at: None,
-                    known,
-                });
-                if walk.asked_at != Some(tip) && branch.reaches(context.ledger, walk.next) {
+            let Trace { added, walks, round } = self.by_orphan.entry(txid).or_default();
+            if *added >= MAX_TRACED_BYTES {
+                continue;
+            }
+            round.take_if(|round| round.tip != tip);
+            let Round { floor, calls_left, .. } = round.get_or_insert_with(|| {
+                let floor = wallet.ancestors_floor(ledger, txid);
+                Round { tip, floor, calls_left: MAX_TRACING_CALLS }
+            });
+            // An orphan that was mined had all its ancestors below it.
+            let orphan = &wallet.graph.txs[&txid];
+            let tops = orphan.left.as_ref().map_or(&self.stale_tips[..], std::slice::from_ref);
+            needs_tips |= orphan.left.is_none();
+            walks.retain(|top, _| tops.contains(top));
+            let known = orphan.foreign.len();
+            for &top in tops {
+                let walk = walks.entry(top).or_insert(Walk { next: top, asked_at: None, known });
+                if walk.asked_at != Some(tip)
+                    && *calls_left > 0
+                    && walk.next.height > *floor
+                    && ledger.contains(walk.next) != Some(true)
+                {
+                    *calls_left -= 1;
                     (walk.asked_at, walk.known) = (Some(tip), known);
                     due.push((wallet.ask_for_ancestors(txid, walk.next), txid, walk.next));
                 }
@@ -59,6 +89,13 @@ impl Traces {
         for (query, txid, block) in due {
             context.ask(query, Purpose::Ancestors(txid, block));
         }
+        if needs_tips && self.asked_at.replace(tip) != Some(tip) {
+            context.ask(Query::StaleTips, Purpose::StaleTips);
+        }
+    }
+
+    pub fn take_tips(&mut self, tips: Vec<BlockId>) {
+        self.stale_tips = highest_tips(tips);
     }
 
     /// Takes what a walk from `block` has `shown` before it came to `next`.
@@ -68,7 +105,8 @@ impl Traces {
         (shown, next): (&[Vec<u8>], BlockId),
         context: &mut Context,
     ) {
-        let Some(trace) = self.0.get_mut(&txid).filter(|it| it.added < MAX_TRACED_BYTES) else {
+        let Some(trace) = self.by_orphan.get_mut(&txid).filter(|it| it.added < MAX_TRACED_BYTES)
+        else {
             return;
         };
         let Context { wallet, ledger, .. } = context;

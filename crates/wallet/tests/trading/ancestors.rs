@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use bitcoin::OutPoint;
-use kestrel_chain::Tx;
+use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, OutPoint, Transaction};
+use kestrel_chain::{BlockId, Tx};
 use kestrel_messages::{Ancestors, Archive};
-use kestrel_wallet::api::{RefusedPart, State, Units};
+use kestrel_wallet::api::{Activity, RefusedPart, State, Units};
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Ledger, backup};
 
@@ -414,12 +415,26 @@ fn a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_
 }
 
 #[test]
-#[should_panic(expected = "open bug unseen-fork-hides-dead-ancestor")]
 fn such_a_swap_also_ends_for_a_maker_that_slept_through_the_fork() {
-    swap_after_a_fork(false, 0);
+    (0..3).for_each(|later_forks| swap_after_a_fork(false, later_forks));
 }
 
 fn swap_after_a_fork(sees_old_branch: bool, later_forks: u32) {
+    let (mut world, mut maker, rival) = swap_on_an_unshown_parent(sees_old_branch, later_forks);
+    world.mine_only(vec![rival]);
+    trace(&mut world, &mut maker);
+    assert_eq!(fill(&maker).state, State::Conflicted);
+}
+
+fn fill(maker: &Trader) -> Activity {
+    maker.items().into_iter().find(|item| item.txid.is_some()).unwrap()
+}
+
+/// Gives the maker, and a rival of the ancestor that a fork has sent back to the mempool.
+fn swap_on_an_unshown_parent(
+    sees_old_branch: bool,
+    later_forks: u32,
+) -> (World, Trader, Transaction) {
     let (mut world, mut seller, mut taker) = market();
     let mut maker = Trader::funded(&mut world, 3);
     seller.sync(&mut world);
@@ -437,10 +452,48 @@ fn swap_after_a_fork(sees_old_branch: bool, later_forks: u32) {
     for _ in 0..later_forks {
         fork(&mut world, &mut maker, 1, Vec::new());
     }
-    world.mine_only(vec![other_opening]);
-    trace(&mut world, &mut maker);
-    let fill = maker.items().into_iter().find(|item| item.txid.is_some()).unwrap();
-    assert_eq!(fill.state, State::Conflicted, "open bug unseen-fork-hides-dead-ancestor");
+    (world, maker, other_opening)
+}
+
+#[test]
+fn a_liar_that_shows_a_true_ancestor_in_a_made_up_branch_does_not_hide_its_rival() {
+    let (mut world, mut maker, rival) = swap_on_an_unshown_parent(false, 0);
+    world.mine_only(vec![rival]);
+    world.mine(40);
+    maker.sync(&mut world);
+    let made_up = BlockId { height: world.height(), hash: BlockHash::all_zeros() };
+    let liar = Provider::new(move |world, query| match query.clone() {
+        Query::StaleTips => Some(Answer::StaleTips(vec![made_up])),
+        Query::Ancestors { wanted, .. } => {
+            world.answer(&Query::Ancestors { wanted, block: world.stale_tips()[0] })
+        }
+        _ => world.answer(query),
+    });
+    let mut line = Line::to([liar, Provider { delay: 20 * ROUND_TRIP, ..Provider::honest() }]);
+    assert_eq!(fill(&maker).state, State::Pending);
+    line.run((&world, &world.shown()), &mut maker.wallet, Duration::from_secs(120), |_| {});
+    assert_eq!(fill(&maker).state, State::Conflicted);
+}
+
+#[test]
+fn a_liar_with_endless_branches_and_false_ancestors_ends_no_swap_and_gets_few_calls() {
+    let (world, mut maker, _) = swap_on_an_unshown_parent(false, 0);
+    maker.wallet.submitted(fill(&maker).txid.unwrap(), Some("bad-txns-inputs-missingorspent"));
+    // The chain holds a rival of this one.
+    let mut invented = world.sent[0].clone();
+    invented.output.pop();
+    let tip = |byte| BlockId { height: u32::MAX, hash: BlockHash::from_byte_array([byte; 32]) };
+    let mut line = Line::to([Provider::new(move |world, query| match query {
+        Query::StaleTips => Some(Answer::StaleTips((0..=u8::MAX).map(tip).collect())),
+        Query::Ancestors { block, .. } => {
+            let next = BlockId { height: block.height - 1, ..*block };
+            Some(Answer::Ancestors { shown: vec![Tx::strip(&invented)], next })
+        }
+        _ => world.answer(query),
+    })]);
+    line.run((&world, &world.shown()), &mut maker.wallet, Duration::from_secs(120), |_| {});
+    assert_eq!(line.count(|query| matches!(query, Query::Ancestors { .. })), 128);
+    assert_eq!(fill(&maker).state, State::Pending);
 }
 
 #[test]

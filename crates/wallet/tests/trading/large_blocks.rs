@@ -24,6 +24,10 @@ impl Archive for Extended<'_> {
         self.1.chain.height()
     }
 
+    fn blocks(&self) -> Vec<BlockId> {
+        self.0.blocks()
+    }
+
     fn block_at(&self, height: u32) -> Option<BlockId> {
         Some(self.1.chain.ancestor(height)?.id())
     }

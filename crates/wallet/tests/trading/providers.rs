@@ -23,6 +23,10 @@ impl Archive for World {
         self.base.tip().height()
     }
 
+    fn blocks(&self) -> Vec<BlockId> {
+        self.blocks.values().map(|block| block.chain.id()).collect()
+    }
+
     fn block_at(&self, height: u32) -> Option<BlockId> {
         Some(self.base.tip().ancestor(height)?.id())
     }

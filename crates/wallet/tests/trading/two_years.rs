@@ -91,6 +91,10 @@ impl Archive for Years {
         TIP
     }
 
+    fn blocks(&self) -> Vec<BlockId> {
+        Vec::new()
+    }
+
     fn block_at(&self, height: u32) -> Option<BlockId> {
         Some(BlockId { height, hash: self.hash_at(height)? })
     }

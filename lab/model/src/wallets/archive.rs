@@ -73,6 +73,11 @@ impl Archive for Blocks<'_> {
         self.tip.height()
     }
 
+    fn blocks(&self) -> Vec<BlockId> {
+        let mined = (0..=self.height()).flat_map(|height| self.world.commons.catalogue.at(height));
+        mined.map(|block| block.id).collect()
+    }
+
     fn block_at(&self, height: u32) -> Option<BlockId> {
         Some(self.tip.ancestor(height)?.id())
     }
