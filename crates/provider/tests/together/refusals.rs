@@ -1,4 +1,4 @@
-//! Whose refusal of a transaction counts.
+//! Whose refusal of a transaction counts, and where its ancestors may then be found.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -7,10 +7,10 @@ use std::time::Duration;
 use kestrel_basechain::Order;
 use kestrel_liars::Liar;
 use kestrel_node::Hooks;
-use kestrel_protocol::{Command, Input, Machine, Now, Output, Tap};
+use kestrel_protocol::{Callee, Command, Input, Machine, Now, Output, Service, Tap};
 use kestrel_scenario::{Lie, Lying};
 use kestrel_store::MemoryDisk;
-use kestrel_wallet::query::{self, Answer};
+use kestrel_wallet::query::{self, Answer, Query};
 use serde_json::{Value, json};
 
 use crate::bench::{Bench, LOAD, eventually, key, rpc};
@@ -74,5 +74,25 @@ fn providers_that_lack_the_newest_blocks_do_not_outvote_a_sound_one() {
     for _ in 0..20 {
         assert_eq!(trader.get(&format!("/history/{}", item["id"]))["refusal"], Value::Null);
         std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_provider_names_each_branch_that_its_full_node_has_left() {
+    let bench = Bench::new(1);
+    let (_provider, node) = (bench.provider(0), bench.node("trader"));
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let (handle, mut left) = (node.handle(), Vec::new());
+    for _ in 0..2 {
+        bench.mine(Order::extend(3, LOAD));
+        left.insert(0, bench.tip());
+        bench.mine(Order::reorganise(2, LOAD, 50));
+        bench.expect_current(&node);
+        let answer = eventually(|| {
+            let body = query::encode(&Query::StaleTips).into();
+            let call = handle.ask(Callee::Provider(0), Service::Wallet, body);
+            runtime.block_on(call).ok_or("no answer".into())
+        });
+        assert_eq!(query::decode(&answer), Some(Answer::StaleTips(left.clone())));
     }
 }
