@@ -11,4 +11,4 @@ On Windows an unreadable page ends the process, and used to end every later star
 That pass has run under Wine, but never over a bad page.
 
 No expected failure can exist here. Such a test shows a known wrong behaviour, and this bug is that nobody knows the behaviour.
-It ends when the tests have passed on both systems. One gap is known: macOS has no way to find a node that [could not note its address](full-disk-start-hides-node.md).
+It ends when the tests have passed on both systems.

@@ -5,11 +5,6 @@ use std::fs;
 use crate::{Site, eventually, kestrel};
 
 #[test]
-// Only Linux has sockets that need no file, so the fault remains elsewhere.
-#[cfg_attr(
-    not(target_os = "linux"),
-    should_panic(expected = "open bug full-disk-start-hides-node")
-)]
 fn commands_find_a_node_that_could_not_note_its_address() {
     let site = Site::new();
     fs::create_dir_all(site.path("t/api.address.draft")).unwrap();
@@ -18,9 +13,6 @@ fn commands_find_a_node_that_could_not_note_its_address() {
         let log = fs::read_to_string(site.path("node.log")).unwrap();
         if log.contains("started") { Ok(()) } else { Err(log) }
     });
-    eventually(|| {
-        let found = kestrel(site.folder.path(), "providers --data-dir t");
-        found.map_err(|error| format!("open bug full-disk-start-hides-node: {error}"))
-    });
+    eventually(|| kestrel(site.folder.path(), "providers --data-dir t"));
     assert!(!site.path("t/api.address").exists());
 }

@@ -76,7 +76,7 @@ impl LockedFolder {
 
     pub(crate) fn announce(&mut self, api: SocketAddr) {
         if let Err(error) = self.write(ADDRESS_FILE, &api.to_string()) {
-            self.beacon = beacon::light(self.folder.path(), api.to_string()).ok();
+            self.beacon = beacon::light(self.folder.path(), TOKEN_FILE, api.to_string()).ok();
             if self.beacon.is_none() {
                 report(ADDRESS_FILE, error);
             }
@@ -122,7 +122,7 @@ pub fn is_in_use(folder: &Path) -> bool {
 /// Where the folder's node serves its API. An address that a crash left behind may be another node's by now.
 pub fn read_address(folder: &Path) -> Option<SocketAddr> {
     // A read-only disk keeps the file of an earlier run.
-    let address = beacon::ask(folder).or_else(|| read_line(folder, ADDRESS_FILE));
+    let address = beacon::ask(folder, TOKEN_FILE).or_else(|| read_line(folder, ADDRESS_FILE));
     address?.parse().ok().filter(|_| is_in_use(folder))
 }
 

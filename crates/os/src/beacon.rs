@@ -1,4 +1,6 @@
 //! Tells a line to whoever asks in a folder's name, for as long as the beacon lives. It needs no disk.
+//!
+//! Both sides also name a file in the folder that only its owner can open, for the systems that use locks.
 
 pub use system::{Beacon, ask, light};
 
@@ -24,7 +26,7 @@ mod system {
         SockAddr::unix(format!("\0kestrel-{}-{}", folder.dev(), folder.ino()))
     }
 
-    pub fn light(folder: &Path, line: String) -> io::Result<Beacon> {
+    pub fn light(folder: &Path, _private: &str, line: String) -> io::Result<Beacon> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
         socket.bind(&address(folder)?)?;
         socket.listen(BACKLOG)?;
@@ -46,7 +48,7 @@ mod system {
     }
 
     /// Any user can take the name, so only a process of this user or of the folder's owner is believed.
-    pub fn ask(folder: &Path) -> Option<String> {
+    pub fn ask(folder: &Path, _private: &str) -> Option<String> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None).ok()?;
         socket.set_write_timeout(Some(ANSWER_TIMEOUT)).ok()?;
         socket.set_read_timeout(Some(ANSWER_TIMEOUT)).ok()?;
@@ -80,7 +82,7 @@ mod system {
         Ok(Wide::new(format!(r"Local\kestrel-{volume}-{index}")))
     }
 
-    pub fn light(folder: &Path, line: String) -> io::Result<Beacon> {
+    pub fn light(folder: &Path, _private: &str, line: String) -> io::Result<Beacon> {
         let (user, mut bytes) = (win32::user()?, [0; MAX_LINE_BYTES]);
         bytes.as_mut_slice().write_all(line.as_bytes())?;
         let private = Security::parse(&format!("O:{user}D:P(A;;GA;;;{user})"))?;
@@ -88,29 +90,18 @@ mod system {
     }
 
     /// Any user can take the name, so only memory that this user owns is believed.
-    pub fn ask(folder: &Path) -> Option<String> {
+    pub fn ask(folder: &Path, _private: &str) -> Option<String> {
         let (owner, bytes) = win32::read_shared::<MAX_LINE_BYTES>(&name(folder).ok()?).ok()?;
         let line = str::from_utf8(&bytes).ok()?.trim_end_matches('\0');
         (owner == win32::user().ok()?).then(|| line.to_owned())
     }
 }
 
-/// macOS has no names for sockets outside the file system.
 #[cfg(not(any(target_os = "linux", target_os = "android", windows)))]
-mod system {
-    use std::io;
-    use std::path::Path;
+use locks as system;
 
-    pub enum Beacon {}
-
-    pub fn light(_: &Path, _: String) -> io::Result<Beacon> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    pub fn ask(_: &Path) -> Option<String> {
-        None
-    }
-}
+#[cfg(all(unix, any(test, not(any(target_os = "linux", target_os = "android")))))]
+mod locks;
 
 #[cfg(all(test, any(target_os = "linux", windows)))]
 mod tests {
@@ -119,10 +110,13 @@ mod tests {
     #[test]
     fn a_beacon_answers_by_any_path_to_its_folder_until_it_is_dropped() {
         let [folder, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let beacon = light(folder.path(), "127.0.0.1:7412".into()).unwrap();
+        let beacon = light(folder.path(), "", "127.0.0.1:7412".into()).unwrap();
         let roundabout = other.path().join("..").join(folder.path().file_name().unwrap());
-        assert_eq!((ask(&roundabout), ask(other.path())), (Some("127.0.0.1:7412".into()), None));
+        assert_eq!(
+            (ask(&roundabout, ""), ask(other.path(), "")),
+            (Some("127.0.0.1:7412".into()), None)
+        );
         drop(beacon);
-        assert_eq!(ask(folder.path()), None);
+        assert_eq!(ask(folder.path(), ""), None);
     }
 }

@@ -1,6 +1,7 @@
 //! Files, processes and terminals that behave alike on Linux, macOS and Windows.
 //!
-//! `unix.rs` and `windows.rs` have the same functions. Unsafe code is in `win32.rs`, but for two calls in `unix.rs`.
+//! `unix.rs` and `windows.rs` have the same functions. Unsafe code is in `win32.rs`, but for two calls in `unix.rs` and
+//! one in `beacon/locks.rs`.
 
 pub mod beacon;
 pub mod file;
