@@ -1,12 +1,18 @@
 # fast-clock-waits-after-an-absence: a node whose clock is far ahead is unsynced until the next block, after 13 block intervals away
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_at_a_new_tip_after_a_long_absence`
 - **Found by:** a model that judged the arguments of others
 
 The node returns to a tip that is recent by the providers' clocks and old by its own, and waits to see a block arrive. It gives no wrong answer.
 
-[The argument for a first start](fast-clock-waits-at-a-first-start.md) does not cover this, since the node has believed the providers' clocks once. It could save the difference between the clocks, where it now saves a deadline,
-and apply that while they still show it. Liars who had deceived it once could then pass off an old tip at every later start. That trades a wait for a possible wrong answer, and was not built.
+**Cause.** The node saved a deadline, and not the difference between the clocks that had earned it.
 
-The audit met what is probably the same wait after a short absence. A node's clock was set 9,000 s ahead between two blocks, and it restarted before the next. It was unsynced for 82 s, until that came, which broke `served_nodes_get_synced`.
+**Fix.** It saves both. A block that builds on the saved one is judged by the node's clock less that difference, while most providers' clocks still show it. Those clocks must call the block recent too. The saved block itself keeps its deadline, so restarts give a frozen tip no more time.
+A node whose clock has been put right forgets the difference at the next block.
+
+We first rejected this, because liars who had deceived the node once could pass off an old tip at later starts. That overrated the risk. The difference is fixed, so for each later start they need a block that the node has not seen.
+With such a block they could already deceive it, by showing the parent first and the block a second later. Believing the providers' clocks outright would be worse, since one frozen tip would then serve for ever.
+
+The audit met a similar wait when a node's clock was set 9,000 s ahead between two blocks, and the node restarted before the next. A running node now saves the new difference when its clock jumps, if the last block that it saw arrive is still recent.
+A clock that jumps while the node is off leaves it as at [a first start](fast-clock-waits-at-a-first-start.md).

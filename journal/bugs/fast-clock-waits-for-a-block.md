@@ -12,4 +12,4 @@ and most providers lie about theirs, which is [N6](N6.md).
 
 **The cost.** Such a node writes one small file for each block.
 
-A first start, or one after the deadline, [still waits](fast-clock-waits-at-a-first-start.md).
+A first start [still waits](fast-clock-waits-at-a-first-start.md). A start after the deadline has [a later fix](fast-clock-waits-after-an-absence.md).

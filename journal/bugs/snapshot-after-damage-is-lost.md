@@ -7,6 +7,7 @@
 All of a node's ledger files are corrupted. It opens at block 253 all the same, goes back to its snapshot at 209, and catches up. After a kill it starts from the genesis. No balance is wrong.
 
 **Cause.** Pages are checked as they are read. A read found the damage above 209, and the store fell back to the tables below it, whose own damage lay in a page that nothing had read. The node named 209 as its snapshot, and caught up on top of it.
+The seed's trace confirms this: once those pages are checked, the same fall-back passes over 209 and goes to the genesis.
 
 **Fix.** The store checks the unread pages of any snapshot that it goes back to: after damage, a fork or a false proof, and when a fetched release brings old tables back. So a node with several damaged files also replays only once.
 

@@ -3,7 +3,8 @@
 //!
 //! The age comes from the time in the block's header, which no provider can change. Frozen
 //! providers can set their clocks back, though, so their clocks never overrule the node's about a
-//! block that was there before it looked, unless that builds on one which it saw arrive lately.
+//! block that was there before it looked, unless that builds on one which it saw arrive. They then
+//! correct its clock by no more than they did for that one.
 
 use std::time::Duration;
 
@@ -20,6 +21,25 @@ pub struct RecentBlock {
     pub block: BlockId,
     /// When it becomes old, in Unix seconds by the node's own clock.
     pub until_unix: u64,
+    /// How many seconds that clock was ahead of the providers'.
+    #[serde(default)]
+    pub ahead_s: u64,
+}
+
+/// The same in elapsed time, which no change of the node's clock moves.
+#[derive(Clone, Copy)]
+struct Followed {
+    block: BlockId,
+    until: Duration,
+    ahead: Duration,
+    /// When the clocks were compared.
+    at: Now,
+}
+
+impl Followed {
+    fn has_clock_jumped(&self, now: Now) -> bool {
+        (now.unix + self.at.elapsed).abs_diff(self.at.unix + now.elapsed) > MINER_CLOCK_SLACK
+    }
 }
 
 pub(super) struct TipAge {
@@ -30,8 +50,7 @@ pub(super) struct TipAge {
     shown_at: Duration,
     /// Until when the providers' clocks make that block recent.
     vouched_until: Option<Duration>,
-    /// The last block that came as the node followed, and until when their clocks made it recent.
-    followed: Option<(BlockId, Duration)>,
+    followed: Option<Followed>,
     unsaved: Option<RecentBlock>,
 }
 
@@ -51,10 +70,11 @@ fn providers_clock(now: Duration, roster: &Roster) -> Option<Duration> {
 
 impl TipAge {
     pub fn new(now: Now, quiet: Duration, kept: Option<RecentBlock>) -> Self {
-        let followed = kept.and_then(|RecentBlock { block, until_unix }| {
+        let followed = kept.and_then(|RecentBlock { block, until_unix, ahead_s }| {
             let left = Duration::from_secs(until_unix).saturating_sub(now.unix);
+            let ahead = Duration::from_secs(ahead_s);
             // No block is given longer, so the clock has been set back and says nothing of this one.
-            (left <= quiet).then(|| (block, now.elapsed + left))
+            (left <= quiet).then(|| Followed { block, until: now.elapsed + left, ahead, at: now })
         });
         let (newest, shown_at, vouched_until, unsaved) = Default::default();
         Self { quiet, newest, shown_at, vouched_until, followed, unsaved }
@@ -78,22 +98,47 @@ impl TipAge {
         (self.newest, self.shown_at, self.vouched_until) = (Some(block.clone()), now, None);
         if let Some(clock) = providers_clock(now, roster).filter(|_| is_next) {
             let left = self.time_left(block, clock).min(self.quiet);
-            (self.followed, self.vouched_until) =
-                (Some((block.id(), now + left)), Some(now + left));
-            let recent =
-                RecentBlock { block: block.id(), until_unix: (time.unix + left).as_secs() };
-            self.unsaved = (time.unix > clock + MINER_CLOCK_SLACK).then_some(recent);
+            self.vouched_until = Some(now + left);
+            self.note_followed(time, block.id(), left, clock);
+        }
+    }
+
+    /// It is saved while the node's clock is fast, and once more when that has been put right.
+    fn note_followed(&mut self, now: Now, block: BlockId, left: Duration, clock: Duration) {
+        let ahead = Some(now.unix.saturating_sub(clock)).filter(|it| *it > MINER_CLOCK_SLACK);
+        let followed = Followed {
+            block,
+            until: now.elapsed + left,
+            ahead: ahead.unwrap_or_default(),
+            at: now,
+        };
+        let was_fast = self.followed.replace(followed).is_some_and(|last| !last.ahead.is_zero());
+        if was_fast || ahead.is_some() {
+            let (until_unix, ahead_s) = ((now.unix + left).as_secs(), followed.ahead.as_secs());
+            self.unsaved = Some(RecentBlock { block, until_unix, ahead_s });
         }
     }
 
     /// Has the providers' clocks speak for the shown block, as soon as most of them are heard.
-    /// A start or a wake never moves the deadline, and those clocks must still agree with it.
-    pub fn consult(&mut self, now: Duration, block: &Chain, roster: &Roster) {
-        if self.vouched_until.is_none()
-            && let Some((_, until)) = self.followed.filter(|(it, _)| block.contains(*it))
+    /// A start or a wake never moves a block's deadline, and those clocks must still agree with it.
+    pub fn consult(&mut self, time: Now, block: &Chain, roster: &Roster) {
+        let (now, Some(followed)) = (time.elapsed, self.followed) else { return };
+        let mut left = followed.until.saturating_sub(now);
+        // Only while the followed block is recent does elapsed time show which clock has moved.
+        let has_jumped = !left.is_zero() && followed.has_clock_jumped(time);
+        if (self.vouched_until.is_none() || has_jumped)
+            && block.contains(followed.block)
             && let Some(clock) = providers_clock(now, roster)
         {
-            self.vouched_until = Some(until.min(now + self.time_left(block, clock)));
+            let by_providers = self.time_left(block, clock);
+            if has_jumped {
+                self.note_followed(time, followed.block, left.min(by_providers), clock);
+            }
+            let corrected = time.unix.saturating_sub(followed.ahead);
+            if block.id() != followed.block && corrected.abs_diff(clock) <= self.quiet {
+                left = left.max(self.time_left(block, corrected));
+            }
+            self.vouched_until.get_or_insert(now + left.min(by_providers));
         }
     }
 

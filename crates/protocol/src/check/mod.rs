@@ -460,9 +460,9 @@ impl CrossCheck {
                 &choice,
                 wanted,
             ));
-            self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         }
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
+        self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         let shown = if is_held { Shown::Trailing } else { shown };
         self.review_downtime(now, self.rounds.proven_online_since());
         let (reason, valid_until) = self.state(view, &choice, shown);

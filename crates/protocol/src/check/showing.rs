@@ -123,7 +123,7 @@ impl Showing {
             return Shown::Trailing;
         }
         self.is_following = true;
-        self.age.consult(now, shown, roster);
+        self.age.consult(view.now, shown, roster);
         let until = self.age.recent_until(view.now, shown, roster);
         if alarm.reached(now, until) { Shown::Old } else { Shown::Recent { until } }
     }

@@ -183,7 +183,6 @@ fn a_node_whose_clock_is_fast_is_synced_after_a_short_sleep_in_which_a_block_cam
 }
 
 #[test]
-#[should_panic(expected = "open bug fast-clock-waits-after-an-absence")]
 fn a_node_whose_clock_is_fast_is_synced_at_a_new_tip_after_a_long_absence() {
     let shows_new_tip = |clock_error_s| {
         let mut bench = fast_node();
@@ -196,7 +195,57 @@ fn a_node_whose_clock_is_fast_is_synced_at_a_new_tip_after_a_long_absence() {
         bench.shows().map(|tip| tip == "b3")
     };
     assert_eq!(shows_new_tip(0), Ok(true), "a clock that has been put right");
-    assert_eq!(shows_new_tip(DAY_S), Ok(true), "open bug fast-clock-waits-after-an-absence");
+    assert_eq!(shows_new_tip(DAY_S), Ok(true));
+}
+
+#[test]
+fn providers_correct_a_fast_clock_by_no_more_than_they_did_before() {
+    let mut bench = fast_node();
+    bench.now += Duration::from_secs(2 * QUIET_S);
+    bench.mine("b", "a2");
+    assert_eq!(return_to_frozen_tip(bench, "b3", QUIET_S + 100, 300), Err(Reason::ChainQuiet));
+}
+
+#[test]
+fn a_clock_that_has_been_put_right_is_corrected_no_more() {
+    for (sees_a_block, age_s) in [(false, 6_000), (true, DAY_S)] {
+        let mut bench = fast_node();
+        bench.clock_error_s = 0;
+        if sees_a_block {
+            bench.wait(5);
+            bench.reach(0..3, "a3");
+        }
+        assert_eq!(return_to_frozen_tip(bench, "a4", age_s as u64, age_s), Err(Reason::ChainQuiet));
+    }
+}
+
+fn return_to_frozen_tip(
+    mut bench: Bench,
+    tip: &str,
+    away_s: u64,
+    set_back_s: i64,
+) -> Result<(), Reason> {
+    bench.now += Duration::from_secs(away_s);
+    bench.providers.iter_mut().for_each(|script| script.tip = tip.into());
+    set_providers_clocks(&mut bench, -set_back_s);
+    bench.restart();
+    bench.wait(30);
+    bench.shows().map(drop)
+}
+
+#[test]
+fn a_node_whose_clock_jumps_ahead_between_two_blocks_stays_synced_across_a_restart() {
+    let mut bench = Bench::synced(3);
+    bench.reach(0..3, "a2");
+    bench.clock_error_s = 9_000;
+    // A driver takes any jump of the wall clock for a sleep.
+    bench.give(Input::Woke);
+    bench.wait(5);
+    bench.restart();
+    bench.wait(5);
+    assert_eq!(bench.shows(), Ok("a2"));
+    bench.wait(QUIET_S);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
 }
 
 #[test]
