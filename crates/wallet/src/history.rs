@@ -178,7 +178,6 @@ impl Wallet {
     /// The ledger's saved answer. A later fork may have taken the history below the offer's opening.
     pub(crate) fn was_in_ledger(&self, activity: &Activity, lot: &OutPoint) -> Option<bool> {
         let is_unopened = activity.has_fork_since_stocked
-            && self.search.horizon().is_some()
             && self.graph.txs[&lot.txid].was_mined
             && self.listed_block(State::Confirmed, lot.txid).is_none();
         Some(activity.is_live? && !is_unopened)
