@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use bitcoin::{OutPoint, Transaction};
 use serde::Serialize;
 
-use crate::coins::Coins;
+use crate::coins::{Coins, Spendable};
 use crate::limits::REMEMBERED_PREVIEWS;
 use crate::{Error, Wallet};
 
@@ -61,9 +61,7 @@ impl Wallet {
             let (binding, id) = self.requests.last_on_coin(&output.outpoint)?;
             let has_ended = self.activities.get(id).ok()?.has_ended;
             let is_same = binding.subject == subject;
-            // Only the same order anew is worth replacing what another copy has spent the coin on.
-            let is_free = !output.may_be_spent && (is_same || !output.is_promised);
-            (has_ended && is_free).then_some((is_same, id, binding.coin))
+            (has_ended && may_name(output, is_same)).then_some((is_same, id, binding.coin))
         });
         let mut named = Vec::from_iter(named);
         named.sort_unstable();
@@ -75,7 +73,7 @@ impl Wallet {
         let named = &self.requests.named;
         let coins = named.recency(usual).map(|_| self.funds().coin)?;
         let least = coins.iter().find(|coin| coin.outpoint == usual)?.value;
-        let free = coins.iter().filter(|coin| !coin.is_promised && !coin.may_be_spent);
+        let free = coins.iter().filter(|coin| may_name(coin, false));
         let fit = free.filter(|coin| coin.confirmed && coin.value >= least);
         fit.min_by_key(|coin| (named.recency(coin.outpoint), coin.value)).map(|coin| coin.outpoint)
     }
@@ -94,4 +92,9 @@ impl Wallet {
             (Some(*coin) == wanted, is_unconfirmed, self.is_base_coin(coin), value)
         })
     }
+}
+
+/// Only the same order anew is worth replacing what another copy has spent a coin on.
+fn may_name(coin: &Spendable, is_same_order: bool) -> bool {
+    !coin.may_be_spent && (is_same_order || !coin.is_promised)
 }
