@@ -10,7 +10,7 @@ On Linux and Windows the node gives its address under a name that comes from the
 A command believes only its own user, or on Linux the folder's owner. `tests/main_job.rs` shows the Windows half under Wine. There the command must run in the node's login session.
 
 macOS has neither. There the node spells its address in POSIX read locks on `api.token`: each byte is the length of one lock. Such locks need no space and no right to write, they end with the process, and only the token's owner can take one.
-The code uses nothing but POSIX, and its own test runs on Linux. It has not been built for macOS or run there ([K20](K20.md)). A node on macOS that has never been able to write a token still needs `--api`, which is why Linux keeps its socket.
+The code uses nothing but POSIX, and its own test runs on Linux. The commands' test also passed there once, with the locks in place of the socket. The code has not been built for macOS or run there ([K20](K20.md)). A node on macOS that has never been able to write a token still needs `--api`, which is why Linux keeps its socket.
 
 These cures lost:
 

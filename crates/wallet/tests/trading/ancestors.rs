@@ -460,7 +460,11 @@ fn a_liar_that_shows_a_true_ancestor_in_a_made_up_branch_does_not_hide_its_rival
     let (mut world, mut maker, rival) = swap_on_an_unshown_parent(false, 0);
     world.mine_only(vec![rival]);
     world.mine(40);
-    maker.sync(&mut world);
+    // Both providers' searches pass the rival before the wallet has a reason to look for it.
+    maker.observe(&world, &world.shown());
+    let mut line = Line::to([Provider::honest(), Provider::honest()]);
+    line.run((&world, &world.shown()), &mut maker.wallet, Duration::from_secs(120), |_| {});
+    maker.flush(&mut world);
     let made_up = BlockId { height: world.height(), hash: BlockHash::all_zeros() };
     let liar = Provider::new(move |world, query| match query.clone() {
         Query::StaleTips => Some(Answer::StaleTips(vec![made_up])),
