@@ -90,10 +90,9 @@ impl Desk {
         let valid = BTreeMap::from_iter(
             world.offered.iter().filter(is_valid).map(|tx| (tx.compute_txid(), tx.clone())),
         );
-        let chosen = valid.iter().cycle().nth(draw as usize);
-        let unsent = chosen.filter(|(txid, _)| world.transaction(**txid).is_none());
-        world.sent.extend(unsent.map(|(_, tx)| tx.clone()));
-        world.mine_only(Vec::from_iter(chosen.map(|(_, tx)| tx.clone())));
+        let chosen = valid.values().cycle().nth(draw as usize);
+        chosen.into_iter().for_each(|tx| world.note_sent(tx.clone()));
+        world.mine_only(Vec::from_iter(chosen.cloned()));
     }
 
     fn play(&mut self, (what, who, size): (Move, usize, u64)) -> Result<(), Error> {
@@ -185,6 +184,13 @@ fn run(moves: &[(Move, usize, u64)]) {
     }
     desk.world.mine(1);
     (0..3).for_each(|who| desk.tend_and_check(who));
+}
+
+#[test]
+fn a_deposit_that_was_lost_and_is_made_again_counts_once() {
+    use Move::*;
+    let deposit = (Deposit, 0, 258);
+    run(&[deposit, (Reorganise, 0, 1), (FromWords, 0, 1), (ForgetMempool, 0, 1), deposit]);
 }
 
 proptest! {

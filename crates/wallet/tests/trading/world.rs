@@ -157,10 +157,15 @@ impl World {
             }
             self.base.send_transaction(tx.clone()).map_err(|reject| reject.to_string())?;
         }
-        if self.transaction(txid).is_none() {
+        self.note_sent(tx);
+        Ok(())
+    }
+
+    /// A transaction may come again once the mempool has lost it, and a block must hold it only once.
+    pub fn note_sent(&mut self, tx: Transaction) {
+        if self.transaction(tx.compute_txid()).is_none() {
             self.sent.push(tx);
         }
-        Ok(())
     }
 
     fn has_pending_rival(&self, tx: &Transaction) -> bool {
@@ -232,7 +237,7 @@ impl World {
     /// Has the faucet pay `script`, and gives the output.
     pub fn pay(&mut self, script: &Script, sats: u64, tokens: u64) -> OutPoint {
         let txid = self.base.faucet(&[Payment { script: script.into(), sats, tokens }]).unwrap();
-        self.sent.push(self.base.pending(&txid).unwrap().clone());
+        self.note_sent(self.base.pending(&txid).unwrap().clone());
         OutPoint::new(txid, 0)
     }
 
