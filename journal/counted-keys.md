@@ -45,9 +45,9 @@ Each such search costs providers as much as a restore over the same blocks.
 - **That everything may count once providers have pruned the old blocks.** A model that had not written the rule then got two totals at one block: a restore counted tokens on a far key, and the wallet that it came from did not.
   Such a restore now gives no balance, and names the tokens and the command that moves them in.
 
-## No rule is free
+## When KST waits
 
-[One gap remains](bugs/total-before-search-misses-far-tokens.md), for the time between a wake and the end of its search. The second model looked for a rule without it, and found that three wishes exclude each other:
+[That rule left a gap](bugs/total-before-search-misses-far-tokens.md), for the time between a wake and the end of its search. The second model looked for a rule without it, and found that three wishes exclude each other:
 
 1. A wallet of release 5b2e521 keeps its total, however far past the ring its tokens lie.
 2. All copies agree. A restore has only the words, so the rule can depend only on those and on the chain.
@@ -62,10 +62,32 @@ The ledger's entries on its fixed keys are just what they would be if nothing ha
 | The first, for the heaviest wallets only | Tokens count on 10,500 keys of each chain | 0.6 s at every start, and 3.4 s and 1.7 MB for every wallet |
 | The second | A file of 5b2e521 counts far tokens, and no other copy does | Every such wallet past its ring disagrees with its own restore, and for good |
 | The third | KST waits for the search | One slow provider holds every trader's KST |
-| The third, for copies that skipped blocks | Only token transactions extend the reach, so a replay shows them all | Every restore and every move onto a release waits for the search. The wallet must save how far it has replayed |
+| **The third, for copies that missed blocks** | Only marked transactions extend the reach of tokens, so a replay shows them all | Chosen. Every restore and every move onto a release waits for the search. The wallet must save how far it has replayed |
 
-The last is the cheapest that closes the gap, and it has not been built. It would let one provider that answers no wallet hold the KST of every restore.
-Nor can it use today's mark for skipped blocks, which every restart and every proven run sets. More keys on the token chains alone would only move the gap. Meanwhile the gap needs software that ignores the descriptors' range, and only ever gives too few tokens.
+The last is the cheapest that closes the gap. The wallet keeps the highest block that its node has passed, and the range that it was not shown. It could not use the search's mark for skipped blocks, which every restart and every proven run sets.
+
+| The wallet | Its KST |
+|---|---|
+| Gets a new block or a fork, wakes, or starts after a clean stop | Needs no search |
+| Catches up by proven runs | Needs no search. Their transactions lead it to further keys, although it can't yet place them. Tokens that they put outside the rings wait for their Merkle branches, as before |
+| Rescans, or a provider returns or joins | Needs no search, because a block that was once whole stays read |
+| Is restored or put back, or jumps to a release | Waits until the missed blocks are whole |
+| Starts after a crash, or first opens an earlier release's file | The same, for the blocks since its last write |
+
+Base coin waits for the same blocks and for later ones, so the wait for both balances never grows. Orders don't wait for this either.
+
+A crash costs a search because the wallet saves its place only with other writes and at a stop. A write for each block would spare that, but adds 500,000 synced writes a year to a file that every start reads.
+Trusting the blocks below the resumed ledger would be free, and wrong if the crash had lost the very payment that led further. The model's nodes have no clean stop, so it overstates the wait for KST after a restart.
+
+Release 5b2e521 used token keys only in marked transactions, so its wallets keep their totals. The exception is tokens outside the ring to which only plain payments lead, such as a stranger's on a far base-coin key. They are shown apart, and can be moved in.
+
+Two guesses were wrong. One pass over a block is not enough, since a transaction can pay a key that only a later one brings within reach. And the search did not follow one transaction that paid a long run of keys, because it
+reread only placed blocks when it derived more.
+
+### What is left
+
+If every provider has pruned the missed blocks, nothing can tell where they led. Refusing the balance would then freeze every such wallet for good. It derives its far keys instead, and refuses if the ledger has an entry on one that may not count.
+Tokens over 10,000 keys further out stay unseen until a provider has the blocks, and the balance says that it does not count them.
 
 ## Room for more addresses
 

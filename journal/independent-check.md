@@ -343,7 +343,7 @@ The promises in the tables above still have their rules.
 | So has an old folder, also with a newer release | `old_folders` | The same | 0 KST for 99,400 |
 | Keys are a ring, and a wallet knows what lies outside it | `ring` | **`keys_stay_in_the_ring`** | Has no ring |
 | A figure is right, or unknown with a reason | All with traders | `wallet_coin_is_right`, **`complete_histories_are_whole`**, **`unknown_figures_have_reasons`** | 1 coin for 2 after a late restore, with a history that called itself whole |
-| No search holds back the KST | All with traders | **`token_balances_need_no_search`** | 503 during restores |
+| No search holds back the KST, once a restore or a start has given it | All with traders | **`token_balances_need_no_search`** | 503 during restores |
 | A release is a cache | `releases` | `served_nodes_are_current`, `served_nodes_get_synced`, `restarts_keep_the_newest_snapshot`, `all_end_at_the_tip` | Confirmed a dead fork 113 blocks off, and 7 readings never reached the tip. With all providers on the release, the run never ended |
 | A fast minority does not end a wake | `stale` | `served_nodes_are_current` | Confirmed a block 21 behind |
 | An old tip is not current | `stale`, `frozen` | **`old_tips_are_not_confirmed`**, **`no_block_is_shown_for_long`** | Synced on a tip 101 minutes old, and on one block past its limit of 133 s |

@@ -11,5 +11,5 @@ A restore has no replay of the past, so it believed a payload's amount if any kn
 
 The amount was also believed if other software had put the output into a transfer. It is now zero if that transfer was replayed. Otherwise it is unknown if the transfer's own sums belie it.
 
-A transfer whose sums do not belie it is [still believed](void-output-passed-on-reads-as-receipt.md).
+A transfer whose sums do not belie it was [still believed](void-output-passed-on-reads-as-receipt.md).
 Coin that a void transfer has paid to a token address still needs other software to spend it.

@@ -41,6 +41,15 @@ impl Wallet {
 
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
         let coverage = self.current(ledger)?;
+        if !self.reading.is_whole() {
+            return Err(Error::MissedBlocks(coverage.searching()));
+        }
+        self.balance_of_known_keys(ledger)
+    }
+
+    /// What the keys hold that this copy has derived. Blocks that it has missed may lead to more.
+    pub fn balance_of_known_keys(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
+        let coverage = self.current(ledger)?;
         let reach = Reach::of(self);
         reach.check_decided()?;
         let block = ledger.block();

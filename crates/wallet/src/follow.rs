@@ -22,14 +22,9 @@ impl Wallet {
     pub fn observe(&mut self, block: BlockId, data: impl Into<TokenBlock>, delta: &Delta) -> bool {
         let data = data.into();
         self.entries.expect_replay_of(block.height);
-        let (mut relevant, watched) = (Vec::new(), self.keys.watched_extent());
-        for tx in data.marked() {
-            if self.concerns(tx) {
-                let transaction = tx.to_transaction();
-                self.learn(&transaction);
-                relevant.push((tx.txid(), transaction));
-            }
-        }
+        self.reading.note_replayed(block.height);
+        let watched = self.keys.watched_extent();
+        let mut relevant = self.learn_marked_transactions(&data);
         relevant.extend(self.known_plain_transactions(&data));
         let own = |entries: &[_]| self.keys.amounts(entries.iter().chain(&delta.transient));
         let (spent, created) = (own(&delta.spent), own(&delta.created));
@@ -63,7 +58,6 @@ impl Wallet {
             });
         }
         if data.rests_on_proof() {
-            self.widen(watched);
             return has_news;
         }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
@@ -77,6 +71,26 @@ impl Wallet {
             self.restate_unsettled();
         }
         has_news
+    }
+
+    /// The wallet's marked transactions in a block, however far past its keys their payments lead.
+    fn learn_marked_transactions(&mut self, data: &TokenBlock) -> Vec<(Txid, Transaction)> {
+        loop {
+            let (mut found, watched, derived) =
+                (Vec::new(), self.keys.watched_extent(), self.keys.extent());
+            for tx in data.marked() {
+                if self.concerns(tx) {
+                    let transaction = tx.to_transaction();
+                    self.learn(&transaction);
+                    self.keys.reach_past(&transaction);
+                    found.push((tx.txid(), transaction));
+                }
+            }
+            self.widen(watched);
+            if self.keys.extent() == derived {
+                return found;
+            }
+        }
     }
 
     /// The plain transactions in a block that the wallet has already. A bundle proves every txid of its
@@ -133,6 +147,8 @@ impl Wallet {
             return false;
         }
         for known in self.graph.txs.values() {
+            // Its block may have yet to be placed.
+            self.keys.reach_past(&known.tx);
             if let Some(block) = known.block
                 && self.keys.paid_by(&known.tx).any(|key| !before.covers(key))
             {
@@ -200,9 +216,14 @@ impl Wallet {
         }
         let has_skipped =
             self.entries.changes_up_to(shown).is_none() || self.entries.block() != tip;
+        let unseen_fork = fork.filter(|_| self.entries.changes_up_to(shown).is_none());
+        self.reading.note_shown(shown.height, unseen_fork);
         if self.search.tip() != Some(shown) {
             self.keep_entries();
         }
+        self.read_entries(ledger);
+        self.read_by_search();
+        // That may have added keys.
         self.read_entries(ledger);
         if self.search.tip() == Some(shown) {
             // Blocks that are still placed above a fork show that the true fork is higher.

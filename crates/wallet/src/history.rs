@@ -58,7 +58,7 @@ impl Wallet {
     /// Why a history that is otherwise whole lacks some token amounts, as the end of a sentence.
     fn why_unknown(&self) -> String {
         match self.search.tip() {
-            _ if self.history_entries().is_some() => "can't be told from the base chain".into(),
+            _ if self.history_entries().is_some() => "can't be told from the base chain, which does not say whether other software's transfers were valid or what they left over".into(),
             Some(tip) => {
                 format!("are unknown until the node is synced at block {} or later", tip.height)
             }

@@ -261,6 +261,14 @@ impl Keychain {
         }
     }
 
+    /// Has the keys past those that a transaction pays watched, even if no block is known to hold it.
+    pub fn reach_past(&mut self, transaction: &Transaction) {
+        for key in self.paid_by(transaction).collect::<SmallVec<[_; 4]>>() {
+            let top = &mut self.branches[key.branch as usize].top;
+            *top = (key.index + 1).max(*top);
+        }
+    }
+
     /// Notes that a key was paid at some time. Doing so again changes nothing.
     pub fn mark_used(&mut self, key: KeyId) {
         let keys = &mut self.branches[key.branch as usize];

@@ -5,33 +5,46 @@
 //! ring, or a lookahead past the highest key that a counted output has paid, whichever is further.
 //! Every copy watches at least that far. Later blocks never change whether an output counts, so no
 //! copy has to search again when the reach grows.
+//!
+//! An output with tokens goes by a reach that only marked transactions extend. A replay shows all of
+//! those, so the token balance of a wallet that has [missed no block](crate::reading) needs no search.
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
+use kestrel_chain::is_marked;
+use kestrel_ledger::Tokens;
 
+use crate::amounts::Amounts;
 use crate::api::{Uncounted, Units};
 use crate::keys::KeyId;
 use crate::{Asset, Error, Wallet};
 
+/// For each branch, the heights at which its reach grew, with the new reach.
+type Steps = [Vec<(u32, u32)>; 5];
+
 pub(crate) struct Reach<'a> {
     wallet: &'a Wallet,
-    /// For each branch, the heights at which its reach grew, with the new reach. They take a pass
-    /// over the history, which only an output outside the rings needs.
-    steps: OnceCell<[Vec<(u32, u32)>; 5]>,
+    /// Each takes a pass over the history, which only an output outside the rings needs.
+    of_coin: OnceCell<Steps>,
+    of_tokens: OnceCell<Steps>,
 }
 
 impl<'a> Reach<'a> {
     pub fn of(wallet: &'a Wallet) -> Self {
-        Self { wallet, steps: OnceCell::new() }
+        Self { wallet, of_coin: OnceCell::new(), of_tokens: OnceCell::new() }
     }
 
     /// Whether one of the wallet's outputs is known to count.
     pub fn counts(&self, output: &OutPoint) -> bool {
         let Some(key) = self.key_outside_ring(output) else { return true };
         let height = self.height(output).unwrap_or(u32::MAX);
-        let steps = &self.steps.get_or_init(|| self.trace())[key.branch as usize];
+        let steps = match self.has_tokens(output) {
+            true => self.of_tokens.get_or_init(|| self.trace(|txid| self.is_replayed(txid))),
+            false => self.of_coin.get_or_init(|| self.trace(|_| true)),
+        };
+        let steps = &steps[key.branch as usize];
         let earlier = &steps[..steps.partition_point(|&(grown_at, _)| grown_at <= height)];
         earlier.last().is_some_and(|&(_, reach)| key.index < reach)
     }
@@ -51,14 +64,15 @@ impl<'a> Reach<'a> {
     }
 
     /// Whether the search may yet change which entries count. That takes a wallet that has been paid
-    /// outside its rings: no other's token balance depends on the search.
+    /// outside its rings.
     fn awaits_search(&self) -> bool {
         let (wallet, coverage) = (self.wallet, self.wallet.coverage());
-        let is_searched = |height| height <= coverage.whole && !coverage.is_rescanning;
+        let is_searched = |height| {
+            (height <= coverage.whole || coverage.has_every_transfer()) && !coverage.is_rescanning
+        };
         let is_decided = |entry| self.counts(entry) || self.height(entry).is_some_and(is_searched);
-        let is_restoring = coverage.is_rescanning && coverage.first.is_some();
-        wallet.keys.has_left_ring()
-            && (is_restoring || self.lacks_far_parent() || !wallet.entries.keys().all(is_decided))
+        let has_undecided = || self.lacks_far_parent() || !wallet.entries.keys().all(is_decided);
+        wallet.keys.has_left_ring() && has_undecided()
     }
 
     /// Whether a search has yet to find the block of some entry outside the rings.
@@ -91,7 +105,8 @@ impl<'a> Reach<'a> {
         let genesis = wallet.network.genesis_height;
         let older = (wallet.coverage().first)
             .map(|_| format!("base coin that these words received before block {genesis}"));
-        let parts = Vec::from_iter(found.into_iter().chain(older));
+        let further = wallet.search.lost_below().map(|_| format!("any KST over {} addresses past the last one known to be paid, which only the pruned blocks can show", wallet.network.far_keys));
+        let parts = Vec::from_iter(found.into_iter().chain(older).chain(further));
         (!parts.is_empty()).then(|| format!("Not counted: {}.", parts.join("; ")))
     }
 
@@ -105,11 +120,20 @@ impl<'a> Reach<'a> {
         Some(self.wallet.graph.txs.get(&output.txid)?.block?.height)
     }
 
-    fn trace(&self) -> [Vec<(u32, u32)>; 5] {
+    fn has_tokens(&self, output: &OutPoint) -> bool {
+        Amounts::of(self.wallet).recorded(output) > Some(Tokens::ZERO)
+    }
+
+    /// Whether every node that applies a transaction's block is shown the transaction.
+    fn is_replayed(&self, txid: Txid) -> bool {
+        is_marked(txid, self.wallet.network.mark) && !self.wallet.graph.txs[&txid].tx.is_coinbase()
+    }
+
+    fn trace(&self, extends: impl Fn(Txid) -> bool) -> Steps {
         let Wallet { graph, keys, network, .. } = self.wallet;
-        let mut steps = <[Vec<_>; 5]>::default();
+        let mut steps = Steps::default();
         for block in graph.placed_between(0, u32::MAX) {
-            let txids = graph.blocks[&block].txids.iter();
+            let txids = graph.blocks[&block].txids.iter().filter(|&&txid| extends(txid));
             // In rising order, since a reorganisation can put a long run of payments into one block.
             for key in BTreeSet::from_iter(txids.flat_map(|txid| keys.paid_by(&graph.txs[txid].tx)))
             {

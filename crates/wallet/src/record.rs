@@ -12,6 +12,7 @@ use crate::entries::HeldChange;
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
 use crate::postings::{Part, Settings};
+use crate::reading::Heights;
 use crate::reserve::Presigned;
 use crate::search::{Completeness, Findings, Position};
 use crate::{Error, Offer, ProviderKey, Vault, convert};
@@ -195,6 +196,8 @@ pub(crate) enum Record {
         purpose: Purpose,
         raises: Option<u64>,
     },
+    /// The blocks whose marked transactions the wallet has been shown.
+    Read(Heights),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

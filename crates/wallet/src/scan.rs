@@ -296,6 +296,7 @@ impl Subject for Wallet {
         self.release_history();
         self.search_for_far_entries();
         self.review();
+        self.read_by_search();
         self.restate();
         lead
     }

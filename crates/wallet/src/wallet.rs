@@ -13,6 +13,7 @@ use crate::idempotency::Requests;
 use crate::keys::{DerivedKeys, KeyId, Keychain};
 use crate::outbox::Outbox;
 use crate::postings::{Part, Postings};
+use crate::reading::Reading;
 use crate::record::{self, Birth, Record};
 use crate::search::{Search, trail_of};
 use crate::survey::Survey;
@@ -37,6 +38,7 @@ pub struct Wallet {
     pub(crate) keys: Keychain,
     pub(crate) graph: Graph,
     pub(crate) entries: Entries,
+    pub(crate) reading: Reading,
     pub(crate) activities: Activities,
     pub(crate) postings: Postings,
     pub(crate) requests: Requests,
@@ -64,7 +66,10 @@ impl Wallet {
         wallet.unlock(signer).expect("the keys are the signer's");
         wallet.record(Record::Ringed);
         wallet.search = match origin {
-            Origin::New { height } => Search::after(height),
+            Origin::New { height } => {
+                wallet.reading = Reading::after(height);
+                Search::after(height)
+            }
             Origin::Restored => {
                 // Words don't say which release has used them.
                 wallet.record(Record::ReachedFar);
@@ -163,6 +168,7 @@ impl Wallet {
             survey: Survey::default(),
             copies: Copies::default(),
             entries: Entries::default(),
+            reading: Reading::default(),
             fee_rates: BTreeMap::new(),
             verdicts: Verdicts::default(),
             outbox: Outbox::default(),
@@ -181,6 +187,7 @@ impl Wallet {
         self.record_search(!self.unsaved.is_empty());
         if !self.unsaved.is_empty() {
             self.keep_entries();
+            self.record_reading();
             write(&record::encode(&self.unsaved))?;
             self.unsaved = Vec::new();
         }
@@ -231,6 +238,7 @@ impl Wallet {
             Record::Reviewed(findings) => self.search.load_findings(findings, self.graph.txs.len()),
             Record::Completed(completeness) => self.search.load_completeness(completeness),
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
+            Record::Read(heights) => self.reading.load(heights),
             Record::Held(change) => self.entries.load(change),
             Record::Dated { id, time } => self.activities.fill(id, time)?,
             Record::Purposed { id, purpose, raises } => {

@@ -14,6 +14,9 @@ pub trait Observer {
 
     /// The ledger has jumped to `view`: back to an ancestor, or on to a release snapshot.
     fn rewound(&mut self, view: &LedgerView);
+
+    /// The node is stopping, and applies no more blocks.
+    fn stopped(&mut self) {}
 }
 
 /// Nobody.

@@ -32,6 +32,10 @@ impl Observer for Observers {
         self.0.iter_mut().for_each(|observer| observer.applied(view, bundle, delta));
     }
 
+    fn stopped(&mut self) {
+        self.0.iter_mut().for_each(|observer| observer.stopped());
+    }
+
     fn rewound(&mut self, view: &LedgerView) {
         self.0.iter_mut().for_each(|observer| observer.rewound(view));
     }

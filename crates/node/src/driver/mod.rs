@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use kestrel_protocol::{PeerId, Service, Tap};
 use kestrel_store::Disk;
+use kestrel_worker::Observer;
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use tokio::task::coop::unconstrained;
@@ -72,10 +73,13 @@ impl Driver {
             driver.handle.board().withdraw();
             driver.handle.0.peers.send_replace(BTreeMap::new());
             drop(tasks);
-            let observers;
+            let mut observers;
             (observers, tap) = session.close()?;
             match end? {
-                End::Stop => return Ok(()),
+                End::Stop => {
+                    observers.stopped();
+                    return Ok(());
+                }
                 End::Reload => ledger = Ledger::open(&driver.handle, &driver.disk, observers)?,
             }
         }

@@ -35,7 +35,9 @@ impl From<Error> for ApiError {
             | TooManyInputs
             | Unsafe(_)
             | BadFile(_) => StatusCode::UNPROCESSABLE_ENTITY,
-            Unsynced | BookUnknown | Rescanning(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Unsynced | BookUnknown | Rescanning(_) | MissedBlocks(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             Storage(_) | InDoubt(_) => StatusCode::INSUFFICIENT_STORAGE,
         };
         Self::new(status, error.code(), error)

@@ -474,4 +474,10 @@ impl Observer for Purse {
     }
 
     fn rewound(&mut self, _: &LedgerView) {}
+
+    fn stopped(&mut self) {
+        let mut file = self.file();
+        self.catch_up(&mut file);
+        file.close();
+    }
 }

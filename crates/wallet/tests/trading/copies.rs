@@ -253,20 +253,15 @@ fn an_old_folder_lists_the_swaps_that_it_replays_and_says_what_it_has_yet_to_sea
 }
 
 #[test]
-fn an_old_folder_that_skips_to_a_newer_release_has_its_tokens_at_once() {
+fn an_old_folder_that_skips_to_a_newer_release_has_its_tokens_once_it_has_searched() {
     let (mut world, mut old, mut trader) = old_folder();
     old.skip(&world);
+    assert!(matches!(old.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
     assert_eq!(old.balance(&world).tokens.total, Units(940));
     assert!(old.wallet.history(None, 1, false).incomplete_from.is_some());
     let refusal = old.order(&mut world, send(&trader.wallet.receive(false).coin_address, 1_000));
     assert!(matches!(refusal, Err(Error::Rescanning(_))), "{refusal:?}");
     assert_eq!(old.audit(&mut world), trader.audit(&mut world));
-}
-
-#[test]
-fn a_search_under_way_does_not_hold_back_the_token_balance() {
-    let (world, lost, _) = market();
-    assert_eq!(lost.restored_unsynced(&world, 0).balance(&world).tokens.total, Units(1_000));
 }
 
 #[test]

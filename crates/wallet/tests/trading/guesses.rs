@@ -8,6 +8,7 @@ use kestrel_wallet::{Action, Ledger, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::quotes::fill;
+use crate::reach::{draws, seed_count};
 use crate::trader::{COIN, HONEST, LIAR, Trader, market, send};
 use crate::world::World;
 
@@ -78,7 +79,12 @@ fn a_payment_with_a_void_recovery_is_a_receipt() {
 }
 
 /// Mines a payment of coin to `to` with this payload, from an output that holds no tokens.
-fn pay_with(world: &mut World, payer: &Cheat, to: &Script, payload: bitcoin::TxOut) -> OutPoint {
+pub fn pay_with(
+    world: &mut World,
+    payer: &Cheat,
+    to: &Script,
+    payload: bitcoin::TxOut,
+) -> OutPoint {
     let from = payer.coin(world);
     let coin = prevout(world, from);
     let change = output(coin.value.to_sat() - 200_000, &coin.script_pubkey);
@@ -158,13 +164,75 @@ fn a_void_output_that_other_software_put_into_a_transfer_is_not_restored_as_a_re
 }
 
 #[test]
-#[should_panic(expected = "open bug void-output-passed-on-reads-as-receipt")]
 fn a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens() {
-    let tokens = void_output_passed_on(500_000, false);
-    assert!(
-        matches!(tokens, None | Some(Units(0))),
-        "open bug void-output-passed-on-reads-as-receipt: {tokens:?}"
-    );
+    assert_eq!(void_output_passed_on(500_000, false), None);
+}
+
+/// Other software's transfer of `amount` from one output, whose remainder goes to `rest`.
+fn pass_on(
+    world: &mut World,
+    own: &Cheat,
+    from: OutPoint,
+    amount: u64,
+    [to, rest]: [&Script; 2],
+) -> OutPoint {
+    let left = prevout(world, from).value.to_sat() - 5_000;
+    let outputs = vec![output(left, to), payload(&[(0, amount)], 2), output(1_000, rest)];
+    let transfer = own.sign(world, build(&[from], outputs));
+    world.send(transfer.clone()).unwrap();
+    world.mine(1);
+    OutPoint::new(transfer.compute_txid(), 0)
+}
+
+#[test]
+fn other_softwares_transfers_are_restored_if_an_entry_descends_from_them_and_else_have_a_reason() {
+    let (mut world, mut trader, mut other) = market();
+    let (own, to) = (Cheat::new(&trader), trader.wallet.receive(false).token_script);
+    let (receipt, away) = (world.pay(&to, 100_000, 70), other.wallet.receive(false).token_script);
+    world.mine(1);
+    let kept = (0..2).fold(receipt, |from, _| pass_on(&mut world, &own, from, 70, [&to, &away]));
+    assert_eq!(restored_item(&mut world, &trader, receipt.txid).tokens, Some(Units(70)));
+    pass_on(&mut world, &own, kept, 70, [&away, &away]);
+    assert_eq!(restored_item(&mut world, &trader, receipt.txid).tokens, None);
+    let gaps = trader.restored(&mut world, 0).wallet.info().gaps;
+    assert!(gaps.concat().contains("other software"), "{gaps:?}");
+}
+
+#[test]
+fn a_restore_states_no_wrong_amount_after_random_void_payments_and_other_softwares_transfers() {
+    let mut stated = 0;
+    for seed in 0..seed_count() {
+        let mut draw = draws(seed);
+        let (mut world, mut trader, mut other) = market();
+        let (own, stranger) = (Cheat::new(&trader), Cheat::new(&other));
+        let change = change_script(&mut world, &mut trader, &mut other);
+        let (to, away) = (trader.wallet.receive(false).token_script, other.wallet.receive(false));
+        for _ in 0..4 {
+            let mut amount = u64::from(10 + draw(90));
+            let mut at = match draw(2) {
+                0 => pay_with(&mut world, &stranger, &to, payload(&[(0, amount)], 1)),
+                _ => world.pay(&to, 100_000, amount),
+            };
+            world.mine(1);
+            for hops_left in (0..draw(4)).rev() {
+                amount = amount + 1 - u64::from(draw(3));
+                let payee = if hops_left == 0 && draw(2) == 0 { &away.token_script } else { &to };
+                let rest = [&change, &away.token_script][draw(2) as usize];
+                at = pass_on(&mut world, &own, at, amount, [payee, rest]);
+            }
+            trader.sync(&mut world);
+            trader.place(&mut world, send(&away.token_address, (1 + draw(99)).into()));
+            world.mine(1);
+        }
+        trader.sync(&mut world);
+        let truth = trader.items();
+        for item in trader.restored(&mut world, 0).items() {
+            let same = truth.iter().find(|it| it.txid == item.txid).unwrap();
+            assert_eq!(item.tokens.or(same.tokens), same.tokens, "{item:?}");
+            stated += u32::from(item.tokens.is_some_and(|tokens| tokens != Units(0)));
+        }
+    }
+    assert!(stated > 5 * seed_count(), "only {stated} amounts were stated");
 }
 
 #[test]

@@ -333,7 +333,10 @@ fn trade(moves: &[(Move, usize, u64)]) {
         assert_eq!(items.iter().find(is_option), None, "{items:#?}");
         trader.restart(world);
         assert_eq!((trader.audit(world), trader.items()), (holdings, items));
-        assert_eq!(trader.restored(world, 0).audit(world), holdings);
+        // Only a transfer by other software may leave a restore without an amount.
+        let has_backed_out = moves.iter().any(|(it, ..)| matches!(it, Move::BackOut));
+        let original = if has_backed_out { trader.items() } else { Vec::new() };
+        assert_eq!(trader.restored(world, 0).audit_with(world, &original), holdings);
         total += holdings.0;
     }
     assert_eq!(total, TRADERS as i128 * i128::from(TOKENS));

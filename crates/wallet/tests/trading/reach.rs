@@ -5,13 +5,15 @@ use std::time::Duration;
 use bitcoin::ScriptBuf;
 use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
 use bitcoin::secp256k1::Secp256k1;
+use kestrel_chain::RUN_BLOCKS;
 use kestrel_wallet::api::{Uncounted, Units};
 use kestrel_wallet::{Action, Error};
 use miniscript::{Descriptor, DescriptorPublicKey};
 
+use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::providers::{Line, Provider};
 use crate::searching::search_pruned;
-use crate::trader::{COIN, TOKENS, Trader, market};
+use crate::trader::{COIN, TOKENS, Trader, market, send};
 use crate::world::World;
 
 const COIN_CHAIN: usize = 0;
@@ -22,6 +24,56 @@ pub fn script_at(trader: &Trader, chain: usize, index: u32) -> ScriptBuf {
     let descriptor: Descriptor<DescriptorPublicKey> =
         trader.wallet.info().descriptors[chain].parse().unwrap();
     descriptor.at_derivation_index(index).unwrap().script_pubkey()
+}
+
+pub fn seed_count() -> u32 {
+    std::env::var("REACH_SEEDS").map_or(40, |count| count.parse().unwrap())
+}
+
+/// Gives random numbers below a bound.
+pub fn draws(seed: u32) -> impl FnMut(u32) -> u32 {
+    println!("seed {seed}");
+    let mut stream = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
+    move |bound| {
+        let mut bytes = [0; 4];
+        stream.fill(&mut bytes);
+        u32::from_le_bytes(bytes) % bound
+    }
+}
+
+/// Pays some token keys with a void transfer, which extends their reach and leaves no entry.
+fn step_over(world: &mut World, payer: &Cheat, trader: &Trader, indexes: &[u32]) {
+    let from = payer.coin(world);
+    let coin = prevout(world, from);
+    let mut outputs =
+        vec![output(coin.value.to_sat() - 10_000, &coin.script_pubkey), payload(&[], 0)];
+    outputs
+        .extend(indexes.iter().map(|&index| output(1_000, &script_at(trader, TOKEN_CHAIN, index))));
+    world.send(payer.sign(world, build(&[from], outputs))).unwrap();
+}
+
+/// Only a block with an unmarked transaction needs a run's proof.
+fn pay_plainly(world: &mut World, payer: &mut Trader) {
+    let to = payer.wallet.receive(false).coin_address;
+    payer.place(world, send(&to, 5_000));
+}
+
+/// A created wallet that has yet to see the block which pays it 5 tokens past all of its keys.
+fn paid_past_its_keys() -> (World, Trader) {
+    let (mut world, mut made, other) = market();
+    pay_plainly(&mut world, &mut made);
+    world.pay(&script_at(&made, TOKEN_CHAIN, 200), 1_000, 5);
+    step_over(&mut world, &Cheat::new(&other), &made, &[40, 80, 120, 160]);
+    world.mine(1);
+    (world, made)
+}
+
+/// The token total before any search. None if it waits for one.
+fn unsearched_total(trader: &mut Trader, world: &World) -> Option<i128> {
+    match trader.wallet.balance(&world.shown()) {
+        Err(Error::Rescanning(_) | Error::MissedBlocks(_)) => None,
+        balance => Some(balance.unwrap().tokens.total.0),
+    }
 }
 
 fn totals(trader: &mut Trader, world: &mut World) -> (i128, i128) {
@@ -48,6 +100,12 @@ fn agreed(running: &mut Trader, old: &Trader, world: &mut World) -> (i128, i128)
         ("old folder that skips", skipping),
         ("rescanned", rescanned),
     ] {
+        copy.observe(world, &world.shown());
+        let early = unsearched_total(&mut copy, world);
+        assert!(
+            early.is_none_or(|early| early == expected.0),
+            "{name} gave {early:?} before its search"
+        );
         assert_eq!(totals(&mut copy, world), expected, "{name}");
         copy.restart(world);
         assert_eq!(totals(&mut copy, world), expected, "{name}, restarted");
@@ -132,12 +190,11 @@ fn no_token_total_is_given_before_the_search_has_shown_whether_an_entry_is_in_re
     world.pay(&script_at(&made, TOKEN_CHAIN, 70), 546, 5);
     world.mine(1);
     made.skip(&world);
-    assert!(matches!(made.wallet.balance(&world.shown()), Err(Error::Rescanning(_))));
+    assert!(matches!(made.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
     assert_eq!(totals(&mut made, &mut world).0, i128::from(TOKENS) + 5);
 }
 
 #[test]
-#[should_panic(expected = "open bug total-before-search-misses-far-tokens")]
 fn a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring() {
     let (mut world, mut made, _) = market();
     for (index, tokens) in [(40, 0), (80, 0), (120, 5)] {
@@ -149,7 +206,69 @@ fn a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_
     let (searched, _) = totals(&mut made, &mut world);
     assert_eq!(searched, i128::from(TOKENS) + 5);
     let is_right = early.is_none_or(|early| early == searched);
-    assert!(is_right, "open bug total-before-search-misses-far-tokens");
+    assert!(is_right, "{early:?}");
+}
+
+#[test]
+fn a_plain_payment_brings_no_tokens_within_reach() {
+    let (mut world, mut made, other) = market();
+    let (old, payer) = (made.copied(&world), Cheat::new(&other));
+    let plain = build(
+        &[payer.coin(&world)],
+        vec![output(COIN - 5_000, &script_at(&made, TOKEN_CHAIN, 45))],
+    );
+    world.send(payer.sign(&world, plain)).unwrap();
+    world.pay(&script_at(&made, TOKEN_CHAIN, 70), 546, 5);
+    world.mine(1);
+    assert_eq!(agreed(&mut made, &old, &mut world).0, TOKENS.into());
+    assert_eq!(made.balance(&world).uncounted.tokens, Units(5));
+}
+
+#[test]
+fn a_restart_does_not_end_the_wait_of_a_restore_or_of_a_copy_that_has_skipped_blocks() {
+    let (mut world, mut made) = paid_past_its_keys();
+    made.skip(&world);
+    for mut copy in [made.restored_unsynced(&world, 0), made] {
+        assert_eq!(unsearched_total(&mut copy, &world), None);
+        copy.wallet.record_reading();
+        copy.save();
+        copy.restart(&world);
+        assert_eq!(unsearched_total(&mut copy, &world), None);
+        assert_eq!(totals(&mut copy, &mut world).0, i128::from(TOKENS) + 5);
+    }
+}
+
+#[test]
+fn a_replay_leads_past_the_ring_with_no_search_and_a_proven_run_gives_no_lower_total() {
+    let (mut world, mut made) = paid_past_its_keys();
+    let mut proven = made.copied(&world);
+    world.mine(RUN_BLOCKS - 1);
+    made.observe(&world, &world.shown());
+    assert_eq!(unsearched_total(&mut made, &world), Some(i128::from(TOKENS) + 5));
+    proven.observe_by_proof(&world);
+    assert_eq!(unsearched_total(&mut proven, &world), None);
+    assert_eq!(totals(&mut proven, &mut world).0, i128::from(TOKENS) + 5);
+}
+
+#[test]
+fn tokens_wait_for_no_search_after_a_stop_a_proven_run_a_fork_or_a_rescan() {
+    let (mut world, made, mut other) = market();
+    for mut trader in [made.restored(&mut world, 0), made] {
+        world.mine(3);
+        trader.observe(&world, &world.shown());
+        trader.wallet.record_reading();
+        trader.save();
+        trader.restart(&world);
+        other.sync(&mut world);
+        pay_plainly(&mut world, &mut other);
+        world.mine(RUN_BLOCKS);
+        trader.observe_by_proof(&world);
+        assert_eq!(unsearched_total(&mut trader, &world), Some(TOKENS.into()));
+        world.reorganise(2, Vec::new());
+        trader.observe(&world, &world.shown());
+        trader.wallet.rescan(0);
+        assert_eq!(unsearched_total(&mut trader, &world), Some(TOKENS.into()));
+    }
 }
 
 #[test]
@@ -192,18 +311,17 @@ fn a_file_that_never_had_the_lookahead_is_searched_again_for_it() {
 
 #[test]
 fn copies_agree_after_random_payments_to_any_index_and_forks() {
-    let count = std::env::var("REACH_SEEDS").map_or(40, |count| count.parse().unwrap());
     // In seed 1036 a wallet comes to watch a key whose entry its search has passed.
-    for seed in (0..count).chain([1_036u32]) {
-        let mut stream = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
-        let mut draw = |bound: u32| {
-            let mut bytes = [0; 4];
-            stream.fill(&mut bytes);
-            u32::from_le_bytes(bytes) % bound
-        };
-        println!("seed {seed}");
-        let (mut world, mut made, _) = market();
+    for seed in (0..seed_count()).chain([1_036u32]) {
+        let mut draw = draws(seed);
+        let (mut world, mut made, other) = market();
+        let stranger = Cheat::new(&other);
         let (old, mut highest) = (made.copied(&world), [0; 5]);
+        if seed % 3 == 2 {
+            let steps = [40 + draw(10), 75 + draw(5), 110 + draw(5)];
+            step_over(&mut world, &stranger, &made, &steps);
+            highest[TOKEN_CHAIN] = steps[2];
+        }
         for _ in 0..12 {
             for _ in 0..=draw(3) {
                 let chain =

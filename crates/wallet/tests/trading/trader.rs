@@ -373,8 +373,9 @@ impl Trader {
         assert_eq!(told, states);
     }
 
+    /// It is given during a search too, so that its lines can be checked at every step.
     pub fn balance(&mut self, world: &World) -> Balance {
-        let balance = self.wallet.balance(&world.shown()).unwrap();
+        let balance = self.wallet.balance_of_known_keys(&world.shown()).unwrap();
         let Balance { tokens, coin, .. } = &balance;
         let sum = |lines: &[Units]| lines.iter().map(|line| line.0).sum::<i128>();
         assert_eq!(
@@ -397,11 +398,18 @@ impl Trader {
     /// the tokens and the base coin, without the little that carries the first tokens.
     #[track_caller]
     pub fn audit(&mut self, world: &mut World) -> (i128, i128) {
+        self.audit_with(world, &[])
+    }
+
+    /// The same for a restore, with each token amount that it calls unknown taken from the `original` items.
+    #[track_caller]
+    pub fn audit_with(&mut self, world: &mut World, original: &[Activity]) -> (i128, i128) {
         self.sync(world);
         self.audit_events();
         let reopened = Wallet::open(world.network, &self.writes).unwrap();
         reopened.events_after(self.wallet.cursor()).expect("a restart keeps the events' cursors");
         let (shown, scripts) = (world.shown(), self.scripts());
+        self.wallet.balance(&shown).expect("the search has passed every missed block");
         let Balance { block, tokens, coin, .. } = self.balance(world);
         let coin_total = coin.total.unwrap_or_else(|| panic!("{:?}", coin.unknown));
         assert_eq!((block, coin.block), (shown.block(), shown.block()));
@@ -417,7 +425,13 @@ impl Trader {
         let unspent = outpoints.filter(|(outpoint, _)| world.base.utxo(outpoint, false).is_some());
         assert_eq!(coin_total, unspent.map(|(_, value)| value).sum::<u64>().into(), "base coin");
 
-        let items = self.items();
+        let mut items = self.items();
+        for item in items.iter_mut().filter(|item| item.tokens.is_none()) {
+            item.tokens = original
+                .iter()
+                .find(|it| it.txid == item.txid && it.block == item.block)
+                .and_then(|it| it.tokens);
+        }
         let done =
             || items.iter().filter(|item| matches!(item.state, State::Confirmed | State::Final));
         assert_eq!(

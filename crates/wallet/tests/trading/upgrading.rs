@@ -172,14 +172,14 @@ fn an_old_folder_and_the_words_give_no_total_until_the_search_has_followed_them_
     world.network.far_keys = Network::new([0; 32], "bcrt", MARK, 1).unwrap().far_keys;
     let old = &fixture.wallets["heavy"];
     let mut early = upgraded(&world, "heavy-early");
-    assert!(matches!(early.wallet.balance(&world.shown()), Err(Error::Rescanning(_))));
+    assert!(matches!(early.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
     early.sync(&mut world);
     assert_eq!(early.balance(&world).tokens.total, old.tokens);
     assert_eq!(early.balance(&world).coin.total, Some(old.coin));
 
     let mut late = early.restored_unsynced(&world, fixture.tip.height);
     // Such a wallet may have keys that only the search leads to.
-    assert!(matches!(late.wallet.balance(&world.shown()), Err(Error::Rescanning(_))));
+    assert!(matches!(late.wallet.balance(&world.shown()), Err(Error::MissedBlocks(_))));
     late.sync(&mut world);
     // Its providers have pruned the blocks that put those keys within reach.
     let refusal = late.wallet.balance(&world.shown());

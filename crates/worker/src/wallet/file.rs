@@ -8,7 +8,7 @@ use kestrel_ledger::Delta;
 use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
 use kestrel_wallet::{
-    DerivedKeys, Error, Network, Parcel, QuoteSession, Signer, Vault, Wallet, backup,
+    Bookmark, DerivedKeys, Error, Network, Parcel, QuoteSession, Signer, Vault, Wallet, backup,
 };
 
 use super::Shown;
@@ -31,6 +31,8 @@ pub struct WalletFile {
     quote_session: QuoteSession,
     /// The public keys that the file last opened with, until a save succeeds.
     derived: Option<DerivedKeys>,
+    /// How far a discarded wallet had read, so that a fault does not also hold up the token balance.
+    bookmark: Option<Bookmark>,
     /// The blocks with news since the last save. The ledger will not apply them again, so the
     /// wallet that replaces a discarded one reads them from here.
     unsaved: Vec<(BlockId, TokenBlock, Delta)>,
@@ -46,6 +48,7 @@ impl WalletFile {
             signer: None,
             quote_session: QuoteSession::default(),
             derived: None,
+            bookmark: None,
             unsaved: Vec::new(),
         }
     }
@@ -66,6 +69,9 @@ impl WalletFile {
             }
             for (block, bundle, delta) in &self.unsaved {
                 wallet.observe(*block, bundle, delta);
+            }
+            if let Some(bookmark) = self.bookmark.take() {
+                wallet.continue_reading(bookmark);
             }
             self.wallet = Some(wallet);
         }
@@ -177,6 +183,12 @@ impl WalletFile {
         self.wallet()
     }
 
+    /// Saves how far the wallet has read, as its node stops. If that fails, the next start searches.
+    pub fn close(&mut self) {
+        self.wallet.iter_mut().for_each(Wallet::record_reading);
+        let _ = self.save();
+    }
+
     /// Runs `work` on the wallet at the ledger's block. It returns only once all that `work` changed
     /// is synced to disk, and only then are transactions given to `send`.
     pub fn run<T>(
@@ -217,6 +229,7 @@ impl WalletFile {
     /// Forgets what is unsaved, but for blocks. The next use reads the file again.
     pub fn discard(&mut self) {
         if let Some(wallet) = self.wallet.take() {
+            self.bookmark = Some(wallet.bookmark());
             self.signer = wallet.into_signer();
         }
     }

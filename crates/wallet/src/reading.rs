@@ -1,0 +1,122 @@
+//! Whether the wallet knows every key on which tokens can count.
+//!
+//! Only marked transactions extend the [reach](crate::reach) of tokens, and a replay shows them all.
+//! So a wallet that has been shown every block needs no search for its token balance. One that has
+//! missed a block gives none until the search has passed that block once.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Wallet;
+use crate::keys::Extent;
+use crate::record::Record;
+
+/// What the wallet's file keeps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Heights {
+    /// The highest block that the node is known to have applied.
+    passed: u32,
+    /// It holds every block up to there that neither a replay nor a search has shown.
+    unread: Option<RangeInclusive<u32>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Reading {
+    now: Heights,
+    saved: Heights,
+    /// The lowest block that was replayed since the wallet last followed the ledger.
+    replayed_from: Option<u32>,
+}
+
+/// How far a copy of a wallet had read when it could not be saved.
+pub struct Bookmark(Heights, Extent);
+
+impl Reading {
+    /// For a seed that no block up to `height` can have paid.
+    pub fn after(height: u32) -> Self {
+        Self { now: Heights { passed: height, unread: None }, ..Self::default() }
+    }
+
+    pub fn load(&mut self, heights: Heights) {
+        (self.saved, self.now) = (heights.clone(), heights);
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.now.unread.is_none()
+    }
+
+    pub fn note_replayed(&mut self, height: u32) {
+        self.pass(height.saturating_sub(1));
+        self.now.passed = self.now.passed.max(height);
+        self.replayed_from = Some(self.replayed_from.map_or(height, |from| from.min(height)));
+    }
+
+    /// Notes the block that the node shows. `unseen_fork` is where its chain leaves the last one,
+    /// unless the wallet knows that it was shown the whole way.
+    pub fn note_shown(&mut self, height: u32, unseen_fork: Option<u32>) {
+        let unreplayed = self.replayed_from.take().map_or(height, |from| from.saturating_sub(1));
+        if let Some(fork) = unseen_fork {
+            self.miss(fork + 1, unreplayed);
+        }
+        self.pass(height);
+    }
+
+    fn pass(&mut self, height: u32) {
+        self.miss(self.now.passed.saturating_add(1), height);
+        self.now.passed = self.now.passed.max(height);
+    }
+
+    fn miss(&mut self, first: u32, last: u32) {
+        if first <= last {
+            let (from, to) = self.now.unread.take().map_or((first, last), |it| it.into_inner());
+            self.now.unread = Some(from.min(first)..=to.max(last));
+        }
+    }
+}
+
+impl Wallet {
+    /// Stands in for [`Wallet::observe`] in a simulation, which knows that a block has nothing for this wallet.
+    pub fn observe_unrelated(&mut self, height: u32) {
+        self.reading.note_replayed(height);
+    }
+
+    /// Counts the missed blocks as read once they are whole. That lasts, so neither a rescan nor a
+    /// provider that returns holds the token balance up again.
+    pub(crate) fn read_by_search(&mut self) {
+        let (Some(unread), coverage) = (self.reading.now.unread.clone(), self.coverage()) else {
+            return;
+        };
+        if !self.has_entries_at_tip()
+            || Some(coverage.whole) < coverage.tip.min(Some(*unread.end()))
+        {
+            return;
+        }
+        self.reading.now.unread = None;
+        self.record_reading();
+        if self.search.lost_below() > Some(*unread.start()) {
+            // No provider can tell where those blocks led, so the ledger is asked about the far keys.
+            self.record(Record::ReachedFar);
+            self.derive();
+        }
+    }
+
+    /// Adds to the next write how far the wallet has read. A node calls this before it stops, so that
+    /// its next start misses no block. A write for each block would slow every opening of the file.
+    pub fn record_reading(&mut self) {
+        if self.reading.now != self.reading.saved {
+            self.record(Record::Read(self.reading.now.clone()));
+        }
+    }
+
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark(self.reading.now.clone(), self.keys.extent())
+    }
+
+    /// Goes on from an earlier copy of this file, unless its reading led to keys that this one lacks.
+    pub fn continue_reading(&mut self, Bookmark(heights, keys): Bookmark) {
+        if keys == self.keys.extent() {
+            self.reading.now = heights;
+        }
+    }
+}
