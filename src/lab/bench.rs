@@ -14,6 +14,8 @@ use crate::cli::Context;
 pub enum Command {
     /// Time one node's restart and balance calls, weigh its memory, and storm a provider
     Node(super::bench_node::Args),
+    /// Start a provider on loopback, and count whom it serves of ever more callers
+    Callers(super::bench_callers::Args),
     /// Time each command of a large wallet
     Wallet {
         /// Swaps in its history. It has as many token outputs, and as many coins
@@ -85,6 +87,7 @@ impl Traffic {
 pub fn run(command: Command, context: &Context) -> Result<()> {
     match command {
         Command::Node(args) => super::bench_node::run(args, context),
+        Command::Callers(args) => super::bench_callers::run(args, context),
         Command::Wallet { swaps, rounds } => {
             context.show(&kestrel_bench::wallet(swaps, rounds.get())?, wallet_text)
         }

@@ -2,6 +2,7 @@
 
 mod basechain;
 mod bench;
+mod bench_callers;
 mod bench_node;
 mod faucet;
 mod faults;

@@ -55,6 +55,14 @@ pub use services::roster::stored_roster;
 pub use setup::{Call, Mail, Mailbox, Setup, SourceLink};
 pub use view::View;
 
+/// The parts of a dial, for the lab's generator of callers. They are no part of the API.
+#[doc(hidden)]
+pub mod dialling {
+    pub use crate::limits::QUIC_HEAD_START;
+    pub use crate::net::link::{Inbox, Outbox};
+    pub use crate::net::{Channel, close::of_dial, dial::race, quic::Quic, tls};
+}
+
 /// What reads a stranger's bytes or a file, for the fuzzer. It is no part of the API.
 #[doc(hidden)]
 pub mod parsers {

@@ -18,12 +18,17 @@ pub const CAUSES_PER_TURN: usize = 64;
 pub const FRAMES_PER_TURN: usize = 32;
 pub const BYTES_PER_TURN: usize = 128 << 10;
 pub const MAIL_PER_TURN: usize = 32;
+/// New TCP callers that it tells the machine of.
+pub const CALLERS_PER_TURN: usize = 256;
 /// What it takes from the UDP socket and gives to it, and what one connection sends before the next.
 pub const DATAGRAMS_PER_TURN: usize = 256;
 pub const DATAGRAMS_PER_BATCH: usize = 16;
 
 /// A dial tries TCP as well when QUIC has not connected in this time (RFC 8305, section 5).
 pub const QUIC_HEAD_START: Duration = Duration::from_millis(250);
+/// A sparing dial that TCP has yet to settle looks this often for a reply to its knock.
+pub const KNOCK_POLL: Duration = Duration::from_millis(500);
+pub const KNOCKED_ADDRESSES: usize = 128;
 /// How many addresses are remembered at which TCP won.
 pub const TCP_ONLY_ADDRESSES: usize = 64;
 /// Where QUIC has connected and then not delivered, TCP gets this head start, for so long.
@@ -57,7 +62,7 @@ pub const LINGER: Duration = Duration::from_secs(2);
 /// The pause after a failed `accept`, which usually means that file descriptors have run out.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Callers that have sent nothing yet, or that are being closed. The protocol counts all others.
+/// Callers that have sent nothing yet, and as many that are being closed. The protocol counts all others.
 pub const IDLE_SOCKETS: usize = 512;
 pub const LISTEN_BACKLOG: i32 = 4_096;
 /// How many free TCP ports a node tries, in search of one that is free for UDP as well.
@@ -65,6 +70,8 @@ pub const PORT_TRIES: usize = 16;
 
 /// QUIC callers that may be answered at a time before they have proved their addresses.
 pub const UNPROVEN_CALLERS: usize = 16;
+/// The same on a provider, where a burst of true callers has about a hundred in their first round trip.
+pub const CROWDS_UNPROVEN_CALLERS: usize = 512;
 /// A provider that has shed a caller leaves new ones from its address to TCP for this long, and all
 /// new ones once it has shed so many addresses.
 pub const QUIC_PAUSE: Duration = Duration::from_secs(10);

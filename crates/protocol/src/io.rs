@@ -109,11 +109,15 @@ pub enum Input {
     Connected {
         peer: PeerId,
     },
-    /// A caller has sent its first bytes. The driver answers its handshake only once it has polled
-    /// the machine, and not at all if the machine closes it, so that shedding a caller costs little.
+    /// A caller has sent its first bytes. The driver leaves them unread until [`Output::Answer`], so
+    /// that a caller which the machine closes instead has cost little.
     Accepted {
         peer: PeerId,
         from: SocketAddr,
+    },
+    /// The driver has done all the work that was waiting when it got this [`Output::Answer`].
+    CaughtUp {
+        peer: PeerId,
     },
     /// A handshake is complete. This comes just before a dial's `Connected`, and before a caller's
     /// first `Received`. A connection without it counts as TCP to a peer with no key.
@@ -153,6 +157,13 @@ pub enum Output {
     Dial {
         peer: PeerId,
         target: Target,
+        /// The host is probably down, and the whole fleet is dialling it. So the driver begins with TCP,
+        /// whose first packet is a sixteenth of QUIC's.
+        sparing: bool,
+    },
+    /// Answers a caller's handshake. Only a few of these at a time await their [`Input::CaughtUp`].
+    Answer {
+        peer: PeerId,
     },
     /// Sends one datagram of one byte from the QUIC socket, with so short a time to live that it
     /// dies on the way. That opens this node's own router for a caller at that address.

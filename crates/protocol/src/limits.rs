@@ -53,10 +53,19 @@ pub(crate) const VISIT_BYTES: u64 = 1_200;
 pub(crate) const QUIC_PADDING_BYTES: u64 = 1_200;
 /// The handshakes' part of `VISIT_BYTES`, which the driver sends.
 pub(crate) const HANDSHAKE_BYTES: u64 = 700;
-/// The part of a host's upload cap that greetings may take. It sheds the other callers.
+/// The parts of a host's line that visits may take. It sheds the other callers.
 pub(crate) const VISIT_UPLINK_PERCENT: u64 = 67;
-/// On a faster line, the handshakes' cryptography would fill the machine's thread first.
-pub(crate) const MOST_VISITS_PER_SECOND: u64 = 8_000;
+pub(crate) const VISIT_DOWNLINK_PERCENT: u64 = 80;
+/// A host takes its downlink to carry what its upload cap does, and at least 100 Mbit/s.
+pub(crate) const LEAST_DOWNLOAD_RATE: u64 = 12_500_000;
+/// How far visits may run ahead of their part of the line.
+pub(crate) const VISIT_BURST: Duration = ms(200);
+/// The bytes of a visitor's calls about its wallet that count as part of the visit.
+pub(crate) const COUNTED_CALL_BYTES: u64 = 16_000;
+/// Handshakes that a host begins before it has caught up with its other work.
+pub const ANSWERS_AT_ONCE: usize = 8;
+/// A caller whose turn has not come in this time is shed.
+pub const LONGEST_WAIT_AT_DOOR: Duration = secs(1);
 /// Processor time in each second for visitors' messages and for checks that lead nowhere.
 pub(crate) const EFFORT_PER_SECOND: Duration = ms(250);
 /// What each piece of work counts for. The proof of work is scrypt's.
@@ -207,12 +216,15 @@ pub(crate) const GREETING_TIMEOUT: Duration = ROUND_DEADLINE;
 /// How long a host keeps an idle visitor.
 pub(crate) const VISITOR_IDLE: Duration = secs(10);
 /// How long a visitor keeps a connection after its last request, in case another follows.
-pub(crate) const VISIT_LINGER: Duration = secs(2);
+pub const VISIT_LINGER: Duration = secs(2);
 /// The same during a catch-up, at whose end a wallet that has been paid asks the providers once more.
 pub(crate) const CATCH_UP_LINGER: Duration = secs(8);
 pub(crate) const FIRST_RETRY: Duration = secs(1);
 /// The longest wait before a provider is dialled again.
 pub(crate) const LONGEST_RETRY: Duration = secs(30);
+/// The same from then on, while most of the others are heard. With a round's 10 s for the answer, it must
+/// stay within the 55 s in which a provider that returns is promised its say, whatever relays do.
+pub(crate) const DOWN_RETRY: std::ops::Range<Duration> = secs(36)..secs(40);
 /// A node that has heard nobody for this long takes its own line for down, and then dials one provider
 /// at least this often.
 pub(crate) const OUTAGE_AFTER: Duration = ms(1_500);
@@ -302,6 +314,8 @@ pub(crate) const RECHECK_AFTER: Duration = secs(1_800);
 /// Nodes that a provider calls back at once, and those of them at one public IP address.
 pub const CALL_BACKS: usize = 512;
 pub const CALL_BACKS_PER_ADDRESS: usize = 4;
+/// A call back that succeeds usually does so in this time, so it is not dropped sooner for another.
+pub const CALL_BACK_KEPT: Duration = ms(400);
 /// A relay with no caller for this long is a leaf again, and a leaf asks again to be called. Each
 /// provider that lists a relay calls it in this time.
 pub const PROOF_OF_REACH_LASTS: Duration = secs(2 * RECHECK_AFTER.as_secs());

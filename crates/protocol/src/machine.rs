@@ -11,13 +11,14 @@ use crate::limits::{
     DISPUTE_COST, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL,
     PING_COST, PROFILE_COST,
 };
-use crate::net::admission::{Members, Visitors};
+use crate::net::admission::Members;
 use crate::net::annexes::{Annexes, Frontier};
 use crate::net::balance::Balancer;
 use crate::net::calls::Calls;
 use crate::net::dialler::Dialler;
 use crate::net::directory::Directory;
 use crate::net::disputes::Exchanges;
+use crate::net::door::Door;
 use crate::net::download::Scheduler;
 use crate::net::effort::Effort;
 use crate::net::false_dissents::AskedAbout;
@@ -80,6 +81,7 @@ const PARTS: &[Part] = &[
         },
     ),
     (|it| it.stocker.deadline(), Machine::stock_runs),
+    (|it| it.door.deadline(), Machine::serve_door),
 ];
 
 /// A lite node's or a provider's whole logic.
@@ -107,7 +109,7 @@ pub struct Machine {
     pub(crate) host: Option<Members>,
     /// How many members a lite node admits while it relays, if its operator has said.
     pub(crate) max_inbound: Option<usize>,
-    pub(crate) visitors: Visitors,
+    pub(crate) door: Door,
     pub(crate) effort: Effort,
     pub(crate) reach: Reachability,
     pub(crate) introducer: Introducer,
@@ -134,7 +136,7 @@ impl Machine {
     pub fn new(config: Config, resume: Resume, verifier: Arc<dyn Verifier>, now: Now) -> Self {
         assert!(config.rules.roster.len() <= MAX_PROVIDERS, "the roster is too long");
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
-        let (host, visitors) = (Members::of_provider(&config), Visitors::new(&config));
+        let (host, door) = (Members::of_provider(&config), Door::new(&config));
         let reach = Reachability::new(&config.role, now.elapsed);
         let Config { rules, role, records, max_inbound, takes_proofs, proves, history, .. } =
             config;
@@ -164,7 +166,7 @@ impl Machine {
             peers: Peers::default(),
             host,
             max_inbound,
-            visitors,
+            door,
             effort: Effort::default(),
             reach,
             introducer: Introducer::new(rules.private_addresses),
@@ -196,6 +198,7 @@ impl Machine {
         match input {
             Input::Connected { peer } => self.on_connected(peer),
             Input::Accepted { peer, from } => self.on_accepted(peer, from),
+            Input::CaughtUp { peer } => self.door.on_caught_up(peer),
             Input::Secured { peer, link } => self.on_secured(peer, link),
             Input::Closed { peer, reason } => self.forget_peer(peer, reason),
             Input::Received { peer, message } => self.on_message(peer, message),

@@ -106,6 +106,11 @@ impl Backoff {
         self.attempts = (self.attempts + 1).min(12);
     }
 
+    /// Whether the last wait was already the longest.
+    pub fn has_grown_to(self, longest: Duration) -> bool {
+        FIRST_RETRY * (1 << self.attempts) >= longest * 2
+    }
+
     /// The next wait is short again. The present one still runs out.
     pub fn succeeded(&mut self) {
         self.attempts = 0;

@@ -236,7 +236,7 @@ impl Node {
 
     fn carry_out(&mut self, output: Output) -> Option<Input> {
         match output {
-            Output::Dial { peer, target } => {
+            Output::Dial { peer, target, .. } => {
                 self.peers.push((peer, Some(target)));
                 if target == Who::Source {
                     self.queue(peer, self.honest().news(target));
@@ -279,6 +279,7 @@ impl Node {
             Output::Event(Event::Asked { peer, call, .. }) => {
                 Some(Input::Command(Command::Answer { peer, call, body: None }))
             }
+            Output::Answer { peer } => Some(Input::CaughtUp { peer }),
             Output::Punch { .. } | Output::Status(_) | Output::Event(_) => None,
         }
     }

@@ -317,7 +317,7 @@ impl Tap for Liar {
                     }
                     continue;
                 }
-                Output::Dial { peer, target: Target::Source } => self.source = Some(peer),
+                Output::Dial { peer, target: Target::Source, .. } => self.source = Some(peer),
                 Output::Event(Event::Asked {
                     peer,
                     call,

@@ -12,6 +12,8 @@ use crate::sockets::Packet;
 const MESSAGE_NS: Nanos = 10_000;
 const MESSAGE_BYTE_NS: Nanos = 1;
 const SIGNATURE_NS: Nanos = 50_000;
+/// A key exchange and a signature take as long as so many.
+const HANDSHAKE_SIGNATURES: Nanos = 3;
 /// Handing a job to another thread and hearing back.
 const JOB_NS: Nanos = 30_000;
 /// Decoding and hashing, for each byte on the wire.
@@ -74,8 +76,7 @@ impl Cpu {
     /// When the machine's thread turns to a packet that is whole at `at`.
     pub fn receive(&mut self, at: Nanos, packet: &Packet, slowdown: u64) -> Nanos {
         let signatures = match packet {
-            // A key exchange and a signature.
-            Packet::Open { .. } | Packet::Opened { .. } => 3,
+            Packet::Opened { .. } => HANDSHAKE_SIGNATURES,
             Packet::Data { message: Message::Statements(statements), .. } => {
                 statements.len() as Nanos
             }
@@ -87,6 +88,12 @@ impl Cpu {
         let work = MESSAGE_NS + MESSAGE_BYTE_NS * packet.bytes() + SIGNATURE_NS * signatures;
         self.machine = start + work * slowdown;
         start
+    }
+
+    /// When the machine's thread has answered a caller's handshake, after the packets that wait already.
+    pub fn answer(&mut self, now: Nanos, slowdown: u64) -> Nanos {
+        self.machine = now.max(self.machine) + SIGNATURE_NS * HANDSHAKE_SIGNATURES * slowdown;
+        self.machine
     }
 
     /// When a job that is given at `now` ends, if it takes `slowdown` times as long as usual.

@@ -18,8 +18,18 @@ pub fn private_memory_bytes(pid: u32) -> Option<u64> {
 
 /// The CPU time of a process, with that of its threads that have ended.
 pub fn cpu_seconds(pid: u32) -> Option<f64> {
+    seconds_in(&read_to_string(format!("/proc/{pid}/stat")).ok()?)
+}
+
+/// The CPU time of a process's thread with this name.
+pub fn thread_cpu_seconds(pid: u32, name: &str) -> Option<f64> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+    let mut stats = threads.filter_map(|thread| read_to_string(thread.path().join("stat")).ok());
+    seconds_in(&stats.find(|stat| stat.contains(&format!("({name})")))?)
+}
+
+fn seconds_in(stat: &str) -> Option<f64> {
     const TICKS_PER_S: f64 = 100.0;
-    let stat = read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // User and system time are the 12th and 13th fields after the name.
     let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
     Some(ticks.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_S)

@@ -7,13 +7,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use kestrel_network::Roster;
 use kestrel_protocol::{CloseReason, Input, Message, Origin, PeerId, Target};
-use tokio::net::TcpStream;
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::{AbortHandle, spawn_local, yield_now};
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, timeout};
 
 use super::bells::Bells;
@@ -24,14 +24,14 @@ use super::ports::Ports;
 use super::socket::Socket;
 use super::{Cause, Driver};
 use crate::SourceLink;
-use crate::limits::{CAUSES_PER_TURN, DELIVERY_POLL, HANDSHAKE_TIMEOUT, PULSE};
+use crate::limits::{CALLERS_PER_TURN, DELIVERY_POLL, HANDSHAKE_TIMEOUT, PULSE};
 use crate::net::dial::{Over, Route};
 use crate::net::tls::Keys;
-use crate::net::{self, Secured, close};
+use crate::net::{Caller, Secured, close};
 
 enum Link {
-    /// A caller that has sent nothing yet. The machine does not know of it.
-    Silent(AbortHandle),
+    /// A caller that the machine has yet to answer.
+    Waiting(Caller),
     /// A dial, or a caller's handshake.
     Opening(AbortHandle),
     Socket(Box<Socket>),
@@ -63,8 +63,9 @@ pub struct Links {
     callers: RefCell<Callers>,
     /// How many callers there have been.
     accepted: Cell<u64>,
-    /// Lets the handshakes of this turn's callers begin, once the machine has had its say.
-    unanswered: RefCell<Vec<(PeerId, Origin, oneshot::Sender<()>)>>,
+    /// This turn's TCP callers. Their files are counted at its end, when most of a crowd has been shed.
+    uncounted: RefCell<Vec<(PeerId, Origin)>>,
+    callers_bell: Waker,
 }
 
 impl Links {
@@ -78,6 +79,9 @@ impl Links {
         let datagrams = bells.add(Cause::Datagrams);
         datagrams.wake_by_ref();
         ports.quic.iter().for_each(|quic| quic.set_waker(datagrams.clone()));
+        let callers_bell = bells.add(Cause::Callers);
+        callers_bell.wake_by_ref();
+        let callers = RefCell::new(Callers::new(ports.files));
         Rc::new(Self {
             driver,
             ports,
@@ -89,9 +93,10 @@ impl Links {
             next_stall_check: Cell::new(Instant::now()),
             watched: RefCell::default(),
             next_review: Cell::new((Instant::now(), false)),
-            callers: RefCell::new(Callers::new(crate::platform::allow_many_files())),
+            callers,
             accepted: Cell::default(),
-            unanswered: RefCell::default(),
+            uncounted: RefCell::default(),
+            callers_bell,
         })
     }
 
@@ -129,16 +134,22 @@ impl Links {
                 self.unflushed.borrow_mut().push(peer);
                 Some(socket.caller)
             }
+            // A lite node can't pause, since it may have no other way in.
+            Some(Link::Waiting(caller)) if self.ports.expects_crowds => {
+                let origin = Origin::of(caller.address().ip());
+                self.ports.quic.iter().for_each(|quic| quic.pause_accepting(origin));
+                None
+            }
             _ => None,
         };
         match caller {
-            Some(caller) => caller.into_iter().for_each(|origin| self.note_idle(peer, origin)),
+            Some(caller) => caller.into_iter().for_each(|origin| self.note_closing(peer, origin)),
             None => drop(self.remove(peer)),
         }
     }
 
-    fn note_idle(&self, peer: PeerId, origin: Origin) {
-        let dropped = self.callers.borrow_mut().note_idle(peer, origin);
+    fn note_closing(&self, peer: PeerId, origin: Origin) {
+        let dropped = self.callers.borrow_mut().note_closing(peer, origin);
         dropped.into_iter().for_each(|peer| drop(self.remove(peer)));
     }
 
@@ -146,7 +157,7 @@ impl Links {
         self.callers.borrow_mut().forget(peer);
         self.watched.borrow_mut().remove(&peer);
         let link = self.all.borrow_mut().remove(&peer);
-        if let Some(Link::Silent(task) | Link::Opening(task)) = &link {
+        if let Some(Link::Opening(task)) = &link {
             task.abort();
         }
         link
@@ -166,12 +177,11 @@ impl Links {
     }
 
     pub fn flush(&self) {
-        for (peer, origin, begin) in self.unanswered.borrow_mut().drain(..) {
+        for (peer, origin) in self.uncounted.borrow_mut().drain(..) {
             if self.all.borrow().contains_key(&peer) {
-                let _ = begin.send(());
-            } else if self.driver.handle.config().provider_key.is_some() {
-                // The machine has shed it. A lite node can't pause, since it may have no other way in.
-                self.ports.quic.iter().for_each(|quic| quic.pause_accepting(origin));
+                let dropped = self.callers.borrow_mut().note_accepted(peer, origin);
+                dropped
+                    .inspect(|peer| self.lose(*peer, &io::Error::other("its open file is needed")));
             }
         }
         for peer in self.unflushed.borrow_mut().drain(..) {
@@ -277,9 +287,8 @@ impl Links {
     /// Ends a connection at once, and tells the machine unless that had closed it.
     fn end(&self, peer: PeerId, reason: CloseReason, cause: impl Display) {
         let is_known = |link: Link| match link {
-            Link::Silent(_) => false,
             Link::Socket(socket) => socket.is_open(),
-            Link::Opening(_) | Link::Source(_) => true,
+            Link::Waiting(_) | Link::Opening(_) | Link::Source(_) => true,
         };
         if self.remove(peer).is_some_and(is_known) {
             tracing::debug!(peer = peer.0, ?reason, %cause, "connection ended");
@@ -300,11 +309,11 @@ impl Links {
         self.engine.input(Input::Secured { peer, link });
     }
 
-    pub fn dial(self: &Rc<Self>, peer: PeerId, target: Target) {
+    pub fn dial(self: &Rc<Self>, peer: PeerId, target: Target, sparing: bool) {
         if target == Target::Source {
             return self.dial_source(peer);
         }
-        let Some(route) = self.route(target) else {
+        let Some(route) = self.route(target, sparing) else {
             return self.engine.input(Input::Closed { peer, reason: CloseReason::Local });
         };
         let links = self.clone();
@@ -335,7 +344,7 @@ impl Links {
         self.all.borrow_mut().insert(peer, Link::Opening(task.abort_handle()));
     }
 
-    fn route(&self, target: Target) -> Option<Route> {
+    fn route(&self, target: Target, sparing: bool) -> Option<Route> {
         let private = self.driver.handle.network().private_addresses;
         let (address, pin, over) = match target {
             Target::Source => return None,
@@ -349,7 +358,8 @@ impl Links {
                 let is_provider = self.driver.handle.config().provider_key.is_some();
                 let own = is_provider.then(|| self.ports.identity.clone());
                 let keys = Keys { pin: Some(listed.key.0.to_bytes()), own };
-                return Some(Route { endpoints, keys, over: Over::Either, private });
+                let over = if sparing { Over::TcpFirst } else { Over::Either };
+                return Some(Route { endpoints, keys, over, private });
             }
         };
         let keys = Keys { pin, own: Some(self.ports.identity.clone()) };
@@ -375,79 +385,48 @@ impl Links {
         });
     }
 
-    /// Accepts TCP callers for ever. It never waits for a place, since the kernel's queue knows no shares.
-    pub async fn accept(self: Rc<Self>) {
-        let Some(listener) = &self.ports.listener else { return };
-        for count in 0usize.. {
-            let (socket, from) = net::accept(listener).await;
-            let answer = async move |links: &Self, peer| links.answer(peer, socket, from).await;
-            let peer = self.add_caller(Link::Silent, from, answer);
-            self.note_idle(peer, Origin::of(from.ip()));
-            let dropped = self.callers.borrow_mut().note_accepted(peer, Origin::of(from.ip()));
-            dropped.inspect(|peer| self.lose(*peer, &io::Error::other("its open file is needed")));
-            // A caller that has spoken is noticed before a flood behind it can push it out.
-            if count % CAUSES_PER_TURN == 0 {
-                yield_now().await;
-            }
+    /// Tells the machine of a turn's share of the TCP callers that have spoken.
+    pub fn receive_callers(&self) {
+        let Some(porch) = &self.ports.porch else { return };
+        let cx = &mut Context::from_waker(&self.callers_bell);
+        for _ in 0..CALLERS_PER_TURN {
+            let Some(caller) = porch.borrow_mut().next_caller(cx) else { return };
+            let origin = Origin::of(caller.from.ip());
+            self.uncounted.borrow_mut().push((self.add_caller(Caller::Tcp(caller)), origin));
         }
+        self.callers_bell.wake_by_ref();
     }
 
-    /// Passes a turn's share of datagrams to their connections, and takes up the new callers.
-    pub fn receive_datagrams(self: &Rc<Self>) {
+    /// Passes a turn's share of datagrams to their connections, and tells the machine of the new callers.
+    pub fn receive_datagrams(&self) {
         for caller in self.ports.quic.iter().flat_map(|quic| quic.receive()) {
-            self.add_caller(Link::Opening, caller.from, async move |links: &Self, peer| {
-                links.await_admission(peer, caller.from).await?;
-                caller.answer().await
-            });
+            self.add_caller(Caller::Quic(caller));
         }
     }
 
-    /// Gives the caller an id, and runs its handshake as a task.
-    fn add_caller(
-        self: &Rc<Self>,
-        state: fn(AbortHandle) -> Link,
-        from: SocketAddr,
-        answer: impl AsyncFnOnce(&Self, PeerId) -> io::Result<Secured> + 'static,
-    ) -> PeerId {
+    fn add_caller(&self, caller: Caller) -> PeerId {
         let peer = PeerId::accepted(self.accepted.replace(self.accepted.get() + 1));
         self.driver.handle.0.metrics.callers.inc();
-        let links = self.clone();
-        let task = spawn_local(async move {
-            let answered = timeout(HANDSHAKE_TIMEOUT, answer(&links, peer)).await;
-            match answered.unwrap_or_else(|late| Err(late.into())) {
-                Ok(secured) => links.add_socket(peer, secured, Some(Origin::of(from.ip()))),
-                Err(error) => links.lose(peer, &error),
-            }
-        });
-        self.all.borrow_mut().insert(peer, state(task.abort_handle()));
+        self.engine.handle(Input::Accepted { peer, from: caller.address() });
+        self.all.borrow_mut().insert(peer, Link::Waiting(caller));
         peer
     }
 
-    async fn answer(
-        &self,
-        peer: PeerId,
-        socket: TcpStream,
-        from: SocketAddr,
-    ) -> io::Result<Secured> {
-        if socket.peek(&mut [0]).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        self.callers.borrow_mut().note_spoken(peer);
-        if let Some(link) = self.all.borrow_mut().get_mut(&peer)
-            && let Link::Silent(task) = link
-        {
-            *link = Link::Opening(task.clone());
-        }
-        self.await_admission(peer, from).await?;
-        self.ports.identity.accept(self.driver.transport.accepted(socket)?, from).await
-    }
-
-    /// Tells the machine of a caller, and waits for the turn's end. If the machine sheds the caller,
-    /// its task ends here.
-    async fn await_admission(&self, peer: PeerId, from: SocketAddr) -> io::Result<()> {
-        let (begin, turn_ended) = oneshot::channel();
-        self.unanswered.borrow_mut().push((peer, Origin::of(from.ip()), begin));
-        self.engine.input(Input::Accepted { peer, from });
-        turn_ended.await.map_err(io::Error::other)
+    /// Runs a caller's handshake as a task.
+    pub fn answer(self: &Rc<Self>, peer: PeerId) {
+        self.bells.add(Cause::CaughtUp(peer)).wake();
+        let Some(Link::Waiting(caller)) = self.all.borrow_mut().remove(&peer) else { return };
+        let (links, origin) = (self.clone(), Origin::of(caller.address().ip()));
+        let task = spawn_local(async move {
+            let handshake = caller.answer(&links.ports.identity, &*links.driver.transport);
+            match timeout(HANDSHAKE_TIMEOUT, handshake)
+                .await
+                .unwrap_or_else(|late| Err(late.into()))
+            {
+                Ok(secured) => links.add_socket(peer, secured, Some(origin)),
+                Err(error) => links.lose(peer, &error),
+            }
+        });
+        self.all.borrow_mut().insert(peer, Link::Opening(task.abort_handle()));
     }
 }

@@ -38,6 +38,10 @@ enum Cause {
     Socket(PeerId),
     /// The UDP socket has datagrams or room for more, or a QUIC connection has something to send.
     Datagrams,
+    /// The porch has new TCP callers.
+    Callers,
+    /// Every cause that was waiting when this caller was answered has had its turn.
+    CaughtUp(PeerId),
     /// The machine has had an input from outside a turn, and may have outputs.
     Input,
     Alarm,

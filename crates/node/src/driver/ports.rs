@@ -4,18 +4,19 @@ use std::cell::RefCell;
 use std::net::{SocketAddr, UdpSocket};
 
 use kestrel_network::{Endpoint, SigningKey, is_public};
-use tokio::net::TcpListener;
 
 use super::Driver;
+use super::callers::Files;
 use super::location::{ANY_PUBLIC_HOST, Location};
 use crate::Error;
 use crate::net::dial::Dialler;
 use crate::net::mapping::Mapping;
+use crate::net::porch::Porch;
 use crate::net::quic::Quic;
 use crate::net::tls::Identity;
 use crate::net::udp::Udp;
 use crate::net::{Bound, source_for};
-use crate::platform::random;
+use crate::platform::{allow_many_files, random};
 
 /// They are bound, and belong to no runtime yet.
 pub struct Sockets {
@@ -26,7 +27,11 @@ pub struct Sockets {
 
 pub struct Ports {
     pub identity: Identity,
-    pub listener: Option<TcpListener>,
+    /// Whether the whole fleet calls this node.
+    pub expects_crowds: bool,
+    pub listening_port: Option<u16>,
+    pub porch: Option<RefCell<Porch>>,
+    pub files: Files,
     pub quic: Option<Quic>,
     pub dialler: Dialler,
     pub mapping: Option<Mapping>,
@@ -39,13 +44,19 @@ impl Ports {
         let Sockets { listener, udp, mapping } = sockets;
         let key = driver.handle.config().provider_key.clone();
         let identity = Identity::new(key.unwrap_or(SigningKey::from_bytes(&random()?)));
-        let listener = listener.map(Bound::listen).transpose().map_err(Error::System)?;
+        let expects_crowds = driver.handle.config().provider_key.is_some();
+        let listening_port = listener.as_ref().map(|listener| listener.address.port());
+        let files = Files::within(allow_many_files());
+        let open = if expects_crowds { Porch::on_own_thread } else { Porch::new };
+        let porch = listener.map(|listener| open(listener, files.porch_places).map(RefCell::new));
+        let porch = porch.transpose().map_err(Error::System)?;
         let udp = udp.map(Udp::new).transpose().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot use UDP, so this node uses TCP alone");
             None
         });
         let socket = udp.and_then(|udp| driver.transport.datagrams(udp));
-        let quic = socket.map(|socket| Quic::new(socket, &identity, listener.is_some()));
+        let quic = socket.map(|socket| Quic::new(socket, &identity, porch.is_some()));
+        quic.iter().filter(|_| expects_crowds).for_each(Quic::expect_crowds);
         let dialler = Dialler::new(driver.transport.clone(), quic.clone());
         let roster = driver.handle.newest_roster();
         let endpoints = roster.providers.iter().flat_map(|provider| &provider.addresses);
@@ -56,7 +67,17 @@ impl Ports {
         // Behind a proxy, this computer's own routes say nothing about the way to a provider.
         let addresses = addresses.filter(|_| driver.transport.proxy().is_none());
         let location = RefCell::new(Location::new(source_for as _, addresses.copied()));
-        Ok(Self { identity, listener, quic, dialler, mapping, location })
+        Ok(Self {
+            identity,
+            expects_crowds,
+            listening_port,
+            porch,
+            files,
+            quic,
+            dialler,
+            mapping,
+            location,
+        })
     }
 
     /// A provider has proved its key at this address.
@@ -64,9 +85,5 @@ impl Ports {
         let own = self.location.borrow_mut().note_provider(address);
         let own = own.filter(|_| is_public(address.ip()));
         self.mapping.iter().zip(own).for_each(|(mapping, own)| mapping.note_online(own));
-    }
-
-    pub fn listening_port(&self) -> Option<u16> {
-        Some(self.listener.as_ref()?.local_addr().ok()?.port())
     }
 }

@@ -59,7 +59,7 @@ impl Session {
         let handle = driver.handle.clone();
         let (config, roster) = (handle.config(), handle.newest_roster());
         handle.0.machines_roster.send_replace(roster.clone());
-        let role = role(config, &roster, ports.listening_port());
+        let role = role(config, &roster, ports.listening_port);
         let is_provider = matches!(role, Role::Provider { .. });
         handle.0.relaying.store(is_provider, Ordering::Relaxed);
         handle.0.reach.send_replace(if is_provider { Reach::Direct } else { Reach::Unknown });
@@ -112,7 +112,6 @@ impl Session {
     }
 
     pub async fn run(&mut self, requests: &mut mpsc::Receiver<Request>) -> Result<End, Error> {
-        spawn_local(self.links.clone().accept());
         let (ports, engine) = (self.ports.clone(), self.engine.clone());
         spawn_local(async move {
             if let Some(mapping) = &ports.mapping {
@@ -133,6 +132,8 @@ impl Session {
                     None => break,
                     Some(Cause::Socket(peer)) => self.links.attend(peer),
                     Some(Cause::Datagrams) => self.links.receive_datagrams(),
+                    Some(Cause::Callers) => self.links.receive_callers(),
+                    Some(Cause::CaughtUp(peer)) => engine.handle(Input::CaughtUp { peer }),
                     Some(Cause::Input) => {}
                     Some(Cause::Alarm) => alarm_rang = true,
                     Some(Cause::Mail) => {
@@ -213,7 +214,8 @@ impl Session {
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Dial { peer, target } => self.links.dial(peer, target),
+            Output::Dial { peer, target, sparing } => self.links.dial(peer, target, sparing),
+            Output::Answer { peer } => self.links.answer(peer),
             Output::Punch { to } => self.links.punch(to),
             Output::Send { peer, message, confirm } => self.links.send(peer, message, confirm),
             Output::Close { peer } => self.links.close(peer),

@@ -4,6 +4,7 @@ pub mod close;
 pub mod dial;
 pub mod link;
 pub mod mapping;
+pub mod porch;
 pub mod proxy;
 pub mod quic;
 pub mod tls;
@@ -21,7 +22,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::Instant;
 
 use crate::limits::{ACCEPT_PAUSE, LISTEN_BACKLOG, PORT_TRIES};
-use crate::{Error, Tcp};
+use crate::{Error, Transport};
 
 /// An encrypted byte stream to another node, over either transport.
 pub trait Channel: AsyncBufRead + AsyncWrite + Unpin {
@@ -57,6 +58,35 @@ pub struct Flow {
 pub struct Secured {
     pub channel: Box<dyn Channel>,
     pub link: Link,
+}
+
+/// A caller that has spoken, and has had no answer. Dropping it turns it away.
+pub enum Caller {
+    Tcp(porch::Caller),
+    Quic(quic::Caller),
+}
+
+impl Caller {
+    pub fn address(&self) -> SocketAddr {
+        match self {
+            Self::Tcp(caller) => caller.from,
+            Self::Quic(caller) => caller.from,
+        }
+    }
+
+    pub async fn answer(
+        self,
+        identity: &tls::Identity,
+        transport: &dyn Transport,
+    ) -> io::Result<Secured> {
+        let from = self.address();
+        match self {
+            Self::Tcp(caller) => {
+                identity.accept(transport.accepted(caller.into_socket()?)?, from).await
+            }
+            Self::Quic(caller) => caller.answer().await,
+        }
+    }
 }
 
 /// A listening socket that belongs to no runtime yet.
@@ -159,14 +189,13 @@ pub fn source_for(destination: SocketAddr) -> Option<IpAddr> {
     Some(socket.local_addr().ok()?.ip())
 }
 
-/// The next caller, with a tuned socket.
+/// The next caller.
 pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok((socket, from)) if Tcp::tune(&socket).is_ok() => {
+            Ok((socket, from)) => {
                 return (socket, SocketAddr::new(from.ip().to_canonical(), from.port()));
             }
-            Ok(_) => {}
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");

@@ -108,11 +108,24 @@ fn callee(shown: &Arc<CertifiedKey>, callers: Arc<dyn ClientCertVerifier>) -> Ar
     Arc::new(config)
 }
 
-/// Shakes hands as the caller, over TCP. An anonymous caller offers no key, so that a provider of
-/// an older version can still tell it which version it speaks.
+/// Shakes hands as the caller, over TCP.
 pub async fn connect(stream: Stream, address: SocketAddr, keys: &Keys) -> io::Result<Secured> {
-    let connector = TlsConnector::from(Arc::new(caller(keys, keys.own.is_some())));
+    connect_with(stream, address, tcp_caller(keys).into()).await
+}
+
+pub async fn connect_with(
+    stream: Stream,
+    address: SocketAddr,
+    config: Arc<ClientConfig>,
+) -> io::Result<Secured> {
+    let connector = TlsConnector::from(config);
     Ok(secured(connector.connect(ServerName::from(address.ip()), stream).await?.into(), address))
+}
+
+/// An anonymous caller offers no key, so that a provider of an older version can still tell it which
+/// version it speaks.
+pub fn tcp_caller(keys: &Keys) -> ClientConfig {
+    caller(keys, keys.own.is_some())
 }
 
 /// A QUIC callee always asks for a key, so an anonymous caller offers one and then shows none.

@@ -3,12 +3,11 @@
 use std::future::poll_fn;
 use std::io;
 use std::net::Ipv6Addr;
-use std::pin::pin;
 use std::sync::Arc;
 
 use kestrel_network::{Network, Provider, SigningKey};
 use kestrel_protocol::{Hello, Message, VERSION, Welcome};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 
 use super::dial::{Dialler, Over, Route};
 use super::link::{Inbox, Outbox};
@@ -30,20 +29,7 @@ pub async fn visit_over_quic(network: &Network, provider: &Provider) -> io::Resu
     let socket = Udp::new(socket.ok_or(io::Error::other("this computer has no UDP"))?)?;
     let identity = Identity::new(SigningKey::from_bytes(&random().map_err(io::Error::other)?));
     let quic = Quic::new(Box::new(socket), &identity, false);
-    let mut greeting = pin!(greet(network, provider, Some(quic.clone())));
-    let mut alarm = pin!(sleep_until(Instant::now()));
-    poll_fn(|cx| {
-        quic.set_waker(cx.waker().clone());
-        quic.receive();
-        let greeted = greeting.as_mut().poll(cx);
-        quic.transmit();
-        if let Some(due) = quic.deadline() {
-            alarm.as_mut().reset(due);
-            alarm.as_mut().poll(cx).is_ready().then(|| cx.waker().wake_by_ref());
-        }
-        greeted
-    })
-    .await
+    quic.drive(greet(network, provider, Some(quic.clone()))).await
 }
 
 async fn greet(network: &Network, provider: &Provider, quic: Option<Quic>) -> io::Result<Welcome> {

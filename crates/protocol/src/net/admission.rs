@@ -1,67 +1,15 @@
-//! Which callers a host greets, and which of them may stay.
+//! Which callers may stay as members.
 
 use std::net::IpAddr;
-use std::time::Duration;
 
 use super::address::is_public;
 use super::balance::Occupancy;
 use crate::limits::{
-    ASSUMED_UPLOAD_RATE, MEMBERS_PER_ADDRESS, MOST_VISITS_PER_SECOND, NEEDED_BELOW, NEEDY_STRETCH,
-    PROVIDER_MEMBERS, PROVIDER_VISITORS, RELAY_MEMBERS, RELAY_VISITORS, UPLOAD_PER_PEER,
-    UPLOAD_PER_PROVIDER_MEMBER, VISIT_BYTES, VISIT_UPLINK_PERCENT,
+    ASSUMED_UPLOAD_RATE, MEMBERS_PER_ADDRESS, NEEDED_BELOW, NEEDY_STRETCH, PROVIDER_MEMBERS,
+    RELAY_MEMBERS, UPLOAD_PER_PEER, UPLOAD_PER_PROVIDER_MEMBER,
 };
-use crate::share::{Budget, Origin, Shares};
+use crate::share::{Origin, Shares};
 use crate::{Admission, Config, PeerId, Role};
-
-/// Callers that are not members. Their greetings get only a part of the uplink, and the rest are
-/// shed before the handshake, so that a crowd cannot hold up the heartbeats that would calm it.
-pub(crate) struct Visitors {
-    places: usize,
-    present: Shares<PeerId>,
-    uplink: Budget,
-}
-
-/// The answer to a caller that has yet to be greeted.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Reception {
-    Shed,
-    /// The visitor that it pushes out, if any, is to be closed.
-    Greeted {
-        evicts: Option<PeerId>,
-    },
-}
-
-impl Visitors {
-    pub fn new(config: &Config) -> Self {
-        let is_provider = matches!(config.role, Role::Provider { .. });
-        let bytes = config.upload_rate.unwrap_or(ASSUMED_UPLOAD_RATE) / 100 * VISIT_UPLINK_PERCENT;
-        Self {
-            places: if is_provider { PROVIDER_VISITORS } else { RELAY_VISITORS },
-            present: Shares::default(),
-            uplink: Budget::new(bytes.min(MOST_VISITS_PER_SECOND * VISIT_BYTES)),
-        }
-    }
-
-    pub fn receive(&mut self, now: Duration, id: PeerId, origin: Origin) -> Reception {
-        if !self.uplink.take(now, origin, VISIT_BYTES) {
-            return Reception::Shed;
-        }
-        let is_full = self.present.len() >= self.places;
-        let evicts = is_full.then(|| self.present.evict(origin)).flatten();
-        self.present.insert(id.0, origin, 1, id);
-        Reception::Greeted { evicts }
-    }
-
-    /// A visitor has cost the host more than a greeting over TCP does.
-    pub fn charge(&mut self, now: Duration, origin: Origin, bytes: u64) {
-        self.uplink.charge(now, origin, bytes);
-    }
-
-    /// The caller has left, or has become a member.
-    pub fn forget(&mut self, id: PeerId) {
-        self.present.remove(id.0);
-    }
-}
 
 /// The kinds of place that a host has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

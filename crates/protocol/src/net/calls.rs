@@ -107,6 +107,9 @@ impl Machine {
     pub(crate) fn on_ask(&mut self, id: PeerId, call: u64, service: Service, body: Bytes) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let origin = peer.origin;
+        if service == Service::Wallet {
+            self.door.on_question(id, body.len());
+        }
         if peer.open_calls.len() == OPEN_CALLS as usize || self.uploads.is_backlogged(id) {
             return self.out.send(id, Message::Answer { call, body: None });
         }
@@ -122,7 +125,10 @@ impl Machine {
         let answer = Message::Answer { call, body };
         match service {
             // A new block's filter is such an answer, and the wallet is not ready without it.
-            Some(Service::Wallet) => self.serve(|it, cx| it.send_urgent_reply(cx, id, answer)),
+            Some(Service::Wallet) => {
+                self.door.on_answer(id, answer.wire_len());
+                self.serve(|it, cx| it.send_urgent_reply(cx, id, answer));
+            }
             _ => self.send_reply(id, answer),
         }
     }

@@ -5,15 +5,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::address::canonical;
-use super::admission::{Reception, Seat};
+use super::admission::Seat;
 use super::dialler::{self, Needs, Progress, View};
 use super::directory::{Action, Probe};
+use super::door::Reception;
 use super::peer::{Errand, Kind, Peer, Phase};
 use super::uplink::Meter;
-use crate::limits::{
-    CATCH_UP_LINGER, DIAL_TIMEOUT, GREETING_TIMEOUT, QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES,
-    VISIT_LINGER,
-};
+use crate::limits::{CATCH_UP_LINGER, DIAL_TIMEOUT, GREETING_TIMEOUT, SLOW_DIAL, VISIT_LINGER};
 use crate::{
     CloseReason, Event, Evidence, Feed, Hello, Link, Machine, Message, Origin, Output, PeerId,
     ProviderId, Reach, Target,
@@ -100,7 +98,7 @@ impl Machine {
     }
 
     fn serve_directory(&mut self) {
-        while let Some(action) = self.directory.poll() {
+        while let Some(action) = self.directory.poll(self.out.now) {
             let seated = |seat| self.host.iter().flat_map(move |members| members.seated(seat));
             let unwanted = match action {
                 Action::Probe(address, probe) => {
@@ -122,7 +120,7 @@ impl Machine {
             let target = Target::Probe(address);
             let hello = Hello { join: probe == Probe::Invite, ..self.hello(target, Errand::Probe) };
             let id = self.dial(target, Errand::Probe, Some(hello));
-            self.directory.on_probe_started(id, address, probe);
+            self.directory.on_probe_started(self.out.now, id, address, probe);
         }
     }
 
@@ -174,7 +172,9 @@ impl Machine {
         peer.hello = hello.map(Box::new);
         peer.kept_until = self.out.now + DIAL_TIMEOUT;
         self.peers.insert(id, peer);
-        self.out.queue.push_back(Output::Dial { peer: id, target });
+        let sparing = matches!(target, Target::Provider(provider)
+            if dialler::seems_down(&self.check.roster, self.out.now, provider));
+        self.out.queue.push_back(Output::Dial { peer: id, target, sparing });
         id
     }
 
@@ -186,9 +186,6 @@ impl Machine {
         }
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.link = Some(Link { address: canonical(link.address), ..link });
-        if peer.is_visiting() && peer.is_quic() {
-            self.visitors.charge(self.out.now, peer.origin, QUIC_PADDING_BYTES);
-        }
     }
 
     pub(crate) fn on_connected(&mut self, id: PeerId) {
@@ -201,8 +198,8 @@ impl Machine {
             return self.enlist(id);
         };
         (peer.phase, peer.kept_until) = (Phase::Greeting, peer.since + GREETING_TIMEOUT);
-        if let Some(address) = peer.address.filter(|_| peer.errand == Errand::Probe) {
-            self.visitors.charge(self.out.now, Origin::of(address.ip()), VISIT_BYTES);
+        if peer.errand == Errand::Probe {
+            self.door.on_called_back();
         }
         if peer.errand != Errand::Call {
             peer.said = self.reach.profile_towards(peer.remote());
@@ -232,17 +229,30 @@ impl Machine {
     }
 
     pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
-        let (origin, listens) =
-            (Origin::of(from.ip()), self.host.is_some() || self.reach.listens());
-        let reception = listens.then(|| self.visitors.receive(self.out.now, id, origin));
-        let Some(Reception::Greeted { evicts }) = reception else {
-            self.stats.callers_shed += 1;
-            return self.out.queue.push_back(Output::Close { peer: id });
-        };
-        evicts.into_iter().for_each(|evicted| self.close(evicted));
-        self.out.count_handshake();
-        let peer = Peer::new(self.out.now, Kind::Leaf, Some(canonical(from)), origin);
-        self.peers.insert(id, peer);
+        let listens = self.host.is_some() || self.reach.listens();
+        let shed = if listens { self.door.on_caller(self.out.now, id, from) } else { Some(id) };
+        shed.into_iter().for_each(|id| self.shed(id));
+        self.serve_door();
+    }
+
+    pub(crate) fn serve_door(&mut self) {
+        while let Some(reception) = self.door.poll(self.out.now) {
+            match reception {
+                Reception::Shed(id) => self.shed(id),
+                Reception::Answer { id, from, evicts } => {
+                    evicts.into_iter().for_each(|evicted| self.close(evicted));
+                    let (address, origin) = (Some(canonical(from)), Origin::of(from.ip()));
+                    self.peers.insert(id, Peer::new(self.out.now, Kind::Leaf, address, origin));
+                    self.out.count_handshake();
+                    self.out.queue.push_back(Output::Answer { peer: id });
+                }
+            }
+        }
+    }
+
+    fn shed(&mut self, id: PeerId) {
+        self.stats.callers_shed += 1;
+        self.out.queue.push_back(Output::Close { peer: id });
     }
 
     /// Keeps a visit open a little, in case another request follows.
@@ -323,8 +333,8 @@ impl Machine {
     }
 
     pub(crate) fn forget_peer(&mut self, id: PeerId, reason: CloseReason) {
+        self.door.forget(id);
         let Some(peer) = self.peers.remove(&id) else { return };
-        self.visitors.forget(id);
         self.host.iter_mut().for_each(|members| members.forget(id));
         if peer.is_source() {
             self.signer.iter_mut().for_each(|signer| signer.on_source_lost());

@@ -75,6 +75,8 @@ impl Machine {
         if hello.network != self.rules.network {
             return self.close(id);
         }
+        let peer = &self.peers[&id];
+        self.door.on_hello(id, peer.origin, peer.is_quic());
         match hello.nonce.is_some() && self.signer.is_some() {
             true => self.nonces.hold(self.out.now, id, hello),
             false => self.welcome(id, &hello, Duration::ZERO),
@@ -134,7 +136,7 @@ impl Machine {
         if admission == Admission::Visitor {
             self.peers.update(id, |peer| peer.phase = Phase::Visitor);
         } else {
-            self.visitors.forget(id);
+            self.door.forget(id);
             self.make_member(id);
         }
         match (hello.provider, listens_at.filter(|_| self.signer.is_some())) {

@@ -9,6 +9,7 @@ pub(crate) mod connections;
 pub(crate) mod dialler;
 pub(crate) mod directory;
 pub(crate) mod disputes;
+pub(crate) mod door;
 pub(crate) mod download;
 pub(crate) mod effort;
 pub(crate) mod false_dissents;

@@ -80,6 +80,8 @@ pub struct Bench {
     pub false_statuses: usize,
     pub past_hashes_asked: usize,
     pub sent: Vec<Message>,
+    /// When each provider was dialled, and whether sparingly.
+    pub dialled: Vec<(Duration, ProviderId, bool)>,
     pub blocks: Blocks,
     applied: Chain,
     links: BTreeMap<PeerId, ProviderId>,
@@ -112,6 +114,7 @@ impl Bench {
             false_statuses: 0,
             past_hashes_asked: 0,
             sent: Vec::new(),
+            dialled: Vec::new(),
             dials: Vec::new(),
             answers: Vec::new(),
             relay: None,
@@ -376,7 +379,8 @@ impl Bench {
             return self.inputs.push_back(Input::Closed { peer, reason });
         }
         match output {
-            Output::Dial { peer, target: Target::Provider(provider) } => {
+            Output::Dial { peer, target: Target::Provider(provider), sparing } => {
+                self.dialled.push((self.now, provider, sparing));
                 let script = &self.providers[usize::from(provider)];
                 if script.refuses {
                     self.inputs.push_back(Input::Closed { peer, reason: CloseReason::Refused });
@@ -384,7 +388,7 @@ impl Bench {
                     self.dials.push((self.now + script.dial_takes, peer, provider));
                 }
             }
-            Output::Dial { peer, target } => {
+            Output::Dial { peer, target, .. } => {
                 let (_, link) = self.relay.as_mut().unwrap_or_else(|| panic!("dialled {target:?}"));
                 *link = Some(peer);
                 let message = welcome(Admission::Admitted, Vec::new());
@@ -413,7 +417,7 @@ impl Bench {
             Output::Event(Event::RolledBack { cause, .. }) => self.rollbacks.push(cause),
             Output::Event(Event::ConflictCounted(record)) => self.records.conflicts.push(*record),
             Output::Event(Event::CalledRecent(recent)) => self.records.recent = Some(recent),
-            Output::Punch { .. } | Output::Event(_) => {}
+            Output::Answer { .. } | Output::Punch { .. } | Output::Event(_) => {}
         }
     }
 

@@ -158,7 +158,7 @@ impl Fleet {
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Dial { peer, target } => {
+            Output::Dial { peer, target, .. } => {
                 let provider = if let Target::Provider(provider) = target { provider } else { 0 };
                 self.links.insert(peer, provider);
                 self.inputs.push_back(Input::Connected { peer });
@@ -182,7 +182,7 @@ impl Fleet {
                 self.inputs.extend(done.map(Input::Done));
             }
             Output::Status(status) => self.status = Some(status),
-            Output::Punch { .. } | Output::Event(_) => {}
+            Output::Answer { .. } | Output::Punch { .. } | Output::Event(_) => {}
         }
     }
 

@@ -25,7 +25,7 @@ fn dials_by_minute(places: usize) -> [usize; 5] {
         inputs.drain(..).for_each(|input| machine.handle(at(START + ROUND_TRIP * round), input));
         while let Some(output) = machine.poll() {
             match output {
-                Output::Dial { peer, target } => {
+                Output::Dial { peer, target, .. } => {
                     if matches!(target, Target::Relay(_)) {
                         dials[round as usize / 600] += 1;
                         relays.insert(peer);
@@ -164,7 +164,7 @@ fn a_node_takes_its_relays_from_different_networks_however_often_one_is_named() 
     let mut machine = Blocks::new().machine(Role::Leaf, 14);
     let dials = |machine: &mut Machine| -> Vec<_> {
         let dial = |output| match output {
-            Output::Dial { peer, target } => Some((peer, target)),
+            Output::Dial { peer, target, .. } => Some((peer, target)),
             _ => None,
         };
         std::iter::from_fn(|| machine.poll()).filter_map(dial).collect()

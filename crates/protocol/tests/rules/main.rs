@@ -5,6 +5,7 @@ mod age;
 mod annexes;
 mod bench;
 mod calls;
+mod crowds;
 mod deep_forks;
 mod disputes;
 mod dissent;

@@ -213,7 +213,7 @@ impl Provider {
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Dial { peer, target: Target::Source } => {
+            Output::Dial { peer, target: Target::Source, .. } => {
                 self.source = Some(peer);
                 self.inputs.push_back(Input::Connected { peer });
             }

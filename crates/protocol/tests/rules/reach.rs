@@ -56,7 +56,7 @@ impl Rig {
         let mut sent = Vec::new();
         while let Some(output) = self.machine.poll() {
             match output {
-                Output::Dial { peer, target } => self.dials.push((peer, target)),
+                Output::Dial { peer, target, .. } => self.dials.push((peer, target)),
                 Output::Close { peer } => self.closed.push(peer),
                 Output::Send { peer, message, .. } => {
                     sent.push(message.clone());
@@ -88,7 +88,8 @@ impl Rig {
     }
 
     fn call(&mut self, from: SocketAddr, hello: Hello) -> Option<Welcome> {
-        self.callers += 1;
+        // Any faster, and a host would keep the caller waiting.
+        (self.callers, self.now) = (self.callers + 1, self.now + Duration::from_millis(2));
         let peer = PeerId::accepted(self.callers);
         self.give(Input::Accepted { peer, from });
         let sent = self.give(Input::Received { peer, message: Message::Hello(Box::new(hello)) });

@@ -50,13 +50,15 @@ struct Host {
     callers: u64,
     sent: Vec<(PeerId, Message)>,
     closed: Vec<PeerId>,
+    answered: Vec<PeerId>,
 }
 
 impl Host {
     fn new(blocks: &Blocks, role: Role) -> Self {
         let checks = Arc::new(Counter::default());
         let machine = blocks.machine_with(role, 2, START, checks.clone());
-        Self { machine, checks, now: START, callers: 0, sent: Vec::new(), closed: Vec::new() }
+        let (sent, closed, answered) = Default::default();
+        Self { machine, checks, now: START, callers: 0, sent, closed, answered }
     }
 
     fn provider(blocks: &Blocks) -> Self {
@@ -74,6 +76,10 @@ impl Host {
             while let Some(output) = self.machine.poll() {
                 match output {
                     Output::Close { peer } => self.closed.push(peer),
+                    Output::Answer { peer } => {
+                        self.answered.push(peer);
+                        inputs.push_back(Input::CaughtUp { peer });
+                    }
                     Output::Send { peer, message, confirm } => {
                         inputs.extend(confirm.then_some(Input::Flushed { peer }));
                         self.sent.push((peer, message));
@@ -213,17 +219,30 @@ fn an_address_with_thousands_of_ports_gets_the_referrals_of_one_relay() {
 #[test]
 fn greetings_take_two_thirds_of_the_uplink_and_a_flood_of_them_sheds_only_its_own() {
     let mut provider = Host::provider(&Blocks::new());
-    let mut greeted = [0, 0];
-    for call in 0..8_000 {
+    let is_modest = |peer: &PeerId| (peer.0 / 2).is_multiple_of(20);
+    for peer in (0..8_000).map(PeerId::accepted) {
         provider.pass(499);
-        let is_modest = call % 20 == 0;
-        let (peer, admission) =
-            provider.call(if is_modest { MODEST } else { GREEDY }, Hello::default());
-        greeted[usize::from(is_modest)] += usize::from(admission.is_some());
-        provider.give(Input::Closed { peer, reason: CloseReason::Reset });
+        let from = (if is_modest(&peer) { MODEST } else { GREEDY }, 1).into();
+        provider.give(Input::Accepted { peer, from });
     }
-    // Four seconds of 1 MiB, at 1,200 bytes each.
-    assert!((1_800..=2_050).contains(&greeted[0]) && greeted[1] == 400, "{greeted:?}");
+    let modest = provider.answered.iter().filter(|peer| is_modest(peer)).count();
+    let greedy = provider.answered.len() - modest;
+    // Four seconds of 1 MiB at 1,200 bytes each, and a burst of a fifth of a second.
+    assert!((2_000..=2_060).contains(&greedy) && modest == 400, "{greedy} and {modest}");
+}
+
+#[test]
+fn a_full_host_drops_an_idle_visitor_and_not_a_neighbour_in_mid_handshake() {
+    let mut relay = Host::relay(&Blocks::new());
+    let idle =
+        (1..limits::RELAY_VISITORS).flat_map(|group| relay.visitors([12, 0, group as u8, 1], 1));
+    let oldest = Vec::from_iter(idle)[0];
+    for host in [1, 2] {
+        let (peer, from) =
+            (PeerId::accepted(1_000 + u64::from(host)), ([13, 0, 0, host], 1).into());
+        relay.give(Input::Accepted { peer, from });
+    }
+    assert_eq!(relay.closed, [oldest]);
 }
 
 #[test]

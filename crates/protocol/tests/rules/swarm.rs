@@ -166,7 +166,7 @@ impl Leaf {
         let good = Verdict::Good { slices: SLICES };
         let checked = |from, block, piece| Done::Checked { from, block, piece, verdict: good };
         let done = match output {
-            Output::Dial { peer, target } => {
+            Output::Dial { peer, target, .. } => {
                 self.relays.extend(matches!(target, Target::Relay(_)).then_some(peer));
                 return Some(Input::Connected { peer });
             }

@@ -295,7 +295,6 @@ impl Process {
         if self.run_wallet(now, host, context) {
             return self.settle(host, context);
         }
-        host.sockets.answer_callers(context);
         let deadline = match &self.liar {
             Some(liar) => liar.deadline(&self.machine),
             None => self.machine.deadline(),

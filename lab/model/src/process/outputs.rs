@@ -30,12 +30,19 @@ impl Process {
         let world = context.world;
         let is_source = |peer| self.source.is_some_and(|(source, _)| source == peer);
         match output {
-            Output::Dial { peer, target: Target::Source } => {
+            Output::Dial { peer, target: Target::Source, .. } => {
                 self.source = Some((peer, context.now));
                 host.sockets.later(context.now, Work::Input(Input::Connected { peer }), context);
                 self.announce_tip(host, context);
             }
-            Output::Dial { peer, target } => host.sockets.dial(peer, target, context),
+            Output::Dial { peer, target, sparing } => {
+                host.sockets.dial(peer, target, sparing, context)
+            }
+            Output::Answer { peer } => {
+                host.sockets.answer(peer, context);
+                let done = self.cpu.answer(context.now, host.slowdown);
+                host.sockets.later(done, Work::Input(Input::CaughtUp { peer }), context);
+            }
             Output::Punch { to } => host.sockets.punch(to, context.now),
             Output::Send { peer, message: Message::Ping { .. }, .. } if is_source(peer) => {
                 self.announce_tip(host, context);

@@ -61,8 +61,6 @@ pub struct Sockets {
     has_connected: bool,
     /// One sorted array, which is quicker to fetch than a tree.
     links: LiteMap<PeerId, Link>,
-    /// Callers whose handshake is answered unless the machine closes them first.
-    unanswered: Vec<PeerId>,
 }
 
 impl Sockets {
@@ -74,7 +72,6 @@ impl Sockets {
             accepted: 0,
             has_connected: false,
             links: LiteMap::new(),
-            unanswered: Vec::new(),
         }
     }
 
@@ -125,7 +122,7 @@ impl Sockets {
     }
 
     /// An address where nobody listens, or across a partition, never answers.
-    pub fn dial(&mut self, peer: PeerId, target: Target, context: &mut Context) {
+    pub fn dial(&mut self, peer: PeerId, target: Target, sparing: bool, context: &mut Context) {
         let (address, key) = match target {
             Target::Provider(id) => (address_of(id.into()), None),
             Target::Relay(address) | Target::Probe(address) => (address, None),
@@ -138,7 +135,7 @@ impl Sockets {
             self.gateway.send_datagram(address, context.now);
         }
         if let Some(to) = context.world.listener(address).filter(|&to| reaches(to, context))
-            && let Some((delay, transport)) = self.race(to, target, context)
+            && let Some((delay, transport)) = self.race(to, target, sparing, context)
         {
             let from = self.end(peer, transport, context);
             self.wire.transmit(to, delay, Packet::Open { from, is_punched }, context);
@@ -150,6 +147,7 @@ impl Sockets {
         &mut self,
         to: HostId,
         target: Target,
+        sparing: bool,
         context: &Context,
     ) -> Option<(Nanos, Transport)> {
         let (world, tries_tcp) = (context.world, !matches!(target, Target::Punched { .. }));
@@ -158,7 +156,8 @@ impl Sockets {
         };
         let (path, has_udp) = (world.path(context.id, to), self.gateway.passes_udp());
         // A driver that has only ever got through over TCP no longer waits for QUIC.
-        let tries_quic = !matches!(target, Target::Probe(_)) && (has_udp || !self.has_connected);
+        let tries_quic =
+            !sparing && !matches!(target, Target::Probe(_)) && (has_udp || !self.has_connected);
         let head_start = if tries_quic { FALLBACK_DELAY } else { 0 };
         let quic = (tries_quic && has_udp)
             .then(|| (path.time_to_hello(Control::Quic, luck), Transport::Quic));
@@ -199,14 +198,11 @@ impl Sockets {
         self.later(context.now + other.dead_after(), Work::Packet(own), context);
     }
 
-    /// Call it once the machine has been polled.
-    pub fn answer_callers(&mut self, context: &mut Context) {
-        for peer in std::mem::take(&mut self.unanswered) {
-            if let Some(&Link::Open { other: to, delay, .. }) = self.links.get(&peer) {
-                let from = self.end(peer, to.transport, context);
-                let outgoing = Outgoing { to, delay, packet: Packet::Opened { to, from } };
-                self.wire.write(from, outgoing, false, context);
-            }
+    pub fn answer(&mut self, peer: PeerId, context: &mut Context) {
+        if let Some(&Link::Open { other: to, delay, .. }) = self.links.get(&peer) {
+            let from = self.end(peer, to.transport, context);
+            let outgoing = Outgoing { to, delay, packet: Packet::Opened { to, from } };
+            self.wire.write(from, outgoing, false, context);
         }
     }
 
@@ -270,7 +266,6 @@ impl Sockets {
                 let peer = PeerId::accepted(self.accepted);
                 self.accepted += 1;
                 self.open(peer, from, false, context);
-                self.unanswered.push(peer);
                 [
                     None,
                     Some(Input::Accepted { peer, from: outside_address(from, context.id, world) }),

@@ -1,6 +1,7 @@
 //! `kestrel lab bench node`: what one node and one provider cost, run by their real commands on loopback.
 
 mod calls;
+pub mod crowd;
 mod pair;
 
 use std::path::Path;
@@ -15,6 +16,7 @@ use tokio::task::JoinSet;
 use crate::usage::{cpu_seconds, private_memory_bytes};
 use calls::{Answers, Latencies};
 use pair::Pair;
+pub use pair::ProviderSetup;
 
 /// A node with this many blocks since its last snapshot has the most to replay when it restarts.
 const UNSNAPPED_BLOCKS: u32 = 99;
@@ -22,6 +24,8 @@ const RESTARTS: usize = 5;
 const REORGANISATIONS: usize = 3;
 /// A small part of the wait for the next block.
 const SETTLE: Duration = Duration::from_secs(4);
+/// The line is not what is measured here.
+const UPLOAD_MBIT: f64 = 10_000.0;
 const VISITS: usize = 10_000;
 const VISITORS: usize = 64;
 
@@ -51,8 +55,10 @@ pub struct Stage {
 }
 
 pub fn run(binary: &Path, seed: u64, live_outputs: u32) -> Result<Report> {
-    let measure = async {
-        let mut pair = Pair::start(binary, seed, live_outputs).await?;
+    until_interrupted(async {
+        let provider =
+            ProviderSetup { binary: binary.into(), upload_mbit: UPLOAD_MBIT, extra_blocks: 0 };
+        let mut pair = Pair::start(binary, seed, live_outputs, &provider).await?;
         let mut answers = Answers::default();
         answers.poll_until(&pair, pair.tip()?, &mut Vec::new()).await?;
         tokio::time::sleep(SETTLE).await;
@@ -62,7 +68,10 @@ pub fn run(binary: &Path, seed: u64, live_outputs: u32) -> Result<Report> {
         }
         let (visits_per_s, visit_cpu_us) = storm(&pair).await?;
         Ok(Report { stages, balances_checked: answers.check(&pair)?, visits_per_s, visit_cpu_us })
-    };
+    })
+}
+
+fn until_interrupted<T>(measure: impl Future<Output = Result<T>>) -> Result<T> {
     // With one thread, no hand-over inside this client is counted against the node.
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         tokio::select! {

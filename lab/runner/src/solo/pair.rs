@@ -19,8 +19,13 @@ use crate::process::Process;
 use crate::product;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
-/// The line is not what is measured here.
-const UPLOAD_MBIT: &str = "10000";
+
+pub struct ProviderSetup {
+    pub binary: PathBuf,
+    pub upload_mbit: f64,
+    /// Mean blocks beyond the hundred or two that every chain here ends with.
+    pub extra_blocks: u32,
+}
 
 pub struct Pair {
     pub base: kestrel_basechain::Process,
@@ -35,11 +40,16 @@ pub struct Pair {
 
 impl Pair {
     /// Returns while the two still replay the history.
-    pub async fn start(binary: &Path, seed: u64, live_outputs: u32) -> Result<Self> {
+    pub async fn start(
+        binary: &Path,
+        seed: u64,
+        live_outputs: u32,
+        provider: &ProviderSetup,
+    ) -> Result<Self> {
         let end_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?;
         let history = History::new(seed, live_outputs, end_time);
         let blocks = 100 + UNSNAPPED_BLOCKS - history.height() % 100;
-        let history = history.then(blocks, Load::MEAN);
+        let history = history.then(blocks + provider.extra_blocks, Load::MEAN);
         let mut world = World::new(&history);
         let listen = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
         let network =
@@ -56,9 +66,13 @@ impl Pair {
         let (Credentials { user, password }, rpc) =
             (Credentials::default(), base.address().to_string());
         let login = ["--rpc-url", &rpc, "--rpc-user", &user, "--rpc-password", &password];
-        let line = ["--listen", &listen.to_string(), "--upload-mbit", UPLOAD_MBIT];
-        let provider =
-            spawn(binary, folder.path(), &[&["provider", "run"][..], &login, &line].concat())?;
+        let line =
+            ["--listen", &listen.to_string(), "--upload-mbit", &provider.upload_mbit.to_string()];
+        let provider = spawn(
+            &provider.binary,
+            folder.path(),
+            &[&["provider", "run", "--prover-mb", "0"][..], &login, &line].concat(),
+        )?;
 
         let (network, binary) = (network.into(), binary.into());
         let mut pair =

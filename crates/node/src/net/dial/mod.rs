@@ -23,7 +23,9 @@ use self::resolver::Resolver;
 use super::tls::{self, Keys};
 use super::{Secured, close, quic};
 use crate::Transport;
-use crate::limits::{ADDRESS_HEAD_START, DIAL_TIMEOUT, QUIC_HEAD_START, TCP_HEAD_START};
+use crate::limits::{
+    ADDRESS_HEAD_START, DIAL_TIMEOUT, KNOCK_POLL, QUIC_HEAD_START, TCP_HEAD_START,
+};
 
 const NO_ADDRESS: &str = "it has no address that this network allows";
 
@@ -39,6 +41,8 @@ pub struct Route {
 #[derive(Clone, Copy)]
 pub enum Over {
     Either,
+    /// QUIC is tried only once the host has replied to a knock.
+    TcpFirst,
     Quic,
     Tcp,
 }
@@ -127,13 +131,23 @@ impl Dialler {
         let (keys, now) = (&route.keys, Instant::now());
         let tcp = self.call_over_tcp(address, keys);
         match (route.over, &self.quic) {
-            (Over::Tcp, _) | (Over::Either, None) => tcp.await,
+            (Over::Tcp, _) | (Over::Either | Over::TcpFirst, None) => tcp.await,
             (Over::Quic, None) => Err(io::Error::other("this node has no UDP socket")),
             (Over::Quic, _) if self.fallbacks.borrow().is_udp_failing(now) => {
                 Err(io::Error::other("this network holds up UDP"))
             }
             (Over::Quic, Some(quic)) => quic.dial(address, keys).await,
-            (Over::Either, Some(quic)) => {
+            (Over::TcpFirst, Some(quic)) if !quic.knock(address) => {
+                let quic = async {
+                    sleep(KNOCK_POLL).await;
+                    while !quic.has_replied_to_knock(address) {
+                        sleep(KNOCK_POLL).await;
+                    }
+                    quic.dial(address, keys).await
+                };
+                race(quic, Duration::ZERO, tcp).await
+            }
+            (Over::Either | Over::TcpFirst, Some(quic)) => {
                 let favourite = self.fallbacks.borrow().favourite(now, address);
                 let quic = async {
                     if favourite == Some(Tcp) {
@@ -159,7 +173,9 @@ impl Dialler {
         match route.over {
             // Nobody can dial that peer over TCP, so what other hosts have shown decides.
             Over::Quic => self.fallbacks.borrow().is_udp_failing(Instant::now()),
-            Over::Either | Over::Tcp => self.call_over_tcp(address, &route.keys).await.is_ok(),
+            Over::Either | Over::TcpFirst | Over::Tcp => {
+                self.call_over_tcp(address, &route.keys).await.is_ok()
+            }
         }
     }
 
@@ -211,7 +227,7 @@ async fn first_success<T, F: Future<Output = io::Result<T>>>(
 ///
 /// A callee that refuses QUIC is shedding callers, and is not called again over TCP. A failure of
 /// TCP ends the dial too, since every dialable node listens there and a dead one tells QUIC nothing.
-async fn race<T>(
+pub async fn race<T>(
     quic: impl Future<Output = io::Result<T>>,
     head_start: Duration,
     tcp: impl Future<Output = io::Result<T>>,

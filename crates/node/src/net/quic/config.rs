@@ -15,7 +15,7 @@ use crate::limits::{
     CALLEES_KEEP_ALIVE, DATAGRAM_BYTES, DIALLED_WINDOW, IDLE_SOCKETS, IDLE_TIMEOUT, INITIAL_RTT,
     KEEP_ALIVE, RESET_INTERVAL, VISITOR_WINDOW,
 };
-use crate::net::tls::{self, Identity, Keys};
+use crate::net::tls::Identity;
 
 const SUITES: &str = "the suites include the one that QUIC starts with";
 
@@ -38,8 +38,8 @@ pub fn callee(identity: &Identity) -> ServerConfig {
     config
 }
 
-pub fn caller(keys: &Keys) -> ClientConfig {
-    let tls = QuicClientConfig::try_from(tls::quic_caller(keys)).expect(SUITES);
+pub fn caller(tls: Arc<rustls::ClientConfig>) -> ClientConfig {
+    let tls = QuicClientConfig::try_from(tls).expect(SUITES);
     let mut config = ClientConfig::new(Arc::new(tls));
     config
         .transport_config(transport(0, DIALLED_WINDOW, KEEP_ALIVE))

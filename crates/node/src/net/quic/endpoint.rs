@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
@@ -12,11 +13,12 @@ use quinn_proto::{ConnectionHandle, DatagramEvent, EndpointEvent, Incoming, Tran
 
 use super::config;
 use super::connection::Connection;
+use super::knocks::{KNOCK, Knocks};
 use super::pauses::Pauses;
 use super::unproven::Unproven;
 use crate::hooks::{Batch, Datagrams};
 use crate::limits::{DATAGRAMS_PER_BATCH, DATAGRAMS_PER_TURN};
-use crate::net::tls::{Identity, Keys};
+use crate::net::tls::Identity;
 
 pub struct Endpoint {
     quic: quinn_proto::Endpoint,
@@ -27,8 +29,9 @@ pub struct Endpoint {
     /// Connections that may have something to send. They take turns.
     queue: VecDeque<ConnectionHandle>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
-    unproven: Unproven,
+    pub unproven: Unproven,
     pub pauses: Pauses,
+    pub knocks: Knocks,
     /// The bytes of all datagrams so far.
     pub received: u64,
     /// A batch for which the socket had no room. No other is made until it has left.
@@ -51,6 +54,7 @@ impl Endpoint {
             timers: BTreeSet::new(),
             unproven: Unproven::default(),
             pauses: Pauses::default(),
+            knocks: Knocks::default(),
             received: 0,
             blocked: None,
             scratch: Vec::new(),
@@ -71,6 +75,13 @@ impl Endpoint {
             // Some systems report here that an earlier datagram reached nobody.
             let Ok(batch @ Batch { remote, local, .. }) = batch else { continue };
             self.received += batch.bytes.len() as u64;
+            // The library would derive a caller's keys before it let the node ignore that caller.
+            if is_initial(batch.bytes)
+                && self.pauses.covers(now, remote)
+                && self.by_address.range(all_at(remote)).next().is_none()
+            {
+                continue;
+            }
             // Each gets its own allocation, so that a few bytes that wait cannot pin a whole batch.
             let datagrams = Vec::from_iter(batch.datagrams().map(BytesMut::from));
             count += datagrams.len().saturating_sub(1);
@@ -95,7 +106,10 @@ impl Endpoint {
                         self.reply(&transmit, &reply);
                         self.doubt(now, remote);
                     }
-                    None => self.doubt(now, remote),
+                    None => {
+                        self.knocks.note_reply(remote);
+                        self.doubt(now, remote);
+                    }
                 }
             }
         }
@@ -124,8 +138,7 @@ impl Endpoint {
     }
 
     fn doubt(&mut self, now: Instant, address: SocketAddr) {
-        let range = (address, ConnectionHandle(0))..=(address, ConnectionHandle(usize::MAX));
-        for (_, handle) in Vec::from_iter(self.by_address.range(range).copied()) {
+        for (_, handle) in Vec::from_iter(self.by_address.range(all_at(address)).copied()) {
             if self.connection(handle).doubt(now) {
                 self.enqueue(handle);
             }
@@ -273,8 +286,12 @@ impl Endpoint {
         handle
     }
 
-    pub fn connect(&mut self, address: SocketAddr, keys: &Keys) -> io::Result<ConnectionHandle> {
-        let (config, name) = (config::caller(keys), address.ip().to_string());
+    pub fn connect(
+        &mut self,
+        address: SocketAddr,
+        tls: Arc<rustls::ClientConfig>,
+    ) -> io::Result<ConnectionHandle> {
+        let (config, name) = (config::caller(tls), address.ip().to_string());
         let (handle, quic) =
             self.quic.connect(super::now(), config, address, &name).map_err(io::Error::other)?;
         Ok(self.add(handle, quic))
@@ -317,9 +334,24 @@ impl Endpoint {
         self.quic.handle_event(handle, EndpointEvent::drained());
     }
 
+    pub fn knock(&mut self, remote: SocketAddr) {
+        self.knocks.note_sent(remote);
+        let knock = Batch { remote, local: None, bytes: &KNOCK, stride: KNOCK.len() };
+        let _ = self.socket.poll_send(&mut Context::from_waker(&self.waker), knock);
+    }
+
     pub fn punch(&mut self, to: SocketAddr) -> io::Result<()> {
         self.socket.punch(to)
     }
+}
+
+fn all_at(address: SocketAddr) -> RangeInclusive<(SocketAddr, ConnectionHandle)> {
+    (address, ConnectionHandle(0))..=(address, ConnectionHandle(usize::MAX))
+}
+
+/// RFC 9000, section 17.2.2.
+fn is_initial(datagram: &[u8]) -> bool {
+    datagram.first().is_some_and(|first| first & 0xf0 == 0xc0)
 }
 
 fn send(

@@ -7,6 +7,7 @@ mod config;
 mod congestion;
 mod connection;
 mod endpoint;
+mod knocks;
 mod pauses;
 #[cfg(test)]
 mod tests;
@@ -16,21 +17,23 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
 use kestrel_protocol::{Link, Transport};
 use quinn_proto::{ConnectionHandle, Incoming};
+use rustls::ClientConfig;
 use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::tls::{self, Identity, Keys};
 use super::{Channel, Flow, Secured};
 use crate::hooks::Datagrams;
-use crate::limits::MEMBER_WINDOW;
+use crate::limits::{CROWDS_UNPROVEN_CALLERS, MEMBER_WINDOW};
 use connection::Connection;
 use endpoint::Endpoint;
 
@@ -73,9 +76,50 @@ impl Quic {
         self.0.borrow().deadline().map(Instant::from_std)
     }
 
+    /// Takes the turns of a driver until `work` is done, in a program that has none.
+    pub async fn drive<T>(&self, work: impl Future<Output = T>) -> T {
+        let (mut work, mut alarm) = (pin!(work), pin!(sleep_until(Instant::now())));
+        poll_fn(|cx| {
+            self.set_waker(cx.waker().clone());
+            self.receive();
+            let outcome = work.as_mut().poll(cx);
+            self.transmit();
+            if let Some(due) = self.deadline() {
+                alarm.as_mut().reset(due);
+                alarm.as_mut().poll(cx).is_ready().then(|| cx.waker().wake_by_ref());
+            }
+            outcome
+        })
+        .await
+    }
+
     pub async fn dial(&self, address: SocketAddr, keys: &Keys) -> io::Result<Secured> {
-        let handle = self.0.borrow_mut().connect(address, keys)?;
+        self.dial_with(address, tls::quic_caller(keys).into()).await
+    }
+
+    pub async fn dial_with(
+        &self,
+        address: SocketAddr,
+        tls: Arc<ClientConfig>,
+    ) -> io::Result<Secured> {
+        let handle = self.0.borrow_mut().connect(address, tls)?;
         self.shake_hands(handle).await
+    }
+
+    /// Sends a [knock](knocks), and returns whether the one before had a reply.
+    pub fn knock(&self, address: SocketAddr) -> bool {
+        let had_reply = self.has_replied_to_knock(address);
+        self.0.borrow_mut().knock(address);
+        had_reply
+    }
+
+    pub fn has_replied_to_knock(&self, address: SocketAddr) -> bool {
+        self.0.borrow().knocks.has_replied(address)
+    }
+
+    /// The whole fleet calls this node, so more callers at a time are spared the proof of their addresses.
+    pub fn expect_crowds(&self) {
+        self.0.borrow_mut().unproven.most = CROWDS_UNPROVEN_CALLERS;
     }
 
     /// Ignores new callers from this origin for a while, or all if a crowd is being shed, so that they

@@ -550,3 +550,16 @@ fn one_address_that_is_shed_keeps_only_itself_off_quic() {
         assert!(timeout(soon, other.call(&mut callee)).await.is_ok());
     });
 }
+
+#[test]
+fn a_knock_costs_one_small_datagram_each_way_and_only_a_live_host_replies() {
+    simulate(async |net| {
+        let (caller, callee) = (net.host(1), net.host(2));
+        for (is_dead, had_reply) in [(true, false), (false, false), (true, true), (true, false)] {
+            callee.line(|line| line.is_deaf = is_dead);
+            assert_eq!(caller.quic.knock(callee.address), had_reply);
+            sleep(10 * DELAY).await;
+        }
+        assert_eq!((caller.bytes_sent(), callee.bytes_sent()), (4 * 22, 21));
+    });
+}

@@ -11,17 +11,24 @@ use std::time::Instant;
 use crate::limits::{HANDSHAKE_TIMEOUT, UNPROVEN_CALLERS};
 
 /// Only a finished handshake frees a place early, so forgers get few places however they behave.
-#[derive(Default)]
 pub struct Unproven {
+    pub most: usize,
     /// Oldest first.
     places: VecDeque<(Instant, SocketAddr)>,
+}
+
+impl Default for Unproven {
+    fn default() -> Self {
+        Self { most: UNPROVEN_CALLERS, places: VecDeque::new() }
+    }
 }
 
 impl Unproven {
     /// Whether this caller may be answered without proof of its address.
     pub fn admit(&mut self, now: Instant, from: SocketAddr) -> bool {
-        self.places.retain(|&(since, _)| now < since + HANDSHAKE_TIMEOUT);
-        let has_room = self.places.len() < UNPROVEN_CALLERS;
+        let expired = self.places.partition_point(|&(since, _)| now >= since + HANDSHAKE_TIMEOUT);
+        self.places.drain(..expired);
+        let has_room = self.places.len() < self.most;
         self.places.extend(has_room.then_some((now, from)));
         has_room
     }

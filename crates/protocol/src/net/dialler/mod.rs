@@ -26,6 +26,7 @@ use self::introductions::Introductions;
 pub(crate) use self::introductions::Lineage;
 use self::outage::OutageWatch;
 use self::providers::ProviderVisits;
+pub(crate) use self::providers::seems_down;
 use self::relays::RelaySearch;
 use self::rescue::Rescue;
 use super::download::Scheduler;

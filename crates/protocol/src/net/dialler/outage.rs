@@ -13,14 +13,12 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::providers::ProviderVisits;
+use super::providers::{ProviderVisits, is_heard};
 use super::{Action, Plan, View};
-use crate::limits::{
-    ASK_DIRECTLY, OUTAGE_AFTER, OUTAGE_DIAL_INTERVAL, OUTBOUND_RELAYS, TURNS_PER_DIAL,
-};
+use crate::limits::{OUTAGE_AFTER, OUTAGE_DIAL_INTERVAL, OUTBOUND_RELAYS, TURNS_PER_DIAL};
 use crate::net::peer::{Errand, Peer, Phase};
 use crate::timing::jitter;
-use crate::{CloseReason, ProviderId, Target};
+use crate::{CloseReason, Target};
 
 #[derive(Default)]
 pub(super) struct OutageWatch {
@@ -38,10 +36,6 @@ struct Outage {
     next_dial: Duration,
     /// Counts the hosts that have been dialled, from a random start.
     dialled: Option<usize>,
-}
-
-fn is_heard(view: &View, provider: ProviderId) -> bool {
-    view.roster[provider].heard.is_some_and(|heard| view.now < heard + ASK_DIRECTLY)
 }
 
 impl OutageWatch {
@@ -71,7 +65,9 @@ impl OutageWatch {
 
     pub fn plan(&mut self, view: &View, plan: &mut Plan, providers: &mut ProviderVisits) {
         let is_live = |peer: &Peer| peer.is_greeted() && peer.last_message_at >= self.woke_at;
-        if view.peers.values().any(is_live) || view.roster.ids().any(|id| is_heard(view, id)) {
+        if view.peers.values().any(is_live)
+            || view.roster.ids().any(|id| is_heard(view.roster, view.now, id))
+        {
             self.may_be_shed = false;
             if self.outage.take().is_some_and(|outage| outage.dialled.is_some()) {
                 self.lost_relays.clear();
@@ -109,7 +105,8 @@ impl OutageWatch {
 
 /// Calls the providers whose last dial went into the outage.
 fn call_the_rest(view: &View, plan: &mut Plan, providers: &mut ProviderVisits) {
-    for provider in view.roster.ids().filter(|&provider| !is_heard(view, provider)) {
+    for provider in view.roster.ids().filter(|&provider| !is_heard(view.roster, view.now, provider))
+    {
         let mut visits = view.peers.chosen().filter(|(_, peer)| peer.provider() == Some(provider));
         let is_answering = |peer: &Peer| peer.nonce.is_some() && peer.phase == Phase::Greeting;
         if !visits.any(|(_, peer)| is_answering(peer)) {

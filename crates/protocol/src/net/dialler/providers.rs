@@ -11,9 +11,10 @@ use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{Action, Needs, Plan, View};
+use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
-    ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, KEPT_PROVIDERS, LONGEST_RETRY, SLOW_DIAL,
+    ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, KEPT_PROVIDERS, LONGEST_RETRY, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::timing::Backoff;
@@ -44,6 +45,17 @@ pub(super) struct ProviderVisits {
 
 fn connections<'a>(view: &View<'a>, provider: ProviderId) -> impl Iterator<Item = &'a Peer> {
     view.peers.chosen().map(|(_, peer)| peer).filter(move |peer| peer.provider() == Some(provider))
+}
+
+/// Whether its last heartbeat has come.
+pub(super) fn is_heard(roster: &Roster, now: Duration, provider: ProviderId) -> bool {
+    roster[provider].heard.is_some_and(|heard| now < heard + ASK_DIRECTLY)
+}
+
+/// Whether it is silent while most are heard, which shows that the fault is not with the node's line.
+pub(crate) fn seems_down(roster: &Roster, now: Duration, provider: ProviderId) -> bool {
+    !is_heard(roster, now, provider)
+        && roster.is_majority(roster.ids().filter(|&id| is_heard(roster, now, id)).count())
 }
 
 impl ProviderVisits {
@@ -113,7 +125,13 @@ impl ProviderVisits {
     }
 
     fn visit(&mut self, view: &View, plan: &mut Plan, provider: ProviderId, errand: Errand) {
-        self.providers[usize::from(provider)].backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
+        let backoff = &mut self.providers[usize::from(provider)].backoff;
+        let is_long_down =
+            backoff.has_grown_to(LONGEST_RETRY) && seems_down(view.roster, view.now, provider);
+        backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
+        if is_long_down {
+            backoff.next = view.now + plan.rng.random_range(DOWN_RETRY);
+        }
         plan.dial(Target::Provider(provider), errand);
     }
 

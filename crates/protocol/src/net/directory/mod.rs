@@ -14,8 +14,8 @@ use self::listings::Listings;
 use super::address::is_public;
 use super::peer::Kind;
 use crate::limits::{
-    CALL_BACKS, CALL_BACKS_PER_ADDRESS, DIRECTORY_CHECKS, MAX_HOLDERS, MAX_LISTED_RANGES,
-    PROVIDER_REFERRALS, RECHECK_AFTER, REINVITE_AFTER, ROTATE_AFTER,
+    CALL_BACK_KEPT, CALL_BACKS, CALL_BACKS_PER_ADDRESS, DIRECTORY_CHECKS, MAX_HOLDERS,
+    MAX_LISTED_RANGES, PROVIDER_REFERRALS, RECHECK_AFTER, REINVITE_AFTER, ROTATE_AFTER,
 };
 use crate::share::{Origin, Shares};
 use crate::{HeldRuns, PeerId};
@@ -46,14 +46,20 @@ pub(crate) enum Action {
     Rotate,
 }
 
+struct Call {
+    id: PeerId,
+    address: SocketAddr,
+    began: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Directory {
     /// With more relays than this, every provider can fill its places with others.
     plenty: usize,
     listings: Listings,
     /// The probes under way, by connection.
-    call_backs: Shares<(PeerId, SocketAddr)>,
-    checks: Shares<(PeerId, SocketAddr)>,
+    call_backs: Shares<Call>,
+    checks: Shares<Call>,
     /// Where the sweep of checks stands.
     swept: Option<SocketAddr>,
     next_tick: Duration,
@@ -70,9 +76,10 @@ impl Directory {
         self.listings.len()
     }
 
-    pub fn poll(&mut self) -> Option<Action> {
+    pub fn poll(&mut self, now: Duration) -> Option<Action> {
         while let Some(action) = self.actions.pop_front() {
-            if !matches!(action, Action::Probe(address, probe) if !self.has_room(address, probe)) {
+            if !matches!(action, Action::Probe(address, probe) if !self.has_room(now, address, probe))
+            {
                 return Some(action);
             }
         }
@@ -148,7 +155,13 @@ impl Directory {
         }
     }
 
-    pub fn on_probe_started(&mut self, id: PeerId, address: SocketAddr, probe: Probe) {
+    pub fn on_probe_started(
+        &mut self,
+        now: Duration,
+        id: PeerId,
+        address: SocketAddr,
+        probe: Probe,
+    ) {
         let origin = Origin::of(address.ip());
         let (probes, abandoned);
         // A leaf that answers at all answers soon, so the oldest call back is the least loss.
@@ -159,13 +172,13 @@ impl Directory {
             probes = &mut self.checks;
             abandoned = (probes.len() == DIRECTORY_CHECKS).then(|| probes.displace(origin, 1));
         }
-        probes.insert(id.0, origin, 1, (id, address));
-        self.actions.extend(abandoned.flatten().map(|(id, _)| Action::Abandon(id)));
+        probes.insert(id.0, origin, 1, Call { id, address, began: now });
+        self.actions.extend(abandoned.flatten().map(|call| Action::Abandon(call.id)));
     }
 
     pub fn on_probe_ended(&mut self, now: Duration, id: PeerId, answered: bool) {
         let probed = self.call_backs.remove(id.0).or_else(|| self.checks.remove(id.0));
-        let Some((_, address)) = probed else { return };
+        let Some(Call { address, .. }) = probed else { return };
         if answered {
             return self.listings.insert(now, address);
         }
@@ -208,14 +221,20 @@ impl Directory {
         self.actions.push_back(Action::Probe(address, probe));
     }
 
-    fn has_room(&self, address: SocketAddr, probe: Probe) -> bool {
+    fn has_room(&self, now: Duration, address: SocketAddr, probe: Probe) -> bool {
         let origin = Origin::of(address.ip());
         if probe == Probe::CallBack {
             // A caller must not be able to have a provider scan the ports of a router that it shares.
-            return !is_public(address.ip())
+            let is_within_cap = !is_public(address.ip())
                 || self.call_backs.held_by(origin) < CALL_BACKS_PER_ADDRESS;
+            // In a large crowd, each call would otherwise be dropped before it could be answered.
+            let is_stale = |call: &Call| now >= call.began + CALL_BACK_KEPT;
+            return is_within_cap
+                && (self.call_backs.len() < CALL_BACKS
+                    || self.call_backs.values().next().is_some_and(is_stale)
+                    || self.call_backs.rival(origin, 1).is_some());
         }
-        !self.checks.of(origin).any(|(_, (_, checked))| *checked == address)
+        !self.checks.of(origin).any(|(_, call)| call.address == address)
             && (self.checks.len() < DIRECTORY_CHECKS || self.checks.rival(origin, 1).is_some())
     }
 }

@@ -1,0 +1,205 @@
+//! Which callers a host answers, and when.
+//!
+//! Callers wait their turn before the handshake, where they cost nothing. The host lets them in as fast as its
+//! line and its processor can finish with them, so a larger crowd takes nothing from those that are in.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::limits::{
+    ANSWERS_AT_ONCE, ASSUMED_UPLOAD_RATE, COUNTED_CALL_BYTES, LEAST_DOWNLOAD_RATE,
+    LONGEST_WAIT_AT_DOOR, PROVIDER_VISITORS, QUIC_PADDING_BYTES, RELAY_VISITORS, VISIT_BURST,
+    VISIT_BYTES, VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT,
+};
+use crate::share::{Origin, Shares};
+use crate::{Config, PeerId, Role};
+
+/// What is to be done with a caller.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Reception {
+    Shed(PeerId),
+    /// Its handshake may begin. The visitor that it pushes out, if any, is to be closed.
+    Answer {
+        id: PeerId,
+        from: SocketAddr,
+        evicts: Option<PeerId>,
+    },
+}
+
+struct Caller {
+    id: PeerId,
+    from: SocketAddr,
+    gives_up_at: Duration,
+}
+
+struct Visitor {
+    id: PeerId,
+    /// How many more bytes of its calls count against the line. One long download must not keep others out.
+    countable: u64,
+}
+
+/// The callers that are not members.
+pub(crate) struct Door {
+    waiting: Shares<Caller>,
+    waiting_places: usize,
+    /// Handshakes that the driver has been told to begin, and has yet to catch up with.
+    answering: Vec<PeerId>,
+    /// Answered callers before their `Hello`, and after it. The larger of the two gives way, so that
+    /// neither idle visitors nor stalled handshakes can push the other kind out.
+    shaking_hands: Shares<Visitor>,
+    visiting: Shares<Visitor>,
+    places: usize,
+    uplink: Pace,
+    downlink: Pace,
+}
+
+impl Door {
+    pub fn new(config: &Config) -> Self {
+        let is_provider = matches!(config.role, Role::Provider { .. });
+        let places = if is_provider { PROVIDER_VISITORS } else { RELAY_VISITORS };
+        let rate = config.upload_rate.unwrap_or(ASSUMED_UPLOAD_RATE);
+        let up = rate / 100 * VISIT_UPLINK_PERCENT;
+        let down = rate.max(LEAST_DOWNLOAD_RATE) / 100 * VISIT_DOWNLINK_PERCENT;
+        let in_time = (up / VISIT_BYTES) as f64 * LONGEST_WAIT_AT_DOOR.as_secs_f64();
+        let waiting_places = (in_time as usize).clamp(1, places / 2);
+        let [uplink, downlink] = [up, down].map(|rate| Pace::new(rate, waiting_places as u64));
+        let (waiting, answering, shaking_hands, visiting) = Default::default();
+        Self {
+            waiting,
+            waiting_places,
+            answering,
+            shaking_hands,
+            visiting,
+            places,
+            uplink,
+            downlink,
+        }
+    }
+
+    /// Takes a new caller. Returns the one that is shed for lack of room, which is usually the same.
+    pub fn on_caller(&mut self, now: Duration, id: PeerId, from: SocketAddr) -> Option<PeerId> {
+        let (origin, mut shed) = (Origin::of(from.ip()), None);
+        if self.waiting.len() >= self.waiting_places {
+            let Some(displaced) = self.waiting.displace(origin, 1) else { return Some(id) };
+            shed = Some(displaced.id);
+        }
+        let gives_up_at = now + LONGEST_WAIT_AT_DOOR;
+        self.waiting.insert(id.0, origin, 1, Caller { id, from, gives_up_at });
+        shed
+    }
+
+    pub fn poll(&mut self, now: Duration) -> Option<Reception> {
+        let &Caller { id: oldest, gives_up_at, .. } = self.waiting.values().next()?;
+        if now >= gives_up_at {
+            self.waiting.remove(oldest.0);
+            return Some(Reception::Shed(oldest));
+        }
+        if now < self.opens_at() {
+            return None;
+        }
+        let Caller { id, from, .. } = self.waiting.pop(|_| true)?;
+        let origin = Origin::of(from.ip());
+        let evicts = self.make_room(origin);
+        self.shaking_hands.insert(id.0, origin, 1, Visitor { id, countable: COUNTED_CALL_BYTES });
+        self.answering.push(id);
+        self.uplink.admit(now);
+        self.downlink.admit(now);
+        Some(Reception::Answer { id, from, evicts })
+    }
+
+    /// When to poll again, if nothing else happens first.
+    pub fn deadline(&self) -> Duration {
+        let oldest = self.waiting.values().next();
+        oldest.map_or(Duration::MAX, |caller| caller.gives_up_at.min(self.opens_at()))
+    }
+
+    fn opens_at(&self) -> Duration {
+        match self.answering.len() < ANSWERS_AT_ONCE {
+            true => self.uplink.free_at.max(self.downlink.free_at).saturating_sub(VISIT_BURST),
+            false => Duration::MAX,
+        }
+    }
+
+    fn make_room(&mut self, newcomer: Origin) -> Option<PeerId> {
+        if self.shaking_hands.len() + self.visiting.len() < self.places {
+            return None;
+        }
+        let larger =
+            std::cmp::max_by_key(&mut self.shaking_hands, &mut self.visiting, |kind| kind.len());
+        larger.evict(newcomer).map(|visitor| visitor.id)
+    }
+
+    pub fn on_caught_up(&mut self, id: PeerId) {
+        self.answering.retain(|answered| *answered != id);
+    }
+
+    pub fn on_hello(&mut self, id: PeerId, origin: Origin, is_quic: bool) {
+        let Some(visitor) = self.shaking_hands.remove(id.0) else { return };
+        self.on_caught_up(id);
+        self.visiting.insert(id.0, origin, 1, visitor);
+        if is_quic {
+            // A caller pads its first two flights.
+            self.uplink.charge(QUIC_PADDING_BYTES);
+            self.downlink.charge(2 * QUIC_PADDING_BYTES);
+        }
+    }
+
+    /// The host has called a visitor back, and got through.
+    pub fn on_called_back(&mut self) {
+        self.uplink.charge(VISIT_BYTES);
+        self.downlink.charge(VISIT_BYTES);
+    }
+
+    pub fn on_question(&mut self, id: PeerId, bytes: usize) {
+        let counted = self.count(id, bytes);
+        self.downlink.charge(counted);
+    }
+
+    pub fn on_answer(&mut self, id: PeerId, bytes: usize) {
+        let counted = self.count(id, bytes);
+        self.uplink.charge(counted);
+    }
+
+    fn count(&mut self, id: PeerId, bytes: usize) -> u64 {
+        let Some(visitor) = self.visiting.get_mut(id.0) else { return 0 };
+        let counted = visitor.countable.min(bytes as u64);
+        visitor.countable -= counted;
+        counted
+    }
+
+    /// The caller has left, or has become a member.
+    pub fn forget(&mut self, id: PeerId) {
+        self.waiting.remove(id.0);
+        self.on_caught_up(id);
+        self.shaking_hands.remove(id.0);
+        self.visiting.remove(id.0);
+    }
+}
+
+/// Spaces visitors out, so that they use so many bytes a second in one direction of the line.
+///
+/// What a visit takes beyond its greeting is known only later. The next visitors pay that off in
+/// instalments, so no burst of calls can shut the door.
+struct Pace {
+    rate: u64,
+    instalments: u64,
+    owed: u64,
+    free_at: Duration,
+}
+
+impl Pace {
+    fn new(rate: u64, instalments: u64) -> Self {
+        Self { rate: rate.max(1), instalments, owed: 0, free_at: Duration::ZERO }
+    }
+
+    fn charge(&mut self, bytes: u64) {
+        self.owed = (self.owed + bytes).min(self.instalments * COUNTED_CALL_BYTES);
+    }
+
+    fn admit(&mut self, now: Duration) {
+        let instalment = self.owed.div_ceil(self.instalments);
+        self.owed -= instalment;
+        let takes = Duration::from_nanos((VISIT_BYTES + instalment) * 1_000_000_000 / self.rate);
+        self.free_at = self.free_at.max(now) + takes;
+    }
+}

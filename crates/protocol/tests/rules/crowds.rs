@@ -1,0 +1,133 @@
+//! A provider under more callers than it can serve, with a driver whose time is counted and not measured.
+
+use std::collections::VecDeque;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use kestrel_protocol::*;
+
+use crate::bench::Bench;
+use crate::world::{Blocks, NETWORK, START, at, key};
+
+const ROUND_TRIP: Duration = Duration::from_millis(80);
+/// A caller leaves if it is not served in this time.
+const PATIENCE: Duration = Duration::from_secs(2);
+const INPUT_TAKES: Duration = Duration::from_micros(2);
+const WARM_UP: Duration = Duration::from_secs(6);
+const SECONDS: u32 = 4;
+
+/// What the provider did after the warm-up. Its upload cap is 1 MiB/s.
+#[derive(Default)]
+struct Tally {
+    answered: u32,
+    served: u32,
+    /// It had answered their handshakes, and closed them unserved.
+    dropped: u32,
+    /// The handshakes that it answered in each tenth of a second.
+    tenths: Vec<u32>,
+}
+
+/// Callers come from many networks at `rate`. Each makes one call, whose question and answer have `call_bytes`.
+fn play(rate: u32, handshake_takes: Duration, call_bytes: [usize; 2]) -> Tally {
+    let role = Role::Provider { id: 0, key: Box::new(key(0)) };
+    let mut machine =
+        Blocks::new().machine_with(role, 2, START, std::sync::Arc::new(DirectVerifier));
+    let [question, answer] = call_bytes.map(|bytes| bytes::Bytes::from(vec![0; bytes]));
+    let called_at = |peer: PeerId| START + Duration::from_secs(peer.0 / 2) / rate;
+    let (begins, ends) = (START + WARM_UP, START + WARM_UP + Duration::from_secs(SECONDS.into()));
+    let mut tally = Tally { tenths: vec![0; 10 * SECONDS as usize], ..Tally::default() };
+    let (mut now, mut callers, mut inputs) = (START, 0, VecDeque::<(Duration, Input)>::new());
+    let post = |inputs: &mut VecDeque<(Duration, Input)>, due, input| {
+        inputs.insert(inputs.partition_point(|(other, _)| *other <= due), (due, input));
+    };
+    while now < ends {
+        let peer = PeerId::accepted(callers);
+        let (due, input) =
+            inputs.pop_front_if(|(due, _)| *due <= called_at(peer)).unwrap_or_else(|| {
+                callers += 1;
+                let from = (Ipv4Addr::from_bits(11 << 24 | (callers as u32) << 8), 1).into();
+                (called_at(peer), Input::Accepted { peer, from })
+            });
+        now = now.max(due) + INPUT_TAKES;
+        machine.handle(at(now), input);
+        while let Some(output) = machine.poll() {
+            let counts = (begins..ends).contains(&now);
+            match output {
+                Output::Answer { peer } => {
+                    if counts {
+                        tally.answered += 1;
+                        tally.tenths[(now - begins).as_millis() as usize / 100] += 1;
+                    }
+                    now += handshake_takes;
+                    post(&mut inputs, now, Input::CaughtUp { peer });
+                    let hello = Hello { version: VERSION, network: NETWORK, ..Hello::default() };
+                    let ask =
+                        Message::Ask { call: 1, service: Service::Wallet, body: question.clone() };
+                    for message in [Message::Hello(hello.into()), ask] {
+                        post(&mut inputs, now + ROUND_TRIP, Input::Received { peer, message });
+                    }
+                }
+                Output::Event(Event::Asked { peer, call, .. }) => {
+                    let body = Some(answer.clone());
+                    post(&mut inputs, now, Input::Command(Command::Answer { peer, call, body }));
+                }
+                Output::Send { peer, message: Message::Answer { .. }, .. } => {
+                    tally.served += u32::from(counts && now < called_at(peer) + PATIENCE);
+                    post(&mut inputs, now, Input::Closed { peer, reason: CloseReason::Reset });
+                }
+                Output::Close { peer } => {
+                    let is_its = |input: &Input| matches!(input, Input::Received { peer: from, .. } if *from == peer);
+                    tally.dropped += u32::from(inputs.iter().any(|(_, input)| is_its(input)));
+                }
+                _ => {}
+            }
+        }
+    }
+    tally
+}
+
+#[test]
+fn ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them() {
+    let [quick, slow] = [10, 10_000].map(Duration::from_micros);
+    for (limit, peak, handshake_takes, call_bytes) in [
+        ("its processor", 100, slow, [0, 0]),
+        ("greetings on its uplink", 585, quick, [0, 0]),
+        ("answers on its uplink", 113, quick, [0, 5_000]),
+    ] {
+        let [full, crowded] = [peak, 10 * peak].map(|rate| play(rate, handshake_takes, call_bytes));
+        for Tally { answered, served, dropped, tenths } in [full, crowded] {
+            assert!(10 * served >= 9 * peak * SECONDS, "{limit}: {served} were served");
+            assert!(
+                20 * served >= 19 * answered && dropped == 0,
+                "{limit}: {served} of {answered}"
+            );
+            assert!(tenths.iter().all(|count| *count <= peak / 5), "{limit}: bursts in {tenths:?}");
+        }
+    }
+}
+
+#[test]
+fn a_dead_provider_is_dialled_sparingly_and_seldom_and_is_still_heard_soon_after_it_returns() {
+    let mut bench = Bench::synced(5);
+    bench.change(4..5, |script| script.refuses = true);
+    bench.hang_up(4);
+    bench.wait(120);
+    bench.dialled.clear();
+    bench.wait(400);
+    let dials = Vec::from_iter(bench.dialled.iter().filter(|(_, provider, _)| *provider == 4));
+    assert!(dials.len() >= 10 && dials.iter().all(|(.., sparing)| *sparing), "{dials:?}");
+    let mut gaps = dials.array_windows().map(|[one, next]| (next.0 - one.0).as_secs());
+    assert!(gaps.all(|gap| (35..=40).contains(&gap)), "{dials:?}");
+
+    bench.change(4..5, |script| script.refuses = false);
+    bench.wait(41);
+    assert_eq!(bench.standing(4), Standing::Current);
+}
+
+#[test]
+fn a_node_that_hears_nobody_dials_in_every_way() {
+    let mut bench = Bench::new(5);
+    bench.change(0..5, |script| script.refuses = true);
+    bench.wait(120);
+    assert!(bench.dialled.len() > 100 && !bench.dialled.iter().any(|(.., sparing)| *sparing));
+}
