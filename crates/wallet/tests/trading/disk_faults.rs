@@ -341,3 +341,26 @@ fn a_failed_save_neither_pauses_an_active_quote_nor_resumes_a_paused_one() {
     let needs_resume = |id| wallet.activity(id).unwrap().live.unwrap().needs_resume;
     assert_eq!([active, paused].map(needs_resume), [false, true]);
 }
+
+#[test]
+fn the_balance_waits_for_a_search_after_a_crash_but_not_after_a_failed_save_or_a_stop() {
+    let (mut world, trader, _) = market();
+    let [disk, ..] = folders(&trader);
+    let mut running = file(&disk, &world);
+    running.wallet().unwrap();
+    world.mine(1);
+    for height in 2..=world.base.tip().height() {
+        let block = world.shown_at(height).at;
+        running.observe(block.chain.id(), &(&block.bundle).into(), &block.delta);
+    }
+    let balance = |file: &mut WalletFile| file.wallet().unwrap().balance(&world.shown());
+    assert!(matches!(balance(&mut file(&disk.fork(), &world)), Err(Error::MissedBlocks(_))));
+
+    running.wallet().unwrap().receive(true);
+    disk.fail_calls(0..1, ENOSPC);
+    assert!(running.save().is_err());
+    disk.fail_calls(0..0, 0);
+    balance(&mut running).unwrap();
+    running.close();
+    balance(&mut file(&disk, &world)).unwrap();
+}
