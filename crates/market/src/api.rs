@@ -184,8 +184,8 @@ pub struct Traded {
     pub tokens: Units,
     /// Null, like the fees, if a fill's is.
     pub price: Option<Units>,
-    /// The part of `tokens` whose maker has not completed the swap, or that is being cancelled. It may
-    /// still go through, so order it again only once its item is cancelled or conflicted.
+    /// The part of `tokens` whose swap its maker has not completed, providers refuse, or is being
+    /// cancelled. It may still go through, so order it again only once its item is cancelled or conflicted.
     #[serde(default)]
     pub undecided: Units,
     /// In a dry run, an estimate: the taker also pays for the inputs that each maker brings.
@@ -265,7 +265,10 @@ impl Traded {
     ) -> Self {
         let done =
             || fills.iter().filter(|fill| !fill.is_in([State::Cancelled, State::Conflicted]));
-        let undecided = fills.iter().filter(|fill| fill.is_in([State::Signed, State::Cancelling]));
+        let undecided = done().filter(|fill| {
+            fill.is_in([State::Signed, State::Cancelling])
+                || fill.item.as_ref().is_some_and(|item| item.rejected.is_some())
+        });
         let undecided = Units(undecided.map(|fill| fill.tokens.0).sum());
         let agreed = done()
             .filter_map(|fill| Some(Tranche { tokens: fill.tokens, price: fill.price? }))

@@ -104,10 +104,13 @@ pub struct Book {
     live: BTreeMap<Id, OutPoint>,
     dormant_sheets: BTreeMap<Id, OutPoint>,
     by_stake: BTreeSet<(u64, OutPoint)>,
-    /// The rates of the listings in those two maps.
+    /// The rates of the listings in those two maps without the taken offers. In a rush, thousands of
+    /// the best are taken, and every shortlist would have to pass them.
     by_rate: BTreeSet<(Rate, OutPoint)>,
     /// A provider has seen an offer taken, which it leaves out until this height.
     taken_until: u32,
+    /// The offers that it leaves out for that reason.
+    taken: BTreeSet<OutPoint>,
     free_slots: usize,
     height: u32,
     version: u64,
@@ -115,7 +118,8 @@ pub struct Book {
 
 impl Book {
     pub fn new(network: Network, slots: usize) -> Self {
-        let (held, live, dormant_sheets, by_stake, by_rate, taken_until) = Default::default();
+        let (held, live, dormant_sheets, by_stake, by_rate, taken_until, taken) =
+            Default::default();
         Self {
             network,
             held,
@@ -124,6 +128,7 @@ impl Book {
             by_stake,
             by_rate,
             taken_until,
+            taken,
             free_slots: slots,
             height: 0,
             version: 0,
@@ -191,13 +196,18 @@ impl Book {
         side: Side,
         now: Duration,
     ) -> impl Iterator<Item = (Terms, &Held)> {
-        let price = if side == Side::Sell { 0 } else { u64::MAX };
-        let first = (Rate(Terms { side, tokens: Tokens(1), price }), OutPoint::null());
-        let rates = self.by_rate.range(first..).take_while(move |(rate, _)| rate.0.side == side);
-        let held = rates.map(|(rate, outpoint)| (rate.0, self.held[outpoint].as_ref()));
+        let held = self.rates(side).map(|(rate, outpoint)| (rate, self.held[&outpoint].as_ref()));
         held.filter(|(_, held)| held.shunned_until <= self.height).filter(move |(_, held)| {
             held.dormant_since.is_none() || held.restaked_by(now).is_some()
         })
+    }
+
+    /// The rates behind those, with a few that are left out there. It needs no look-ups.
+    pub(crate) fn rates(&self, side: Side) -> impl Iterator<Item = (Terms, OutPoint)> {
+        let price = if side == Side::Sell { 0 } else { u64::MAX };
+        let first = (Rate(Terms { side, tokens: Tokens(1), price }), OutPoint::null());
+        let rates = self.by_rate.range(first..).take_while(move |(rate, _)| rate.0.side == side);
+        rates.map(|(rate, outpoint)| (rate.0, *outpoint))
     }
 
     /// What the book has on an entry, even if that is dormant.
@@ -358,6 +368,12 @@ impl Book {
                 self.insert(held);
             }
         }
+        let is_due = |outpoint: &OutPoint| {
+            self.held.get(outpoint).is_none_or(|held| held.shunned_until <= self.height)
+        };
+        for outpoint in Vec::from_iter(self.taken.extract_if(.., is_due)) {
+            self.remove(&outpoint).into_iter().for_each(|held| self.insert(held));
+        }
     }
 
     /// Marks the wallet's listings, whoever sent them: another copy of the wallet may have, or this
@@ -399,15 +415,22 @@ impl Book {
 
     /// Leaves out the offers whose outputs this provider's full node does not have as they were signed,
     /// until a transaction that has taken them should have been mined.
-    pub fn note_taken(&mut self, outputs: impl IntoIterator<Item = OutPoint>) {
+    /// Says whether that is news of any.
+    pub fn note_taken(&mut self, outputs: impl IntoIterator<Item = OutPoint>) -> bool {
+        let before = self.taken.len();
         for outpoint in outputs {
             let held = self.held.get_mut(&outpoint);
             if let Some(held) = held.filter(|held| matches!(held.listing, Listing::Offer { .. })) {
                 self.taken_until = self.height + SHUN_BLOCKS;
                 held.shunned_until = held.shunned_until.max(self.taken_until);
+                for rate in held.listing.rates() {
+                    self.by_rate.remove(&(rate, outpoint));
+                }
+                self.taken.insert(outpoint);
                 self.version += 1;
             }
         }
+        self.taken.len() > before
     }
 
     pub(crate) fn has_taken(&self) -> bool {

@@ -7,6 +7,7 @@ use kestrel_ledger::Tokens;
 use kestrel_protocol::{Origin, PeerId, Shares};
 use kestrel_wallet::Offer;
 
+use crate::Draw;
 use crate::limits::{CALLS_AT_MAKER, MAKER_TIMEOUT, MAX_NOTE_BYTES, WAITING_CALLS};
 use crate::message::{Call, Slot, decode, encode};
 
@@ -20,7 +21,7 @@ pub enum Switched {
     /// The call is for this node's own wallet, so give it to [`Trading`](crate::Trading).
     Deliver { caller: u64, origin: Origin, sealed: Vec<u8> },
     /// A provider replies with [`Gossip::shortlist`](crate::Gossip::shortlist), and any other node refuses.
-    Shortlist { caller: u64, tokens: Tokens },
+    Shortlist { caller: u64, tokens: Tokens, draw: Draw },
     /// Give an empty answer if [`Gossip::expect`](crate::Gossip::expect) takes it, and otherwise refuse.
     Expect { caller: u64, offer: Offer },
 }
@@ -62,8 +63,8 @@ impl Switchboard {
             (Some(Call::Deliver(sealed)), Some(_)) => {
                 self.outputs.push_back(Switched::Deliver { caller, origin, sealed });
             }
-            (Some(Call::Shortlist(tokens)), _) => {
-                self.outputs.push_back(Switched::Shortlist { caller, tokens })
+            (Some(Call::Shortlist(tokens, draw)), _) => {
+                self.outputs.push_back(Switched::Shortlist { caller, tokens, draw })
             }
             (Some(Call::Expect(offer)), _) => {
                 self.outputs.push_back(Switched::Expect { caller, offer })

@@ -136,6 +136,11 @@ pub(crate) const REMEMBERED_REPLIES: usize = 256;
 /// An order starts no further swap after this long, or after passing over this many rows.
 pub(crate) const ORDER_TIME: Duration = ms(15_000);
 pub(crate) const MAX_SKIPPED: usize = 24;
+/// A lost race gives an order that time anew, up to this long in all and this many times.
+pub(crate) const RACING_TIME: Duration = ms(30_000);
+pub const MAX_LOSSES: u8 = 64;
+/// How long an order waits for the providers' verdict on a swap, before it takes the swap as made.
+pub(crate) const VERDICT_TIME: Duration = ms(8_000);
 /// An order whose maker has been silent for this long pings up to this many of the next best.
 pub(crate) const ROLL_CALL_AFTER: Duration = ms(1_000);
 pub(crate) const ROLL_CALL_MAKERS: usize = 12;
@@ -144,6 +149,16 @@ pub const SHORTLIST_ROWS: usize = 32;
 pub(crate) const SHORTLIST_TIMEOUT: Duration = ms(1_500);
 /// While others are buying too, asks that differ by one part in this many count as tied.
 pub const NEAR_TIE_PARTS: u64 = 1_000;
+/// The crowd is the swaps that have taken offers in this time. A draw reaches one near tie further for
+/// each step of its size, up to this many.
+pub const CROWD_TIME: Duration = ms(4_000);
+pub(crate) const CROWD_STEP: u32 = 16;
+pub(crate) const CROWD_STEPS: u64 = 20;
+/// The offers that a draw gives, and the most that it is made among.
+pub(crate) const DRAWN_ROWS: usize = 4;
+pub(crate) const DRAW_DEPTH: usize = 2_048;
+/// In a crowd, a shortlist ends after this many rows of a useful size. The drawn ones come on top.
+pub(crate) const CROWDED_SHORTLIST_ROWS: usize = 6;
 /// How long providers have to say whether coins are unspent, and to overrule most that say not.
 pub(crate) const UNSPENT_TIMEOUT: Duration = ms(3_000);
 pub(crate) const UNSPENT_DOUBT: Duration = ms(1_000);

@@ -6,7 +6,7 @@ use kestrel_wallet::{Bond, Offer, Quote, Share, Terms};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Listing};
+use crate::{Draw, Id, Listing};
 
 const VERSION: u8 = 2;
 
@@ -78,7 +78,7 @@ pub enum Call {
     /// Host to maker. The answer is an encrypted [`Reply`].
     Deliver(Vec<u8>),
     /// Buyer to provider, with the most tokens that it wants. The answer is a [`Shortlist`].
-    Shortlist(Tokens),
+    Shortlist(Tokens, Draw),
     /// Seller to provider: list this once its opening is mined. The answer is empty.
     Expect(Offer),
 }
@@ -86,11 +86,14 @@ pub enum Call {
 /// The best asks that a buyer could take, without the offers that the provider has seen taken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shortlist {
+    /// Those of the best asks, and of the first offers in the buyer's draw.
     pub listings: Vec<Listing>,
     /// The rate of the best such ask that was left out for lack of room.
     pub cut: Option<Terms>,
     /// Whether the provider has lately seen any offer taken.
     pub is_contested: bool,
+    /// How many swaps it has seen take offers in the last few seconds.
+    pub crowd: u32,
 }
 
 /// A taker's secret name for one firm.

@@ -11,7 +11,7 @@ use kestrel_ledger::{Tokens, unpaste};
 use kestrel_wallet::{Error, Offer, Side, Terms};
 
 use crate::book::Held;
-use crate::limits::{BEST_BYTES, NEAR_TIE_PARTS};
+use crate::limits::BEST_BYTES;
 use crate::{Book, Listing, Stall};
 
 /// A listing's entry and, in a sheet, the quote's number.
@@ -118,8 +118,22 @@ impl Book {
         sheet.map_or(row, |sheet| RowId { outpoint: sheet.listing.outpoint(), ..row })
     }
 
-    /// The entries of the best `count` rows that a taker of `tokens` could trade with, and the rate of
-    /// the next such row. It looks at few listings beyond those, however large the book is.
+    /// The rows of one side that a taker of `tokens` could trade with, best first. It looks at no
+    /// more listings than it must, however large the book is.
+    pub(crate) fn open_rows(
+        &self,
+        side: Side,
+        tokens: Tokens,
+        now: Duration,
+    ) -> impl Iterator<Item = (Row<'_>, &Held)> {
+        self.by_rate(side, now).filter_map(move |(rate, held)| {
+            // No order takes an offer at price 0, and no node accepts that rate as a cut.
+            let is_open = |row: &Row<'_>| row.rate == rate && rate.price > 0 && row.least <= tokens;
+            Some((held.rows(side, now).find(is_open)?, held))
+        })
+    }
+
+    /// The entries of the best `count` of those, and the rate of the next.
     pub(crate) fn best(
         &self,
         side: Side,
@@ -128,16 +142,13 @@ impl Book {
         now: Duration,
     ) -> (BTreeSet<OutPoint>, Option<Terms>) {
         let (mut best, mut bytes) = (BTreeSet::new(), 0);
-        for (rate, held) in self.by_rate(side, now) {
-            // No order takes an offer at price 0, and no node accepts that rate as a cut.
-            let is_open = |row: Row<'_>| row.rate == rate && rate.price > 0 && row.least <= tokens;
-            let outpoint = held.listing.outpoint();
-            if held.rows(side, now).any(is_open) && !best.contains(&outpoint) {
+        for (row, held) in self.open_rows(side, tokens, now) {
+            if !best.contains(&row.id.outpoint) {
                 bytes += held.bytes();
                 if best.len() == count || bytes > BEST_BYTES {
-                    return (best, Some(rate));
+                    return (best, Some(row.rate));
                 }
-                best.insert(outpoint);
+                best.insert(row.id.outpoint);
             }
         }
         (best, None)
@@ -160,11 +171,6 @@ impl Book {
 /// Less if a taker would prefer `a`. Both are as their makers see them, on one side.
 pub(crate) fn better(a: Terms, b: Terms) -> Ordering {
     a.cmp_for_taker(b)
-}
-
-/// The dearest ask that counts as tied with this one.
-pub(crate) fn near_tie(ask: Terms) -> Terms {
-    Terms { price: ask.price.saturating_add(ask.price / NEAR_TIE_PARTS), ..ask }
 }
 
 impl fmt::Display for RowId {

@@ -10,8 +10,9 @@ use kestrel_wallet::{Error, Intent, Ledger, Quote, Side, Terms, Wallet};
 
 use crate::agreement::Agreement;
 use crate::api::{Order, Tranche};
-use crate::limits::{LIVE_VBYTES, MAX_CHANGES, MAX_FILLS, STANDING_VBYTES};
-use crate::row::{better, near_tie};
+use crate::draw::Reach;
+use crate::limits::{DRAWN_ROWS, LIVE_VBYTES, MAX_CHANGES, MAX_FILLS, STANDING_VBYTES};
+use crate::row::better;
 use crate::{Book, Coverage, Row, RowId, Source, Stall};
 
 /// An order to trade up to an amount at once, and how far it has come.
@@ -104,15 +105,17 @@ impl Wish {
     /// The best fill from a row that has not been tried. The fee counts, so that a crumb at a fine
     /// rate does not win. It is greedy, and may miss a better mix of whole lots.
     pub fn next(&mut self, book: &Book, now: Duration) -> Option<Fill> {
-        self.next_among(book.rows(self.side.opposite(), now), |_| None)
+        self.next_among(book.rows(self.side.opposite(), now), Reach::NEAR_TIE, |_| None).pop()
     }
 
-    /// If the best is a standing offer, `draw` may pick another of those that are nearly as good.
+    /// The same, unless the best is a standing offer and some within `reach` of it have a `place` in a
+    /// draw. It then gives the first few of those, of which the order is to take one.
     pub(crate) fn next_among(
         &mut self,
         rows: Vec<Row<'_>>,
-        draw: impl Fn(&[Row<'_>]) -> Option<RowId>,
-    ) -> Option<Fill> {
+        reach: Reach,
+        place: impl Fn(&Row<'_>) -> Option<u64>,
+    ) -> Vec<Fill> {
         let is_new = |id: RowId| !self.tried.contains(&id) && !self.passed.contains(&id.outpoint);
         let listed = rows.into_iter().filter(|row| is_new(row.id));
         let rows = listed.chain(self.changed.iter().map(|(id, stall)| changed_row(*id, stall)));
@@ -131,24 +134,38 @@ impl Wish {
         let wanted = missed.filter_map(|(row, _)| wants(row));
         self.wanted_fee_rate = wanted.chain(self.wanted_fee_rate).min();
         self.has_worsened = best.is_none() && (self.has_worsened || has_worse);
-        let best = best?;
-        let is_tied = |(row, fit): &&(Row<'_>, (Terms, u64))| {
-            // Another amount could leave a rest that no lot fits.
-            row.id.quote.or(best.0.id.quote).is_none()
-                && fit.0.tokens == best.1.0.tokens
-                && better(row.rate, near_tie(best.0.rate)).is_le()
-                && better(self.with_fee(fit), near_tie(self.with_fee(&best.1))).is_le()
-        };
-        let drawn = draw(&Vec::from_iter(cheap.iter().filter(is_tied).map(|it| it.0)));
-        let (row, (terms, _)) = *cheap.iter().find(|it| Some(it.0.id) == drawn).unwrap_or(best);
-        let source = match row.source {
-            Source::Standing(offer) => Source::Standing(offer.clone()),
-            Source::Live(stall) => Source::Live(stall.clone()),
-        };
-        let fill = Fill { row: row.id, terms: terms.mirrored(), source };
-        self.tried.insert(fill.row);
-        self.changed.retain(|(id, _)| *id != fill.row);
-        Some(fill)
+        let Some(best) = best else { return Vec::new() };
+        let mut offers = Vec::from_iter(cheap.iter().filter(|(row, (terms, _))| {
+            // Another amount could leave a rest that no lot fits. In a crowd that is the lesser risk,
+            // if the best would leave a rest too.
+            let suits =
+                terms.tokens == best.1.0.tokens || reach.is_wide() && best.1.0.tokens < self.left;
+            suits && row.id.quote.or(best.0.id.quote).is_none() && place(row).is_some()
+        }));
+        offers.sort_by(|a, b| better(a.0.rate, b.0.rate));
+        let near = offers.into_iter().enumerate().filter(|(rank, (row, fit))| {
+            reach.covers(best.0.rate, *rank, row.rate)
+                && reach.covers(self.with_fee(&best.1), *rank, self.with_fee(fit))
+        });
+        let mut drawn = Vec::from_iter(near.map(|(_, offer)| offer));
+        drawn.sort_by_cached_key(|(row, _)| place(row));
+        drawn.truncate(DRAWN_ROWS);
+        drawn.extend(drawn.is_empty().then_some(best));
+        let fills = Vec::from_iter(drawn.into_iter().map(|(row, (terms, _))| {
+            let source = match row.source {
+                Source::Standing(offer) => Source::Standing(offer.clone()),
+                Source::Live(stall) => Source::Live(stall.clone()),
+            };
+            Fill { row: row.id, terms: terms.mirrored(), source }
+        }));
+        self.tried.insert(fills[0].row);
+        self.changed.retain(|(id, _)| *id != fills[0].row);
+        fills
+    }
+
+    /// Lets the order try a row again.
+    pub(crate) fn put_back(&mut self, fill: &Fill) {
+        self.tried.remove(&fill.row);
     }
 
     /// Keeps an order for one row on that row, whose id changes when its maker lists on another stake.

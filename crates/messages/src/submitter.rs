@@ -151,8 +151,10 @@ impl Delivery {
             Vec::from_iter(self.poll.answers().filter_map(|answer| answer.as_ref().err()));
         let accepted = self.poll.count(Result::is_ok);
         if refusals.len() <= accepted {
+            // An order ends at an acceptance, so one quick liar must not be able to give that.
+            let is_clear = self.poll.meets(Rule::Most(Result::is_ok)) || self.poll.is_over(now);
             let unanswered = self.poll.awaited().is_empty().then_some(Verdict::Unanswered);
-            return if accepted > 0 { Some(Verdict::Accepted) } else { unanswered };
+            return if accepted > 0 { is_clear.then_some(Verdict::Accepted) } else { unanswered };
         }
         // The wallet draws conclusions from the cause, so one liar must not choose it.
         let commonest = refusals.iter().max_by_key(|refusal| {
@@ -223,6 +225,15 @@ mod tests {
         assert_eq!(told(&mut submitter, REFUSAL_PATIENCE), [Some("lie").into()]);
         reply(&mut submitter, &calls[1], None, true);
         assert_eq!(told(&mut submitter, REFUSAL_PATIENCE), [Verdict::Accepted]);
+    }
+
+    #[test]
+    fn a_quick_acceptance_waits_for_the_others_too() {
+        let (mut submitter, calls) = sending(3);
+        reply(&mut submitter, &calls[0], None, true);
+        assert_eq!(told(&mut submitter, START), []);
+        calls[1..].iter().for_each(|call| reply(&mut submitter, call, Some("true"), true));
+        assert_eq!(told(&mut submitter, START), [Some("true").into()]);
     }
 
     #[test]

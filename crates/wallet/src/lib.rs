@@ -72,6 +72,7 @@ mod survey;
 mod swap;
 mod tags;
 mod terms;
+mod ties;
 pub mod typed;
 mod verdicts;
 mod versions;
@@ -104,6 +105,7 @@ pub use signing::Signer;
 pub use stalled::Stalled;
 pub use swap::{FeeLimit, TakersInputs};
 pub use terms::{Side, Terms};
+pub use ties::{Fate, Ties};
 pub use voucher::{Bond, Voucher};
 pub use wallet::{Origin, Wallet};
 

@@ -8,7 +8,7 @@ use kestrel_messages::Verdict;
 use crate::Wallet;
 use crate::activity::{Activity, Role};
 use crate::api::{Refused, RefusedPart};
-use crate::graph::{Graph, is_complete};
+use crate::graph::{Graph, Known, is_complete};
 use crate::limits::MAX_PARCEL_TRANSACTIONS;
 use crate::lineage::Lineage;
 use crate::pending::{ancestry, progeny, txid_of};
@@ -110,7 +110,14 @@ impl Wallet {
             // What it was to replace may be wanted again.
             Verdict::Refused(_) if is_news => {
                 let known = &graph.txs[&txid];
-                let older = graph.rivals(known).filter(|rival| rival.order < known.order);
+                // A swap that has lost another row has not been refused for this one's sake.
+                let has_lost = |rival: &Known| {
+                    Self::is_swap(known)
+                        && rival.activity == known.activity
+                        && rival.spends().next() != known.spends().next()
+                };
+                let older =
+                    graph.rivals(known).filter(|it| it.order < known.order && !has_lost(it));
                 progeny(graph, older.map(|rival| txid_of(graph, rival)))
             }
             Verdict::Refused(_) => Vec::new(),

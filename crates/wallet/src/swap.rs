@@ -32,11 +32,10 @@ use crate::limits::{
     MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_RELAYED_FEE_KVB, MAX_SHARE_INPUTS,
 };
 use crate::lineage::{Lineage, WithPending, attach_parents, detach_parents, read_parents};
-use crate::order::Item;
 use crate::postings::Part;
 use crate::record::Record;
 use crate::tags::is_tag;
-use crate::{Error, Ledger, Share, Side, Terms, Wallet, error};
+use crate::{Error, Ledger, Share, Side, Terms, Ties, Wallet, error};
 
 /// What a taker will pay in fees for one swap.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +44,15 @@ pub struct FeeLimit {
     pub rate: Option<f64>,
     /// Base units in all.
     pub most: Option<u64>,
+}
+
+impl FeeLimit {
+    pub(crate) fn check(&self, fee: u64) -> Result<(), Error> {
+        self.most.filter(|&most| fee > most).map_or(Ok(()), |most| {
+            let (is, most) = (error::coin(fee), error::coin(most));
+            Err(Error::Changed(format!("the fee would be {is}, and {most} was agreed")))
+        })
+    }
 }
 
 impl From<Option<f64>> for FeeLimit {
@@ -119,20 +127,7 @@ impl Wallet {
         theirs: &Share,
         fees: impl Into<FeeLimit>,
     ) -> Result<(u64, Psbt), Error> {
-        self.propose_tagged(ledger, (time, None), terms, theirs, fees.into())
-    }
-
-    /// The same for a swap of an order that may have an idempotency key.
-    pub fn propose_tagged(
-        &mut self,
-        ledger: &dyn Ledger,
-        (time, key): (u64, Option<&str>),
-        terms: Terms,
-        theirs: &Share,
-        fees: FeeLimit,
-    ) -> Result<(u64, Psbt), Error> {
-        let item = Item::New { kind: terms.kind(), to: None };
-        self.sign_proposal(ledger, (time, key, item), terms, theirs, fees)
+        self.propose_tied(ledger, (time, &Ties::default()), terms, theirs, fees.into())
     }
 
     /// As the taker: signs another version of a swap that its maker has not completed, for the same
@@ -145,46 +140,31 @@ impl Wallet {
         theirs: &Share,
         fees: FeeLimit,
     ) -> Result<(u64, Psbt), Error> {
-        self.sign_proposal(ledger, (0, None, Item::Old(id)), terms, theirs, fees)
-    }
-
-    /// This wallet's inputs in the newest version of a swap that it has proposed on such terms.
-    fn proposed_inputs(&self, id: u64, terms: Terms) -> Result<Vec<Spendable>, Error> {
         let activity = self.activities.get(id)?;
         let is_alike =
             |it: &Negotiation| (it.terms.side, it.terms.tokens) == (terms.side, terms.tokens);
         let is_open = activity.negotiation.as_deref().is_some_and(is_alike)
             && self.assess(activity).0 == State::Signed;
-        let (txid, _) = activity.txs.last().filter(|_| is_open).ok_or_else(|| {
-            Error::WrongState(format!("item {id} is no swap that waits for its maker"))
-        })?;
-        let own = self.graph.txs[txid].spends().filter_map(|outpoint| {
-            Some(Spendable {
-                outpoint,
-                key: self.own_key(&outpoint)?,
-                value: self.graph.output(&outpoint)?.value.to_sat(),
-                tokens: self.amount_on(&outpoint).unwrap_or_default().0,
-                recovered: false,
-                confirmed: !self.graph.open.contains(&outpoint.txid),
-                chain: 0,
-                is_promised: false,
-                may_be_spent: false,
-            })
-        });
-        Ok(own.collect())
+        if !is_open {
+            return Err(Error::WrongState(format!(
+                "item {id} is no swap that waits for its maker"
+            )));
+        }
+        let (time, ties) = (activity.time, Ties { replaces: Some(id), ..Ties::default() });
+        self.propose_tied(ledger, (time, &ties), terms, theirs, fees)
     }
 
-    /// As the taker: the unconfirmed outputs that it would bring to a swap around this share, or to
-    /// another version of an `earlier` one. A maker refuses the swap if providers lack any of them.
+    /// As the taker: the unconfirmed outputs that it would bring to a swap around this share.
+    /// A maker refuses the swap if providers lack any of them.
     pub fn unconfirmed_inputs(
         &self,
         ledger: &dyn Ledger,
-        (earlier, key): (Option<u64>, Option<&str>),
+        ties: &Ties,
         theirs: &Share,
         fees: FeeLimit,
     ) -> Result<TakersInputs, Error> {
-        let (terms, fee) = (theirs.terms.mirrored(), self.proposal_fee(earlier, key, fees)?);
-        let (mut draft, coin) = self.draft_proposal(ledger, earlier, terms, theirs, fee)?;
+        let (terms, fee) = (theirs.terms.mirrored(), self.tied_fee(ties, fees)?);
+        let (mut draft, coin) = self.draft_proposal(ledger, ties.replaces, terms, theirs, fee)?;
         let ((paid, _), least_fee_rate) =
             (self.fund_coin(&mut draft, coin, 0, fee)?, theirs.least_fee_rate);
         let surplus =
@@ -193,17 +173,6 @@ impl Wallet {
         let is_unconfirmed = |at: &OutPoint| self.graph.open.contains(&at.txid);
         let outputs = inputs.filter(|(at, _)| !theirs.spends(at) && is_unconfirmed(at)).collect();
         Ok(TakersInputs { outputs, least_fee_rate, surplus })
-    }
-
-    /// A new version spends all that the `earlier` one did, and so has the key's coin already.
-    fn proposal_fee(
-        &self,
-        earlier: Option<u64>,
-        key: Option<&str>,
-        fees: FeeLimit,
-    ) -> Result<Fee, Error> {
-        let key_coin = self.key_coin(key.filter(|_| earlier.is_none()))?;
-        Ok(Fee { key_coin, ..Fee::at(self.fee_rate(fees.rate)?) })
     }
 
     /// The swap still without the taker's coin, and the coin that it may use.
@@ -236,7 +205,7 @@ impl Wallet {
 
         let Funds { coin, tokens } = self.swap_funds(ledger)?;
         let inputs = match earlier {
-            Some(id) => self.proposed_inputs(id, terms)?,
+            Some(id) => self.inputs_in_place_of(id, terms, tokens)?,
             None => tokens_for(self, terms, &tokens, fee.key_coin)?,
         };
         if terms.side == Side::Sell {
@@ -250,26 +219,40 @@ impl Wallet {
         Ok((draft, coin))
     }
 
-    fn sign_proposal(
+    /// The inputs of an earlier swap, and more of the `free` tokens if this one sells more.
+    fn inputs_in_place_of(
+        &self,
+        id: u64,
+        terms: Terms,
+        mut free: Vec<Spendable>,
+    ) -> Result<Vec<Spendable>, Error> {
+        let mut inputs = self.inputs_to_keep(id)?;
+        let earlier = self.activities.get(id)?.negotiation.as_deref();
+        if terms.side == Side::Sell && earlier.is_some_and(|old| old.terms.tokens < terms.tokens) {
+            free.retain(|output| inputs.iter().all(|kept| kept.outpoint != output.outpoint));
+            let short = terms.tokens.0.saturating_sub(inputs.iter().map(|kept| kept.tokens).sum());
+            inputs.extend(self.choose_tokens(&free, short, None)?);
+        }
+        Ok(inputs)
+    }
+
+    /// As [`Wallet::propose`], for a swap of a market order.
+    pub fn propose_tied(
         &mut self,
         ledger: &dyn Ledger,
-        (time, key, item): (u64, Option<&str>, Item),
+        (time, ties): (u64, &Ties),
         terms: Terms,
         theirs: &Share,
         fees: FeeLimit,
     ) -> Result<(u64, Psbt), Error> {
         let least = terms.net()?;
         self.ready_to_sign(ledger)?;
-        let earlier = if let Item::Old(id) = item { Some(id) } else { None };
-        let fee = self.proposal_fee(earlier, key, fees)?;
-        let (draft, coin) = self.draft_proposal(ledger, earlier, terms, theirs, fee)?;
+        let (fee, item) = (self.tied_fee(ties, fees)?, self.tied_item(ties, terms.kind()));
+        let (draft, coin) = self.draft_proposal(ledger, ties.replaces, terms, theirs, fee)?;
         let mut funded = self.fund(draft, coin, fee)?;
-        self.tag(&mut funded.psbt, key, fee.key_coin)?;
+        self.tag(&mut funded.psbt, ties.new_key(), fee.key_coin)?;
         check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;
-        if let Some(most) = fees.most.filter(|&most| funded.fee > most) {
-            let (is, most) = (error::coin(funded.fee), error::coin(most));
-            return Err(Error::Changed(format!("the fee would be {is}, and {most} was agreed")));
-        }
+        fees.check(funded.fee)?;
         let least = least.after_fee(funded.fee);
         let own = spends(&funded.psbt.unsigned_tx).filter(|from| !theirs.spends(from));
         let own_parents = Lineage::of(&self.graph, own, &[]).to_show()?;

@@ -301,9 +301,8 @@ fn a_crowd_of_buyers_gets_its_purchases_into_blocks() {
         let Outcome { report, traded, .. } = play(&timeline, &Settings::new(&timeline)).unwrap();
         let waits = &report.waits["main"];
         // More buyers come in this one block than an order passes over rows.
-        let bought = waits.count - waits.never;
-        assert!(report.passed() && waits.never == report.races_lost && bought >= 36, "{report}");
-        assert_eq!((waits.count, traded), (40, vec![bought as usize]));
+        assert!(report.passed() && waits.never == 0, "{report}");
+        assert_eq!((waits.count, traded), (40, vec![40]));
     }
 }
 

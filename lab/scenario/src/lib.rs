@@ -31,7 +31,7 @@ pub use file::ScenarioError;
 pub use homes::{Home, Homes, Router, Tcp, Wallets};
 pub use lie::{Lie, Lying};
 pub use record::{Block, Counters, Figures, Hash, Observation, Reply, Seen, State, SwapEntry};
-pub use report::{Checks, Report, Resources, WaitFigures};
+pub use report::{Checks, PurchaseFigures, Report, Resources, WaitFigures};
 pub use summary::{Promise, Summary};
 pub use timeline::{
     Event, EventId, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start, Step,

@@ -193,6 +193,16 @@ pub enum Seen {
     Purchased {
         step: usize,
         swap: Option<Purchase>,
+        /// Its error, or why it stopped short.
+        #[serde(default)]
+        remark: String,
+    },
+    /// A full node has been given a swap of a `purchase` step, whatever it made of that.
+    PurchaseSent {
+        step: usize,
+        swap: Purchase,
+        /// A hash of each output that it spends.
+        spends: Vec<Hash>,
     },
     /// A transaction has been in a miner's mempool from that time on.
     InMempool {

@@ -41,8 +41,8 @@ pub struct Report {
     pub invalid_blocks_shown: u64,
     pub swaps_signed: u64,
     pub swaps_refused: u64,
-    /// Purchases that were signed, and whose row went to another buyer.
-    pub races_lost: u64,
+    #[serde(flatten)]
+    pub purchases: PurchaseFigures,
     pub traders_audited: u64,
     /// Confirmed swaps in their books. Each swap has two sides.
     pub swap_sides_audited: u64,
@@ -50,6 +50,18 @@ pub struct Report {
     /// The resources of each event, from its first step until another event's.
     pub events: BTreeMap<String, Resources>,
     pub promises: BTreeMap<Promise, Checks>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct PurchaseFigures {
+    /// Purchases whose last swap lost its row to another buyer.
+    pub races_lost: u64,
+    /// Swaps that purchases signed in place of earlier ones. Only the model sees those.
+    pub swaps_replaced: u64,
+    /// By what share the mean price was above that of one queue that serves the best rows in turn.
+    pub price_over_queue: Option<f64>,
+    /// The first few that bought nothing, each with its node and the cause.
+    pub failed_purchases: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -115,7 +127,7 @@ impl Report {
             invalid_blocks_shown: summary.invalid_shown,
             swaps_signed: summary.swaps_signed,
             swaps_refused: summary.swaps_refused,
-            races_lost: summary.races_lost,
+            purchases: summary.purchases.clone(),
             traders_audited: summary.audits,
             swap_sides_audited: summary.swap_sides_audited,
             waits: BTreeMap::new(),
@@ -180,6 +192,8 @@ impl Report {
         for (line, &limits) in &limits.by_line {
             self.hold_waits(&format!("{scope}, {line}"), limits, waits.by_line.get(line));
         }
+        let figure = self.purchases.price_over_queue;
+        self.hold(scope, "price_over_queue", limits.price_over_queue, figure);
         self.hold(scope, "copies", limits.copies, resources.copies);
         self.hold(scope, "bytes_ratio", limits.bytes_ratio, resources.bytes_ratio);
         self.hold(scope, "memory_mb", limits.memory_mb, resources.memory_mb);
@@ -287,6 +301,15 @@ impl fmt::Display for Report {
                 writeln!(f, "  without UDP: {waits}")?;
             }
         }
+        let PurchaseFigures { swaps_replaced, price_over_queue, failed_purchases, .. } =
+            &self.purchases;
+        if let Some(percent) = price_over_queue.map(|share| share * 100.0) {
+            writeln!(
+                f,
+                "purchases paid {percent:.3}% more than a queue, and replaced {swaps_replaced} swaps"
+            )?;
+        }
+        failed_purchases.iter().try_for_each(|failure| writeln!(f, "bought nothing: {failure}"))?;
         let Resources { rollbacks, availability, copies, bytes_ratio, memory_mb } = self.resources;
         write!(f, "availability {:.3}%, {rollbacks} rollbacks", availability * 100.0)?;
         let measured = [

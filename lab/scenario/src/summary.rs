@@ -48,7 +48,7 @@ pub struct Summary {
     pub(crate) invalid_shown: u64,
     pub(crate) swaps_signed: u64,
     pub(crate) swaps_refused: u64,
-    pub(crate) races_lost: u64,
+    pub(crate) purchases: crate::PurchaseFigures,
     /// Traders whose books were checked, and the confirmed swaps in them. Each swap has two sides.
     pub(crate) audits: u64,
     pub(crate) swap_sides_audited: u64,

@@ -166,6 +166,8 @@ pub struct Limits {
     /// Private memory of any one node.
     pub memory_mb: Option<f64>,
     pub rollbacks: Option<u64>,
+    /// The share by which all purchases of the run may pay more than one queue would.
+    pub price_over_queue: Option<f64>,
     /// Bytes that nodes receive while they catch up, over the blocks that they catch up.
     pub catch_up_bytes_per_block: Option<f64>,
     /// The wait for the tokens alone.

@@ -36,12 +36,25 @@ pub enum Cheat {
     DoubleSpend,
 }
 
-/// The swap of a `purchase` step. Two that are for one row are rivals.
+/// A swap of a `purchase` step. Two that are for one row are rivals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purchase {
     pub txid: Hash,
     /// A hash of the row's id.
     pub row: Hash,
+    pub tokens: u64,
+    pub price: u64,
+}
+
+impl Purchase {
+    /// What each step orders, which is one lot of the world's `offers`.
+    pub const TOKENS: u64 = 100;
+    pub const LIMIT_SATS: u64 = 5 * Self::price_of_lot(0);
+
+    /// Each lot is a step dearer than the one before, so 10,000 of them span a tenth of the price.
+    pub const fn price_of_lot(nth: usize) -> u64 {
+        1_000_000 + nth as u64 * 10
+    }
 }
 
 /// An order that a node accepted.

@@ -9,4 +9,4 @@ mod stock;
 pub use books::{CLOSING_BLOCKS, Statement, delivery};
 pub use moves::{Intent, Lot, Mover, SPARE_COINS, terms};
 pub use receipts::{all_receipts, cancel_receipts, item_receipt, keys_receipt};
-pub use stock::{Stock, pay_out, purchase};
+pub use stock::{Stock, pay_out, purchased};

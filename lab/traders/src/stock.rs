@@ -6,19 +6,16 @@ use anyhow::Result;
 use bitcoin::bip32::{ChildNumber, Xpriv, Xpub};
 use bitcoin::hashes::Hash as _;
 use bitcoin::key::{Keypair, Secp256k1, TapTweak};
-use bitcoin::{Amount, NetworkKind, OutPoint, ScriptBuf, TxOut, Txid};
+use bitcoin::{Amount, NetworkKind, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use kestrel_ledger::Tokens;
 use kestrel_market::api::{Order, Traded};
-use kestrel_scenario::{Hash, Purchase};
+use kestrel_scenario::{Hash, Purchase, Seen};
 use kestrel_traffic::Payment;
 use kestrel_wallet::{Network, Offer};
 
-const TOKENS: u64 = 100;
+const TOKENS: u64 = Purchase::TOKENS;
 const CARRIER_SATS: u64 = 546;
-/// Each offer is a step dearer than the one before, so 10,000 of them span a tenth of the price.
-const FIRST_PRICE_SATS: u64 = 1_000_000;
-const STEP_SATS: u64 = 10;
-const LIMIT_SATS: u64 = 5 * FIRST_PRICE_SATS;
+const LIMIT_SATS: u64 = Purchase::LIMIT_SATS;
 
 /// This many outputs make a standard transaction, and so many of those nearly fill a block.
 const PAYMENTS_PER_TRANSACTION: usize = 250;
@@ -63,10 +60,21 @@ impl Stock {
     /// The offer of the lot at `outpoint`, which is the `nth` to be listed.
     pub fn offer(&self, network: &Network, nth: usize, outpoint: OutPoint) -> Offer {
         let (value, script_pubkey) = (Amount::from_sat(CARRIER_SATS), self.script.clone());
-        let (output, price) =
-            (TxOut { value, script_pubkey }, FIRST_PRICE_SATS + nth as u64 * STEP_SATS);
+        let (output, price) = (TxOut { value, script_pubkey }, Purchase::price_of_lot(nth));
         Offer::new(network, (outpoint, &output), Tokens(TOKENS), price, &self.script)
             .signed(network, &self.key)
+    }
+
+    /// The record of a transaction of a step's wallet, by what it pays the sellers.
+    pub fn sent(&self, step: usize, tx: &Transaction) -> Seen {
+        let payouts = tx.output.iter().filter(|output| output.script_pubkey == self.script);
+        let prices = Vec::from_iter(payouts.map(|payout| payout.value.to_sat() - CARRIER_SATS));
+        let spends =
+            Vec::from_iter(tx.input.iter().map(|it| hash(&it.previous_output.to_string())));
+        let (txid, tokens) =
+            (Hash(tx.compute_txid().to_byte_array()), TOKENS * prices.len() as u64);
+        let swap = Purchase { txid, row: spends[0], tokens, price: prices.iter().sum() };
+        Seen::PurchaseSent { step, swap, spends }
     }
 
     /// A purchase of one lot from the best rows.
@@ -91,9 +99,21 @@ pub fn pay_out(
     Ok(outputs)
 }
 
-/// The swap that the order of a `purchase` step has signed.
-pub fn purchase(traded: &Traded) -> Option<Purchase> {
-    let fill = traded.fills.first()?;
-    let txid = Hash(fill.item.as_ref()?.txid?.to_byte_array());
-    Some(Purchase { txid, row: Hash(blake3::hash(fill.row.as_ref()?.as_bytes()).into()) })
+fn hash(row: &str) -> Hash {
+    Hash(blake3::hash(row.as_bytes()).into())
+}
+
+/// The record of how the order of a `purchase` step has ended.
+pub fn purchased(step: usize, result: Result<&Traded, String>) -> Seen {
+    let swap = result.as_ref().ok().and_then(|traded| {
+        let fill = traded.fills.last()?;
+        Some(Purchase {
+            txid: Hash(fill.item.as_ref()?.txid?.to_byte_array()),
+            row: hash(fill.row.as_ref()?),
+            tokens: traded.tokens.0.try_into().ok()?,
+            price: traded.price?.0.try_into().ok()?,
+        })
+    });
+    let remark = result.map_or_else(|error| error, |traded| traded.skipped.join("; "));
+    Seen::Purchased { step, swap, remark }
 }

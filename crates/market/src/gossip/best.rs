@@ -14,10 +14,10 @@ use kestrel_wallet::{Ledger, Side, Terms};
 use super::{Gossip, Output};
 use crate::limits::{
     BEST_ASKED, BEST_FRESH, BEST_LISTINGS, BEST_PATIENCE, COMPARE_COST, LISTING_BURST,
-    LISTING_INTERVAL, SHORTLIST_ROWS,
+    LISTING_INTERVAL,
 };
 use crate::listing::Flaw;
-use crate::message::{Note, Shortlist};
+use crate::message::Note;
 use crate::{Coverage, Listing};
 
 const SIDES: [Side; 2] = [Side::Sell, Side::Buy];
@@ -127,19 +127,6 @@ impl Gossip {
                 self.add_news(outpoint);
             }
             verdict != Err(Flaw::Forged)
-        })
-    }
-
-    /// A provider's answer to a buyer of at most `tokens`, unless it is still fetching the book.
-    pub fn shortlist(
-        &self,
-        tokens: Tokens,
-        ledger: &dyn Ledger,
-        now: Duration,
-    ) -> Option<Shortlist> {
-        self.is_sure(ledger).then(|| {
-            let (best, cut) = self.book.best(Side::Sell, SHORTLIST_ROWS, tokens, now);
-            Shortlist { listings: self.book.copies(best), cut, is_contested: self.book.has_taken() }
         })
     }
 

@@ -13,6 +13,7 @@ mod fetch;
 mod news;
 mod restake;
 mod room;
+mod shortlist;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -22,6 +23,7 @@ use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
 use kestrel_wallet::{Ledger, Offer, Side};
 
+use crate::draw::Crowd;
 use crate::expected::Expected;
 use crate::limits::{AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, QUORUM};
 use crate::message::Note;
@@ -58,6 +60,7 @@ impl Link {
 pub struct Gossip {
     pub(crate) vetting: Vetting,
     book: Book,
+    crowd: Crowd,
     expected: Expected,
     /// The block at which those were last looked for in the ledger.
     expected_at: Option<BlockId>,
@@ -89,6 +92,7 @@ impl Gossip {
         Self {
             book,
             vetting: Vetting::default(),
+            crowd: Crowd::default(),
             expected: Expected::default(),
             expected_at: None,
             carries,
@@ -294,9 +298,11 @@ impl Gossip {
     }
 
     /// Takes a raw transaction that this provider's full node has accepted.
-    pub fn note_accepted(&mut self, raw_transaction: &[u8]) {
+    pub fn note_accepted(&mut self, raw_transaction: &[u8], now: Duration) {
         if let Ok(transaction) = bitcoin::consensus::deserialize::<Transaction>(raw_transaction) {
-            self.book.note_taken(transaction.input.iter().map(|it| it.previous_output));
+            if self.book.note_taken(transaction.input.iter().map(|it| it.previous_output)) {
+                self.crowd.add(now);
+            }
             self.expected.note_accepted(&transaction, self.book.network());
         }
     }

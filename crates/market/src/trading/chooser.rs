@@ -7,7 +7,8 @@ use kestrel_wallet::Side;
 
 use super::shortlist::Shortlists;
 use super::{Turn, find_own};
-use crate::{Coverage, Fill, Row, Wish};
+use crate::draw::Reach;
+use crate::{Coverage, Draw, Fill, Row, Wish};
 
 pub(super) struct Chooser {
     /// The side that the makers are on.
@@ -21,7 +22,8 @@ pub(super) struct Chooser {
 }
 
 pub(super) struct Choice {
-    pub fill: Option<Fill>,
+    /// The fill to try, and then any drawn offers that can stand in for it.
+    pub fills: Vec<Fill>,
     /// If not, the wait ran out while a better row might still have come.
     pub is_certain: bool,
 }
@@ -32,18 +34,22 @@ impl Chooser {
         Self { side: taker.opposite(), is_dry_run, patience, shortlists: None }
     }
 
-    pub fn poll(&mut self, turn: &mut Turn, wish: &mut Wish) -> Poll<Choice> {
+    /// `losses` is how often others have got to a row before this order.
+    pub fn poll(&mut self, turn: &mut Turn, wish: &mut Wish, losses: u8) -> Poll<Choice> {
         if let Some(tokens) = wish.open_purchase() {
-            let begin = || Shortlists::begin(turn, tokens);
+            let begin = || {
+                let seed = u64::from_le_bytes(*turn.secret().first_chunk().expect("32 bytes"));
+                Shortlists::begin(turn, tokens, Draw { seed, losses })
+            };
             ready!(self.shortlists.get_or_insert_with(begin).poll(turn));
         }
         find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         wish.track_row(turn.gossip.book());
-        let (next, fill) = self.best(turn, wish);
+        let (next, fills) = self.best(turn, wish);
         let listed = self.shortlists.as_ref().map_or(Coverage::Unknown, Shortlists::coverage);
         let known = turn.gossip.coverage(self.side).or_further(listed);
-        let is_certain = !wish.may_be_beaten(fill.as_ref(), known);
-        let restaked_by = self.restaked_by(turn, wish, fill.as_ref());
+        let is_certain = !wish.may_be_beaten(fills.first(), known);
+        let restaked_by = self.restaked_by(turn, wish, fills.first());
         if !is_certain && !turn.has_reached(self.patience)
             || restaked_by.is_some_and(|at| !turn.has_reached(at))
         {
@@ -51,7 +57,7 @@ impl Chooser {
             return Poll::Pending;
         }
         (*wish, self.shortlists) = (next, None);
-        Poll::Ready(Choice { fill, is_certain })
+        Poll::Ready(Choice { fills, is_certain })
     }
 
     /// The time by which a quote that is better than `fill` should be back in the book, if the last
@@ -62,30 +68,25 @@ impl Chooser {
         let chosen = fill.and_then(|fill| book.standing(&fill.row.outpoint));
         let listings = chosen.into_iter().chain(restaking.iter().map(|(held, _)| *held));
         let rows = listings.flat_map(|held| held.rows(self.side, now)).collect();
-        let best = wish.clone().next_among(rows, |_| None)?.row.outpoint;
+        let best = wish.clone().next_among(rows, Reach::NEAR_TIE, |_| None).pop()?.row.outpoint;
         restaking.iter().find(|(held, _)| held.listing.outpoint() == best).map(|(_, until)| *until)
     }
 
-    /// The fill to try, and the wish as it is afterwards. Rows that the providers' answers speak
+    /// The fills to try, and the wish as it is afterwards. Rows that the providers' answers speak
     /// against count only if there is no other.
-    fn best(&self, turn: &mut Turn, wish: &Wish) -> (Wish, Option<Fill>) {
+    fn best(&self, turn: &mut Turn, wish: &Wish) -> (Wish, Vec<Fill>) {
         let shortlists = self.shortlists.as_ref();
         let is_named = |row: &Row<'_>| shortlists.is_some_and(|it| it.is_named(row));
-        // Buyers who come at once must not all race for one row.
-        let draws = !self.is_dry_run && shortlists.is_some_and(Shortlists::is_contested);
-        let lot =
-            draws.then(|| usize::from_le_bytes(*turn.secret().first_chunk().expect("32 bytes")));
         let (taken, mut open): (Vec<_>, Vec<_>) = (turn.gossip.book().rows(self.side, turn.now()))
             .into_iter()
             .partition(|row| shortlists.is_some_and(|it| it.is_taken(row)));
         // Of equal rows the first wins, and a shortlist that ends among them speaks against none.
         open.sort_by_cached_key(|row| !is_named(row));
         let mut wish = wish.clone();
-        let draw = |tied: &[Row<'_>]| {
-            let named: Vec<_> = tied.iter().filter(|row| is_named(row)).collect();
-            Some(named[lot?.checked_rem(named.len())?].id)
-        };
-        let fill = [open, taken].into_iter().find_map(|rows| wish.next_among(rows, draw));
-        (wish, fill)
+        let reach = shortlists.map_or(Reach::NEAR_TIE, Shortlists::reach);
+        let place = |row: &Row<'_>| shortlists.filter(|_| !self.is_dry_run)?.place(row);
+        let mut choices = [open, taken].into_iter().map(|rows| wish.next_among(rows, reach, place));
+        let fills = choices.find(|fills| !fills.is_empty()).unwrap_or_default();
+        (wish, fills)
     }
 }

@@ -9,6 +9,7 @@
 mod canceller;
 mod chooser;
 mod counter;
+mod filling;
 mod handover;
 mod hosts;
 mod line;
@@ -16,6 +17,7 @@ mod order;
 mod own;
 mod provider_poll;
 mod publisher;
+mod races;
 mod roll_call;
 mod shortlist;
 mod swap;
@@ -139,8 +141,8 @@ impl Trading {
         self.agenda.answered(call, body);
     }
 
-    /// The elapsed time at which a turn is due. One is also due when the wallet, the node's view
-    /// or [`Gossip::left_out`] changes, and as the two methods below say.
+    /// The elapsed time at which a turn is due. One is also due when the wallet, its verdicts, the
+    /// node's view or [`Gossip::left_out`] change, and as the two methods below say.
     pub fn deadline(&self) -> Option<Duration> {
         self.agenda.deadline()
     }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bitcoin::Transaction;
 use kestrel_wallet::limits::MAX_QUERY_OUTPUTS;
-use kestrel_wallet::{Error, FeeLimit, Share, Terms};
+use kestrel_wallet::{Error, FeeLimit, Share, Terms, Ties};
 
 use super::Turn;
 use super::canceller::cancel;
+use super::filling::Failure;
 use super::line::MakerCall;
-use super::order::Failure;
 use super::unspent::{SpendWatch, UnspentCheck, Verdict, connect};
 use crate::Stall;
 use crate::limits::{
@@ -33,8 +33,7 @@ pub(super) struct Swap {
     /// The worst that its order allows. A swap that is already signed goes on up to these.
     limit: Terms,
     fees: FeeLimit,
-    /// The idempotency key of its order.
-    key: Option<String>,
+    ties: Ties,
     signed: Option<Signed>,
     stage: Stage,
 }
@@ -76,6 +75,8 @@ pub(super) enum Milestone {
     /// The maker has completed that item, or else this says why not. It is then being cancelled,
     /// unless another transaction has already shut it out.
     Ended(u64, Option<String>),
+    /// The maker has given its coins to another taker, as providers bear out.
+    Lost(u64),
 }
 
 impl Swap {
@@ -85,9 +86,9 @@ impl Swap {
         terms: Terms,
         limit: Terms,
         fees: FeeLimit,
-        key: Option<String>,
+        ties: Ties,
     ) -> Self {
-        Self { stall, quote, terms, limit, fees, key, signed: None, stage: Stage::Starting }
+        Self { stall, quote, terms, limit, fees, ties, signed: None, stage: Stage::Starting }
     }
 
     /// Whether the maker has yet to give any answer.
@@ -122,8 +123,9 @@ impl Swap {
                 self.take_share(turn, reply, ticket, asked).map(|()| None)
             }
             Stage::Checking { firm, check, own } => {
-                let order = (self.signed.as_ref().map(|signed| signed.id), self.key.as_deref());
-                let has_own = own.poll(turn, firm, order, self.fees);
+                let replaces = self.signed.as_ref().map(|signed| signed.id).or(self.ties.replaces);
+                let has_own =
+                    own.poll(turn, firm, &Ties { replaces, ..self.ties.clone() }, self.fees);
                 let (verdict, firm) = (ready!(check.poll(turn)), firm.clone());
                 if verdict == Verdict::Unspent {
                     ready!(has_own)?;
@@ -141,10 +143,13 @@ impl Swap {
                 self.complete(turn, reply)
             }
             Stage::Ending(cause, watch) => {
-                let id = self.signed.as_ref().expect("only a signed swap ends so").id;
+                let &Signed { id, has_lapsed, .. } =
+                    self.signed.as_ref().expect("only a signed swap ends so");
                 // If one of its coins is spent, the next block ends the swap one way or the other.
                 if !ready!(watch.poll(turn)) {
                     cancel(turn, id, "the maker did not complete the swap");
+                } else if has_lapsed {
+                    return Poll::Ready(Ok(Some(Milestone::Lost(id))));
                 }
                 Ok(Some(Milestone::Ended(id, Some(std::mem::take(cause)))))
             }
@@ -236,10 +241,13 @@ impl Swap {
         }
         let (terms, time) = (share.terms.mirrored(), turn.time());
         let (id, proposal) = match &self.signed {
-            None => {
-                let key = self.key.as_deref();
-                turn.wallet.propose_tagged(turn.ledger, (time, key), terms, &share, self.fees)?
-            }
+            None => turn.wallet.propose_tied(
+                turn.ledger,
+                (time, &self.ties),
+                terms,
+                &share,
+                self.fees,
+            )?,
             Some(old) => {
                 turn.wallet.propose_again(turn.ledger, old.id, terms, &share, self.fees)?
             }
@@ -294,7 +302,7 @@ impl OwnCheck {
         &mut self,
         turn: &mut Turn,
         firm: &Firm,
-        order: (Option<u64>, Option<&str>),
+        ties: &Ties,
         fees: FeeLimit,
     ) -> Poll<Result<(), Failure>> {
         while !self.has_passed {
@@ -309,7 +317,7 @@ impl OwnCheck {
                     _ => {}
                 }
                 // Signing reports whatever keeps the wallet from funding the swap.
-                let own = turn.wallet.unconfirmed_inputs(turn.ledger, order, &firm.share, fees);
+                let own = turn.wallet.unconfirmed_inputs(turn.ledger, ties, &firm.share, fees);
                 let own =
                     own.ok().filter(|own| (1..=MAX_QUERY_OUTPUTS).contains(&own.outputs.len()));
                 self.check = own.map(|own| UnspentCheck::with_ancestors(turn, own));

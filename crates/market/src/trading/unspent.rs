@@ -49,11 +49,23 @@ pub(super) struct UnspentCheck {
     outputs: usize,
     /// What the swap pays towards its inputs' ancestors.
     surplus: u64,
+    /// If any one of the outputs will do, how many providers have each unspent.
+    vouchers: Option<Vec<usize>>,
 }
 
 impl UnspentCheck {
     pub fn begin(turn: &mut Turn, outputs: Vec<(OutPoint, TxOut)>) -> Self {
         Self::with_ancestors(turn, TakersInputs { outputs, least_fee_rate: 0, surplus: u64::MAX })
+    }
+
+    /// A check that passes if any of the outputs is unspent.
+    pub fn of_any(turn: &mut Turn, outputs: Vec<(OutPoint, TxOut)>) -> Self {
+        Self { vouchers: Some(vec![0; outputs.len()]), ..Self::begin(turn, outputs) }
+    }
+
+    /// The place of the first of those that a provider has unspent.
+    pub fn first_unspent(&self) -> Option<usize> {
+        self.vouchers.as_ref()?.iter().position(|count| *count > 0)
     }
 
     pub fn with_ancestors(turn: &mut Turn, inputs: TakersInputs) -> Self {
@@ -62,7 +74,7 @@ impl UnspentCheck {
         let outputs = query.outputs.len();
         let body = query::encode(&Query::Outspends(query));
         let providers = ProviderPoll::begin(turn, Service::Wallet, &body, UNSPENT_TIMEOUT);
-        Self { providers, outputs, surplus }
+        Self { providers, outputs, surplus, vouchers: None }
     }
 
     fn collect(&mut self, turn: &mut Turn) {
@@ -72,10 +84,14 @@ impl UnspentCheck {
             };
             // One that is behind has missed spends, and does not show that the node hears the chain.
             let counts = turn.situation.current.contains(provider) && outputs.len() == self.outputs;
-            counts.then(|| match shortfall {
-                _ if outputs.iter().any(|outspend| *outspend != Outspend::Unspent) => {
-                    Finding::Spent
-                }
+            let mut unspent =
+                counts.then_some(outputs)?.into_iter().map(|it| it == Outspend::Unspent);
+            let passes = match &mut self.vouchers {
+                Some(vouchers) => unspent.position(|is| is).map(|at| vouchers[at] += 1).is_some(),
+                None => unspent.all(|is| is),
+            };
+            Some(match shortfall {
+                _ if !passes => Finding::Spent,
                 Some(shortfall) if shortfall > self.surplus => Finding::Underpaid,
                 Some(_) => Finding::Unspent,
                 None => Finding::Unweighed,

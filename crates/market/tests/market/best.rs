@@ -6,7 +6,7 @@ use kestrel_ledger::Tokens;
 use kestrel_market::api::Book;
 use kestrel_market::limits::{BEST_FRESH, BEST_LISTINGS, SHORTLIST_ROWS};
 use kestrel_market::message::Note;
-use kestrel_market::{Coverage, Gossip};
+use kestrel_market::{Coverage, Draw, Gossip};
 use kestrel_protocol::PeerId;
 use kestrel_wallet::Side;
 
@@ -118,7 +118,8 @@ fn offers_that_no_order_could_take_do_not_crowd_out_the_best_rows() {
         swarm.publish(0, stock.listing(OFFERS + number, 1, 0), &stock);
     }
     swarm.run(&stock, 10.0);
-    let list = swarm.nodes[1].gossip.shortlist(Tokens(10), &stock, swarm.now).unwrap();
+    let list =
+        swarm.nodes[1].gossip.shortlist((Tokens(10), Draw::default()), &stock, swarm.now).unwrap();
     assert_eq!(list.cut.unwrap().price, 1_000 + SHORTLIST_ROWS as u64);
     swarm.nodes[LEAF].gossip.look(&stock, swarm.now);
     swarm.run(&stock, ROUND_TRIP_S);

@@ -12,6 +12,7 @@ use kestrel_market::{Book, Effect, Gossip, Listing, Situation, Trading};
 use kestrel_messages::outspend::{Outspend, Outspends};
 use kestrel_poll::{MAX_PROVIDERS, ProviderSet};
 use kestrel_protocol::{Callee, Now, Service};
+use kestrel_wallet::api::Kind;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Ledger, Side};
 
@@ -59,7 +60,7 @@ impl Scene {
             let (version, lock_time) =
                 (bitcoin::transaction::Version::TWO, bitcoin::absolute::LockTime::ZERO);
             let swap = Transaction { version, lock_time, input, output: Vec::new() };
-            provider.note_accepted(&serialize(&swap));
+            provider.note_accepted(&serialize(&swap), Duration::ZERO);
         }
         buyer.save();
         let taken = listings[..taken].iter().map(Listing::outpoint).collect();
@@ -92,7 +93,12 @@ impl Scene {
         };
         trading.order(Side::Buy, order, None);
         loop {
-            assert_eq!(trading.deadline(), Some(Duration::ZERO), "the order has to wait");
+            match self.buyer.items().into_iter().find(|item| item.kind == Kind::Buy) {
+                Some(swap) => self.buyer.wallet.submitted(swap.txid.unwrap(), None),
+                None => {
+                    assert_eq!(trading.deadline(), Some(Duration::ZERO), "the order has to wait")
+                }
+            }
             trading.turn(&mut self.buyer.wallet, &shown, &mut gossip, &situation);
             for effect in trading.commit(Ok(())) {
                 let (call, body) = match effect {
@@ -100,21 +106,29 @@ impl Scene {
                     Effect::Ask { call, service: Service::Wallet, body, .. } => {
                         let Some(Query::Outspends(asked)) = query::decode(&body) else { panic!() };
                         assert!(
-                            !self.has_book || !self.taken.contains(&asked.outputs[0].0),
+                            !self.has_book
+                                || asked.outputs.iter().all(|it| !self.taken.contains(&it.0)),
                             "it is taken"
                         );
-                        let answer =
-                            Outspends { outputs: vec![Outspend::Unspent], shortfall: Some(0) };
+                        let answer = Outspends {
+                            outputs: vec![Outspend::Unspent; asked.outputs.len()],
+                            shortfall: Some(0),
+                        };
                         (call, query::encode(&Answer::Outspends(answer)))
                     }
                     Effect::Ask { call, to: Callee::Provider(id), .. } if id < liars => {
                         (call, encode(lie))
                     }
                     Effect::Ask { call, body, .. } => {
-                        let Some(Call::Shortlist(tokens)) = decode(&body) else { panic!() };
+                        let Some(Call::Shortlist(tokens, draw)) = decode(&body) else { panic!() };
                         (
                             call,
-                            encode(&self.provider.shortlist(tokens, &shown, now.elapsed).unwrap()),
+                            encode(
+                                &self
+                                    .provider
+                                    .shortlist((tokens, draw), &shown, now.elapsed)
+                                    .unwrap(),
+                            ),
                         )
                     }
                     _ => continue,
@@ -131,7 +145,7 @@ impl Scene {
 }
 
 fn naming(listings: &[Listing]) -> Shortlist {
-    Shortlist { listings: listings.to_vec(), cut: None, is_contested: true }
+    Shortlist { listings: listings.to_vec(), cut: None, is_contested: true, crowd: u32::MAX }
 }
 
 #[test]
@@ -169,6 +183,19 @@ fn a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds() {
     let mut scene = Scene::with(30, &[(10, 10_000); 30 + SHORTLIST_ROWS + 1], &[]);
     (scene.wanted, scene.has_book) = (10, true);
     assert_eq!(scene.prices(0, &naming(&[])), [10_000]);
+}
+
+#[test]
+fn a_large_crowd_spreads_past_the_shortlist_and_no_further_than_its_size_allows() {
+    // Thirty-two takers make the reach 0.3%, which is 10 steps.
+    let lots = Vec::from_iter((0..72).map(|nth| (10, 99_040 + 30 * nth)));
+    let mut scene = Scene::with(32, &lots, &[]);
+    scene.wanted = 10;
+    let prices = scene.prices(2, &naming(&scene.listings[60..]));
+    assert!(
+        prices.len() > 6 && prices.iter().all(|it| (100_000..=100_300).contains(it)),
+        "{prices:?}"
+    );
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod faults;
 mod keys;
+mod losers;
 mod restarts;
 
 use std::collections::BTreeMap;
@@ -24,7 +25,7 @@ use kestrel_wallet::{Action, Error, Posting, Side, Terms};
 
 use crate::swarm::give;
 use crate::trader::Trader;
-use crate::world::World;
+use crate::world::{Shown, World};
 
 const MAKER: usize = 0;
 const TAKER: usize = 1;
@@ -49,6 +50,7 @@ struct Node {
     delay: Duration,
     /// Its ledger has not got beyond this height.
     stays_at: Option<u32>,
+    is_synced: bool,
     /// The keys in its roster count up from this one.
     first_key: u8,
     locks_at: Option<Duration>,
@@ -126,6 +128,7 @@ impl Floor {
                 is_sending,
                 delay,
                 stays_at: None,
+                is_synced: true,
                 first_key: 0,
                 locks_at: None,
                 lead: Duration::ZERO,
@@ -172,6 +175,7 @@ impl Floor {
             providers,
             dialled,
             stays_at,
+            is_synced,
             first_key,
             locks_at,
             lead,
@@ -197,6 +201,7 @@ impl Floor {
         // The node's one peer has no better rows than it has been given.
         gossip.prefetch(self.now);
         let shown = stays_at.map_or_else(|| self.world.shown(), |it| self.world.shown_at(it));
+        let shown = Shown { synced: *is_synced, ..shown };
         gossip.advance(&shown, self.now);
         let best = Note::Best { listings: Vec::new(), cuts: Some([None; 2]) };
         gossip.receive(PeerId(1), best, &shown, self.now);
@@ -206,12 +211,17 @@ impl Floor {
             saved = Err(Error::Storage("full".into()));
             trader.restart(&self.world);
         }
+        let offered = self.world.offered.len();
         if !*is_sending {
             trader.flush(&mut self.world);
         }
         for effect in trading.commit(saved) {
             self.emitted += 1;
             self.effects.insert((self.now + *delay, self.emitted), (index, effect));
+        }
+        // A verdict causes a turn.
+        if self.world.offered.len() > offered {
+            self.turn(index);
         }
     }
 
@@ -260,9 +270,10 @@ impl Floor {
             }
             Effect::Ask { call, service: Service::Market, body, .. }
                 if self.gives_shortlists
-                    && let Some(Call::Shortlist(tokens)) = decode(&body) =>
+                    && let Some(Call::Shortlist(tokens, draw)) = decode(&body) =>
             {
-                let shortlist = self.sheets.shortlist(tokens, &self.world.shown(), self.now);
+                let shortlist =
+                    self.sheets.shortlist((tokens, draw), &self.world.shown(), self.now);
                 self.nodes[index].trading.answered(call, shortlist.map(|it| encode(&it)));
             }
             Effect::Ask { call, to: Callee::Provider(provider), service, body }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kestrel_ledger::Tokens;
 use kestrel_market::limits::MAX_NOTE_BYTES;
 use kestrel_market::message::encode;
-use kestrel_market::{Switchboard, Switched};
+use kestrel_market::{Draw, Switchboard, Switched};
 use kestrel_protocol::{Callee, PeerId, Service};
 use kestrel_wallet::Offer;
 use tokio::task::JoinSet;
@@ -42,10 +42,14 @@ pub(super) async fn run(
                         call.answer(body.into());
                     }
                 }
-                Switched::Shortlist { caller, tokens } => {
+                Switched::Shortlist { caller, tokens, draw } => {
                     let call = callers.remove(&caller).expect("a call gets one reply");
                     if handle.config().provider_key.is_some() {
-                        shortlists.spawn(call.origin, 1, market.clone().shortlist(call, tokens));
+                        shortlists.spawn(
+                            call.origin,
+                            1,
+                            market.clone().shortlist(call, (tokens, draw)),
+                        );
                     }
                 }
                 Switched::Expect { caller, offer } => {
@@ -92,8 +96,8 @@ impl Market {
         }
     }
 
-    async fn shortlist(self, call: Call, tokens: Tokens) {
-        let shortlist = self.read(move |gossip, ledger, now| gossip.shortlist(tokens, ledger, now));
+    async fn shortlist(self, call: Call, wanted: (Tokens, Draw)) {
+        let shortlist = self.read(move |gossip, ledger, now| gossip.shortlist(wanted, ledger, now));
         if let Some(shortlist) = shortlist.await {
             call.answer(encode(&shortlist).into());
         }

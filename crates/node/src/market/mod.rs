@@ -103,7 +103,7 @@ impl Market {
 
     /// Leaves these offers out of this provider's shortlists for the next blocks.
     pub async fn pass_over(&self, offers: Vec<OutPoint>) {
-        self.edit(|gossip, _, _| gossip.book_mut().note_taken(offers)).await;
+        self.edit(|gossip, _, _| _ = gossip.book_mut().note_taken(offers)).await;
     }
 
     /// The outputs of the offers that this provider will list once they are mined.
@@ -126,7 +126,8 @@ impl Market {
 
     /// Takes a raw transaction that this provider's full node has accepted.
     pub async fn note_taken(&self, transaction: &[u8]) {
-        self.0.gossip.lock().await.note_accepted(transaction);
+        let mut gossip = self.0.gossip.lock().await;
+        gossip.note_accepted(transaction, self.0.handle.clock().elapsed());
     }
 
     /// Lists these as this node's own.

@@ -88,7 +88,7 @@ pub(super) async fn run(
         Driver { market: market.clone(), trading, orders, callers, waiters, last_caller: 0 };
     let (mut left_out, mut least_fee_rate) =
         (market.0.left_out.subscribe(), purse.least_fee_rate());
-    let mut awake = None;
+    let (mut awake, mut verdicts) = (None, purse.verdicts());
     progress.mark_changed();
     loop {
         let (deadline, awaits_book, has_quotes) = {
@@ -107,6 +107,7 @@ pub(super) async fn run(
             }
             _ = handle.changed(&view), if purse.exists() => {}
             _ = progress.changed() => {}
+            _ = verdicts.changed() => {}
             _ = unlocked.changed() => {}
             _ = left_out.changed() => {}
             _ = least_fee_rate.changed() => {}

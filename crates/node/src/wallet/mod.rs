@@ -59,6 +59,8 @@ struct Shared {
     unlocked: watch::Sender<Option<Duration>>,
     /// What quotes ask by default. It follows the providers' estimates, which make no event.
     least_fee_rate: watch::Sender<u64>,
+    /// Marked whenever the wallet has been given verdicts. An acceptance makes no event.
+    verdicts: watch::Sender<()>,
     parcels: mpsc::UnboundedSender<Parcel>,
     /// Tells the search that there may be work.
     search: Notify,
@@ -106,6 +108,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         told: watch::Sender::new(None),
         least_fee_rate: watch::Sender::new(0),
         unlocked: watch::Sender::new(None),
+        verdicts: watch::Sender::new(()),
         parcels,
         search: Notify::new(),
         scanned: watch::Sender::new(0),
@@ -295,6 +298,10 @@ impl Purse {
     /// The number of the newest saved event, as it changes. None while there is no wallet.
     pub fn progress(&self) -> watch::Receiver<Option<u64>> {
         self.0.progress.subscribe()
+    }
+
+    pub(crate) fn verdicts(&self) -> watch::Receiver<()> {
+        self.0.verdicts.subscribe()
     }
 
     /// The least fee rate that quotes ask by default, as it changes.

@@ -34,6 +34,7 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
                 });
                 // A wallet that could not save is opened again, and then sends everything anew.
                 let _ = told.await;
+                purse.0.verdicts.send_replace(());
             });
         }
         let pause = submitter.deadline().map(|due| due.saturating_sub(now()));

@@ -144,7 +144,7 @@ fn an_offer_that_misstates_its_outputs_value_is_in_no_shortlist() {
     // The second round comes after the first verdict has lapsed.
     for _ in 0..2 {
         eventually(|| {
-            let call = encode(&Call::Shortlist(Tokens(100))).into();
+            let call = encode(&Call::Shortlist(Tokens(100), Default::default())).into();
             let answer = runtime.block_on(handle.ask(Callee::Provider(0), Service::Market, call));
             let list = answer.and_then(|it| decode::<Shortlist>(&it)).ok_or("no answer")?;
             let is_right = list.is_contested && list.listings == offers[1..];

@@ -73,7 +73,8 @@ fn a_key_holds_whichever_version_of_its_live_swap_is_mined() {
         let ((quote, ask), shown) = (quoted(&world, &mut maker), world.shown());
         let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default());
         let (share, terms, wallet) = (share.unwrap(), ask.mirrored(), &mut taker.wallet);
-        let first = wallet.propose_tagged(&shown, (0, Some("k")), terms, &share, None.into());
+        let ties = kestrel_wallet::Ties { key: Some("k".into()), ..Default::default() };
+        let first = wallet.propose_tied(&shown, (0, &ties), terms, &share, None.into());
         let (id, mut psbt) = first.unwrap();
         if is_proposed_again {
             let fees = FeeLimit::from(Some(9.0));

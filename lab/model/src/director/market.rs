@@ -37,6 +37,8 @@ pub(super) struct Market {
     lots: VecDeque<(usize, OutPoint)>,
     /// The height at which the wallet of each `purchase` step was paid.
     pub paid_at: BTreeMap<usize, u32>,
+    /// The step that owns each coin: the one that it was paid, and the change of its swaps.
+    buyers: BTreeMap<OutPoint, usize>,
     arrivals: BTreeMap<Txid, Nanos>,
     sent: Vec<(u32, Sent)>,
     /// Each trader's latest statement, once its moves are over.
@@ -67,6 +69,7 @@ impl Director<'_> {
             Ok(txids)
         })?;
         let (coins, lots) = paid.split_at(steps.len());
+        self.market.buyers = coins.iter().map(|it| it.0).zip(steps.iter().copied()).collect();
         self.market.paid_at = steps.into_iter().zip(coins.iter().map(|it| first + it.1)).collect();
         self.market.lots = lots.iter().map(|(lot, _)| *lot).enumerate().collect();
         self.market.stock = Some(stock);
@@ -117,7 +120,18 @@ impl Director<'_> {
         self.engine.inject(provider, at, Event::Work { run, work });
     }
 
+    /// Records each swap of a `purchase` step when a full node first sees it.
+    fn note_purchase(&mut self, at: Nanos, tx: &Transaction) -> Option<()> {
+        let Market { buyers, stock, .. } = &mut self.market;
+        let step = *tx.input.iter().find_map(|input| buyers.get(&input.previous_output))?;
+        let change = OutPoint::new(tx.compute_txid(), tx.output.len() as u32 - 1);
+        let sent = stock.as_ref().filter(|_| buyers.insert(change, step).is_none())?.sent(step, tx);
+        self.observe(at, sent);
+        Some(())
+    }
+
     fn send_transaction(&mut self, at: Nanos, transaction: Transaction) -> Result<(), Reject> {
+        self.note_purchase(at, &transaction);
         let txid = self.miners.full_node.send_transaction(transaction)?;
         if let Entry::Vacant(place) = self.market.arrivals.entry(txid) {
             place.insert(at);

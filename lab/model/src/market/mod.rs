@@ -158,8 +158,8 @@ impl Marketplace {
         self.due = Duration::ZERO;
     }
 
-    pub fn note_taken(&mut self, transaction: &[u8]) {
-        self.gossip.note_accepted(transaction);
+    pub fn note_taken(&mut self, transaction: &[u8], now: Duration) {
+        self.gossip.note_accepted(transaction, now);
     }
 
     /// Takes an event that is for the market alone, and gives any other back.
@@ -329,8 +329,9 @@ impl Marketplace {
                     let is_held = self.gossip.expect(offer, ledger, now);
                     commands.push((0, self.reply(caller, is_held.then(Vec::new))));
                 }
-                Switched::Shortlist { caller, tokens } => {
-                    let shortlist = is_provider.then(|| self.gossip.shortlist(tokens, ledger, now));
+                Switched::Shortlist { caller, tokens, draw } => {
+                    let shortlist =
+                        is_provider.then(|| self.gossip.shortlist((tokens, draw), ledger, now));
                     commands.push((
                         TURN_TIME,
                         self.reply(caller, shortlist.flatten().map(|it| encode(&it))),

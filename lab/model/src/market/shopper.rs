@@ -7,9 +7,8 @@
 use std::sync::Arc;
 
 use bitcoin::ScriptBuf;
-use kestrel_scenario::Seen;
 use kestrel_store::MemoryDisk;
-use kestrel_traders::{Stock, purchase};
+use kestrel_traders::{Stock, purchased};
 use kestrel_traffic::Payment;
 use kestrel_wallet::{Network, Origin, Side, Wallet};
 use kestrel_worker::wallet::WalletFile;
@@ -61,7 +60,10 @@ impl Shopper {
 
     /// Records that the node has stopped before its purchase.
     pub fn give_up(&self, context: &mut Context) {
-        context.note(Note::Seen(Seen::Purchased { step: self.step, swap: None }));
+        context.note(Note::Seen(purchased(
+            self.step,
+            Err("its node stopped, or was buying already".into()),
+        )));
     }
 }
 
@@ -76,8 +78,8 @@ impl Client for Shopper {
     fn conclude(&mut self, _: bool, ended: Vec<Outcome>, context: &mut Context) {
         for (_, result) in ended {
             crate::process::trace("  ", &result, context);
-            let swap = result.ok().and_then(|traded| purchase(&traded));
-            context.note(Note::Seen(Seen::Purchased { step: self.step, swap }));
+            let result = result.as_deref().map_err(ToString::to_string);
+            context.note(Note::Seen(purchased(self.step, result)));
             self.is_done = true;
         }
     }

@@ -35,10 +35,11 @@ impl Process {
         self.at(market.deadline()).min(bot)
     }
 
-    /// Whether the node is synced, and its wallet, if it has one, has given both its balances.
+    /// Whether the node is synced, and its wallet, if it has one, would sign an order.
     fn is_ready(&self) -> bool {
-        let is_whole = |block| self.wallet.as_ref().is_none_or(|wallet| wallet.is_whole_at(block));
-        matches!(self.replied, Some((State::Synced, Some(block))) if is_whole(block))
+        let signs =
+            |block| self.wallet.as_ref().is_none_or(|wallet| wallet.signs_at == Some(block));
+        matches!(self.replied, Some((State::Synced, Some(block))) if signs(block))
     }
 
     /// Runs the market if it is due, and returns whether it was.

@@ -236,11 +236,12 @@ impl Process {
             Work::Errand(errand) => return self.run_errand(errand, host, context),
             Work::FullNodeSaid(said) => {
                 let FullNodeAnswer { peer, call, answer, accepted } = *said;
+                let now = host.now(self.started, context.now).elapsed;
                 self.market
                     .as_mut()
                     .zip(accepted)
                     .into_iter()
-                    .for_each(|(it, raw)| it.note_taken(&raw));
+                    .for_each(|(it, raw)| it.note_taken(&raw, now));
                 let body = answer.map(|answer| query::encode(&answer).into());
                 Some(Input::Command(Command::Answer { peer, call, body }))
             }

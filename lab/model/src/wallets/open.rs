@@ -32,6 +32,8 @@ pub struct OpenWallet {
     has_news: (bool, bool),
     /// The last balance that it gave. Its base coin may be at an older block, or unknown.
     shown: Option<WalletBalance>,
+    /// The block at which it would sign an order, if it would.
+    pub signs_at: Option<BlockId>,
 }
 
 impl OpenWallet {
@@ -45,6 +47,7 @@ impl OpenWallet {
             calls_taken: 0,
             has_news: (true, false),
             shown: None,
+            signs_at: None,
         }
     }
 
@@ -144,6 +147,7 @@ impl OpenWallet {
                 None => self.take_call((None, request.id), request.query, now),
             }
         }
+        self.signs_at = self.wallet.ready_to_sign(&ledger).ok().map(|()| status.block);
         file.save(&mut self.wallet);
         (commands, self.new_balance(&ledger))
     }

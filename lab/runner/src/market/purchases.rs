@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bitcoin::hashes::Hash as _;
 use kestrel_market::api::Traded;
 use kestrel_scenario::{Hash, Seen};
-use kestrel_traders::{Stock, pay_out, purchase};
+use kestrel_traders::{Stock, pay_out, purchased};
 use kestrel_wallet::Offer;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -62,13 +62,9 @@ pub async fn buy(stage: Arc<Stage>, node: u32, mut member: Member, step: usize) 
         let key = format!("step-{step}");
         let reply =
             desk.persist::<Traded>("POST", "/v1/market/buy", Some(&key), &order).await?.reply;
-        purchase(&reply.map_err(|refusal| anyhow::anyhow!(refusal.message))?)
-            .context("it has no swap")
+        reply.map_err(|refusal| anyhow::anyhow!(refusal.message))
     };
-    let swap = bought
-        .await
-        .inspect_err(|error| stage.note(format!("node {node} bought nothing: {error:#}")));
-    stage.observe(Seen::Purchased { step, swap: swap.ok() });
+    stage.observe(purchased(step, bought.await.as_ref().map_err(|error| format!("{error:#}"))));
 }
 
 /// Records when each transaction reached the miner's mempool.

@@ -153,14 +153,25 @@ impl<'a> Checker<'a> {
                 judge.rule(Promise::Trading, who, books.and_then(|books| node.orders.check(books)));
             }),
             Seen::Delivered { step, delivery } => self.delivered(*step, *delivery),
-            Seen::Purchased { step, swap } => {
+            Seen::Purchased { step, swap, remark } => {
                 let summary = &mut self.judge.meter.summary;
                 *if swap.is_some() {
                     &mut summary.swaps_signed
                 } else {
                     &mut summary.swaps_refused
                 } += 1;
-                self.purchases.end(*step, *swap);
+                self.purchases.end(*step, *swap, remark);
+                if let Some(swap) = swap {
+                    self.judge.rule(
+                        Promise::Trading,
+                        self.purchases.buyer(*step),
+                        purchases::check(swap),
+                    );
+                }
+            }
+            Seen::PurchaseSent { step, swap, spends } => {
+                let verdict = self.purchases.sent(*step, *swap, spends);
+                self.judge.rule(Promise::Trading, self.purchases.buyer(*step), verdict);
             }
             Seen::InMempool { txid, since } => self.purchases.arrived(*txid, *since),
             Seen::CaughtUp { node, bytes, blocks } => {
@@ -190,7 +201,7 @@ impl<'a> Checker<'a> {
     pub fn finish(mut self, at: Millis) -> Summary {
         self.judge.advance(at);
         self.on_all(Judge::finish);
-        self.judge.meter.summary.races_lost = self.purchases.races_lost();
+        self.judge.meter.summary.purchases = self.purchases.figures();
         for (step, delivery) in std::mem::take(&mut self.purchases).finish() {
             self.delivered(step, delivery);
         }
@@ -204,8 +215,8 @@ impl<'a> Checker<'a> {
         // The events of these steps time a swap, not the node.
         match step.action {
             Action::Host(_, HostEvent::Trade { .. }) => return,
-            Action::Host(_, HostEvent::Purchase {}) => {
-                return self.purchases.begin(index, self.judge.meter.now);
+            Action::Host(buyer, HostEvent::Purchase {}) => {
+                return self.purchases.begin(index, buyer, self.judge.meter.now);
             }
             _ => {}
         }

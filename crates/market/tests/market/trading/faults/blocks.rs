@@ -234,3 +234,25 @@ fn a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among
         Ok(Units(10_000))
     );
 }
+
+#[test]
+fn an_order_waits_for_a_node_that_has_fallen_behind_since_it_began_but_not_for_ever() {
+    for (is_standing, behind_for) in [(false, 2.0), (true, 2.0), (true, 20.0)] {
+        let mut floor = Floor::new();
+        if is_standing {
+            floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
+            floor.mine();
+            floor.run(seconds(5.0));
+        }
+        floor.nodes[TAKER].delay = seconds(0.1);
+        assert_eq!(floor.buy(Duration::ZERO), None);
+        floor.nodes[TAKER].is_synced = false;
+        floor.run(seconds(behind_for));
+        floor.nodes[TAKER].is_synced = true;
+        floor.turn(TAKER);
+        floor.run(seconds(1.0));
+        let price = Some(Units(if is_standing { 9_000 } else { 10_000 }));
+        let expected = if behind_for < 15.0 { Ok(price) } else { Err(Error::Unsynced.into()) };
+        assert_eq!(floor.results.pop().unwrap().map(|traded| traded.price), expected);
+    }
+}

@@ -34,12 +34,12 @@ fn providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled() {
         // The offer gets there before its opening does.
         floor.run(seconds(0.1));
         let opening = floor.world.sent[sent].clone();
-        floor.provider.note_accepted(&serialize(&opening));
+        floor.provider.note_accepted(&serialize(&opening), floor.now);
         floor.run(seconds(1.0));
         if is_cancelled {
             let cancellation =
                 floor.nodes[MAKER].trader.copied(&floor.world).cancellation(&floor.world, item.id);
-            floor.provider.note_accepted(&serialize(&cancellation));
+            floor.provider.note_accepted(&serialize(&cancellation), floor.now);
         }
         floor.provider.advance(&floor.world.shown(), floor.now);
         assert_eq!(floor.provider.book().listings(), 0);
@@ -154,10 +154,10 @@ fn providers_list_no_offer_whose_opening_was_replaced_even_if_that_is_mined_afte
     let mut floor = Floor::new();
     let item = floor.nodes[MAKER].trader.place(&mut floor.world, sell(100, 9_000));
     let opening = floor.world.sent.last().unwrap().clone();
-    floor.provider.note_accepted(&serialize(&opening));
+    floor.provider.note_accepted(&serialize(&opening), floor.now);
     assert!(floor.provider.expect(offer_of(&item), &floor.world.shown(), floor.now));
     floor.nodes[MAKER].trader.place(&mut floor.world, Action::Bump(item.id));
-    floor.provider.note_accepted(&serialize(floor.world.sent.last().unwrap()));
+    floor.provider.note_accepted(&serialize(floor.world.sent.last().unwrap()), floor.now);
     floor.world.mine_only(vec![opening]);
     floor.provider.advance(&floor.world.shown(), floor.now);
     assert_eq!(floor.provider.book().listings(), 0);

@@ -1,0 +1,56 @@
+//! A provider's answer to a buyer: the best asks that nobody has taken, and the offers of its draw.
+
+use std::time::Duration;
+
+use bitcoin::OutPoint;
+use kestrel_ledger::Tokens;
+use kestrel_wallet::{Ledger, Side, Terms};
+
+use super::Gossip;
+use crate::draw::Reach;
+use crate::limits::{
+    CROWD_STEP, CROWDED_SHORTLIST_ROWS, DRAW_DEPTH, DRAWN_ROWS, MAX_FILLS, SHORTLIST_ROWS,
+};
+use crate::message::Shortlist;
+use crate::{Draw, Listing};
+
+/// Whether an order could get all of its tokens from rows of this size.
+fn is_useful(size: Tokens, wanted: Tokens) -> bool {
+    size.0 >= wanted.0.div_ceil(MAX_FILLS as u64)
+}
+
+impl Gossip {
+    /// The answer to a buyer of at most `tokens`, unless this node is still fetching the book.
+    pub fn shortlist(
+        &self,
+        (tokens, draw): (Tokens, Draw),
+        ledger: &dyn Ledger,
+        now: Duration,
+    ) -> Option<Shortlist> {
+        self.is_sure(ledger).then_some(())?;
+        let (crowd, is_contested) = (self.crowd.size(now), self.book.has_taken());
+        // In a crowd, the best rows only show the buyer what its draw may cost.
+        let head = self.book.open_rows(Side::Sell, tokens, now).take(SHORTLIST_ROWS);
+        let mut useful = (1..).zip(head).filter(|(_, (row, _))| is_useful(row.most, tokens));
+        let last = (crowd >= CROWD_STEP).then(|| useful.nth(CROWDED_SHORTLIST_ROWS - 1)).flatten();
+        let count = last.map_or(SHORTLIST_ROWS, |(count, _)| count);
+        let (mut named, cut) = self.book.best(Side::Sell, count, tokens, now);
+        if let Some(cut) = cut.filter(|_| is_contested) {
+            named.extend(self.drawn(tokens, draw, draw.reach(crowd), cut));
+        }
+        Some(Shortlist { listings: self.book.copies(named), cut, is_contested, crowd })
+    }
+
+    /// The reach counts from the cut, since any row before it may be the best that suits the buyer.
+    fn drawn(&self, tokens: Tokens, draw: Draw, reach: Reach, cut: Terms) -> Vec<OutPoint> {
+        let lots = self.book.rates(Side::Sell).take(DRAW_DEPTH);
+        let lots = lots.filter(|(rate, _)| rate.tokens <= tokens && rate.price > 0).enumerate();
+        let near = lots.take_while(|(rank, (rate, _))| reach.covers(cut, *rank, *rate));
+        let mut places = Vec::from_iter(
+            near.map(|(_, (rate, lot))| (!is_useful(rate.tokens, tokens), draw.place(lot), lot)),
+        );
+        places.sort_unstable();
+        let is_offer = |lot: &OutPoint| matches!(self.book.at(lot), Some(Listing::Offer { .. }));
+        places.into_iter().map(|(.., lot)| lot).filter(is_offer).take(DRAWN_ROWS).collect()
+    }
+}

@@ -1,0 +1,75 @@
+//! What an order keeps of the races that it has lost, and how long it goes on.
+
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use kestrel_wallet::{Error, Ties};
+
+use super::Turn;
+use super::unspent::SpendWatch;
+use crate::limits::{MAX_LOSSES, ORDER_TIME, RACING_TIME};
+
+pub(super) struct Races {
+    /// For the next swap.
+    ties: Ties,
+    losses: u8,
+    /// Asks whether the swap to replace has lost by the wallet's own coins. Another copy of the wallet
+    /// may have carried out the order, or a maker may have sent the swap after all.
+    own_coins: Option<SpendWatch>,
+    is_chained: bool,
+    began: Duration,
+    /// No further swap starts after this.
+    deadline: Duration,
+}
+
+impl Races {
+    pub fn new(key: Option<String>, now: Duration) -> Self {
+        let (ties, deadline) = (Ties { key, ..Ties::default() }, now + ORDER_TIME);
+        Self { ties, losses: 0, own_coins: None, is_chained: false, began: now, deadline }
+    }
+
+    pub fn ties(&self) -> &Ties {
+        &self.ties
+    }
+
+    pub fn losses(&self) -> u8 {
+        self.losses
+    }
+
+    pub fn is_over(&self, now: Duration) -> bool {
+        now >= self.deadline || self.losses >= MAX_LOSSES
+    }
+
+    /// Another taker has got to a row before the order signed for it.
+    pub fn note_late(&mut self) {
+        self.losses += 1;
+    }
+
+    /// The swap in this item has lost, and the next one is to replace it.
+    pub fn note_lost(&mut self, turn: &mut Turn, id: u64) -> Result<(), Error> {
+        let coins = turn.wallet.coins_to_keep(id)?;
+        self.own_coins = Some(SpendWatch::begin(turn, coins, Duration::ZERO));
+        (self.ties.replaces, self.is_chained) = (Some(id), true);
+        self.deadline = (turn.now() + ORDER_TIME).min(self.began + RACING_TIME);
+        self.note_late();
+        Ok(())
+    }
+
+    pub fn note_signed(&mut self, id: u64) {
+        (self.ties.replaces, self.ties.follows) = (None, self.is_chained.then_some(id));
+    }
+
+    /// It is ready once the next swap may be signed. Poll it in every turn.
+    pub fn poll(&mut self, turn: &mut Turn) -> Poll<Result<(), Error>> {
+        let Some(id) = self.ties.replaces else { return Poll::Ready(Ok(())) };
+        turn.wallet.coins_to_keep(id)?;
+        if let Some(watch) = &mut self.own_coins
+            && ready!(watch.poll(turn))
+        {
+            let why = format!("providers say that the coins of item {id} are spent");
+            return Poll::Ready(Err(Error::WrongState(why)));
+        }
+        self.own_coins = None;
+        Poll::Ready(Ok(()))
+    }
+}

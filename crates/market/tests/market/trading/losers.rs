@@ -1,0 +1,194 @@
+//! Orders that lose the race for a row, and sign for the next.
+
+use bitcoin::Transaction;
+use kestrel_wallet::Offer;
+
+use super::*;
+
+const RIVAL: usize = TAKER + 1;
+
+/// Standing offers of these sizes and prices, and a live quote at 100 for each token. The taker has
+/// small coins too, so that a free choice would pay for each row with another.
+fn floor_with(lots: &[(u64, u64)]) -> (Floor, Vec<Offer>) {
+    let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
+    let posting = Posting { fee_budget: Some(Units(0)), ..Posting::new(terms, Tokens(10), 600) };
+    let mut floor = Floor::with(2, posting);
+    let list = |lot: &(u64, u64)| floor.nodes[MAKER].trader.list(&mut floor.world, lot.0, lot.1).1;
+    let offers = lots.iter().map(list).collect();
+    for sats in (8_000..14_000).step_by(400) {
+        floor.world.pay(&floor.nodes[TAKER].trader.wallet.receive(false).coin_script, sats, 0);
+    }
+    floor.mine();
+    floor.run(seconds(5.0));
+    (floor, offers)
+}
+
+fn hundred_for(limit: u64) -> Order {
+    Order { tokens: Units(100), limit: Some(limit.into()), ..Order::default() }
+}
+
+impl Floor {
+    /// The taker signs, and the rival's swap for `offer` reaches the provider first.
+    fn outrun(&mut self, order: Order, key: Option<String>, offer: &Offer) {
+        self.nodes[TAKER].is_sending = true;
+        self.nodes[TAKER].trading.order(Side::Buy, order, key);
+        self.run(Duration::ZERO);
+        self.nodes[RIVAL].trader.place(&mut self.world, Action::Take(offer.clone()));
+    }
+
+    fn deliver(&mut self) -> Box<Traded> {
+        self.nodes[TAKER].is_sending = false;
+        self.turn(TAKER);
+        self.run(seconds(5.0));
+        self.results.pop().unwrap().unwrap()
+    }
+
+    /// The swap that the taker has signed, and that has yet to reach the provider.
+    fn unsent_swap(&mut self) -> Transaction {
+        let trader = &mut self.nodes[TAKER].trader;
+        trader.save();
+        let swap = trader.wallet.poll_send().unwrap().transactions.pop().unwrap();
+        trader.wallet.resend();
+        swap
+    }
+
+    /// The states and the tokens of the taker's swaps after the next block, oldest first.
+    fn swaps(&mut self) -> Vec<(State, i128)> {
+        self.mine();
+        let items = self.nodes[TAKER].trader.items().into_iter().rev();
+        let swaps = items.filter(|item| item.kind != Kind::Receive);
+        swaps.map(|item| (item.state, item.tokens.unwrap().0)).collect()
+    }
+
+    fn preview(&mut self, order: &Order) -> (Box<Traded>, Option<String>) {
+        self.nodes[TAKER].trading.order(Side::Buy, Order { dry_run: true, ..order.clone() }, None);
+        self.run(Duration::ZERO);
+        let preview = self.results.pop().unwrap().unwrap();
+        let key = preview.key.map(|key| key.issued([1; 8], [2; 8]).to_string());
+        (preview, key)
+    }
+}
+
+#[test]
+fn a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that() {
+    for (second, price) in [(9_500, 9_500), (20_000, 10_000)] {
+        let (mut floor, offers) = floor_with(&[(100, 8_000), (100, second)]);
+        let (_, key) = floor.preview(&hundred_for(10_000));
+        let folder = floor.nodes[TAKER].trader.folder();
+        floor.outrun(hundred_for(10_000), key.clone(), &offers[0]);
+        let traded = floor.deliver();
+        assert_eq!((traded.price, traded.undecided), (Some(Units(price)), Units(0)));
+        assert_eq!(floor.swaps(), [(State::Confirmed, 100)]);
+        for is_copy in [false, true] {
+            if is_copy {
+                floor.nodes[TAKER].trader.put_back(&floor.world, &folder);
+                floor.settle();
+            }
+            floor.nodes[TAKER].trading.order(Side::Buy, hundred_for(10_000), key.clone());
+            let txid = |traded: &Traded| traded.fills[0].item.as_ref().unwrap().txid;
+            assert_eq!(txid(&floor.deliver()), txid(&traded));
+        }
+        assert_eq!(floor.tokens()[1], 1_100);
+    }
+}
+
+#[test]
+fn a_lost_swap_that_is_mined_after_all_shuts_out_all_that_the_order_signed_since() {
+    for has_key in [false, true] {
+        let (mut floor, offers) = floor_with(&[(100, 8_000), (60, 5_200), (20, 1_000)]);
+        let key = floor.preview(&hundred_for(10_000)).1.filter(|_| has_key);
+        floor.nodes[RIVAL].trader.place(&mut floor.world, Action::Take(offers[2].clone()));
+        floor.outrun(hundred_for(10_000), key, &offers[0]);
+        let lost = floor.unsent_swap();
+        let tokens = Vec::from_iter(floor.deliver().fills.iter().map(|fill| fill.tokens.0));
+        assert_eq!(tokens, [60, 40]);
+        floor.world.mine_only(vec![lost]);
+        assert_eq!(floor.swaps(), [(State::Confirmed, 100), (State::Conflicted, 40)]);
+        assert_eq!(floor.tokens()[1], 1_100);
+    }
+}
+
+#[test]
+fn a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost() {
+    for bound in 0..3 {
+        let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+        let (preview, _) = floor.preview(&hundred_for(10_000));
+        let order = match bound {
+            0 => hundred_for(9_999),
+            1 => Order { max_fee: preview.max_fee, ..hundred_for(10_000) },
+            _ => Order { agreed: preview.agreed, ..hundred_for(10_000) },
+        };
+        floor.outrun(order, None, &offers[0]);
+        let traded = floor.deliver();
+        assert_eq!((traded.price, traded.undecided), (Some(Units(8_000)), Units(100)));
+        assert!(traded.skipped.iter().any(|why| why.contains("lost a race")), "{traded:?}");
+        assert_eq!(floor.swaps(), [(State::Conflicted, 100)]);
+    }
+}
+
+#[test]
+fn a_loser_whose_rival_is_mined_at_once_goes_on_in_a_new_item_with_the_same_coins() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
+    floor.outrun(hundred_for(10_000), Some("key".into()), &offers[0]);
+    let lost = floor.unsent_swap();
+    floor.mine();
+    let traded = floor.deliver();
+    assert_eq!((traded.tokens, traded.price), (Units(100), Some(Units(9_500))));
+    let inputs = floor.world.inputs(traded.fills[1].item.as_ref().unwrap().txid.unwrap());
+    assert!(inputs.contains(&lost.input[1].previous_output));
+    assert_eq!(floor.swaps(), [(State::Conflicted, 100), (State::Confirmed, 100)]);
+    assert_eq!(floor.buy(Duration::ZERO).unwrap().unwrap().tokens, Units(100));
+}
+
+#[test]
+fn a_restart_between_two_versions_sends_the_one_that_was_saved_and_adds_none() {
+    for is_replaced in [false, true] {
+        let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
+        floor.outrun(hundred_for(10_000), Some("key".into()), &offers[0]);
+        floor.nodes[TAKER].trader.flush(&mut floor.world);
+        if is_replaced {
+            floor.turn(TAKER);
+            floor.run(Duration::ZERO);
+        }
+        floor.nodes[TAKER].trader.save();
+        floor.nodes[TAKER].trader.restart(&floor.world);
+        (floor.nodes[TAKER].trading, floor.nodes[TAKER].is_sending) =
+            (Trading::new([9; 32]), false);
+        floor.turn(TAKER);
+        let repeat = floor.buy(seconds(5.0)).unwrap().unwrap();
+        let (state, undecided) =
+            if is_replaced { (State::Confirmed, 0) } else { (State::Conflicted, 100) };
+        assert_eq!((floor.swaps(), repeat.undecided), (vec![(state, 100)], Units(undecided)));
+    }
+}
+
+#[test]
+fn a_loser_replaces_no_payment_that_has_taken_its_coins() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
+    floor.outrun(hundred_for(10_000), None, &offers[0]);
+    let taker = &mut floor.nodes[TAKER].trader;
+    taker.flush(&mut floor.world);
+    taker.place(&mut floor.world, Action::Merge { asset: Holding::Coin, outputs: Vec::new() });
+    assert_eq!(floor.deliver().price, Some(Units(8_000)));
+    assert_eq!(floor.swaps(), [(State::Conflicted, 100), (State::Confirmed, 0)]);
+}
+
+#[test]
+fn a_taker_that_loses_the_last_of_a_quote_trades_with_the_next_row_and_cancels_nothing() {
+    let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 9_000 };
+    let mut floor = Floor::with(2, Posting::new(terms, Tokens(100), 600));
+    floor.nodes[RIVAL].trader.list(&mut floor.world, 100, 10_000);
+    floor.mine();
+    floor.run(seconds(5.0));
+    floor.nodes[TAKER].delay = seconds(2.0);
+    assert!(floor.buy(Duration::ZERO).is_none());
+    while floor.nodes[TAKER].trader.items().iter().all(|item| item.kind != Kind::Buy) {
+        floor.run(seconds(0.1));
+    }
+    floor.run(seconds(1.0));
+    floor.nodes[TAKER].delay = Duration::ZERO;
+    floor.nodes[RIVAL].trading.order(Side::Buy, hundred_for(9_000), None);
+    floor.run(seconds(5.0));
+    assert_eq!(floor.results.pop().unwrap().unwrap().price, Some(Units(10_000)));
+    assert_eq!(floor.swaps(), [(State::Confirmed, 100)]);
+}

@@ -1,0 +1,153 @@
+//! What keeps a market order within its amount when it signs again after a lost race.
+//!
+//! A swap that has lost stays valid: a fork or an eviction can still bring it into a block. So the next
+//! one spends all of the wallet's inputs of the loser, and at most one of the two is ever mined. They may
+//! be for different amounts, so every later swap of the order spends the change of the one before.
+
+use bitcoin::{OutPoint, TxOut, Txid};
+use kestrel_messages::Cause;
+
+use crate::activity::Role;
+use crate::api::{Kind, State};
+use crate::coins::{Coins, Spendable};
+use crate::draft::Fee;
+use crate::graph::Known;
+use crate::order::Item;
+use crate::plan::Plan;
+use crate::{Error, FeeLimit, Ledger, Offer, Wallet};
+
+/// How a swap is tied to its order.
+#[derive(Clone, Debug, Default)]
+pub struct Ties {
+    /// The order's idempotency key.
+    pub key: Option<String>,
+    /// The item whose swap this one takes the place of.
+    pub replaces: Option<u64>,
+    /// The item whose change it must spend, unless it replaces one that does.
+    pub follows: Option<u64>,
+}
+
+/// How the newest version of a taker's swap has fared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// Providers have given no verdict.
+    Awaited,
+    /// It is mined, or most providers have accepted it.
+    Won,
+    /// Another transaction has one of its inputs, as a block shows or most providers say.
+    Lost,
+    /// Providers object to its fee or its ancestors, the owner has cancelled it, or an earlier version is mined.
+    Halted,
+}
+
+impl Wallet {
+    pub fn fate(&self, id: u64) -> Result<Fate, Error> {
+        let (txid, newest) = self.newest_version(id)?;
+        Ok(match (self.assess(self.activities.get(id)?).0, self.verdicts.cause(txid)) {
+            _ if newest.block.is_some() => Fate::Won,
+            (State::Conflicted, _) => Fate::Lost,
+            (State::Cancelling | State::Cancelled | State::Confirmed | State::Final, _)
+            | (_, Some(Cause::Policy)) => Fate::Halted,
+            (_, Some(Cause::Conflict | Cause::Other)) => Fate::Lost,
+            (_, None) if self.verdicts.is_accepted(txid) => Fate::Won,
+            (_, None) => Fate::Awaited,
+        })
+    }
+
+    /// Buys a standing offer for a market order, and gives the swap's item.
+    pub fn take(
+        &mut self,
+        ledger: &dyn Ledger,
+        (time, ties): (u64, &Ties),
+        offer: &Offer,
+        fees: FeeLimit,
+    ) -> Result<u64, Error> {
+        self.ready_to_sign(ledger)?;
+        if self.purchase_of(offer).is_some() {
+            return Err(Error::BadOffer("this wallet has taken it already"));
+        }
+        let (fee, mut draft) = (self.tied_fee(ties, fees)?, self.draft_take(ledger, offer)?);
+        if let Some(id) = ties.replaces {
+            self.spend(&mut draft, &self.inputs_to_keep(id)?);
+            self.keep_tag(&mut draft, id)?;
+        }
+        let mut funded = self.fund(draft, Coins::of(self).for_trade().coin, fee)?;
+        self.tag(&mut funded.psbt, ties.new_key(), fee.key_coin)?;
+        fees.check(funded.fee)?;
+        let (tokens, coin) = (offer.tokens.0.into(), -i128::from(offer.price));
+        let plan = Plan::new(Kind::Buy, None, funded, tokens, coin);
+        let id =
+            self.carry_out(ledger, time, Plan { item: self.tied_item(ties, Kind::Buy), ..plan })?;
+        self.restate();
+        Ok(id)
+    }
+
+    /// The coins that a replacement of an item's swap would spend. It refuses if there can be none.
+    pub fn coins_to_keep(&self, id: u64) -> Result<Vec<(OutPoint, TxOut)>, Error> {
+        let kept = self.inputs_to_keep(id)?.into_iter().map(|coin| coin.outpoint);
+        Ok(kept.filter_map(|coin| Some((coin, self.graph.output(&coin)?.clone()))).collect())
+    }
+
+    pub(crate) fn inputs_to_keep(&self, id: u64) -> Result<Vec<Spendable>, Error> {
+        let (_, newest) = self.newest_version(id)?;
+        let own = Vec::from_iter(newest.spends().filter_map(|outpoint| {
+            Some(Spendable {
+                outpoint,
+                key: self.own_key(&outpoint)?,
+                value: self.graph.output(&outpoint)?.value.to_sat(),
+                tokens: self.amount_on(&outpoint).unwrap_or_default().0,
+                recovered: self.entries.get(&outpoint).is_some_and(|it| it.recovered.is_some()),
+                confirmed: !self.graph.open.contains(&outpoint.txid),
+                chain: 0,
+                is_promised: false,
+                may_be_spent: false,
+            })
+        }));
+        // A refused swap does not hold its coins, so another order may have taken them since.
+        let mut spenders = own.iter().flat_map(|coin| self.graph.spenders(&coin.outpoint));
+        let is_gone = spenders.any(|(_, spender)| {
+            spender.block.is_some() || !spender.dead && spender.order > newest.order
+        });
+        if is_gone || self.activities.get(id)?.is_cancel_asked(&self.graph) {
+            return Err(Error::WrongState(format!(
+                "another transaction has spent the coins of item {id}"
+            )));
+        }
+        Ok(own)
+    }
+
+    /// A replacement has the coin that it is tied to among the inputs that it keeps.
+    pub(crate) fn tied_fee(&self, ties: &Ties, fees: FeeLimit) -> Result<Fee, Error> {
+        let key_coin = match (self.key_coin(ties.new_key())?, ties.follows) {
+            (_, Some(id)) if ties.replaces.is_none() => Some(self.change_of(id)?),
+            (coin, _) => coin,
+        };
+        Ok(Fee { key_coin, ..Fee::at(self.fee_rate(fees.rate)?) })
+    }
+
+    /// An item that a block has ended stays ended, since clients have been told so.
+    pub(crate) fn tied_item(&self, ties: &Ties, kind: Kind) -> Item {
+        let is_open = |id: &u64| self.activities.get(*id).is_ok_and(|item| !item.has_ended);
+        ties.replaces.filter(is_open).map_or(Item::New { kind, to: None }, Item::Old)
+    }
+
+    fn change_of(&self, id: u64) -> Result<OutPoint, Error> {
+        let (txid, _) = self.newest_version(id)?;
+        let mut free = Coins::of(self).for_trade().coin.into_iter().map(|coin| coin.outpoint);
+        free.find(|coin| coin.txid == txid).ok_or_else(|| {
+            Error::WrongState(format!("the change of item {id} can't be spent before a block"))
+        })
+    }
+
+    fn newest_version(&self, id: u64) -> Result<(Txid, &Known), Error> {
+        let versions = self.activities.get(id)?.versions(&self.graph, Role::Deal);
+        versions.last().ok_or_else(|| Error::WrongState(format!("item {id} is no swap")))
+    }
+}
+
+impl Ties {
+    /// The key to tag the swap with. A replacement keeps the tag that it has.
+    pub(crate) fn new_key(&self) -> Option<&str> {
+        self.key.as_deref().filter(|_| self.replaces.is_none())
+    }
+}
