@@ -147,6 +147,8 @@ pub(crate) const ROLL_CALL_MAKERS: usize = 12;
 /// The rows in a provider's shortlist, and how long most providers have to give one.
 pub const SHORTLIST_ROWS: usize = 32;
 pub(crate) const SHORTLIST_TIMEOUT: Duration = ms(1_500);
+/// An order that knows none of the book asks again after this long, if too few have given one.
+pub(crate) const SHORTLIST_PAUSE: Duration = ms(500);
 /// While others are buying too, asks that differ by one part in this many count as tied.
 pub const NEAR_TIE_PARTS: u64 = 1_000;
 /// The crowd is the swaps that have taken offers in this time. A draw reaches one near tie further for

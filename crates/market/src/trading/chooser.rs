@@ -8,6 +8,7 @@ use kestrel_wallet::Side;
 use super::shortlist::Shortlists;
 use super::{Turn, find_own};
 use crate::draw::Reach;
+use crate::limits::SHORTLIST_PAUSE;
 use crate::{Coverage, Draw, Fill, Row, Wish};
 
 pub(super) struct Chooser {
@@ -19,6 +20,8 @@ pub(super) struct Chooser {
     patience: Duration,
     /// They serve one choice, since in a busy market they are out of date by the next.
     shortlists: Option<Shortlists>,
+    /// When to ask again. Providers give none while they change branch.
+    again: Option<Duration>,
 }
 
 pub(super) struct Choice {
@@ -31,11 +34,14 @@ pub(super) struct Choice {
 impl Chooser {
     pub fn new(turn: &mut Turn, taker: Side, is_dry_run: bool) -> Self {
         let patience = turn.gossip.look(turn.ledger, turn.now());
-        Self { side: taker.opposite(), is_dry_run, patience, shortlists: None }
+        Self { side: taker.opposite(), is_dry_run, patience, shortlists: None, again: None }
     }
 
     /// `losses` is how often others have got to a row before this order.
     pub fn poll(&mut self, turn: &mut Turn, wish: &mut Wish, losses: u8) -> Poll<Choice> {
+        if self.again.take_if(|at| *at <= turn.now()).is_some() {
+            self.shortlists = None;
+        }
         if let Some(tokens) = wish.open_purchase() {
             let begin = || {
                 let seed = u64::from_le_bytes(*turn.secret().first_chunk().expect("32 bytes"));
@@ -53,10 +59,14 @@ impl Chooser {
         if !is_certain && !turn.has_reached(self.patience)
             || restaked_by.is_some_and(|at| !turn.has_reached(at))
         {
+            if known == Coverage::Unknown && self.shortlists.is_some() {
+                let again = *self.again.get_or_insert(turn.now() + SHORTLIST_PAUSE);
+                turn.has_reached(again);
+            }
             turn.agenda.awaits_book = true;
             return Poll::Pending;
         }
-        (*wish, self.shortlists) = (next, None);
+        (*wish, self.shortlists, self.again) = (next, None, None);
         Poll::Ready(Choice { fills, is_certain })
     }
 

@@ -34,6 +34,8 @@ struct Scene {
     /// The tokens of each purchase, and whether the buyer has all of the book.
     wanted: u64,
     has_book: bool,
+    /// Providers give no shortlist before this time.
+    unsure_until: Duration,
 }
 
 impl Scene {
@@ -64,7 +66,16 @@ impl Scene {
         }
         buyer.save();
         let taken = listings[..taken].iter().map(Listing::outpoint).collect();
-        Self { world, buyer, provider, listings, taken, wanted: 100, has_book: false }
+        Self {
+            world,
+            buyer,
+            provider,
+            listings,
+            taken,
+            wanted: 100,
+            has_book: false,
+            unsure_until: Duration::ZERO,
+        }
     }
 
     /// The price that a buyer pays at its first try, if the first `liars` providers answer with `lie`.
@@ -78,7 +89,7 @@ impl Scene {
             give(&mut gossip, self.listings.clone(), &shown, Duration::ZERO);
         }
         let now = Now { elapsed: Duration::ZERO, unix: Duration::ZERO };
-        let situation = Situation {
+        let mut situation = Situation {
             current: ProviderSet::all(MAX_PROVIDERS),
             now,
             target: 0,
@@ -95,6 +106,9 @@ impl Scene {
         loop {
             match self.buyer.items().into_iter().find(|item| item.kind == Kind::Buy) {
                 Some(swap) => self.buyer.wallet.submitted(swap.txid.unwrap(), None),
+                None if situation.now.elapsed < self.unsure_until => {
+                    situation.now.elapsed = situation.now.elapsed.max(trading.deadline().unwrap())
+                }
                 None => {
                     assert_eq!(trading.deadline(), Some(Duration::ZERO), "the order has to wait")
                 }
@@ -115,6 +129,9 @@ impl Scene {
                             shortfall: Some(0),
                         };
                         (call, query::encode(&Answer::Outspends(answer)))
+                    }
+                    Effect::Ask { call, .. } if situation.now.elapsed < self.unsure_until => {
+                        (call, Vec::new())
                     }
                     Effect::Ask { call, to: Callee::Provider(id), .. } if id < liars => {
                         (call, encode(lie))
@@ -196,6 +213,12 @@ fn a_large_crowd_spreads_past_the_shortlist_and_no_further_than_its_size_allows(
         prices.len() > 6 && prices.iter().all(|it| (100_000..=100_300).contains(it)),
         "{prices:?}"
     );
+}
+
+#[test]
+fn a_buyer_that_knows_no_row_asks_again_while_providers_change_branch() {
+    let mut scene = Scene { unsure_until: Duration::from_secs(1), ..Scene::new(0) };
+    assert_eq!(scene.prices(0, &naming(&[])), [90_000]);
 }
 
 #[test]

@@ -166,9 +166,13 @@ fn a_restart_between_two_versions_sends_the_one_that_was_saved_and_adds_none() {
 fn a_loser_replaces_no_payment_that_has_taken_its_coins() {
     let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
     floor.outrun(hundred_for(10_000), None, &offers[0]);
+    let coin = floor.unsent_swap().input[1].previous_output;
     let taker = &mut floor.nodes[TAKER].trader;
     taker.flush(&mut floor.world);
-    taker.place(&mut floor.world, Action::Merge { asset: Holding::Coin, outputs: Vec::new() });
+    taker.place(
+        &mut floor.world,
+        Action::Split { asset: Holding::Coin, output: Some(coin), parts: 2 },
+    );
     assert_eq!(floor.deliver().price, Some(Units(8_000)));
     assert_eq!(floor.swaps(), [(State::Conflicted, 100), (State::Confirmed, 0)]);
 }
