@@ -1,5 +1,6 @@
 //! What wallets ask of providers and relays, and how each answer is made and checked, with no I/O.
 
+mod addendum;
 mod ancestors;
 mod archive;
 mod digest;
@@ -14,6 +15,7 @@ mod submitter;
 pub mod tags;
 mod verdict;
 
+pub use addendum::Addendum;
 pub use ancestors::{Ancestors, fit_one_answer, highest_tips};
 pub use archive::Archive;
 pub use digest::{Annex, Digest, Excerpt};

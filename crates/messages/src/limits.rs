@@ -26,6 +26,10 @@ pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
 pub(crate) const RELAYED_BLOCKS: u32 = 4;
 /// Filters that a relay keeps for others: about half an hour's.
 pub(crate) const RELAYED_FILTER_BYTES: usize = 512 << 10;
+/// How long a call for an addendum waits. It is short, since a peer may have only 16 calls open.
+pub(crate) const VOUCHER_TIME: Duration = Duration::from_secs(2);
+/// A node that has been told that there is no addendum tells its callers the same for this long.
+pub(crate) const VOUCHER_PAUSE: Duration = Duration::from_millis(400);
 
 /// Transactions on their way to one provider at once, out of the 16 calls that it lets a peer have open.
 pub(crate) const SUBMISSIONS_AT_ONCE: usize = 8;

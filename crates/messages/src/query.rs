@@ -9,7 +9,7 @@ use crate::filter::FilterHash;
 use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
 use crate::outspend::{OutspendQuery, Outspends};
 use crate::proofs::Proofs;
-use crate::{Annex, Excerpt, ProviderKey, Tagged};
+use crate::{Addendum, Annex, Excerpt, ProviderKey, Tagged};
 
 const VERSION: u8 = 2;
 
@@ -43,6 +43,11 @@ pub enum Query {
     },
     /// The inputs of the mempool's tagged transactions, whose [owners](Tagged::owner) begin so.
     Tags(Prefixes),
+    /// A provider's digest of a block that its statements lack, asked of a relay or of that provider.
+    Addendum {
+        provider: ProviderKey,
+        block: BlockId,
+    },
     /// The tips of the abandoned branches whose blocks the provider has.
     StaleTips,
 }
@@ -83,6 +88,8 @@ pub enum Answer {
         tip: BlockId,
         tags: Vec<Tagged>,
     },
+    /// None if the provider has given none so far.
+    Addendum(Option<Addendum>),
     /// The [highest](crate::highest_tips) of them.
     StaleTips(Vec<BlockId>),
 }

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use kestrel_chain::BlockId;
 
+use crate::addendum::Addenda;
 use crate::filter::FilterHash;
 use crate::limits::{
     MAX_QUERY_BLOCKS, RELAY_PATIENCE, RELAY_TRIES, RELAYED_BLOCKS, RELAYED_CALL_TIME,
@@ -26,6 +28,10 @@ pub struct Situation {
     pub target: u32,
     /// The height up to which the node shows that header's branch.
     pub shown: u32,
+    /// The best header's block, and the one that the node shows.
+    pub tips: [BlockId; 2],
+    pub network: [u8; 32],
+    pub roster: Vec<ProviderKey>,
     /// The providers' newest annexes.
     pub annexes: Vec<(ProviderKey, Annex)>,
     /// The peers to ask, best first.
@@ -51,6 +57,7 @@ pub struct Relaying {
     digests: BTreeMap<Annex, Digest>,
     /// Oldest first.
     filters: VecDeque<(FilterHash, Bytes)>,
+    addenda: Addenda,
     replies: Vec<Action>,
     last_request: u64,
 }
@@ -78,6 +85,9 @@ impl Relaying {
             Query::Excerpt { annex, depth } if usize::from(depth) < MAX_QUERY_BLOCKS => {
                 (annex, depth)
             }
+            Query::Addendum { provider, block } => {
+                return self.addenda.asked(call, provider, block, now);
+            }
             _ => return self.replies.push(Action::Reply { call, answer: None }),
         };
         match self.held(key) {
@@ -90,6 +100,7 @@ impl Relaying {
 
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
     pub fn answer(&mut self, id: u64, answer: Option<Answer>) {
+        self.addenda.answer(id, answer.as_ref());
         let ended = self.fetches.iter_mut().find_map(|(key, fetch)| {
             fetch.asked.iter_mut().find_map(|(_, request)| request.take_if(|it| *it == id))?;
             Some((*key, fetch))
@@ -117,7 +128,10 @@ impl Relaying {
             let (_, refusal) = *fetch.callers.first()?;
             Some(fetch.next_try.map_or(refusal, |at| at.min(refusal)))
         });
-        deadlines.chain(self.replies.first().map(|_| Duration::ZERO)).min()
+        deadlines
+            .chain(self.addenda.deadline())
+            .chain(self.replies.first().map(|_| Duration::ZERO))
+            .min()
     }
 
     pub fn poll(&mut self, situation: &Situation) -> Vec<Action> {
@@ -144,6 +158,7 @@ impl Relaying {
             is_new && (fetch.signer.is_some() || !fetch.callers.is_empty())
         });
         self.digests.retain(|annex, _| self.fetches.keys().any(|(other, _)| other == annex));
+        self.addenda.poll(situation, &mut self.last_request, &mut actions);
         actions
     }
 
@@ -203,14 +218,20 @@ impl Fetch {
 mod tests {
     use bitcoin::BlockHash;
     use bitcoin::hashes::Hash;
-    use kestrel_chain::BlockId;
+    use ed25519_dalek::SigningKey;
 
     use super::*;
-    use crate::filter;
+    use crate::{Addendum, filter};
 
     const TIP: u32 = 9;
     const SIGNER: ProviderKey = [1; 32];
     const FILTER: &[u8] = b"of the block below the tip";
+
+    const NETWORK: [u8; 32] = [2; 32];
+
+    fn late() -> SigningKey {
+        SigningKey::from_bytes(&[3; 32])
+    }
 
     fn excerpt(filter: &'static [u8]) -> Excerpt {
         Excerpt { digest: Digest(vec![[0; 16], filter::hash(FILTER)]), filter: filter.into() }
@@ -247,12 +268,33 @@ mod tests {
             self.poll();
         }
 
+        fn ask_addendum(&mut self, height: u32) {
+            let (provider, block) = (late().verifying_key().to_bytes(), annex(height).block);
+            self.relaying.asked(0, Query::Addendum { provider, block }, self.now);
+            self.poll();
+        }
+
+        fn give_addendum(&mut self, addendum: Option<Addendum>) {
+            self.relaying
+                .answer(self.requests.last().unwrap().id, Some(Answer::Addendum(addendum)));
+            self.poll();
+        }
+
         fn poll(&mut self) {
             let (now, annexes, sources) = (self.now, self.signed.clone(), self.sources.clone());
             let shown = TIP - u32::from(self.lacks_tip);
-            for action in
-                self.relaying.poll(&Situation { now, target: TIP, shown, annexes, sources })
-            {
+            let (tips, roster) = ([annex(TIP).block; 2], vec![late().verifying_key().to_bytes()]);
+            let situation = Situation {
+                now,
+                target: TIP,
+                shown,
+                tips,
+                network: NETWORK,
+                roster,
+                annexes,
+                sources,
+            };
+            for action in self.relaying.poll(&situation) {
                 match action {
                     Action::Ask(request) => self.requests.push(request),
                     Action::Reply { answer, .. } => self.replies.push(answer),
@@ -278,6 +320,41 @@ mod tests {
 
     fn served(count: usize) -> Vec<Option<Answer>> {
         vec![Some(Answer::Excerpt(excerpt(FILTER))); count]
+    }
+
+    #[test]
+    fn an_addendum_counts_only_with_its_providers_signature_for_that_block_and_network() {
+        let mut node = Node { sources: (0..5).map(Recipient::Relay).collect(), ..Node::default() };
+        (0..2).for_each(|_| node.ask_addendum(TIP));
+        node.give_addendum(Some(Addendum::sign(
+            &NETWORK,
+            annex(TIP),
+            &SigningKey::from_bytes(&[4; 32]),
+        )));
+        node.give_addendum(Some(Addendum::sign(&NETWORK, annex(TIP - 1), &late())));
+        node.give_addendum(Some(Addendum::sign(&[0; 32], annex(TIP), &late())));
+        assert!(node.replies.is_empty() && matches!(node.requests[3].to, Recipient::Provider(_)));
+        let addendum = Some(Addendum::sign(&NETWORK, annex(TIP), &late()));
+        node.give_addendum(addendum);
+        node.ask_addendum(TIP);
+        assert_eq!(
+            (node.requests.len(), node.replies),
+            (4, vec![Some(Answer::Addendum(addendum)); 3])
+        );
+    }
+
+    #[test]
+    fn a_missing_addendum_sends_nobody_to_the_provider_and_a_strange_block_is_not_asked_about() {
+        let mut node = Node { sources: (0..5).map(Recipient::Relay).collect(), ..Node::default() };
+        node.ask_addendum(TIP + 1);
+        for _ in 0..5 {
+            node.ask_addendum(TIP);
+            node.give_addendum(None);
+            node.ask_addendum(TIP);
+            node.now += Duration::from_secs(1);
+        }
+        assert_eq!(Vec::from_iter(node.requests.iter().map(|it| it.to)), [Recipient::Relay(0); 5]);
+        assert_eq!(node.replies, vec![Some(Answer::Addendum(None)); 11]);
     }
 
     #[test]

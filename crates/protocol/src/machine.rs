@@ -262,7 +262,7 @@ impl Machine {
     }
 
     pub fn frontier(&self) -> Frontier {
-        self.annexes.frontier(&self.peers, &self.target, self.check.shown())
+        self.annexes.frontier(self.rules.network, &self.peers, &self.target, self.check.shown())
     }
 
     pub fn stats(&self) -> Stats {

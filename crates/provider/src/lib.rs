@@ -27,7 +27,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
     if config.listen.is_none() {
         return Err(Error::service("a provider needs an address to listen on"));
     }
-    config.provider_key = Some(key);
+    config.provider_key = Some(key.clone());
     let base = BaseNode::new(rpc);
     Node::start_with(config, hooks, |setup| {
         source::attach(setup, base.clone());
@@ -36,7 +36,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         proving::attach(setup);
         let index = index::attach(setup, base.clone());
         offers::attach(setup, base.clone(), index.clone());
-        wallets::attach(setup, base.clone(), index);
+        wallets::attach(setup, base.clone(), index, key);
         Ok(())
     })
 }

@@ -11,7 +11,8 @@ use kestrel_messages::limits::{
 use kestrel_messages::lookup::Lookup;
 use kestrel_messages::outspend::{OutspendQuery, Purpose};
 use kestrel_messages::query::{self, Answer, Query};
-use kestrel_messages::{Ancestors, Annex, Digest, Excerpt, highest_tips};
+use kestrel_messages::{Addendum, Ancestors, Annex, Digest, Excerpt, highest_tips};
+use kestrel_network::SigningKey;
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
 use kestrel_protocol::limits::HEARTBEAT;
@@ -28,12 +29,13 @@ use crate::limits::{
 use crate::mempool::Mempool;
 use crate::{BaseNode, RpcError};
 
-pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
+pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>, key: SigningKey) {
     let (handle, mut mailbox) = (setup.handle(), setup.mailbox(Service::Wallet));
     let desk = Arc::new(Desk {
         market: setup.market(),
         base,
         index,
+        key,
         mark: handle.network().mark,
         blocks: Cache::new(CACHED_BLOCKS),
         filters: Cache::new(CACHED_FILTERS),
@@ -86,6 +88,7 @@ struct Desk {
     market: Market,
     base: BaseNode,
     index: Arc<Index>,
+    key: SigningKey,
     mark: u8,
     blocks: Cache<Arc<Indexed>>,
     filters: Cache<Arc<Filter>>,
@@ -132,6 +135,7 @@ impl Caller {
             Query::Excerpt { annex, depth } => {
                 self.excerpt(annex, depth).await.map(Answer::Excerpt)
             }
+            Query::Addendum { block, .. } => Some(Answer::Addendum(self.addendum(block).await)),
             Query::Filters(blocks) => {
                 let mut bytes = 0;
                 let filters =
@@ -249,6 +253,14 @@ impl Caller {
         let (digest, filters) = self.digest(annex.block).await;
         let filter = filters.get(usize::from(depth))?.bytes.clone().into();
         (digest.hash() == annex.digest).then_some(Excerpt { digest, filter })
+    }
+
+    /// A full node may hold a block that is not its tip: one that it is checking, or has not chosen.
+    async fn addendum(&self, block: BlockId) -> Option<Addendum> {
+        let (digest, _) = self.digest(block).await;
+        let (network, annex) =
+            (self.desk.handle.network().id(), Annex { block, digest: digest.hash() });
+        (!digest.0.is_empty()).then(|| Addendum::sign(&network, annex, &self.desk.key))
     }
 
     /// Gives the machine an annex for each tip of the full node. It gives it again now and then,

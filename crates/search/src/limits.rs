@@ -34,7 +34,9 @@ pub(crate) const EARLY_TRIES: u32 = 2;
 /// How long one provider's search waits for filters, or for proofs, that another's is fetching.
 pub(crate) const FILTER_TURN: Duration = Duration::from_secs(2);
 pub(crate) const PROOF_TURN: Duration = Duration::from_millis(500);
-/// How long a wallet whose ledger has a block waits for a provider's annex and the filter that it names,
+/// How long a wallet whose ledger has a block waits for a provider's annex, before it asks for an addendum.
+pub(crate) const ANNEX_PATIENCE: Duration = Duration::from_millis(300);
+/// How long a wallet whose ledger has a block waits for the filter that a provider has signed,
 /// before it asks that provider itself. The rest of [`SEARCH_GRACE`] is the provider's, whatever relays do.
 pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
 

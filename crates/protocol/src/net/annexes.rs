@@ -8,12 +8,14 @@ use kestrel_chain::{BlockId, Chain};
 use super::peers::Peers;
 use crate::limits::ANNEX_TAKES;
 use crate::timing::Alarm;
-use crate::{Annex, Callee, ProviderId};
+use crate::{Annex, Callee, NetworkId, ProviderId};
 
 /// The newest blocks, as a wallet or a relay's service to wallets needs to know them.
 #[derive(Clone, Debug)]
 pub struct Frontier {
+    pub network: NetworkId,
     pub target: BlockId,
+    pub shown: BlockId,
     /// The height up to which the target's branch is that of the shown block.
     pub fork_height: u32,
     /// Each provider's newest annex, and the block that it is about.
@@ -54,7 +56,13 @@ impl Annexes {
         is_better
     }
 
-    pub fn frontier(&self, peers: &Peers, target: &Chain, shown: &Chain) -> Frontier {
+    pub fn frontier(
+        &self,
+        network: NetworkId,
+        peers: &Peers,
+        target: &Chain,
+        shown: &Chain,
+    ) -> Frontier {
         let members = peers.iter().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|(_, it)| (it.headers.announced != Some(target.id()), it.headers.rank));
@@ -64,7 +72,9 @@ impl Annexes {
         let annexes =
             self.0.iter().map(|it| it.as_ref().map(|(block, annex)| (block.id(), *annex)));
         Frontier {
+            network,
             target: target.id(),
+            shown: shown.id(),
             fork_height: target.fork_point(shown).map_or(0, Chain::height),
             annexes: annexes.collect(),
             sources: sources.collect(),

@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 
+use super::addenda::Reply;
 use super::calls::Purpose;
 use super::excerpts::Progress;
 use super::{Context, Outcome, Setback, Shared};
 use crate::Step;
 use crate::filter::{self, FilterHash};
-use crate::limits::{FILTER_TURN, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS, SWARM_PATIENCE};
+use crate::limits::{
+    ANNEX_PATIENCE, FILTER_TURN, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS, SWARM_PATIENCE,
+};
 use crate::lookup::Fingerprint;
 use crate::query::{Answer, Query};
 
@@ -31,6 +34,8 @@ pub(super) struct FilterSearch {
     /// The proofs that it gave last.
     done: Option<Step>,
     defers_until: Option<Duration>,
+    /// When the swarm is asked for an addendum, if no annex has come by then.
+    annex_due: Option<Duration>,
     /// When the provider is asked for its hashes, if the swarm has not brought them by then.
     swarm_due: Option<Duration>,
 }
@@ -51,6 +56,7 @@ impl FilterSearch {
 
     /// With `needs_fee_rate` the provider is asked even if there is no block to search.
     pub fn advance(&mut self, context: &mut Context, needs_fee_rate: bool) -> Outcome {
+        self.prefer_annex(context);
         if is_asking(context) {
             return Ok(());
         }
@@ -83,38 +89,66 @@ impl FilterSearch {
                 context.shared.calls.wake_at(context.situation.now);
             }
         }
-        self.begin(context, needs_fee_rate);
+        self.begin(context, needs_fee_rate)?;
         if self.claims.is_empty() { Ok(()) } else { self.advance(context, false) }
     }
 
+    /// Drops an open question for hashes once the swarm has brought them. A slow provider's annex set
+    /// out before that question did, and so comes before the answer.
+    fn prefer_annex(&mut self, context: &mut Context) {
+        let asked = context.shared.calls.iter().find_map(|(lane, call)| match call {
+            Purpose::Filters(Call::Hashes(blocks)) if *lane == context.provider => {
+                Some(blocks.clone())
+            }
+            _ => None,
+        });
+        if let Some(blocks) = asked
+            && let Some(Progress::Whole(hashes)) = by_annex(&blocks, context)
+        {
+            self.claims = blocks.into_iter().zip(hashes).collect();
+            context.drop_calls(|call| matches!(call, Purpose::Filters(_)));
+        }
+    }
+
     /// Gets the provider's hashes of the blocks up to the tip, if those are few enough.
-    fn begin(&mut self, context: &mut Context, needs_fee_rate: bool) {
+    fn begin(&mut self, context: &mut Context, needs_fee_rate: bool) -> Outcome {
         let (cursor, tip) = (context.cursor(), context.ledger.block());
         let is_near = tip.height.saturating_sub(cursor) as usize <= MAX_QUERY_BLOCKS;
         let blocks = match is_near && context.is_wanted {
             true => context.wallet.unsearched(context.ledger, &context.provider),
             false => Vec::new(),
         };
-        if blocks.is_empty() {
-            self.swarm_due = None;
-            return if needs_fee_rate {
-                ask_hashes(blocks, context)
-            };
-        }
-        context.shared.last_round = context.situation.now;
-        let progress = match context.listed().annex {
-            Some(annex) if blocks.contains(&annex.block) => {
-                let Shared { excerpts, calls, .. } = context.shared;
-                excerpts.fetch(annex, (annex.block.height - cursor) as u8, calls)
+        let Some(&last) = blocks.last() else {
+            (self.annex_due, self.swarm_due) = (None, None);
+            if needs_fee_rate {
+                ask_hashes(blocks, context);
             }
-            Some(_) => Progress::Coming,
-            None => Progress::Failed,
+            return Ok(());
+        };
+        context.shared.last_round = context.situation.now;
+        // A node that has just arrived is visiting the provider anyway.
+        let listed = context.listed();
+        let is_visiting = needs_fee_rate || listed.annex.is_none() && listed.heard_at.is_none();
+        let progress = match by_annex(&blocks, context) {
+            Some(progress) => progress,
+            None if is_visiting => Progress::Failed,
+            None if context.defers(&mut self.annex_due, ANNEX_PATIENCE) => return Ok(()),
+            None => {
+                let Shared { addenda, excerpts, calls, .. } = context.shared;
+                match addenda.fetch(context.provider, last, calls) {
+                    Reply::Coming => return Ok(()),
+                    Reply::Annex(annex) => excerpts.fetch(annex, blocks.len() as u8, calls),
+                    Reply::Nothing => return Err(Setback::Lagging),
+                    Reply::Failed => Progress::Failed,
+                }
+            }
         };
         match progress {
             Progress::Whole(hashes) => self.claims = blocks.into_iter().zip(hashes).collect(),
             Progress::Coming if context.defers(&mut self.swarm_due, SWARM_PATIENCE) => {}
             _ => ask_hashes(blocks, context),
         }
+        Ok(())
     }
 
     fn fetch_unless_another_does(
@@ -165,6 +199,14 @@ impl FilterSearch {
         }
         Ok(())
     }
+}
+
+/// Fetches the provider's filters of `blocks` as far as its annex goes. None if that names none of them.
+fn by_annex(blocks: &[BlockId], context: &mut Context) -> Option<Progress> {
+    let annex = context.listed().annex?;
+    let last = blocks.iter().position(|block| *block == annex.block)?;
+    let Shared { excerpts, calls, .. } = context.shared;
+    Some(excerpts.fetch(annex, last as u8 + 1, calls))
 }
 
 /// Asks the swarm for the provider's filters of the blocks that the ledger is still fetching.

@@ -4,6 +4,7 @@
 //! whole runs of blocks, and does so while the ledger is still catching up. A lane that is near the
 //! tip reads [filters], which relays can share.
 
+mod addenda;
 mod calls;
 mod excerpts;
 mod filters;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use kestrel_chain::BlockId;
 use kestrel_poll::Presence;
 
+use self::addenda::Addenda;
 pub use self::calls::Calls;
 use self::calls::Purpose;
 use self::excerpts::Excerpts;
@@ -81,6 +83,7 @@ struct Shared {
     pool: Pool,
     filters: Filters,
     excerpts: Excerpts,
+    addenda: Addenda,
     /// When a lane last began on new blocks.
     last_round: Duration,
 }
@@ -129,6 +132,7 @@ impl Searcher {
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
     pub fn answer(&mut self, request: u64, answer: Option<Answer>) {
         self.shared.excerpts.answer(request, answer.as_ref());
+        self.shared.addenda.answer(request, answer.as_ref());
         self.shared.calls.answer(request, answer);
     }
 
@@ -203,8 +207,12 @@ impl Searcher {
         let keys = |pick: &dyn Fn(&Provider) -> bool| -> Vec<_> {
             situation.providers.iter().filter(|it| pick(it)).map(|it| it.key).collect()
         };
+        // A provider that has lapsed may still be the only one with the older blocks.
+        let is_any_pruned = self.lanes.keys().any(|key| wallet.progress().lacks_next(key));
         let awaited = keys(&|it| {
-            self.lanes[&it.key].is_awaited(situation.now, it) && !it.is_exhausted(wallet)
+            self.lanes[&it.key].is_awaited(situation.now, it)
+                && !it.is_exhausted(wallet)
+                && (it.presence != Presence::Lapsed || is_any_pruned)
         });
         let overdue = self.lead.filter(|(_, due)| *due <= situation.now).map_or(0, |lead| lead.0);
         let (all, blamed) = (keys(&|_| true), keys(&|it| it.is_blamed));
@@ -369,6 +377,11 @@ impl<'a> Context<'a> {
 
     fn ask(&mut self, query: Query, purpose: Purpose) {
         self.shared.calls.ask(self.provider, query, purpose);
+    }
+
+    /// The answers to the lane's calls that `pick` chooses will be ignored.
+    fn drop_calls(&mut self, pick: impl Fn(&Purpose) -> bool) {
+        self.shared.calls.retain(|lane, call| *lane != self.provider || !pick(call));
     }
 
     /// Whether to leave to another lane what it is already fetching. `until` holds the end of the

@@ -97,6 +97,19 @@ fn a_swarm_that_never_answers_leaves_the_providers_most_of_the_grace() {
 }
 
 #[test]
+fn a_slow_providers_annex_ends_the_wait_for_its_answer() {
+    let (mut world, mut trader, mut line) = following();
+    world.mine(1);
+    line.providers[0].delay = 2 * SEARCH_GRACE;
+    line.providers[1..].iter_mut().for_each(|provider| provider.annex = annex(&world));
+    run(&mut line, &world, &mut trader, SEARCH_GRACE);
+    assert!(!is_whole(&world, &mut trader));
+    line.providers[0].annex = annex(&world);
+    run(&mut line, &world, &mut trader, ROUND_TRIP);
+    assert!(is_whole(&world, &mut trader));
+}
+
+#[test]
 fn the_annex_of_a_replaced_block_is_not_read_as_that_of_its_rival() {
     let (mut world, mut trader, mut line) = following();
     world.mine(1);

@@ -10,7 +10,7 @@ use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::lookup::Fingerprint;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{self, Recipient, Searcher, Situation};
-use kestrel_wallet::{Annex, Archive, Ledger, Tagged, Wallet};
+use kestrel_wallet::{Addendum, Annex, Archive, Digest, Ledger, Tagged, Wallet};
 
 use crate::world::{Shown, World};
 
@@ -90,6 +90,18 @@ impl Provider {
         })
     }
 
+    /// What it tells a relay. The searcher leaves the signature to the node's relaying.
+    fn addendum(&mut self, world: &World, block: BlockId) -> Option<Addendum> {
+        let chain = world.blocks[&block.hash].chain.iter().map(|it| it.hash());
+        let blocks = chain.take(world.digest(block.hash).0.len()).collect();
+        match (self.behaviour)(world, &Query::Hashes(blocks))? {
+            Answer::Hashes { hashes, .. } if !hashes.is_empty() => {
+                Some(Addendum { digest: Digest(hashes).hash(), signature: Default::default() })
+            }
+            _ => None,
+        }
+    }
+
     /// It alters each honest answer.
     pub fn altering(mut alter: impl FnMut(&mut Answer) + 'static) -> Self {
         Self::new(move |world, query| world.answer(query).map(|mut it| (alter(&mut it), it).1))
@@ -113,6 +125,8 @@ pub struct Line {
     pub providers: Vec<Provider>,
     /// It answers for the swarm, and is honest unless a test sets it.
     pub swarm: Option<Provider>,
+    /// Whether relays ask providers for addenda. If not, the wallet has to visit.
+    pub has_addenda: bool,
     pub now: Duration,
     pub online_since: Duration,
     /// Both ways.
@@ -195,6 +209,14 @@ impl Line {
         };
         wallet.follow(shown);
         for request in self.searcher.poll(wallet, shown, &situation) {
+            if let Query::Addendum { provider: [number, ..], block } = request.query {
+                let provider = &mut self.providers[usize::from(number) - 1];
+                let answer =
+                    self.has_addenda.then(|| Answer::Addendum(provider.addendum(world, block)));
+                let delay = if self.has_addenda { provider.delay } else { Duration::ZERO };
+                self.answers.insert((self.now + delay, request.id), answer);
+                continue;
+            }
             let provider = match request.to {
                 Recipient::Provider([number, ..]) => &mut self.providers[usize::from(number) - 1],
                 _ => self.swarm.get_or_insert_with(Provider::honest),

@@ -62,6 +62,9 @@ impl Outlook<'_> {
             now: self.now,
             target: self.frontier.target.height,
             shown: self.frontier.fork_height,
+            tips: [self.frontier.target, self.frontier.shown],
+            network: self.frontier.network,
+            roster: self.roster.to_vec(),
             annexes: self.roster.iter().enumerate().filter_map(annex).collect(),
             sources: self.frontier.sources.iter().filter_map(source).collect(),
         }

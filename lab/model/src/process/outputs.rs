@@ -160,9 +160,11 @@ impl Process {
             }
             Event::Asked { peer, call, service: Service::Wallet, body, .. }
                 if let Some((tip, wallets)) =
-                    host.full_node.as_ref().zip(context.world.wallets.as_ref()) =>
+                    host.full_node.as_ref().zip(context.world.wallets.as_ref())
+                    && let Host::Provider(provider) = host.who =>
             {
-                let body = wallets.answers.get(body, tip, context.world);
+                let key = &context.world.keys[provider as usize];
+                let body = wallets.answers.get(body, tip, key, context.world);
                 (context.now + rpc_cost(0), Command::Answer { peer, call, body })
             }
             Event::Asked { peer, call, .. } => {

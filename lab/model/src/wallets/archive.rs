@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use bytes::Bytes;
+use ed25519_dalek::SigningKey;
 use kestrel_chain::{BlockHash, BlockId, Chain};
 use kestrel_protocol::Annex;
 use kestrel_wallet::filter::Indexed;
-use kestrel_wallet::query::{self, Answer};
-use kestrel_wallet::{Archive, Excerpt};
+use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::{Addendum, Archive, Excerpt};
 
 use crate::world::World;
 
@@ -27,8 +28,19 @@ type Known = Arc<OnceLock<Option<Bytes>>>;
 
 impl Answers {
     /// `tip` is that of the provider's full node.
-    pub fn get(&self, body: Bytes, tip: &Chain, world: &World) -> Option<Bytes> {
+    pub fn get(&self, body: Bytes, tip: &Chain, key: &SigningKey, world: &World) -> Option<Bytes> {
         let query = query::decode(&body)?;
+        if let Query::Addendum { block, .. } = query {
+            let digest = Blocks { tip, world }.digest(block.hash);
+            let sign = || {
+                Addendum::sign(
+                    &world.rules.network,
+                    kestrel_wallet::Annex { block, digest: digest.hash() },
+                    key,
+                )
+            };
+            return Some(self.encode(&Answer::Addendum((!digest.0.is_empty()).then(sign))));
+        }
         let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
         let answer = known.entry((tip.id(), body)).or_default().clone();
         drop(known);

@@ -210,7 +210,6 @@ fn a_provider_whose_ledger_is_behind_holds_nothing_back_if_it_can_answer() {
 }
 
 #[test]
-#[should_panic(expected = "open bug N29")]
 fn a_provider_that_is_a_block_late_is_not_visited() {
     let (mut world, mut trader, _) = market();
     let block = world.shown().block();
@@ -218,9 +217,28 @@ fn a_provider_that_is_a_block_late_is_not_visited() {
     let mut line = Line::to([Provider::honest(), Provider { annex, ..Provider::honest() }]);
     pass(&mut line, &world, &mut trader, &[0, 1], 2);
     line.providers[1].asked.clear();
+    line.has_addenda = true;
     world.mine(1);
     pass(&mut line, &world, &mut trader, &[0, 1], 5);
-    assert_eq!(line.providers[1].asked, [], "open bug N29");
+    assert_eq!(line.providers[1].asked, []);
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
+fn liars_hide_nothing_while_the_honest_provider_lacks_the_block_and_it_is_not_visited() {
+    let (world, mut trader) = missed(false, 1);
+    let annex = |height| {
+        let block = world.block_at(height)?;
+        Some(Annex { block, digest: world.digest(block.hash).hash() })
+    };
+    let late = Provider { annex: annex(world.height() - 1), ..failing() };
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), late]);
+    line.has_addenda = true;
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 20);
+    assert!(line.providers[2].asked.is_empty() && !is_current(&world, &mut trader));
+    line.providers[2] = Provider { annex: annex(world.height()), ..Provider::honest() };
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 1);
+    assert!(is_current(&world, &mut trader));
 }
 
 #[test]
