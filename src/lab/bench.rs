@@ -45,9 +45,6 @@ pub enum Command {
     Run {
         #[command(flatten)]
         traffic: Traffic,
-        /// Use traffic with the keys, coins and layout of Kestrel's own wallets
-        #[arg(long)]
-        wallets: bool,
         /// The prover's limit on memory. With 0, proofs are left out of the bytes and the times
         #[arg(long, value_name = "MB", default_value_t = 16_000)]
         prover_mb: u32,
@@ -102,8 +99,8 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
             };
             context.show(&serde_json::to_value(sizes)?, fields_text)
         }
-        Command::Run { traffic, wallets, prover_mb } => {
-            let report = kestrel_bench::run(&traffic.shape(), wallets, prover_mb)?;
+        Command::Run { traffic, prover_mb } => {
+            let report = kestrel_bench::run(&traffic.shape(), prover_mb)?;
             context.show(&serde_json::to_value(report)?, fields_text)
         }
     }

@@ -2,7 +2,7 @@
 
 use kestrel_chain::{Leaf, Prover, RUN_BLOCKS, Run, RunError, Statement, Txid};
 use kestrel_proof::{RunProver, RunVerifier};
-use kestrel_traffic::{Load, MARK, Traders};
+use kestrel_traffic::{History, Load, MARK, World};
 
 /// It proves even blocks whose txids are shorter than a proof.
 struct Eager(RunProver);
@@ -23,8 +23,10 @@ impl Prover for Eager {
 
 #[test]
 fn a_true_run_passes_and_one_that_hides_a_transfer_does_not() {
-    let mut traders = Traders::new(1);
-    let bundles = Vec::from_iter((0..RUN_BLOCKS).map(|_| traders.next_block(Load::new(2, 5))));
+    let history = History::new(1, 40, 1_800_000_000).then(RUN_BLOCKS, Load::new(2, 5));
+    let mut world = World::new(&history);
+    let made = world.blocks().skip(history.fan_out_height() as usize + 1);
+    let bundles = Vec::from_iter(made.map(|block| block.bundle(MARK).unwrap()));
     let mut blocks =
         Vec::from_iter(bundles.iter().map(|it| (*it.header(), Vec::from_iter(it.leaves()))));
     let verdict = |blocks: &[_]| {

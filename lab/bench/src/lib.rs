@@ -37,7 +37,7 @@ mod tests {
     fn a_run_of_either_kind_of_traffic_is_shorter_than_its_bundles() {
         for wallets in [false, true] {
             let shape = Shape { blocks: 35, load: Load::new(20, 200), ..SMALL };
-            let report = run(&shape, wallets, 0).unwrap();
+            let report = run(&Shape { load: Load { wallets, ..shape.load }, ..shape }, 0).unwrap();
             assert_eq!(report.proven_blocks, 30);
             let bytes = [report.run_bytes, report.bytes_without_proofs, report.bundle_bytes];
             assert!(bytes.is_sorted_by(|a, b| a < b), "{bytes:?}");

@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use kestrel_chain::{Bundle, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
 use kestrel_proof::{RunProver, RunVerifier};
-use kestrel_traffic::{Load, MARK, Traders, World};
+use kestrel_traffic::{MARK, World};
 use serde::Serialize;
 
 use crate::Shape;
 
 const CHECKS: usize = 5;
+/// So many mean blocks leave no plain coin from before them, so the earlier ones can be made quickly.
+const WHOLE_BLOCKS: u32 = 600;
 
 /// Bytes are for each block. Times are for the whole run on one thread, and those of checks are the
 /// least of five.
@@ -71,23 +73,15 @@ impl Verifier for Timed {
     }
 }
 
-/// Measures the run of the shape's last blocks. With `wallets`, they come from [`Traders`].
-pub fn run(shape: &Shape, wallets: bool, prover_mb: u32) -> Result<RunReport> {
+/// Measures the run of the shape's last blocks.
+pub fn run(shape: &Shape, prover_mb: u32) -> Result<RunReport> {
     let prover = RunProver::within(u64::from(prover_mb) * 1_000_000);
     ensure!(prover.is_some() || prover_mb == 0, "no proof can be made in {prover_mb} MB");
     ensure!(shape.blocks >= RUN_BLOCKS, "a run has {RUN_BLOCKS} blocks");
-    let before = shape.blocks - RUN_BLOCKS;
-    let bundles: Vec<Bundle> = if wallets {
-        let mut traders = Traders::new(shape.seed);
-        // Its other transactions leave no trace in later blocks.
-        (0..before).for_each(|_| drop(traders.next_block(Load { others: 0, ..shape.load })));
-        (0..RUN_BLOCKS).map(|_| traders.next_block(shape.load)).collect()
-    } else {
-        let history = shape.history();
-        let skipped = (history.fan_out_height() + 1 + before) as usize;
-        let mut world = World::new(&history);
-        world.blocks().skip(skipped).map(|block| block.bundle(MARK)).collect::<Result<_, _>>()?
-    };
+    let history = shape.history().with_bare_past(WHOLE_BLOCKS);
+    let mut world = World::new(&history);
+    let blocks = world.blocks().skip((history.height() + 1 - RUN_BLOCKS) as usize);
+    let bundles: Vec<Bundle> = blocks.map(|block| block.bundle(MARK)).collect::<Result<_, _>>()?;
 
     let timed = Timed { prover, spent: Mutex::default() };
     let (wire, encode_ms, prove_ms) = timed.split(|| Run::encode(MARK, &bundles, Some(&timed)));

@@ -12,7 +12,7 @@ use kestrel_protocol::{Job, Resume, settled_spans};
 use kestrel_reference::Validator;
 use kestrel_scenario::{Start, Timeline};
 use kestrel_store::{Disk, Limits, MemoryDisk, Options, Pin, Release};
-use kestrel_traffic::{History, Load, Origin, Phase};
+use kestrel_traffic::Origin;
 use kestrel_worker::Worker;
 use rayon::prelude::*;
 
@@ -45,7 +45,8 @@ pub struct Past {
 
 impl Past {
     pub fn new(timeline: &Timeline, settings: &Settings) -> Result<Self> {
-        let history = with_bare_past(script::history(timeline, EPOCH.as_secs() as u32));
+        let history =
+            script::history(timeline, EPOCH.as_secs() as u32).with_bare_past(WHOLE_BLOCKS);
         let mut bundles = Vec::new();
         let full_node = FullNode::watched(&history, 0, |block| {
             let is_whole = block.txs.iter().all(|tx| tx.origin() != Origin::Bare);
@@ -153,21 +154,6 @@ fn stock(worker: &Worker, runs: Runs) {
 
 fn own_storage(disk: &MemoryDisk) -> Storage {
     Storage::Own(Box::new(OwnDisk::new(disk)))
-}
-
-/// Leaves the unmarked transactions of old blocks as bare ids. Bundles and runs have no more of them
-/// than that, and whole blocks would take five times the time and memory.
-fn with_bare_past(mut history: History) -> History {
-    if let Some(last) = history.phases.last_mut().filter(|it| it.blocks > WHOLE_BLOCKS) {
-        let Phase { blocks, load } =
-            std::mem::replace(last, Phase { blocks: WHOLE_BLOCKS, ..*last });
-        // One in 256 of the others would be marked by chance, and each is half a transfer's size.
-        let load = Load { bare: true, transfers: load.transfers + load.others / 512, ..load };
-        history
-            .phases
-            .insert(history.phases.len() - 1, Phase { blocks: blocks - WHOLE_BLOCKS, load });
-    }
-    history
 }
 
 fn replay_reference(blocks: &[Raw], issue: [u8; 32], mark: u8) -> Result<Validator> {

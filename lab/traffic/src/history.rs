@@ -48,6 +48,17 @@ impl History {
         self
     }
 
+    /// The same, with the unmarked transactions of all but the last `whole_blocks` left as bare ids.
+    /// Bundles and runs have no more of them, and whole blocks take five times the time and memory.
+    pub fn with_bare_past(mut self, whole_blocks: u32) -> Self {
+        let Some(Phase { blocks, load }) = self.phases.pop_if(|it| it.blocks > whole_blocks) else {
+            return self;
+        };
+        // One in 256 of the others would be marked by chance, and each is half a transfer's size.
+        let bare = Load { bare: true, transfers: load.transfers + load.others / 512, ..load };
+        self.then(blocks - whole_blocks, bare).then(whole_blocks, load)
+    }
+
     /// The height of the last fan-out block, below which no branch can start.
     pub fn fan_out_height(&self) -> u32 {
         1 + fan_out::blocks(self.live_outputs)

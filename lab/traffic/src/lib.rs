@@ -20,7 +20,6 @@ mod odd;
 mod owners;
 mod plan;
 mod shapes;
-mod traders;
 mod wallet_shapes;
 mod world;
 
@@ -28,5 +27,4 @@ pub use block::{Block, Origin, Tx};
 pub use faucet::{Faucet, FaucetError, Payment};
 pub use history::{History, Load, Phase, UnknownLoad};
 pub use limits::{FAUCETS, MARK, SUBSIDY, TOKEN_SUPPLY};
-pub use traders::Traders;
 pub use world::{BuildError, Recipe, World};

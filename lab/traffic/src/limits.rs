@@ -36,6 +36,11 @@ pub(crate) const BUSY_PERCENT: u32 = 15;
 /// There are 2^this busy owners, and each doubling of rank halves an owner's traffic.
 pub(crate) const BUSY_RANK_BITS: u32 = 8;
 
+/// Keys in each of a wallet's rings, as in the product.
+pub(crate) const RING_KEYS: u32 = 500;
+/// The plain coins that one wallet can hold. Further proceeds leave circulation.
+pub(crate) const PURSE_SLOTS: u32 = 64;
+
 /// Random slots tried before the coin table is searched in order. A fifth of it is vacant.
 pub(crate) const RANDOM_PROBES: u32 = 100;
 /// Weight units left for the header, the count and the coinbase.

@@ -6,7 +6,14 @@ use bitcoin::{ScriptBuf, Witness};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{BUSY_PERCENT, BUSY_RANK_BITS, FAUCETS};
+use crate::limits::{BUSY_PERCENT, BUSY_RANK_BITS, FAUCETS, RING_KEYS};
+
+/// The keys of wallets' rings lie above the owners that are drawn, and below the faucets.
+const RING_OWNERS: std::ops::Range<u32> = 2 << 30..3 << 30;
+
+/// One of a wallet's chains of keys, which it uses in turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ring(pub u32);
 
 /// One owner. The lowest numbers are the busiest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,9 +24,13 @@ impl Owner {
     /// Owns nothing, so its witness unlocks no coin.
     pub const THIEF: Self = Self(u32::MAX - 1);
 
-    /// One of the keys in all wallets' rings. They lie above the owners that are drawn.
-    pub fn ring_key(number: u32) -> Self {
-        Self((1 << 31) + number)
+    /// The key that follows so many `used` ones.
+    pub fn in_ring(Ring(ring): Ring, used: u32) -> Self {
+        Self(RING_OWNERS.start + ring * RING_KEYS + used % RING_KEYS)
+    }
+
+    pub fn ring(self) -> Option<Ring> {
+        RING_OWNERS.contains(&self.0).then(|| Ring((self.0 - RING_OWNERS.start) / RING_KEYS))
     }
 
     pub fn faucet(index: u32) -> Self {

@@ -16,6 +16,8 @@ pub(crate) enum Stamp {
     None,
     Issue,
     Transfer,
+    /// As a wallet writes it: the payload comes before the last output, which takes any remainder.
+    WalletTransfer,
     Bad(Defect),
 }
 
@@ -65,7 +67,14 @@ impl Plan {
     /// The coin that an output becomes.
     pub fn coin(&self, txid: Txid, vout: usize) -> Coin {
         let Output { owner, sats, tokens, .. } = self.outputs[vout];
-        Coin { outpoint: OutPoint::new(txid, vout as u32), owner, sats, tokens }
+        let follows_payload =
+            matches!(self.stamp, Stamp::WalletTransfer) && vout + 1 == self.outputs.len();
+        Coin {
+            outpoint: OutPoint::new(txid, vout as u32 + u32::from(follows_payload)),
+            owner,
+            sats,
+            tokens,
+        }
     }
 
     pub fn make(&self, owners: &Owners, mark: u8) -> Tx {
@@ -84,6 +93,12 @@ impl Plan {
             Stamp::None => transaction.compute_txid(),
             Stamp::Issue => stamp(&mut transaction, &Payload::Issue { amounts: amounts() }, mark),
             Stamp::Transfer => stamp(&mut transaction, &transfer(amounts()), mark),
+            Stamp::WalletTransfer => {
+                let count = self.outputs.len();
+                let payload = Payload::Transfer { amounts: amounts(), remainder: count as u32 };
+                transaction.output.insert(count - 1, pay(payload.script(0), 0));
+                find_nonce(&mut transaction, mark).expect("generated payloads are well formed")
+            }
             Stamp::Bad(defect) => defect.stamp(&mut transaction, mark),
         };
         let mut moves = self.moves.clone();

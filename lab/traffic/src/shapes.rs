@@ -1,13 +1,15 @@
 //! Everyday transactions. Amounts, fees, owners, lock times and orders are all drawn at random, so
 //! that an encoding can't save bytes here that it would not save on a real chain.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::coins::{Coins, Move};
 use crate::limits::CARRIER_SATS;
-use crate::owners::Owners;
+use crate::owners::{Owners, Ring};
 use crate::plan::{Output, Plan, Stamp};
 
 /// Counts of token inputs, token outputs, and plain coins in and out.
@@ -28,6 +30,8 @@ pub(crate) struct Planner<'a> {
     pub rng: ChaCha8Rng,
     pub height: u32,
     pub live_outputs: u32,
+    /// The keys that each ring has given out, with those of plans that are not in the coin table yet.
+    pub used_keys: BTreeMap<Ring, u32>,
 }
 
 impl Planner<'_> {

@@ -178,6 +178,7 @@ impl World {
             rng,
             height: self.at.height() + 1,
             live_outputs: self.history.live_outputs,
+            used_keys: BTreeMap::new(),
         };
         let txs = (!recipe.load.tiny_coinbase).then(|| {
             let mut filler = Filler::new(planner, self.history.mark);

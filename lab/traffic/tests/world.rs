@@ -94,6 +94,27 @@ fn wallets_pay_to_fresh_keys_and_consolidate_to_keep_the_ledgers_size() {
 }
 
 #[test]
+fn wallets_spend_their_proceeds_and_wind_their_rings_back_for_a_fork() {
+    let load = Load { wallets: true, ..Load::new(140, 0) };
+    let (mut world, blocks) = play(&history(4, 3_000, 12, load));
+    let made = blocks[blocks.len() - 12..].iter().flat_map(|block| &block.txs[1..]);
+    let txs = Vec::from_iter(made.map(|tx| tx.decode().unwrap()));
+    assert!(txs.iter().all(|tx| tx.output[tx.output.len() - 2].script_pubkey.is_op_return()));
+    // No ring has come round yet.
+    let paid = txs.iter().flat_map(|tx| &tx.output).map(|output| &output.script_pubkey);
+    let keys = Vec::from_iter(paid.filter(|script| !script.is_op_return()));
+    assert_eq!(BTreeSet::from_iter(&keys).len(), keys.len());
+    let swaps = txs.iter().filter(|tx| tx.output.len() > 4);
+    let prices = BTreeSet::from_iter(swaps.map(|tx| bitcoin::OutPoint::new(tx.compute_txid(), 0)));
+    let inputs = txs.iter().flat_map(|tx| &tx.input);
+    assert!(inputs.filter(|input| prices.contains(&input.previous_output)).count() > 100);
+
+    let first = next(&mut world, blocks.last().unwrap(), load);
+    next(&mut world, &first, load);
+    assert_eq!(next(&mut world, blocks.last().unwrap(), load).id(), first.id());
+}
+
+#[test]
 fn standard_loads_give_standard_bundles() {
     let (mut world, blocks) = play(&history(5, 30_000, 0, Load::EMPTY));
     for (load, kilobytes) in [(Load::MEAN, 97..103), (Load::FULL, 780..810)] {
