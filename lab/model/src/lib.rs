@@ -10,6 +10,7 @@ mod cpu;
 mod director;
 mod engine;
 mod full_node;
+mod intake;
 mod line;
 mod load;
 mod market;

@@ -9,6 +9,7 @@ use kestrel_scenario::{EventId, Timeline};
 use serde::Serialize;
 
 use crate::engine::Nanos;
+use crate::intake::Intake;
 use crate::world::SECOND;
 
 /// What has happened to a node since it last confirmed a block.
@@ -17,6 +18,7 @@ pub struct Marks {
     first_header: Option<Nanos>,
     first_data: Option<Nanos>,
     last_applied: Option<Nanos>,
+    pub intake: Intake,
 }
 
 impl Marks {
@@ -41,6 +43,7 @@ struct Wait {
     node: u32,
     since_s: f32,
     phases_s: [f32; 4],
+    intake: Intake,
 }
 
 impl Wait {
@@ -77,12 +80,19 @@ impl Stopwatch {
             reached = reached.max(end.unwrap_or(0));
             seconds(reached - began)
         });
-        self.waits.entry(event).or_default().push(Wait { node, since_s: seconds(since), phases_s });
+        self.waits.entry(event).or_default().push(Wait {
+            node,
+            since_s: seconds(since),
+            phases_s,
+            intake: marks.intake,
+        });
     }
 
     pub fn finish(self, timeline: &Timeline) -> Breakdown {
-        let mut bands = Vec::new();
+        let (mut bands, mut intakes) = (Vec::new(), Vec::new());
         for (event, mut waits) in self.waits {
+            let intake = Intake::mean(waits.iter().map(|wait| &wait.intake));
+            intakes.push((timeline.events[event].name.clone(), intake));
             waits.sort_by(|a, b| a.total_s().total_cmp(&b.total_s()));
             let (count, hundredth) = (waits.len(), waits.len().div_ceil(100));
             let middle = (count - hundredth) / 2;
@@ -103,7 +113,7 @@ impl Stopwatch {
                 });
             }
         }
-        Breakdown(bands)
+        Breakdown { bands, intakes }
     }
 }
 
@@ -127,7 +137,13 @@ struct Band {
 
 /// Prints as a table.
 #[derive(Clone, Debug, Serialize)]
-pub struct Breakdown(Vec<Band>);
+#[serde(transparent)]
+pub struct Breakdown {
+    bands: Vec<Band>,
+    /// The mean for each event.
+    #[serde(skip)]
+    intakes: Vec<(String, Intake)>,
+}
 
 impl fmt::Display for Breakdown {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -137,12 +153,15 @@ impl fmt::Display for Breakdown {
             "mean seconds until"
         )?;
         for Band { event, nodes, phases_s: [header, first, all, statements], relays, example } in
-            &self.0
+            &self.bands
         {
             let (name, relays, (node, since)) =
                 (format!("{event}, {nodes}"), relays * 100.0, example);
             write!(f, "{name:24} {header:7.3} {first:+11.3} {all:+9.3} {statements:+11.3} ")?;
             writeln!(f, "{relays:6.0}%  node {node} from {since:.3} s")?;
+        }
+        for (event, intake) in &self.intakes {
+            writeln!(f, "Mean KB received for {event}: {intake}")?;
         }
         Ok(())
     }

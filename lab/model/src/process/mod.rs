@@ -217,12 +217,14 @@ impl Process {
         let input = match work {
             Work::Packet(packet) => {
                 self.counters.bytes_received += packet.bytes();
+                self.marks.intake.on_packet(&packet);
                 let [news, input] = host.sockets.receive(packet, context);
                 news.into_iter().for_each(|news| self.handle(news, host, context));
                 input
             }
             Work::Input(input) => Some(input),
             Work::Job(job) => {
+                self.marks.intake.on_job(&job);
                 let may_snapshot = job.is_ledger_job();
                 let done = self.jobs.run(job, context.world);
                 if may_snapshot {
