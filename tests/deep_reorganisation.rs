@@ -43,7 +43,7 @@ impl Market {
             let key = made["key"].as_str().unwrap().parse().unwrap();
             Provider { name: (*name).into(), key, addresses: vec![address.into()] }
         });
-        let roster = Roster { number: 1, providers: listed.collect() };
+        let roster = Roster::new(1, listed.collect());
         let mut world = World::new(&history);
         let network = kestrel_basechain::network(&history, &mut world, roster);
         network.write(&folder.path().join("network.toml")).unwrap();

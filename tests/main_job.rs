@@ -60,7 +60,7 @@ impl Site {
                 addresses: vec![free_address().to_string().parse().unwrap()],
             }
         });
-        let roster = Roster { number: 1, providers: providers.to_vec() };
+        let roster = Roster::new(1, providers.to_vec());
         let network = kestrel_basechain::network(&history, &mut World::new(&history), roster);
         network.write(&folder.path().join("network.toml")).unwrap();
         let config =

@@ -37,7 +37,7 @@ fn node(folder: &Path, blocks: usize, limits: Limits, log_bytes: Option<u64>) ->
         key: (&key(name)).into(),
         addresses: vec![address.into()],
     };
-    let roster = Roster { number: 1, providers: PROVIDERS.map(listed).into() };
+    let roster = Roster::new(1, PROVIDERS.map(listed).into());
     let network = kestrel_basechain::network(&history, &mut world, roster);
     std::fs::create_dir_all(folder).unwrap();
     network.write(&folder.join("network.toml")).unwrap();

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use kestrel_model::{Load, Outcome, Proofs, Settings, Stores};
+use kestrel_model::{Load, Proofs, Settings, Stores};
 use kestrel_scenario::{Host, Mode, Options, Timeline};
 
 use super::run::{PlayArgs, conclude};
@@ -50,6 +50,7 @@ fn host(text: &str) -> Result<Host, &'static str> {
     let text = text.trim().to_lowercase();
     match text.split_once(['-', ' ']).map(|(kind, index)| (kind, index.parse())) {
         Some(("node", Ok(index))) => Ok(Host::Node(index)),
+        Some(("monitor", Ok(index))) => Ok(Host::Monitor(index)),
         Some(("provider", Ok(index))) => Ok(Host::Provider(index)),
         _ => Err("it is like node-7 or provider-0"),
     }
@@ -99,16 +100,21 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         outcome.history_sent.1 as f64 / 1e6,
         outcome.breakdown,
     );
-    eprint!("{}{}", market_figures(&outcome.traded), provider_figures(&outcome));
+    let seconds = outcome.report.duration_s;
+    eprint!("{}", market_figures(&outcome.traded));
+    eprint!("{}", load_figures("provider", &outcome.provider_loads, seconds));
+    if !timeline.monitors.is_empty() {
+        eprint!("{}", load_figures("monitor", &outcome.monitor_loads, seconds));
+        eprintln!("The monitors signed {} reports.", outcome.monitor_reports);
+    }
     conclude(&outcome.report, context)
 }
 
-/// The most that any provider's line carried.
-fn provider_figures(outcome: &Outcome) -> String {
-    let (loads, seconds) = (&outcome.provider_loads, outcome.report.duration_s);
+/// The most that the line of any host of this kind carried.
+fn load_figures(kind: &str, loads: &[Load], seconds: f64) -> String {
     let mbit = |bytes: fn(&Load) -> u64| loads.iter().map(bytes).max().unwrap_or(0) as f64 * 8e-6;
     format!(
-        "A provider sent at most {:.1} Mbit/s over the run and {:.1} Mbit in one second, and received {:.1} Mbit/s.\n",
+        "A {kind} sent at most {:.1} Mbit/s over the run and {:.1} Mbit in one second, and received {:.1} Mbit/s.\n",
         mbit(|load| load.sent.bytes) / seconds,
         mbit(|load| load.sent.busiest_second),
         mbit(|load| load.received.bytes) / seconds,

@@ -57,7 +57,7 @@ impl Site {
             vec![Provider { name: "first".into(), key, addresses: vec![listen.parse().unwrap()] }];
         let network = Network {
             maintainer: Some((&maintainer).into()),
-            ..kestrel_basechain::network(&history, &mut world, Roster { number: 1, providers })
+            ..kestrel_basechain::network(&history, &mut world, Roster::new(1, providers))
         };
         network.write(&folder.path().join("network.toml")).unwrap();
         let config =

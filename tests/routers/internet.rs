@@ -114,7 +114,7 @@ impl Internet {
             let key = made.unwrap()["key"].as_str().unwrap().parse().unwrap();
             Provider { name: format!("p{number}"), key, addresses: vec![address(number).into()] }
         };
-        let roster = Roster { number: 1, providers: (0..PROVIDERS).map(enlist).collect() };
+        let roster = Roster::new(1, (0..PROVIDERS).map(enlist).collect());
         let network = kestrel_basechain::network(&history, &mut World::new(&history), roster);
         Network { private_addresses, ..network }
             .write(&folder.path().join("network.toml"))

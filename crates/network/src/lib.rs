@@ -16,5 +16,5 @@ pub use kestrel_protocol::is_public;
 pub use key::{KeyError, PublicKey, generate_key, read_key, write_key};
 pub use network::{Network, NetworkError};
 pub use release::{Attestation, BadAttestation, Release, ReleaseSignature, Revoked};
-pub use roster::{Provider, Roster, RosterError, Whereabouts, check_addresses};
+pub use roster::{Monitor, Provider, Roster, RosterError, Whereabouts, check_addresses};
 pub use signed::{Notice, Signed};

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::file::{FileError, read_up_to_version, with_version, write_public};
 use crate::{Endpoint, Notice, PublicKey, Release, ReleaseSignature, Revoked, Roster, RosterError};
 
-/// Version 2 adds `signatures` and `revoked`.
+/// Version 2 adds `signatures`, `revoked` and the roster's `monitors`.
 const VERSION: u32 = 2;
 const MAX_PREFIX_BYTES: usize = 16;
 
@@ -77,6 +77,7 @@ impl Network {
             network: self.id(),
             params: self.chain.clone(),
             roster: roster.providers.iter().map(|provider| provider.key.0).collect(),
+            monitors: roster.monitors.iter().map(|monitor| monitor.key.0).collect(),
             roster_number: roster.number,
             private_addresses: self.private_addresses,
             release: self.release_for_disputes(),
@@ -101,10 +102,7 @@ impl Network {
         if self.release.is_some_and(|release| release.block.height < id.height) {
             return Err(NetworkError::Release);
         }
-        self.roster
-            .providers
-            .iter()
-            .try_for_each(|provider| self.check_reachable(&provider.addresses))
+        self.roster.hosts().try_for_each(|host| self.check_reachable(&host.addresses))
     }
 
     /// Refuses addresses that this network's nodes would never dial.
@@ -124,8 +122,10 @@ impl Network {
 
     /// The file names the lowest version that can hold it.
     pub fn to_toml(&self) -> String {
-        let version =
-            if self.signatures.is_empty() && self.revoked.is_empty() { 1 } else { VERSION };
+        let is_plain = self.signatures.is_empty()
+            && self.revoked.is_empty()
+            && self.roster.monitors.is_empty();
+        let version = if is_plain { 1 } else { VERSION };
         with_version(
             version,
             "A Kestrel network. Take this file only from someone you trust.",

@@ -1,7 +1,7 @@
-//! Who the providers are, and where.
+//! Who the providers and the monitors are, and where.
 
 use kestrel_protocol::ProviderId;
-use kestrel_protocol::limits::MAX_PROVIDERS;
+use kestrel_protocol::limits::{MAX_MONITORS, MAX_PROVIDERS};
 use serde::{Deserialize, Serialize};
 
 use crate::{Endpoint, Notice, PublicKey};
@@ -16,7 +16,13 @@ pub struct Roster {
     /// A node only ever moves to a roster with a higher number.
     pub number: u32,
     pub providers: Vec<Provider>,
+    /// An empty list adds nothing to the signed bytes, so rosters from before there were monitors verify.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub monitors: Vec<Monitor>,
 }
+
+/// A monitor is listed just as a provider is.
+pub type Monitor = Provider;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,13 +46,15 @@ pub struct Whereabouts {
 pub enum RosterError {
     #[error("a roster has 1 to {MAX_PROVIDERS} providers, not {0}")]
     Size(usize),
+    #[error("a roster has up to {MAX_MONITORS} monitors, not {0}")]
+    Monitors(usize),
     #[error(
         "the name {0:?} is not 1 to {MAX_NAME_CHARS} letters, digits, spaces, dots, hyphens or underscores"
     )]
     Name(String),
-    #[error("provider {0:?} has the name or the key of an earlier one")]
+    #[error("{0:?} has the name or the key of an earlier one")]
     Repeated(String),
-    #[error("a provider has 1 to {MAX_ADDRESSES} addresses, not {0}")]
+    #[error("a provider or a monitor has 1 to {MAX_ADDRESSES} addresses, not {0}")]
     Addresses(usize),
 }
 
@@ -71,6 +79,16 @@ impl Provider {
 }
 
 impl Roster {
+    /// A roster with no monitors.
+    pub fn new(number: u32, providers: Vec<Provider>) -> Self {
+        Self { number, providers, monitors: Vec::new() }
+    }
+
+    /// The providers, and then the monitors.
+    pub fn hosts(&self) -> impl Iterator<Item = &Provider> {
+        self.providers.iter().chain(&self.monitors)
+    }
+
     /// The place of the provider with this key.
     pub fn id_of(&self, key: &PublicKey) -> Option<ProviderId> {
         self.providers.iter().position(|provider| provider.key == *key)?.try_into().ok()
@@ -93,11 +111,15 @@ impl Notice for Roster {
         if !(1..=MAX_PROVIDERS).contains(&self.providers.len()) {
             return Err(RosterError::Size(self.providers.len()));
         }
-        for (place, provider) in self.providers.iter().enumerate() {
+        if self.monitors.len() > MAX_MONITORS {
+            return Err(RosterError::Monitors(self.monitors.len()));
+        }
+        for (place, provider) in self.hosts().enumerate() {
             provider.validate()?;
             // One key in two places would get two votes.
-            if self.providers[..place]
-                .iter()
+            if self
+                .hosts()
+                .take(place)
                 .any(|other| other.key == provider.key || other.name == provider.name)
             {
                 return Err(RosterError::Repeated(provider.name.clone()));

@@ -32,6 +32,13 @@ fn signed_bytes<T: Notice>(notice: &T, network: &NetworkId) -> Vec<u8> {
     postcard::to_extend(notice, [T::DOMAIN, network].concat()).expect("a vector takes any notice")
 }
 
+impl<T> Signed<T> {
+    /// The same signature, beside another form of the notice.
+    pub fn map<U>(self, reshape: impl FnOnce(T) -> U) -> Signed<U> {
+        Signed { signature: self.signature, notice: reshape(self.notice) }
+    }
+}
+
 impl<T: Notice> Signed<T> {
     pub fn new(notice: T, network: &NetworkId, key: &SigningKey) -> Result<Self, RosterError> {
         notice.validate()?;

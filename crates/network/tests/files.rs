@@ -27,7 +27,7 @@ fn network() -> Network {
         revoked: Vec::new(),
         signatures: Vec::new(),
         release: Some(Release { hash: [3; 32], bytes: 1_000, block: checkpoint.id }),
-        roster: Roster { number: 1, providers: vec![provider(1), provider(2)] },
+        roster: Roster::new(1, vec![provider(1), provider(2)]),
         chain: Params::bitcoin_regtest(),
         genesis: Genesis {
             block: checkpoint.id,
@@ -98,7 +98,7 @@ fn a_name_may_have_combining_marks() {
 #[test]
 fn the_id_follows_the_rules_but_not_the_roster_or_the_release() {
     let id = network().id();
-    let roster = Roster { number: 9, providers: vec![provider(3)] };
+    let roster = Roster::new(9, vec![provider(3)]);
     assert_eq!(Network { roster, release: None, maintainer: None, ..network() }.id(), id);
     assert_ne!(Network { mark: 0, ..network() }.id(), id);
     assert_ne!(Network { chain: Params::bitcoin(), ..network() }.id(), id);
@@ -106,7 +106,7 @@ fn the_id_follows_the_rules_but_not_the_roster_or_the_release() {
 
 #[test]
 fn the_rules_take_their_number_from_the_roster_that_gives_their_keys() {
-    let later = Roster { number: 9, providers: vec![provider(3)] };
+    let later = Roster::new(9, vec![provider(3)]);
     let rules = network().rules(&later);
     assert_eq!((rules.roster_number, rules.roster), (9, vec![key(3).verifying_key()]));
 }

@@ -50,6 +50,10 @@ pub struct Config {
     pub provider_key: Option<SigningKey>,
     /// Where that provider tells the network to find it. Empty leaves it to the roster.
     pub addresses: Vec<Endpoint>,
+    /// Makes this a monitor, whose reports count for as long as the key is in the roster.
+    pub monitor_key: Option<SigningKey>,
+    /// Whether a lite node takes monitors' word on how long a provider has been down.
+    pub asks_monitors: bool,
 }
 
 /// A program that runs `kestrel_provider::run_prover`, and the most memory that it may use.
@@ -72,6 +76,11 @@ impl Config {
         self.run_proofs && !self.is_archive() && self.provider_key.is_none()
     }
 
+    /// The key under which a roster may list this provider or monitor.
+    pub(crate) fn listed_key(&self) -> Option<&SigningKey> {
+        self.provider_key.as_ref().or(self.monitor_key.as_ref())
+    }
+
     /// Listens where a provider's call back would arrive.
     pub fn listen_as_usual(&mut self) {
         self.listen = Some((self.usual_ip(), LITE_PORT).into());
@@ -82,7 +91,7 @@ impl Config {
     /// it. A router forwards IPv4 to this computer's own address, so the node must listen there.
     pub(crate) fn wants_mapping(&self, listen: SocketAddr) -> bool {
         let ip = listen.ip().to_canonical();
-        self.provider_key.is_none()
+        self.listed_key().is_none()
             && self.public_port.is_none()
             && !self.network.private_addresses
             && (ip.is_unspecified() || ip.is_ipv4() && !ip.is_loopback())
@@ -122,6 +131,8 @@ impl Config {
                 .map_or(1, |cores| cores.get().min(MOST_THREADS)),
             provider_key: None,
             addresses: Vec::new(),
+            monitor_key: None,
+            asks_monitors: true,
         }
     }
 }

@@ -18,7 +18,7 @@ pub fn network() -> Network {
         revoked: Vec::new(),
         signatures: Vec::new(),
         release: None,
-        roster: Roster { number: 1, providers: Vec::new() },
+        roster: Roster::new(1, Vec::new()),
         chain: Params::bitcoin_regtest(),
         genesis: Genesis { block: checkpoint.id, txid: Txid::all_zeros(), allocations: Vec::new() },
         checkpoint,

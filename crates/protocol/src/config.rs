@@ -25,6 +25,8 @@ pub struct Rules {
     pub params: Params,
     /// The providers' keys, at most [`MAX_PROVIDERS`](crate::limits::MAX_PROVIDERS).
     pub roster: Vec<VerifyingKey>,
+    /// The monitors' keys. A node that ignores monitors has none.
+    pub monitors: Vec<VerifyingKey>,
     /// Counts the roster's changes. Provider ids mean nothing between peers that differ in it.
     pub roster_number: u32,
     /// Whether referrals to loopback and private addresses may be dialled.
@@ -57,6 +59,9 @@ pub enum Role {
     Listener { port: u16 },
     /// Follows its own full node, and signs what it replays.
     Provider { id: ProviderId, key: Box<SigningKey> },
+    /// A leaf that times the providers' outages, and accepts the nodes that ask about them. With a full
+    /// node, it passes that node's headers on.
+    Monitor { key: Box<SigningKey>, has_full_node: bool },
 }
 
 #[derive(Clone, Debug)]

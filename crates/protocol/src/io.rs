@@ -8,8 +8,8 @@ use kestrel_chain::{BlockId, Chain, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Annex, Blame, ConflictRecord, Done, Job, Machine, Message, Origin, ProviderId, Reach,
-    RecentBlock, Service, Status,
+    Annex, Blame, ConflictRecord, Done, Job, Machine, Message, MonitorId, Origin, ProviderId,
+    Reach, RecentBlock, Service, Status,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +47,7 @@ impl PeerId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeKey(pub [u8; 32]);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Transport {
     Tcp,
     /// Every QUIC connection of a node uses one UDP socket, so a router shows them all alike.
@@ -78,6 +78,11 @@ pub enum Target {
     /// A node that may or may not be dialable. The driver tries TCP alone, because a router lets
     /// in datagrams from anyone to whom the node has lately sent some.
     Probe(SocketAddr),
+    /// As for a provider.
+    Monitor(MonitorId),
+    /// A provider, as a monitor calls it. The driver uses this transport alone, and tries every address,
+    /// beginning with another one in each turn.
+    Sounding { provider: ProviderId, transport: Transport, turn: u8 },
     /// A provider's own full node. The driver plays this peer: there is no `Hello`. It sends `Tip`
     /// (headers may be empty) once connected, whenever the full node's tip changes, and otherwise
     /// every [`SOURCE_POLL`](crate::limits::SOURCE_POLL). It answers `GetHeaders` with `Headers`

@@ -12,6 +12,7 @@ mod job;
 pub mod limits;
 mod machine;
 mod message;
+mod monitor;
 mod net;
 mod outbox;
 mod past;
@@ -34,6 +35,10 @@ pub use job::*;
 pub use kestrel_poll::{Attendance, Presence, ProviderId, ProviderSet};
 pub use machine::Machine;
 pub use message::*;
+pub use monitor::{
+    MonitorId, MonitorMessage, Observation, Observations, Outage, OutageReport, SignedReport,
+    Symptom,
+};
 pub use net::address::is_public;
 pub use net::annexes::Frontier;
 pub use past::*;

@@ -115,6 +115,29 @@ pub(crate) const LONG_SLEEP: Duration = secs(60);
 /// A new expiry alone is published only once it is this much later.
 pub(crate) const EXPIRY_STEP: Duration = secs(5);
 
+// Monitors
+
+/// A roster lists at most this many monitors.
+pub const MAX_MONITORS: usize = 3;
+/// A node counts monitors' time only if this many have answered.
+pub const MONITORS_NEEDED: usize = 2;
+/// A node asks the monitors once it has missed a provider, or seen it lag, for this long.
+pub(crate) const ASK_MONITORS_AFTER: Duration = ms(400);
+/// It asks once more after this long, when even an outage that began with its wake can be reported.
+pub(crate) const ASK_MONITORS_AGAIN: Duration = ROUND_DEADLINE.saturating_add(SOUNDING_SLACK);
+/// How often a monitor sends each provider a nonce.
+pub const SOUNDING_INTERVAL: Duration = secs(2);
+/// A provider may outlive its last sign by that interval, and by the next nonce's time on the way.
+pub(crate) const SOUNDING_SLACK: Duration = secs(3);
+/// A monitor doubts its own line unless most of the roster have answered within this time.
+pub(crate) const LINE_SILENCE: Duration = secs(5);
+/// How long a connection to or from a monitor may last. No round waits longer for a provider.
+pub(crate) const QUERY_TIMEOUT: Duration = ROUND_DEADLINE.saturating_mul(2);
+/// A provider that has signed nothing for this long, or heard no other, tells the monitors of its return.
+pub(crate) const COMEBACK_GAP: Duration = HEARTBEAT.saturating_add(secs(1));
+/// A monitor keeps this much of a provider's word on its version.
+pub(crate) const MAX_VERSION_CHARS: usize = 40;
+
 // Cross-check
 
 /// Blocks that the shown state may trail the best chain by, and that one dissent can hold back.

@@ -11,6 +11,7 @@ use crate::limits::{
     DISPUTE_COST, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL,
     PING_COST, PROFILE_COST,
 };
+use crate::monitor::{Comeback, Monitor, Queries};
 use crate::net::admission::Members;
 use crate::net::annexes::{Annexes, Frontier};
 use crate::net::balance::Balancer;
@@ -69,6 +70,8 @@ const PARTS: &[Part] = &[
     (|it| it.gossip.deadline(), |it| it.gossip.run(&mut it.out, &it.peers)),
     // A provider hears each of the others at first hand.
     (|it| it.signer.as_ref().map_or(it.feeds.deadline(), |_| Duration::MAX), Machine::choose_feeds),
+    (|it| it.queries.deadline(), Machine::end_oldest_query),
+    (|it| it.monitor.as_deref().map_or(Duration::MAX, Monitor::deadline), Machine::sound_providers),
     (|it| it.calls.deadline(), |it| it.calls.run(&mut it.out)),
     (|it| it.alarms.disputes.at(), |it| it.step(|at| &mut at.disputes, Machine::put_questions)),
     (|it| it.alarms.witnesses.at(), |it| it.step(|at| &mut at.witnesses, Machine::ask_witness)),
@@ -103,6 +106,9 @@ pub struct Machine {
     pub(crate) published: Option<Status>,
     pub(crate) signer: Option<Box<Signer>>,
     pub(crate) nonces: HeldNonces,
+    pub(crate) monitor: Option<Box<Monitor>>,
+    pub(crate) queries: Queries,
+    pub(crate) comeback: Comeback,
 
     pub(crate) peers: Peers,
     /// `None` on a leaf.
@@ -138,6 +144,7 @@ impl Machine {
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
         let (host, door) = (Members::of_provider(&config), Door::new(&config));
         let reach = Reachability::new(&config.role, now.elapsed);
+        let monitor = Monitor::new(&config);
         let Config { rules, role, records, max_inbound, takes_proofs, proves, history, .. } =
             config;
         let turns = match role {
@@ -160,9 +167,12 @@ impl Machine {
             replay: Replay::new(tip, held_from),
             signer: match role {
                 Role::Provider { id, key } => Some(Box::new(Signer::new(id, key, &out))),
-                Role::Leaf | Role::Listener { .. } => None,
+                Role::Leaf | Role::Listener { .. } | Role::Monitor { .. } => None,
             },
             nonces: HeldNonces::default(),
+            monitor,
+            queries: Queries::default(),
+            comeback: Comeback::default(),
             peers: Peers::default(),
             host,
             max_inbound,
@@ -195,6 +205,9 @@ impl Machine {
         let gap = now.gap_since(self.out.time());
         (self.out.now, self.out.unix) = (self.out.now.max(now.elapsed), now.unix);
         self.out.lateness.on_input(self.out.now);
+        if let Some(peer) = self.queries.concerned_by(&input) {
+            return self.on_query_input(peer, input);
+        }
         match input {
             Input::Connected { peer } => self.on_connected(peer),
             Input::Accepted { peer, from } => self.on_accepted(peer, from),
@@ -299,6 +312,9 @@ impl Machine {
         if peer.is_visiting() && !self.effort.take(self.out.now, peer, MESSAGE_EFFORT) {
             return self.close(id);
         }
+        if self.monitor.is_some() && peer.dialled.is_none() {
+            return self.on_monitor_called(id, message);
+        }
         if !peer.is_greeted() {
             return self.on_greeting(id, message);
         }
@@ -402,6 +418,7 @@ impl Machine {
                 .fetch(|it, _, out| it.on_run_part(out, id, (run, index), (chunk, chunks), bytes)),
             Message::NoRun { run } => self.downloads.on_no_run(id, run),
             Message::CancelRun { run, parts } => self.uploads.cancel_run(id, run, parts),
+            Message::Monitor(message) => self.on_monitor_message(id, &message),
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)
             }

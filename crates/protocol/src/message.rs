@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::{
-    Heights, HeldRuns, NetworkId, NodeKey, Nonce, ProviderId, RunId, SignedPast, SignedRelease,
-    SliceSet, Statement,
+    Heights, HeldRuns, MonitorMessage, NetworkId, NodeKey, Nonce, ProviderId, RunId, SignedPast,
+    SignedRelease, SliceSet, Statement,
 };
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
@@ -207,6 +207,7 @@ pub enum Message {
     GetFalseDissents(ProviderId),
     /// The reply, if the sender has any.
     FalseDissents(#[serde(with = "crate::statement::runs")] Vec<Arc<Statement>>),
+    Monitor(MonitorMessage),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

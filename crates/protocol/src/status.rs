@@ -172,6 +172,8 @@ pub struct Stats {
     pub peers_expelled: u64,
     /// Callers that were closed before their handshake, because greetings had used up their part of the uplink.
     pub callers_shed: u64,
+    /// The reports that this node has taken from monitors, or that this monitor has signed.
+    pub monitor_reports: u64,
     /// Bytes of slices and bundles of the newest few blocks.
     pub fresh_bytes_sent: u64,
     /// Bytes of older bundles, and of runs.

@@ -37,7 +37,7 @@ pub fn network() -> Network {
             bytes: 1_000,
             block: FIXTURE.main[2].chain.id(),
         }),
-        roster: Roster { number: 1, providers: vec![provider] },
+        roster: Roster::new(1, vec![provider]),
         chain: FIXTURE.params.clone(),
         genesis: kestrel_ledger::Genesis {
             allocations: FIXTURE.genesis.allocations[..2].to_vec(),

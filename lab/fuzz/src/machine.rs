@@ -125,6 +125,7 @@ impl Node {
             network: [0; 32],
             params: FIXTURE.params.clone(),
             roster,
+            monitors: Vec::new(),
             roster_number: 0,
             private_addresses: true,
             release: None,

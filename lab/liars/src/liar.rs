@@ -9,7 +9,7 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{
     Command, Done, Event, Input, Machine, Message, NetworkId, Now, Output, PeerId, Piece,
-    ProviderId, Service, Tap, Target,
+    ProviderId, Rules, Service, Tap, Target,
 };
 use kestrel_scenario::{Lie, Lying};
 
@@ -20,6 +20,7 @@ use crate::cover_up::{Records, Replayed, hides};
 use crate::flood;
 use crate::forgery::{Break, Forger};
 use crate::headers::FalseBranch;
+use crate::outages::FalseReports;
 use crate::plot::Plot;
 use crate::post::{Post, Waiter};
 use crate::{routers, wallets};
@@ -55,6 +56,7 @@ pub struct Liar {
     records: Option<Records>,
     broken: Option<Break>,
     post: Post,
+    reports: Option<FalseReports>,
     claims: Claims,
     contents: Contents,
     false_branch: Option<FalseBranch>,
@@ -74,6 +76,7 @@ impl Liar {
             records: None,
             broken: None,
             post: Post::default(),
+            reports: None,
             claims: Claims::new(network, signer),
             contents: Contents::new(mark),
             false_branch: None,
@@ -94,6 +97,11 @@ impl Liar {
     /// Lets it forge a proof. It must be able to look up every block from the span's first on.
     pub fn exploit(&mut self, broken: Break) {
         self.broken = Some(broken);
+    }
+
+    /// Lets a monitor sign false reports.
+    pub fn report_as(&mut self, rules: Arc<Rules>, key: SigningKey) {
+        self.reports = Some(FalseReports { rules, key });
     }
 
     pub fn switch(&self) -> Switch {
@@ -206,6 +214,7 @@ impl Liar {
             return true;
         };
         routers::rewrite(plot, &mut message);
+        self.reports.iter().for_each(|reports| reports.rewrite(plot, &mut message));
         if let Message::RunPart { run, index, chunk, chunks, bytes } = &mut message
             && let Some(part) =
                 self.claims.forger.as_mut().and_then(|it| it.part(plot, *run, *index))

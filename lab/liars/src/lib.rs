@@ -14,6 +14,7 @@ mod flood;
 mod forgery;
 mod headers;
 mod liar;
+mod outages;
 mod plot;
 mod post;
 mod routers;

@@ -72,8 +72,10 @@ pub enum Note {
     FullNode(Box<FullNodeCall>),
     Sent(Box<Sent>),
     Statement(Box<Statement>),
-    /// A provider's, since it was last counted.
+    /// A provider's or a monitor's, since it was last counted.
     Load(Load),
+    /// A monitor has answered a node.
+    Reported,
     Need(Need),
     /// A trader has made a wallet with these descriptors.
     Wallet(Vec<String>),
@@ -233,7 +235,11 @@ impl Computer {
         self.has_power = true;
         let signer = match host.who {
             Host::Provider(id) => Some((id as u8, world.keys[id as usize].clone())),
-            Host::Node(_) => None,
+            Host::Node(_) | Host::Monitor(_) => None,
+        };
+        let monitor_key = match host.who {
+            Host::Monitor(id) => Some(world.monitor_keys[id as usize].clone()),
+            Host::Node(_) | Host::Provider(_) => None,
         };
         let (jobs, resume) = match host.storage.open(signer.is_some(), world) {
             Ok(opened) => opened,
@@ -253,6 +259,9 @@ impl Computer {
             rules: world.rules.clone(),
             role: match signer.clone() {
                 Some((id, key)) => Role::Provider { id, key: Box::new(key) },
+                None if let Some(key) = monitor_key.clone() => {
+                    Role::Monitor { key: Box::new(key), has_full_node: false }
+                }
                 // As by default. Calls to a host that is not reachable are never answered.
                 None => Role::Listener { port: PORT },
             },
@@ -283,6 +292,7 @@ impl Computer {
             let catalogue = world.commons.catalogue.clone();
             liar.consult(move |block| catalogue.get(block)?.replayed.clone());
             liar.exploit(world.broken_proofs.clone());
+            monitor_key.into_iter().for_each(|key| liar.report_as(world.rules.clone(), key));
             liar.switch().set(lying.as_deref().cloned());
             Box::new(liar)
         });
@@ -426,7 +436,7 @@ impl engine::Host for Computer {
                 if let Some(process) = &mut self.process {
                     process.count(self.hardware.who, context);
                 }
-                if let Host::Provider(_) = self.hardware.who {
+                if let Host::Provider(_) | Host::Monitor(_) = self.hardware.who {
                     context.note(Note::Load(self.hardware.sockets.wire.take_load()));
                 }
             }

@@ -118,6 +118,10 @@ pub struct Outcome {
     pub traded: Vec<usize>,
     /// What each provider's line carried after time zero.
     pub provider_loads: Vec<Load>,
+    /// The same for each monitor.
+    pub monitor_loads: Vec<Load>,
+    /// How many reports the monitors signed after time zero.
+    pub monitor_reports: u64,
     /// How many blocks came in runs, to the processes that still ran at the end.
     pub blocks_from_runs: u64,
     /// How often those went back below their proofs, and the most bundles that disputes cost any one.
@@ -140,6 +144,7 @@ pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome>
     if let Some(host) = settings.trace {
         let (index, count) = match host {
             Host::Provider(index) => (index, timeline.providers.len()),
+            Host::Monitor(index) => (index, timeline.monitors.len()),
             Host::Node(index) => (index, timeline.nodes.len()),
         };
         anyhow::ensure!((index as usize) < count, "there is no {host} to trace, among {count}");

@@ -51,6 +51,7 @@ pub struct World {
     pub seed: u64,
     pub rules: Arc<Rules>,
     pub keys: Vec<SigningKey>,
+    pub monitor_keys: Vec<SigningKey>,
     pub verifier: Arc<dyn Verifier>,
     pub commons: Commons,
     /// What lets a liar forge a run proof.
@@ -63,7 +64,7 @@ pub struct World {
     pub wallets: Option<wallets::Common>,
     pub traders: u32,
     pub carriers: Carriers,
-    /// The providers', then the nodes'.
+    /// The providers', then the nodes', then the monitors'.
     pub places: Vec<Place>,
     /// In a home world, the kernels' TCP. Elsewhere connections have no windows and lose nothing.
     pub tcp: Option<Tcp>,
@@ -80,7 +81,11 @@ impl World {
     pub fn new(timeline: &Timeline, settings: &Settings, past: &Past) -> anyhow::Result<Self> {
         let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "key", index, 0));
         let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
-        let providers = timeline.providers.iter().map(|&line| Place { line, router: Router::Open });
+        let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "monitor key", index, 0));
+        let monitor_keys: Vec<_> = (0..timeline.monitors.len() as HostId).map(key).collect();
+        let server = |&line: &Line| Place { line, router: Router::Open };
+        let [providers, monitors] =
+            [&timeline.providers, &timeline.monitors].map(|lines| lines.iter().map(server));
         let nodes = timeline.nodes.iter().map(|it| Place { line: it.line, router: it.router() });
         let catalogue = past.oracle.catalogue.clone();
         let shares_chains = settings.stores == Stores::Shared;
@@ -101,12 +106,14 @@ impl World {
                 network,
                 params: past.options.params.clone(),
                 roster: keys.iter().map(SigningKey::verifying_key).collect(),
+                monitors: monitor_keys.iter().map(SigningKey::verifying_key).collect(),
                 roster_number: 0,
                 private_addresses: false,
                 release: None,
                 revoked: Vec::new(),
             }),
             keys,
+            monitor_keys,
             verifier: Arc::new(SharedVerifier {
                 catalogue: shares_chains.then(|| catalogue.clone()),
             }),
@@ -129,7 +136,7 @@ impl World {
             },
             store: past.options.clone(),
             watched: past.oracle.watched.clone(),
-            places: providers.chain(nodes).collect(),
+            places: providers.chain(nodes).chain(monitors).collect(),
             tcp: timeline.homes.as_ref().map(|homes| homes.tcp),
             sides: BTreeMap::new(),
             erratic: settings.erratic,
@@ -146,11 +153,20 @@ impl World {
         match host {
             Host::Provider(index) => index,
             Host::Node(index) => self.keys.len() as HostId + index,
+            Host::Monitor(index) => self.first_monitor() + index,
         }
     }
 
     pub fn host(&self, id: HostId) -> Host {
-        id.checked_sub(self.keys.len() as HostId).map_or(Host::Provider(id), Host::Node)
+        let node = id.checked_sub(self.keys.len() as HostId).map(Host::Node);
+        id.checked_sub(self.first_monitor())
+            .map(Host::Monitor)
+            .or(node)
+            .unwrap_or(Host::Provider(id))
+    }
+
+    pub fn first_monitor(&self) -> HostId {
+        (self.places.len() - self.monitor_keys.len()) as HostId
     }
 
     pub fn place(&self, id: HostId) -> &Place {

@@ -69,13 +69,12 @@ fn only_the_first_block_waits_for_providers_that_have_gone() {
 }
 
 #[test]
-#[should_panic(expected = "open bug down-provider-delays-every-wake")]
 fn a_provider_that_has_long_been_down_holds_no_balance_for_long() {
     let outage = "[[step]]\nat_s = 0\ndo = 'pause'\nproviders = [3]\n";
     let late_return = RETURN.replace("at_s = 5", "at_s = 70");
     let report = outcome_of(&format!("{HOMES}{outage}{late_return}")).report;
     let wait = report.waits["main"].p99_s;
-    assert!(wait <= 3.0, "open bug down-provider-delays-every-wake: {report}");
+    assert!(wait <= 3.0, "{report}");
 }
 
 #[test]

@@ -138,7 +138,7 @@ impl Company {
     }
 
     async fn try_settle(&mut self) -> Result<()> {
-        let providers: Vec<_> = self.stage.layout.my_providers().map(Host::Provider).collect();
+        let providers: Vec<_> = self.stage.layout.my_servers().collect();
         self.fleet.start(providers.clone()).await;
         let mut offers = Vec::new();
         if let Some(chain) = &self.chain {

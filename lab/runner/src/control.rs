@@ -31,6 +31,8 @@ pub struct Launch {
     /// Threads for checking large blocks, if not the product's default.
     pub threads: Option<usize>,
     pub provider: Option<ProviderLaunch>,
+    #[serde(default)]
+    pub monitor_key: Option<[u8; 32]>,
     /// Whether to track unsynced writes, so that [`Order::LosePower`] can drop them.
     pub fragile_disk: bool,
     pub conditions: Conditions,

@@ -35,11 +35,19 @@ pub struct Layout {
 #[derive(Clone, Copy)]
 pub struct Cast {
     pub providers: u32,
+    pub monitors: u32,
     pub nodes: u32,
     /// The first this many nodes have wallets, which machine 0 calls.
     pub traders: u32,
     /// The first this many nodes stay on machine 0: all the traders, or none of them.
     pub at_home: u32,
+}
+
+impl Cast {
+    /// The hosts that the roster lists.
+    fn listed(self) -> u32 {
+        self.providers + self.monitors
+    }
 }
 
 /// Runs that claimed blocks side by side would break up each other's rows, so they take turns, by
@@ -52,9 +60,9 @@ fn wait_for_turn() -> Option<TcpListener> {
 impl Layout {
     /// Everything on this machine, on ports that no other run has.
     pub fn local(cast: Cast) -> Result<Self> {
-        let Cast { providers, nodes, .. } = cast;
+        let nodes = cast.nodes;
         let cast = Cast { at_home: nodes, ..cast };
-        let ports = offset(MAX_FULL_NODES + 2 * (providers + nodes));
+        let ports = offset(MAX_FULL_NODES + 2 * (cast.listed() + nodes));
         let blocks = ports.div_ceil(BLOCK_PORTS.into()) as usize;
         let _turn = wait_for_turn();
         let mut claims = Vec::new();
@@ -91,7 +99,7 @@ impl Layout {
             );
         }
         let most = cast.nodes.div_ceil((count - servers) as u32).max(cast.at_home);
-        let ports = offset(MAX_FULL_NODES + 2 * (cast.providers + most) + cast.traders.min(most));
+        let ports = offset(MAX_FULL_NODES + 2 * (cast.listed() + most) + cast.traders.min(most));
         for machine in &machines {
             let last = u32::from(machine.port()) + ports;
             ensure!(last <= u16::MAX.into(), "{machine} has no room for {ports} ports");
@@ -110,6 +118,16 @@ impl Layout {
 
     pub fn my_providers(&self) -> impl Iterator<Item = u32> {
         (0..self.cast.providers).filter(|&index| self.machine_of(Host::Provider(index)) == self.me)
+    }
+
+    pub fn monitors(&self) -> impl Iterator<Item = Host> + use<> {
+        (0..self.cast.monitors).map(Host::Monitor)
+    }
+
+    /// The providers of this machine, and then its monitors.
+    pub fn my_servers(&self) -> impl Iterator<Item = Host> {
+        let monitors = self.monitors().filter(|&host| self.machine_of(host) == self.me);
+        self.my_providers().map(Host::Provider).chain(monitors)
     }
 
     pub fn has_base_chain(&self) -> bool {
@@ -131,7 +149,7 @@ impl Layout {
         (self.cast.at_home..self.cast.traders).contains(&node).then(|| {
             let machine = self.machine_of(Host::Node(node));
             let nodes = self.nodes_of(machine);
-            let taken = MAX_FULL_NODES + 2 * (self.cast.providers + nodes.len() as u32);
+            let taken = MAX_FULL_NODES + 2 * (self.cast.listed() + nodes.len() as u32);
             self.address(machine, taken + node - nodes.start)
         })
     }
@@ -159,7 +177,7 @@ impl Layout {
     fn machine_of(&self, host: Host) -> usize {
         let Cast { nodes, at_home, .. } = self.cast;
         match host {
-            Host::Provider(index) => index as usize % self.servers,
+            Host::Provider(index) | Host::Monitor(index) => index as usize % self.servers,
             Host::Node(index) if index < at_home => 0,
             Host::Node(index) => {
                 let scaled = u64::from(index - at_home) * self.node_machines();
@@ -175,8 +193,9 @@ impl Layout {
     fn slot(&self, host: Host) -> u32 {
         let rank = match host {
             Host::Provider(index) => index,
+            Host::Monitor(index) => self.cast.providers + index,
             Host::Node(index) => {
-                self.cast.providers + index - self.nodes_of(self.machine_of(host)).start
+                self.cast.listed() + index - self.nodes_of(self.machine_of(host)).start
             }
         };
         MAX_FULL_NODES + 2 * rank
@@ -233,7 +252,7 @@ mod tests {
                     &hosts,
                     2,
                     me,
-                    Cast { providers: 14, nodes, traders: 2, at_home },
+                    Cast { providers: 14, monitors: 0, nodes, traders: 2, at_home },
                 )
                 .unwrap();
                 let mine = addresses(&layout);
@@ -247,7 +266,7 @@ mod tests {
 
     #[test]
     fn a_host_on_loopback_is_refused_among_hosts_elsewhere() {
-        let cast = Cast { providers: 1, nodes: 1, traders: 0, at_home: 0 };
+        let cast = Cast { providers: 1, monitors: 0, nodes: 1, traders: 0, at_home: 0 };
         let spread = |hosts: [&str; 2]| Layout::spread(&hosts.map(String::from), 1, 0, cast).err();
         let error = spread(["127.0.1.1", "192.0.2.1"]).unwrap().to_string();
         assert!(error.contains("127.0.1.1") && error.contains("loopback"), "{error}");
@@ -256,7 +275,7 @@ mod tests {
 
     #[test]
     fn runs_that_start_in_the_same_instant_all_get_ports() {
-        let cast = Cast { providers: 14, nodes: 1_000, traders: 0, at_home: 0 };
+        let cast = Cast { providers: 14, monitors: 0, nodes: 1_000, traders: 0, at_home: 0 };
         let start = std::sync::Barrier::new(2);
         let claim = || {
             start.wait();
@@ -271,7 +290,8 @@ mod tests {
     #[test]
     fn two_runs_on_one_machine_share_no_port() {
         let runs = [(); 2].map(|()| {
-            Layout::local(Cast { providers: 14, nodes: 200, traders: 0, at_home: 0 }).unwrap()
+            Layout::local(Cast { providers: 14, monitors: 0, nodes: 200, traders: 0, at_home: 0 })
+                .unwrap()
         });
         let all: BTreeSet<_> = runs.iter().flat_map(addresses).collect();
         assert_eq!(all.len(), 2 * 2 * 214);

@@ -307,6 +307,7 @@ impl Actor {
                 counters.memory_bytes = pid.and_then(usage::private_memory_bytes).unwrap_or(0);
                 self.stage.recorder.observe(at, Seen::Counters { node, counters });
             }
+            Host::Monitor(_) => {}
             Host::Provider(provider) => {
                 let block = Hash::default();
                 self.stage.observe(Seen::Copies { provider, block, copies: most_copies });

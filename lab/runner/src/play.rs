@@ -69,7 +69,13 @@ pub struct Spread {
 pub fn cast(timeline: &Timeline) -> Cast {
     let nodes = timeline.nodes.len() as u32;
     let traders = timeline.world.traders.min(nodes);
-    Cast { providers: timeline.providers.len() as u32, nodes, traders, at_home: traders }
+    Cast {
+        providers: timeline.providers.len() as u32,
+        monitors: timeline.monitors.len() as u32,
+        nodes,
+        traders,
+        at_home: traders,
+    }
 }
 
 pub fn head(timeline: &Timeline, layout: &Layout, start_at: Option<u64>) -> Result<Head> {
@@ -315,7 +321,7 @@ fn running_at(timeline: &Timeline, head: &Head, at: Millis) -> Vec<Host> {
     let mine = |host: &Host| head.hosts().any(|other| other == *host);
     let following = |host: &Host| match host {
         Host::Node(node) => timeline.nodes[*node as usize].start == Start::Following,
-        Host::Provider(_) => true,
+        Host::Provider(_) | Host::Monitor(_) => true,
     };
     let mut running: BTreeSet<_> = head.hosts().filter(following).collect();
     for step in timeline.steps.iter().take_while(|step| step.at < at) {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result};
 use bitcoin::BlockHash;
 use bitcoin::hashes::Hash as _;
-use kestrel_network::{Network, Provider, Roster, SigningKey};
+use kestrel_network::{Monitor, Network, Provider, Roster, SigningKey};
 use kestrel_scenario::{Hash, Host};
 
 use crate::stage::Stage;
@@ -27,6 +27,11 @@ pub fn provider_key(seed: u64, index: u32) -> SigningKey {
     SigningKey::from_bytes(&blake3::derive_key("kestrel lab provider key", material.as_bytes()))
 }
 
+pub fn monitor_key(seed: u64, monitor: Host) -> SigningKey {
+    let material = format!("{seed} {monitor}");
+    SigningKey::from_bytes(&blake3::derive_key("kestrel lab monitor key", material.as_bytes()))
+}
+
 /// The API token of a trader that another machine calls. Like the keys above, it is no secret.
 pub fn api_token(seed: u64, node: u32) -> String {
     hex::encode(blake3::derive_key("kestrel lab API token", format!("{seed} {node}").as_bytes()))
@@ -38,7 +43,7 @@ pub fn roster(seed: u64, addresses: impl IntoIterator<Item = SocketAddr>) -> Ros
         key: (&provider_key(seed, index)).into(),
         addresses: vec![address.into()],
     };
-    Roster { number: 1, providers: (0..).zip(addresses).map(provider).collect() }
+    Roster::new(1, (0..).zip(addresses).map(provider).collect())
 }
 
 /// Gives the world's network file this run's roster, and its providers' signatures of the release. Their
@@ -49,6 +54,11 @@ pub fn write_network_file(stage: &Stage, providers: u32) -> Result<()> {
     // A build that signs no release in its own world can't read signatures either.
     let signed = network.release_ledger_hash();
     (network.roster, network.signatures) = (roster(stage.seed, addresses), Vec::new());
+    network.roster.monitors.extend(stage.layout.monitors().map(|host| Monitor {
+        name: host.to_string(),
+        key: (&monitor_key(stage.seed, host)).into(),
+        addresses: vec![stage.layout.peer_address(host).into()],
+    }));
     if let Some(ledger_hash) = signed {
         (0..providers)
             .for_each(|it| network.sign_release(ledger_hash, &provider_key(stage.seed, it)));

@@ -13,6 +13,7 @@ use crate::control::{Conditions, Launch, ProviderLaunch};
 use crate::folders::clone_tree;
 use crate::layout::Layout;
 use crate::line::{Home, Speed};
+use crate::product;
 use crate::stage::Stage;
 use crate::usage::cores;
 
@@ -30,10 +31,9 @@ pub struct Role {
 }
 
 impl Role {
-    /// The roles of this machine's hosts: providers, then nodes.
+    /// The roles of this machine's hosts: providers, then monitors, then nodes.
     pub fn all(stage: &Stage, timeline: &Timeline) -> Vec<Self> {
-        let providers = stage.layout.my_providers().map(Host::Provider);
-        let hosts = providers.chain(stage.layout.my_nodes().map(Host::Node));
+        let hosts = stage.layout.my_servers().chain(stage.layout.my_nodes().map(Host::Node));
         let full_nodes = FullNodes::of(timeline);
         let mut roles: Vec<_> =
             hosts.map(|host| Self::new(stage, timeline, full_nodes, host)).collect();
@@ -66,6 +66,9 @@ impl Role {
                 let spec = timeline.nodes[index as usize];
                 (spec.line, spec.reachable, spec.start, None)
             }
+            Host::Monitor(index) => {
+                (timeline.monitors[index as usize], true, Start::Following, None)
+            }
             Host::Provider(index) => {
                 let provider = ProviderLaunch {
                     index,
@@ -95,6 +98,10 @@ impl Role {
                 if stage.world.has_proofs && start != Start::Following { LAPTOP_CORES } else { 0 },
             ),
             provider,
+            monitor_key: match host {
+                Host::Monitor(_) => Some(product::monitor_key(stage.seed, host).to_bytes()),
+                Host::Node(_) | Host::Provider(_) => None,
+            },
             fragile_disk: false,
             conditions: Conditions {
                 speed,
@@ -156,7 +163,9 @@ pub fn listeners(
     is_wanted: impl Fn(Router) -> bool,
 ) -> impl Iterator<Item = (Host, SocketAddr)> {
     let providers = (0..timeline.providers.len() as u32).map(Host::Provider);
-    let hosts = providers.chain((0..timeline.nodes.len() as u32).map(Host::Node));
+    let hosts = providers
+        .chain(stage.layout.monitors())
+        .chain((0..timeline.nodes.len() as u32).map(Host::Node));
     let wanted = hosts.filter(move |&host| is_wanted(place(timeline, host).1));
     wanted.map(|host| (host, stage.layout.peer_address(host)))
 }
@@ -165,6 +174,7 @@ pub fn listeners(
 fn place(timeline: &Timeline, host: Host) -> (Line, Router) {
     match host {
         Host::Provider(index) => (timeline.providers[index as usize], Router::Open),
+        Host::Monitor(index) => (timeline.monitors[index as usize], Router::Open),
         Host::Node(index) => {
             let spec = timeline.nodes[index as usize];
             (spec.line, spec.router())

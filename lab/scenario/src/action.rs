@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Cheat, Line, Lying, Move, State};
 
-/// A lite node or a provider, by its index in the timeline.
+/// A lite node, a provider or a monitor, by its index in the timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Host {
     Node(u32),
     Provider(u32),
+    Monitor(u32),
 }
 
 impl fmt::Display for Host {
@@ -19,6 +20,7 @@ impl fmt::Display for Host {
         match self {
             Host::Node(index) => write!(f, "node {index}"),
             Host::Provider(index) => write!(f, "provider {index}"),
+            Host::Monitor(index) => write!(f, "monitor {index}"),
         }
     }
 }

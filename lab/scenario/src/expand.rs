@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use toml::Spanned;
 
 use crate::{
-    Action, ChainEvent, Event, EventId, Host, HostEvent, Millis, Options, Size, Start, Step,
+    Action, ChainEvent, Event, EventId, Host, HostEvent, Line, Millis, Options, Size, Start, Step,
     Timeline, World,
     file::{Mistake, Planned, Scenario, What},
     fleet::Fleet,
@@ -42,6 +42,7 @@ pub(crate) fn expand(
     let table = scenario.homes.as_ref();
     let mix = table.map(|table| table.get_ref().mix(&table.span())).transpose()?;
     let homes = table.map(|table| table.get_ref().homes());
+    let monitors = table.map_or(0, |table| table.get_ref().monitors);
     for limits in scenario.limits.iter().chain(scenario.events.values()) {
         for name in limits.get_ref().by_line.keys() {
             let is_known = homes.as_ref().is_some_and(|homes| homes.lines.contains(name));
@@ -69,6 +70,7 @@ pub(crate) fn expand(
         nodes,
         world.traders,
         providers.count,
+        monitors,
         &mut rng,
     )?;
     let events = events(scenario, planned)?;
@@ -103,6 +105,7 @@ pub(crate) fn expand(
         world,
         homes,
         providers: vec![providers.line; providers.count as usize],
+        monitors: vec![Line::PROVIDER; monitors as usize],
         nodes: fleet.nodes,
         steps: steps.into_iter().map(|(_, step)| step).collect(),
         events,

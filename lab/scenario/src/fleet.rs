@@ -17,6 +17,7 @@ const REACHABLE: f64 = 0.2;
 pub(crate) struct Fleet {
     pub nodes: Vec<NodeSpec>,
     providers: u32,
+    monitors: u32,
     groups: BTreeMap<String, Vec<u32>>,
 }
 
@@ -29,6 +30,7 @@ impl Fleet {
         count: u32,
         traders: u32,
         providers: u32,
+        monitors: u32,
         rng: &mut impl Rng,
     ) -> Result<Fleet, Mistake> {
         let standard = [Spanned::new(0..0, Group::default())];
@@ -79,7 +81,7 @@ impl Fleet {
                 return Err(Mistake::new(&span, format!("the name `{}` is taken", group.name)));
             }
         }
-        Ok(Fleet { nodes: nodes.into_values().collect(), providers, groups: named })
+        Ok(Fleet { nodes: nodes.into_values().collect(), providers, monitors, groups: named })
     }
 
     /// Draws the hosts for one repeat of a step, in random order.
@@ -89,8 +91,9 @@ impl Fleet {
         span: &Range<usize>,
         rng: &mut impl Rng,
     ) -> Result<Vec<Host>, Mistake> {
-        let mut hosts: Vec<Host> = match (&schedule.nodes, &schedule.providers) {
-            (Some(pick), None) => self
+        let mut hosts: Vec<Host> = match (&schedule.nodes, &schedule.providers, &schedule.monitors)
+        {
+            (Some(pick), None, None) => self
                 .members(pick, span)?
                 .iter()
                 .filter(|&&node| {
@@ -98,19 +101,13 @@ impl Fleet {
                 })
                 .map(|&node| Host::Node(node))
                 .collect(),
-            (None, Some(Pick::Named(name))) => {
-                Mistake::unless(
-                    name == "all",
-                    span,
-                    "`providers` is \"all\" or a list of indices",
-                )?;
-                (0..self.providers).map(Host::Provider).collect()
+            (None, Some(pick), None) => {
+                servers(pick, "providers", self.providers, Host::Provider, span)?
             }
-            (None, Some(Pick::Indices(indices))) => in_range(indices, self.providers, span)?
-                .iter()
-                .map(|&p| Host::Provider(p))
-                .collect(),
-            _ => return Err(Mistake::new(span, "give `nodes` or `providers`, not both")),
+            (None, None, Some(pick)) => {
+                servers(pick, "monitors", self.monitors, Host::Monitor, span)?
+            }
+            _ => return Err(Mistake::new(span, "give one of `nodes`, `providers` and `monitors`")),
         };
         hosts.shuffle(rng);
         match (schedule.share, schedule.count) {
@@ -129,6 +126,24 @@ impl Fleet {
                 let known: Vec<&str> = self.groups.keys().map(String::as_str).collect();
                 Mistake::new(span, format!("no group `{name}`; there are {}", known.join(", ")))
             }),
+        }
+    }
+}
+
+fn servers(
+    pick: &Pick,
+    key: &str,
+    count: u32,
+    host: fn(u32) -> Host,
+    span: &Range<usize>,
+) -> Result<Vec<Host>, Mistake> {
+    match pick {
+        Pick::Named(name) if name == "all" => Ok((0..count).map(host).collect()),
+        Pick::Named(_) => {
+            Err(Mistake::new(span, format!("`{key}` is \"all\" or a list of indices")))
+        }
+        Pick::Indices(indices) => {
+            Ok(in_range(indices, count, span)?.iter().copied().map(host).collect())
         }
     }
 }

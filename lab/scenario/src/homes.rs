@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Line, file::Mistake};
 
+/// As many as a roster may list.
+const MAX_MONITORS: u32 = 3;
+
 /// What a home's router lets through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -77,6 +80,7 @@ pub struct Home {
 pub(crate) struct Table {
     tcp: Tcp,
     wallets: bool,
+    pub monitors: u32,
     lines: BTreeMap<String, Kind>,
     routers: BTreeMap<Router, f64>,
     /// Factors on the shares of lines and routers. The others give way in proportion.
@@ -116,6 +120,7 @@ impl Default for Table {
         Table {
             tcp: Tcp::Cubic,
             wallets: true,
+            monitors: MAX_MONITORS,
             lines: lines.into(),
             routers: routers.into(),
             scale: BTreeMap::new(),
@@ -133,6 +138,7 @@ impl Table {
     }
 
     pub fn mix(&self, span: &Range<usize>) -> Result<Mix, Mistake> {
+        Mistake::unless(self.monitors <= MAX_MONITORS, span, "a roster has up to 3 `monitors`")?;
         for name in self.scale.keys() {
             let is_router = self.routers.keys().any(|router| router.to_string() == *name);
             let message = format!("`scale` names `{name}`, which is not one line or router here");

@@ -67,6 +67,8 @@ pub enum Lie {
     Babble,
     /// Signs and serves blocks as usual, and leaves every call of a wallet unanswered.
     IgnoreWallets,
+    /// As a monitor, reports as many providers long down as a node could believe.
+    FalseOutages,
 }
 
 impl Lie {

@@ -60,6 +60,9 @@ pub struct Timeline {
     pub homes: Option<Homes>,
     /// Each provider's line. Providers run, honest, from before time zero.
     pub providers: Vec<Line>,
+    /// Each monitor's line. They too run from before time zero.
+    #[serde(default)]
+    pub monitors: Vec<Line>,
     pub nodes: Vec<NodeSpec>,
     /// In order of time.
     pub steps: Vec<Step>,
@@ -301,7 +304,7 @@ impl Line {
     /// The upload cap of a host on this line, in bytes a second. A laptop in the home world has
     /// none, and measures its uplink as it does by default.
     pub fn upload_cap(&self, host: Host, has_homes: bool) -> Option<u64> {
-        let is_set = !has_homes || matches!(host, Host::Provider(_));
+        let is_set = !has_homes || !matches!(host, Host::Node(_));
         is_set.then_some((self.up_mbit * 1e6 / 8.0 * 0.95) as u64)
     }
 

@@ -37,7 +37,7 @@ fn names(situation: &Situation, peer: PeerId) -> impl Iterator<Item = Host> {
     targets.filter_map(|(_, target)| match *target {
         Target::Relay(address) => Some(Host::Relay(address)),
         Target::Provider(id) => situation.roster.get(usize::from(id)).map(Host::provider),
-        Target::Punched { .. } | Target::Probe(_) | Target::Source => None,
+        _ => None,
     })
 }
 

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use kestrel_network::Roster;
-use kestrel_protocol::{CloseReason, Input, Message, Origin, PeerId, Target};
+use kestrel_network::{Provider, Roster};
+use kestrel_protocol::{CloseReason, Input, Message, Origin, PeerId, Target, Transport};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, timeout};
@@ -337,7 +337,9 @@ impl Links {
                 Err(error) => {
                     links.driver.handle.0.metrics.failed_dials.inc();
                     let cause = format!("cannot reach {target:?}: {error}");
-                    links.end(peer, close::of_dial(&error), cause);
+                    let is_sounding = matches!(target, Target::Sounding { .. });
+                    let reason = if is_sounding { close::of_sounding } else { close::of_dial };
+                    links.end(peer, reason(&error), cause);
                 }
             }
         });
@@ -352,18 +354,32 @@ impl Links {
             Target::Probe(address) => (address, None, Over::Tcp),
             Target::Punched { address, key } => (address, Some(key.0), Over::Quic),
             Target::Provider(id) => {
-                // The provider may have moved since the session began.
-                let (listed, newest) = (self.roster.get(id)?, self.driver.handle.newest_roster());
-                let endpoints = newest.find(&listed.key).unwrap_or(listed).addresses.clone();
-                let is_provider = self.driver.handle.config().provider_key.is_some();
-                let own = is_provider.then(|| self.ports.identity.clone());
-                let keys = Keys { pin: Some(listed.key.0.to_bytes()), own };
                 let over = if sparing { Over::TcpFirst } else { Over::Either };
-                return Some(Route { endpoints, keys, over, private });
+                return Some(Route { over, ..self.route_to(self.roster.get(id)?) });
+            }
+            Target::Monitor(id) => {
+                return Some(self.route_to(self.roster.monitors.get(usize::from(id))?));
+            }
+            Target::Sounding { provider, transport, turn } => {
+                let mut route = self.route_to(self.roster.get(provider)?);
+                let first = usize::from(turn) % route.endpoints.len();
+                route.endpoints.rotate_left(first);
+                let over = if transport == Transport::Quic { Over::Quic } else { Over::Tcp };
+                return Some(Route { over, ..route });
             }
         };
         let keys = Keys { pin, own: Some(self.ports.identity.clone()) };
         Some(Route { endpoints: vec![address.into()], keys, over, private })
+    }
+
+    fn route_to(&self, listed: &Provider) -> Route {
+        let handle = &self.driver.handle;
+        // A provider may have moved since the session began.
+        let endpoints =
+            handle.newest_roster().find(&listed.key).unwrap_or(listed).addresses.clone();
+        let own = handle.config().provider_key.is_some().then(|| self.ports.identity.clone());
+        let keys = Keys { pin: Some(listed.key.0.to_bytes()), own };
+        Route { endpoints, keys, over: Over::Either, private: handle.network().private_addresses }
     }
 
     fn dial_source(self: &Rc<Self>, peer: PeerId) {

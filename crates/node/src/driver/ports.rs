@@ -42,9 +42,9 @@ impl Ports {
     /// Joins the current runtime.
     pub fn open(driver: &Driver, sockets: Sockets) -> Result<Self, Error> {
         let Sockets { listener, udp, mapping } = sockets;
-        let key = driver.handle.config().provider_key.clone();
+        let key = driver.handle.config().listed_key().cloned();
         let identity = Identity::new(key.unwrap_or(SigningKey::from_bytes(&random()?)));
-        let expects_crowds = driver.handle.config().provider_key.is_some();
+        let expects_crowds = driver.handle.config().listed_key().is_some();
         let listening_port = listener.as_ref().map(|listener| listener.address.port());
         let files = Files::within(allow_many_files());
         let open = if expects_crowds { Porch::on_own_thread } else { Porch::new };

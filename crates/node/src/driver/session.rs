@@ -59,14 +59,16 @@ impl Session {
         let handle = driver.handle.clone();
         let (config, roster) = (handle.config(), handle.newest_roster());
         handle.0.machines_roster.send_replace(roster.clone());
-        let role = role(config, &roster, ports.listening_port);
+        let role = role(config, &roster, ports.listening_port, driver.source.is_some());
         let is_provider = matches!(role, Role::Provider { .. });
         handle.0.relaying.store(is_provider, Ordering::Relaxed);
         handle.0.reach.send_replace(if is_provider { Reach::Direct } else { Reach::Unknown });
         handle.0.catch_up.send_replace(None);
 
+        let mut rules = config.network.rules(&roster);
+        rules.monitors.retain(|_| config.asks_monitors || is_provider);
         let config = Config {
-            rules: Arc::new(config.network.rules(&roster)),
+            rules: Arc::new(rules),
             role,
             upload_rate: config.upload_rate,
             max_inbound: config.max_inbound,
@@ -339,7 +341,15 @@ impl Session {
     }
 }
 
-fn role(config: &crate::Config, roster: &Roster, bound_port: Option<u16>) -> Role {
+fn role(
+    config: &crate::Config,
+    roster: &Roster,
+    bound_port: Option<u16>,
+    has_full_node: bool,
+) -> Role {
+    if let Some(key) = &config.monitor_key {
+        return Role::Monitor { key: Box::new(key.clone()), has_full_node };
+    }
     if let Some(key) = &config.provider_key {
         match roster.id_of(&key.into()) {
             Some(id) => return Role::Provider { id, key: Box::new(key.clone()) },

@@ -18,6 +18,12 @@ pub fn of_dial(error: &Error) -> CloseReason {
     }
 }
 
+/// Why a monitor's dial failed. The last router says "host unreachable" of a server that is switched
+/// off, and the other providers' answers show whether it was the monitor's own router instead.
+pub fn of_sounding(error: &Error) -> CloseReason {
+    if error.kind() == ErrorKind::HostUnreachable { CloseReason::TimedOut } else { of_dial(error) }
+}
+
 /// Why a connection ended after it was made.
 pub fn of_connection(error: &Error) -> CloseReason {
     match error.kind() {

@@ -20,6 +20,7 @@ mod inquiry;
 mod last_test;
 mod mismatch;
 mod proofs;
+mod reports;
 pub(crate) mod roster;
 mod round;
 mod rounds;
@@ -46,6 +47,7 @@ pub use self::dissent::ConflictRecord;
 use self::downtime::OnlineClock;
 use self::mismatch::Mismatch;
 use self::proofs::ProofGuard;
+use self::reports::Reports;
 use self::roster::Roster;
 pub(crate) use self::round::LineTest;
 use self::rounds::Rounds;
@@ -56,8 +58,8 @@ use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
 use crate::{
-    Blame, CloseReason, Evidence, Heights, Now, PastBlock, PastHashes, ProviderId, Reason, Records,
-    Resume, Rules, SignedRelease, Statement,
+    Blame, CloseReason, Evidence, Heights, MonitorId, Now, Outage, PastBlock, PastHashes,
+    ProviderId, Reason, Records, Resume, Rules, SignedRelease, Statement,
 };
 
 /// What a review reads of the node's other parts.
@@ -81,6 +83,8 @@ pub(crate) enum CheckEvent {
     Resolved(ProviderId),
     /// This provider should be sent a new nonce.
     Ask(ProviderId),
+    /// The monitors should be sent a nonce.
+    AskMonitors,
     /// The node should dial a host that is known to be up.
     TestLine(LineTest),
     /// The wait that [`CrossCheck::want_contact`] began is over.
@@ -114,6 +118,7 @@ pub(crate) struct CrossCheck {
     audit: Audit,
     rounds: Rounds,
     contact: Contact,
+    reports: Reports,
     mismatch: Mismatch,
     proofs: ProofGuard,
     showing: Showing,
@@ -141,6 +146,7 @@ impl CrossCheck {
             audit: Audit::new(tip.id(), ledger),
             rounds: Rounds::starting(now.elapsed, &roster),
             contact: Contact::default(),
+            reports: Reports::default(),
             mismatch: Mismatch::default(),
             proofs: ProofGuard::new(proven, is_confirmed, false_proof, takes_proofs),
             showing: Showing::new(verified, age),
@@ -235,6 +241,18 @@ impl CrossCheck {
         if signed.height < lacked.height || watch.tip.as_ref().is_some_and(is_without) {
             watch.inquiry.on_answer(dissents);
         }
+    }
+
+    /// Takes a monitor's checked answer to a nonce that was sent at `asked_at`.
+    pub fn on_report(
+        &mut self,
+        now: Duration,
+        monitor: MonitorId,
+        asked_at: Duration,
+        outages: Vec<Outage>,
+    ) {
+        self.reports.take(now, &mut self.roster, (monitor, asked_at), outages);
+        self.alarm.ring();
     }
 
     /// A provider lists its own word beside the others'.
@@ -412,7 +430,7 @@ impl CrossCheck {
         self.rounds.advance_without_asking(now, &mut self.alarm, &self.roster, target);
         self.review_mismatch(view);
         // Its own full node shows it the chain, so it is never out of touch.
-        self.review_downtime(now, Some(self.rounds.online_since()));
+        self.review_downtime(now, Some(self.rounds.online_since()), None);
     }
 
     /// A lite node's review.
@@ -464,7 +482,12 @@ impl CrossCheck {
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
         self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         let shown = if is_held { Shown::Trailing } else { shown };
-        self.review_downtime(now, self.rounds.proven_online_since());
+        self.reports.follow(self.rounds.online_since(), &mut self.roster);
+        let is_agreed = self.rounds.knows_tip() && self.roster.most_are_near(now, &choice.target);
+        let agreed = is_agreed.then_some(&choice.target);
+        self.review_downtime(now, self.rounds.proven_online_since(), agreed);
+        let is_due = self.reports.ask(now, &mut self.alarm, &self.roster);
+        self.events.extend(is_due.then_some(CheckEvent::AskMonitors));
         let (reason, valid_until) = self.state(view, &choice, shown);
         if reason == Reason::Current {
             let confirmed = self.proofs.on_shown(self.showing.block().height());
@@ -477,11 +500,17 @@ impl CrossCheck {
         Verdict { target: witness.unwrap_or(choice.target), reason, valid_until }
     }
 
-    fn review_downtime(&mut self, now: Duration, online_since: Option<Duration>) {
+    fn review_downtime(
+        &mut self,
+        now: Duration,
+        online_since: Option<Duration>,
+        agreed: Option<&Chain>,
+    ) {
         let clock = &mut OnlineClock { now, online_since, alarm: &mut self.alarm };
         let mut has_changed = false;
         for provider in self.roster.ids() {
-            has_changed |= self.roster[provider].review_downtime(clock, self.showing.block());
+            has_changed |=
+                self.roster[provider].review_downtime(clock, self.showing.block(), agreed);
         }
         self.events.extend(has_changed.then_some(CheckEvent::ProvidersChanged));
     }

@@ -11,7 +11,7 @@ use super::choice::Choice;
 use super::growth::Growth;
 use super::watch::Watch;
 use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, PAROLE, SILENCE};
-use crate::sync::tree::{Tree, lead};
+use crate::sync::tree::{Tree, distance, lead};
 use crate::timing::Alarm;
 use crate::{Blame, ConflictRecord, Evidence, Now, ProviderId, Records, Standing, Statement};
 
@@ -77,6 +77,13 @@ impl Roster {
     pub fn credible_tips(&self, now: Duration) -> impl Iterator<Item = &Chain> {
         let credible = self.watches.iter().filter(move |watch| watch.is_credible(now));
         credible.filter_map(|watch| watch.tip.as_ref())
+    }
+
+    /// Whether most of the roster are credible, and have tips near `target`.
+    pub(super) fn most_are_near(&self, now: Duration, target: &Chain) -> bool {
+        self.is_majority(
+            self.credible_tips(now).filter(|tip| distance(tip, target) <= MAX_LAG).count(),
+        )
     }
 
     /// How a provider's own tip keeps up with those that most of the credible others have proved.

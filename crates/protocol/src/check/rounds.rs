@@ -6,7 +6,7 @@ use kestrel_chain::{BlockId, Chain};
 use kestrel_poll::ProviderSet;
 
 use super::choice::{Choice, HeldBranch};
-use super::downtime::{Downtime, OnlineClock};
+use super::downtime::OnlineClock;
 use super::roster::Roster;
 use super::round::{Calls, Decision, Round, Tally};
 use super::vote::voters;
@@ -206,8 +206,7 @@ impl Rounds {
         }
         let mut progress = Progress::default();
         let clock = &mut OnlineClock { now, online_since: self.proven_online_since(), alarm };
-        let overdue =
-            roster.those(|watch| !self.knows_tip && Downtime::is_overdue(watch.heard, clock));
+        let overdue = roster.those(|watch| !self.knows_tip && watch.is_overdue(clock));
         for (place, open) in self.open.iter_mut().enumerate() {
             let decision = open.decide(now, roster, &choice.target, overdue, true);
             let round = &open.round;

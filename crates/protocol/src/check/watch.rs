@@ -7,13 +7,13 @@ use kestrel_chain::{BlockId, Chain};
 
 use super::choice::Choice;
 use super::dissent::Record;
-use super::downtime::{Downtime, OnlineClock, Symptoms};
+use super::downtime::{Credit, Downtime, OnlineClock, Symptoms};
 use super::false_dissents::FalseDissents;
 use super::growth::Growth;
 use super::inquiry::Inquiry;
-use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, MAX_LAG, SILENCE};
+use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HEARTBEAT, MAX_LAG, SILENCE};
 use crate::timing::Alarm;
-use crate::{Blame, Dissent, Ground, Standing, Statement};
+use crate::{Blame, Dissent, Ground, Standing, Statement, Symptom};
 
 /// Ties a provider's clock to this node's: it read `time_ms` no earlier than `asked_at`.
 #[derive(Clone, Copy)]
@@ -117,8 +117,68 @@ impl Watch {
         chain.fork_point(self.tip.as_ref()?).map(Chain::height)
     }
 
-    /// Returns whether anything has changed that a wallet goes by.
-    pub(super) fn review_downtime(&mut self, clock: &mut OnlineClock, shown: &Chain) -> bool {
+    /// Since when the node has seen it lag in this way.
+    pub fn lags_since(&self, symptom: Symptom) -> Option<Duration> {
+        match symptom {
+            Symptom::Unheard => None,
+            Symptom::Behind => self.far_since,
+            Symptom::Late => self.lacking.map(|(since, _)| since),
+            Symptom::Replaying => self.replaying_since,
+        }
+    }
+
+    /// Whether the node has heard it since coming online. A round that a dropped line makes begin again
+    /// does so at the first answer, so the answers that come with that one were signed a little earlier.
+    pub(super) fn is_heard_on_arrival(&self, online_since: Duration) -> bool {
+        self.heard >= Some(online_since.saturating_sub(HEARTBEAT))
+    }
+
+    /// Since when the node has seen this symptom, if it may have begun before the node came online.
+    fn found_on_arrival(&self, symptom: Symptom, online_since: Duration) -> Option<Duration> {
+        match (symptom, self.is_heard_on_arrival(online_since)) {
+            (Symptom::Unheard, false) => Some(online_since),
+            (_, false) => None,
+            (lag, true) => self.lags_since(lag).filter(|_| !self.downtime.was_sound),
+        }
+    }
+
+    /// The same, unless the monitors have timed it.
+    pub(super) fn untimed(&self, symptom: Symptom, online_since: Duration) -> Option<Duration> {
+        let is_timed = || self.credit(online_since).is_some_and(|credit| credit.covers(symptom));
+        self.found_on_arrival(symptom, online_since).filter(|_| !is_timed())
+    }
+
+    /// The monitors' word counts only for a symptom that the node sees too, and that has had no break.
+    fn credit(&self, online_since: Duration) -> Option<Credit> {
+        let credit = **self.downtime.credit.as_ref().filter(|credit| credit.at > online_since)?;
+        let claim = self.latest.as_ref().map(|latest| &latest.claim);
+        Some(credit.only(|symptom| match (symptom, self.found_on_arrival(symptom, online_since)) {
+            (_, None) => false,
+            (Symptom::Unheard, _) => claim.is_none_or(|it| it.time_ms <= credit.silent_from_ms),
+            _ if claim.map(|it| it.block) == credit.block => true,
+            (_, Some(since)) => since <= credit.at && self.unresolved_since.is_none(),
+        }))
+    }
+
+    /// Whether it has had a round's time to be heard.
+    pub(super) fn is_overdue(&self, clock: &mut OnlineClock) -> bool {
+        Downtime::is_overdue(self.heard, clock.online_since.and_then(|at| self.credit(at)), clock)
+    }
+
+    /// Returns whether anything has changed that a wallet goes by. `agreed` is the target, if most of
+    /// the roster are near it.
+    pub(super) fn review_downtime(
+        &mut self,
+        clock: &mut OnlineClock,
+        shown: &Chain,
+        agreed: Option<&Chain>,
+    ) -> bool {
+        self.downtime.was_sound |=
+            clock.online_since.is_some_and(|at| self.is_heard_on_arrival(at))
+                && self.replaying_since.is_none()
+                && agreed
+                    .zip(self.tip.as_ref())
+                    .is_some_and(|(target, tip)| tip.work() >= target.work());
         let unplaced_since = self.unresolved_since.filter(|_| self.tip.is_none());
         let symptoms = Symptoms {
             heard_at: self.heard,
@@ -128,6 +188,7 @@ impl Watch {
                 || self.dissents().any(|block| shown.contains(block)),
             refuses_by_habit: self.false_dissents.discount(Ground::Rejected)
                 && self.grounds_against(shown).any(|ground| ground == Ground::Rejected),
+            credit: agreed.and(clock.online_since).and_then(|at| self.credit(at)),
         };
         self.downtime.review(symptoms, clock)
     }

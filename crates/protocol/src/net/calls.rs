@@ -89,7 +89,7 @@ impl Machine {
         let allowed = match target {
             Target::Provider(provider) => self.check.roster.ids().contains(&provider),
             Target::Relay(address) => self.dialler.book.may_dial(address),
-            Target::Punched { .. } | Target::Probe(_) | Target::Source => false,
+            _ => false,
         };
         let open = self.peers.chosen().filter(|(_, peer)| peer.dialled == Some(target));
         let open = open.max_by_key(|(_, peer)| peer.is_member()).map(|(id, _)| id);

@@ -139,6 +139,7 @@ impl Machine {
         self.follow_reach();
         self.out.uplink.meter().filter(|_| all_dead).into_iter().for_each(Meter::start_over);
         self.peers.on_wake();
+        self.restart_monitoring();
         self.dialler.on_wake(self.out.now, all_dead);
     }
 
@@ -151,10 +152,11 @@ impl Machine {
     }
 
     /// Dials, and says `hello` once connected.
-    pub(super) fn dial(&mut self, target: Target, errand: Errand, hello: Option<Hello>) -> PeerId {
+    pub(crate) fn dial(&mut self, target: Target, errand: Errand, hello: Option<Hello>) -> PeerId {
         let id = self.peers.next_dial();
         let (kind, address) = match target {
-            Target::Provider(_) => (Kind::Provider, None),
+            Target::Provider(_) | Target::Sounding { .. } => (Kind::Provider, None),
+            Target::Monitor(_) => (Kind::Leaf, None),
             Target::Relay(address) | Target::Punched { address, .. } | Target::Probe(address) => {
                 (Kind::Relay, Some(address))
             }
@@ -193,6 +195,9 @@ impl Machine {
         if peer.errand == Errand::LineTest {
             return self.on_line_test_connected(id);
         }
+        if self.monitor.is_some() && peer.is_source() {
+            return self.on_monitors_source_connected(id);
+        }
         let Some(mut hello) = peer.hello.take() else {
             peer.phase = Phase::Member;
             return self.enlist(id);
@@ -229,7 +234,7 @@ impl Machine {
     }
 
     pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
-        let listens = self.host.is_some() || self.reach.listens();
+        let listens = self.host.is_some() || self.monitor.is_some() || self.reach.listens();
         let shed = if listens { self.door.on_caller(self.out.now, id, from) } else { Some(id) };
         shed.into_iter().for_each(|id| self.shed(id));
         self.serve_door();

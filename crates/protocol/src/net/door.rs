@@ -55,7 +55,7 @@ pub(crate) struct Door {
 
 impl Door {
     pub fn new(config: &Config) -> Self {
-        let is_provider = matches!(config.role, Role::Provider { .. });
+        let is_provider = matches!(config.role, Role::Provider { .. } | Role::Monitor { .. });
         let places = if is_provider { PROVIDER_VISITORS } else { RELAY_VISITORS };
         let rate = config.upload_rate.unwrap_or(ASSUMED_UPLOAD_RATE);
         let up = rate / 100 * VISIT_UPLINK_PERCENT;

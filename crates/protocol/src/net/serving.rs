@@ -52,7 +52,7 @@ impl Machine {
     }
 
     pub(crate) fn announce_tip(&mut self, previous: &Chain) {
-        if self.host.is_some() {
+        if self.host.is_some() || self.monitor.as_ref().is_some_and(|it| it.has_full_node()) {
             self.tell_tip(previous);
         }
     }

@@ -30,6 +30,7 @@ impl Machine {
         self.act_on_check();
         self.alarms.replay.ring();
         self.nonces.on_review();
+        self.announce_comeback();
         if self.check.proofs().questions().next().is_some() || !self.exchanges.is_empty() {
             self.alarms.disputes.ring();
         }
@@ -59,6 +60,8 @@ impl Machine {
                     self.take_annex(provider);
                 }
                 CheckEvent::Ask(provider) => self.dialler.ask(provider),
+                CheckEvent::AskMonitors if self.monitor.is_some() => {}
+                CheckEvent::AskMonitors => self.call_monitors(),
                 CheckEvent::HearingEnded { signed_at } => {
                     self.out.event(Event::HearingEnded { signed_at })
                 }

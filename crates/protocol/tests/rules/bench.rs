@@ -82,6 +82,8 @@ pub struct Bench {
     pub sent: Vec<Message>,
     /// When each provider was dialled, and whether sparingly.
     pub dialled: Vec<(Duration, ProviderId, bool)>,
+    pub monitor_links: BTreeMap<PeerId, MonitorId>,
+    pub sent_to_monitors: Vec<(PeerId, Message)>,
     pub blocks: Blocks,
     applied: Chain,
     links: BTreeMap<PeerId, ProviderId>,
@@ -115,6 +117,8 @@ impl Bench {
             past_hashes_asked: 0,
             sent: Vec::new(),
             dialled: Vec::new(),
+            monitor_links: BTreeMap::new(),
+            sent_to_monitors: Vec::new(),
             dials: Vec::new(),
             answers: Vec::new(),
             relay: None,
@@ -379,7 +383,18 @@ impl Bench {
             return self.inputs.push_back(Input::Closed { peer, reason });
         }
         match output {
-            Output::Dial { peer, target: Target::Provider(provider), sparing } => {
+            Output::Dial { peer, target: Target::Monitor(monitor), .. } => {
+                self.monitor_links.insert(peer, monitor);
+                self.inputs.push_back(Input::Connected { peer });
+            }
+            Output::Send { peer, message, .. } if self.monitor_links.contains_key(&peer) => {
+                self.sent_to_monitors.push((peer, message));
+            }
+            Output::Dial {
+                peer,
+                target: Target::Provider(provider) | Target::Sounding { provider, .. },
+                sparing,
+            } => {
                 self.dialled.push((self.now, provider, sparing));
                 let script = &self.providers[usize::from(provider)];
                 if script.refuses {

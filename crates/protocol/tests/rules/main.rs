@@ -12,6 +12,7 @@ mod dissent;
 mod downtime;
 mod false_dissents;
 mod joining;
+mod monitors;
 mod outages;
 mod proven;
 mod provider;

@@ -28,6 +28,10 @@ pub fn key(provider: ProviderId) -> SigningKey {
     SigningKey::from_bytes(&[provider + 1; 32])
 }
 
+pub fn monitor_key(monitor: MonitorId) -> SigningKey {
+    key(100 + monitor)
+}
+
 pub fn true_ledger(block: BlockId) -> LedgerHash {
     LedgerHash(block.hash.to_byte_array())
 }
@@ -80,6 +84,7 @@ pub struct Blocks {
     params: Params,
     /// The setting of the machines that are built from now on.
     pub takes_proofs: bool,
+    pub monitors: u8,
     pub release: Option<kestrel_protocol::SignedRelease>,
     named: BTreeMap<String, Chain>,
 }
@@ -99,6 +104,7 @@ impl Blocks {
         let mut blocks = Self {
             params,
             takes_proofs: true,
+            monitors: 0,
             release: None,
             named: BTreeMap::from([("a0".into(), genesis)]),
         };
@@ -173,6 +179,19 @@ impl Blocks {
         self.build(role, providers, at(start), verifier, (plain(tip), Records::default()))
     }
 
+    pub fn rules(&self, providers: u8) -> Rules {
+        Rules {
+            monitors: (0..self.monitors).map(|id| monitor_key(id).verifying_key()).collect(),
+            revoked: vec![REVOKED_PIN],
+            network: NETWORK,
+            params: self.params.clone(),
+            roster: (0..providers).map(|provider| key(provider).verifying_key()).collect(),
+            roster_number: 0,
+            private_addresses: false,
+            release: self.release.clone(),
+        }
+    }
+
     pub fn build(
         &self,
         role: Role,
@@ -181,17 +200,8 @@ impl Blocks {
         verifier: Arc<dyn Verifier>,
         (resume, records): (Resume, Records),
     ) -> Machine {
-        let rules = Rules {
-            revoked: vec![REVOKED_PIN],
-            network: NETWORK,
-            params: self.params.clone(),
-            roster: (0..providers).map(|provider| key(provider).verifying_key()).collect(),
-            roster_number: 0,
-            private_addresses: false,
-            release: self.release.clone(),
-        };
         let config = Config {
-            rules: Arc::new(rules),
+            rules: Arc::new(self.rules(providers)),
             role,
             upload_rate: Some(1 << 20),
             max_inbound: None,

@@ -76,7 +76,7 @@ impl Bench {
             phases: vec![Phase { blocks, load }],
         };
         let mut world = World::new(&history);
-        let roster = Roster { number: 1, providers: (0..providers).map(listed).collect() };
+        let roster = Roster::new(1, (0..providers).map(listed).collect());
         let network = Network {
             maintainer: Some((&maintainer()).into()),
             ..kestrel_basechain::network(&history, &mut world, roster)

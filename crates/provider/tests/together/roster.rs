@@ -56,7 +56,7 @@ fn a_signed_roster_replaces_a_provider_and_an_old_one_is_refused() {
     bench.expect_current(&added);
 
     let publish = |number, providers: &[u8], signer: &SigningKey| {
-        let roster = Roster { number, providers: providers.iter().copied().map(listed).collect() };
+        let roster = Roster::new(number, providers.iter().copied().map(listed).collect());
         publish(&kept, &Signed::new(roster, &bench.network.id(), signer).unwrap())
     };
     assert_eq!(publish(3, &[0], &key(0)), 400);
@@ -79,7 +79,7 @@ fn a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster() {
     // Each answers a call for its notices, but only provider 1 runs.
     let (_kept, node) = (bench.provider(1), bench.node("trader"));
     bench.expect_current(&node);
-    let roster = Roster { number: 2, providers: vec![listed(1)] };
+    let roster = Roster::new(2, vec![listed(1)]);
     assert_eq!(
         publish(&node, &Signed::new(roster, &bench.network.id(), &maintainer()).unwrap()),
         200
@@ -102,7 +102,7 @@ fn a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster() {
 fn a_refused_roster_is_not_kept_and_a_huge_one_is_too_large() {
     let bench = Bench::new(2);
     let node = bench.node("trader");
-    let rival = Roster { number: 1, providers: vec![listed(1)] };
+    let rival = Roster::new(1, vec![listed(1)]);
     assert_eq!(
         publish(&node, &Signed::new(rival, &bench.network.id(), &maintainer()).unwrap()),
         409
@@ -132,7 +132,7 @@ fn no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_rost
     let nodes = ["a", "b", "c"].map(|name| bench.node(name));
     nodes.iter().for_each(|node| bench.expect_current(node));
 
-    let roster = Roster { number: 2, providers: [2, 3, 4].map(listed).into() };
+    let roster = Roster::new(2, [2, 3, 4].map(listed).into());
     let signed = Signed::new(roster, &bench.network.id(), &maintainer()).unwrap();
     let is_in_force = |node: &Node| {
         (node.handle().roster().number == 2).then_some(()).ok_or("the old roster".to_owned())

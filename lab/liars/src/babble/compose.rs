@@ -14,8 +14,8 @@ use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_DISSENTS;
 use kestrel_protocol::{
     Admission, Annex, Claim, Contact, Dissent, Feed, Form, Ground, Heights, HeldRuns, Hello,
-    Message, NetworkId, NodeKey, Nonce, PastHashes, Profile, ProviderId, Reach, RunId, Service,
-    SignedPast, SignedRelease, SliceSet, SpanSet, Statement, VERSION, Welcome,
+    Message, MonitorMessage, NetworkId, NodeKey, Nonce, PastHashes, Profile, ProviderId, Reach,
+    RunId, Service, SignedPast, SignedRelease, SliceSet, SpanSet, Statement, VERSION, Welcome,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -134,6 +134,12 @@ impl Composer<'_> {
                 ledger: LedgerHash([1; 32]),
                 signatures: self.several(0, 17, |_| (NodeKey([2; 32]), [[3; 32]; 2])),
             })),
+            Kind::Monitor => Message::Monitor(match self.style.random_range(0..4) {
+                0 => MonitorMessage::GetReport(self.noise.random()),
+                1 => MonitorMessage::Returned(self.statement()),
+                2 => MonitorMessage::GetVersion,
+                _ => MonitorMessage::Version("<9>\n".repeat(99)),
+            }),
             Kind::GetRun => Message::GetRun {
                 run: self.run(block),
                 parts: slices,

@@ -80,4 +80,5 @@ kinds! {
     Release: 1,
     GetFalseDissents: 1,
     FalseDissents: 2,
+    Monitor: 1,
 }

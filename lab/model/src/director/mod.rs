@@ -51,6 +51,8 @@ pub struct Director<'a> {
     wallet_movements: usize,
     market: market::Market,
     provider_loads: Vec<Load>,
+    monitor_loads: Vec<Load>,
+    monitor_reports: u64,
     /// The longest that the hosts run before the director takes their notes.
     stride: Nanos,
     /// The offers of traders that have finished preparing.
@@ -84,7 +86,7 @@ impl<'a> Director<'a> {
         let computers = (0..world.places.len() as HostId).map(|id| {
             let host = world.host(id);
             let storage = match host {
-                Host::Provider(_) => &past.providers,
+                Host::Provider(_) | Host::Monitor(_) => &past.providers,
                 Host::Node(node) => &past.nodes[&kind(node, timeline, settings)],
             };
             Computer::new(host, storage.clone(), liars.contains(&host), &world)
@@ -102,6 +104,8 @@ impl<'a> Director<'a> {
             wallet_movements: 0,
             market: Default::default(),
             provider_loads: Vec::new(),
+            monitor_loads: Vec::new(),
+            monitor_reports: 0,
             stride: if has_market { look_ahead.max(MARKET_STRIDE) } else { SECOND },
             offers: Vec::new(),
             zero: None,
@@ -152,6 +156,8 @@ impl<'a> Director<'a> {
             wallet_movements: self.wallet_movements,
             traded: self.market.mined,
             provider_loads: self.provider_loads,
+            monitor_loads: self.monitor_loads,
+            monitor_reports: self.monitor_reports,
         })
     }
 
@@ -229,7 +235,10 @@ impl<'a> Director<'a> {
             Note::Statement(statement) => {
                 self.market.statements.insert(host - self.world.keys.len() as HostId, *statement);
             }
-            Note::Load(load) => self.provider_loads.extend((self.millis(at) > 0).then_some(load)),
+            Note::Load(_) | Note::Reported if self.millis(at) == 0 => {}
+            Note::Load(load) if self.world.is_provider(host) => self.provider_loads.push(load),
+            Note::Load(load) => self.monitor_loads.push(load),
+            Note::Reported => self.monitor_reports += 1,
             Note::Need(Need::Buyer(offers)) => self.offers.push((host, offers)),
             Note::Wallet(descriptors) => {
                 self.accounts.enrol(host - self.world.keys.len() as HostId, &descriptors)?;
@@ -321,7 +330,7 @@ impl<'a> Director<'a> {
                 }
                 None => format!("{} s into the warm-up", now / SECOND),
             };
-            let nodes = self.world.keys.len() as HostId..self.world.places.len() as HostId;
+            let nodes = self.world.keys.len() as HostId..self.world.first_monitor();
             let running = nodes.filter_map(|id| self.engine.host(id).process());
             let ready = running.clone().filter(|process| process.is_synced()).count();
             eprintln!(

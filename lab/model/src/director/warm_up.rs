@@ -32,7 +32,7 @@ impl Director<'_> {
         self.pay_for_purchases()?;
         self.tell_providers();
         let runs = |&id: &HostId| match self.world.host(id) {
-            Host::Provider(_) => true,
+            Host::Provider(_) | Host::Monitor(_) => true,
             Host::Node(node) => self.timeline.nodes[node as usize].start == Start::Following,
         };
         let running: Vec<HostId> = (0..self.world.places.len() as HostId).filter(runs).collect();

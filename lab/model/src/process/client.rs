@@ -121,6 +121,7 @@ impl Process {
             Host::Node(node) => {
                 context.note(Note::Seen(Seen::Counters { node, counters: self.counters }));
             }
+            Host::Monitor(_) => {}
             Host::Provider(provider) => {
                 // Its own count, which real runs report, goes on for as long as a block is sliced.
                 let copies = self.machine.stats().most_copies_percent as f64 / 100.0;

@@ -3,7 +3,8 @@
 use kestrel_chain::BlockId;
 use kestrel_protocol::limits::SOURCE_POLL;
 use kestrel_protocol::{
-    Annex, CloseReason, Command, Event, Input, Job, Message, Output, RollbackCause, Service, Target,
+    Annex, CloseReason, Command, Event, Input, Job, Message, MonitorMessage, Output, RollbackCause,
+    Service, Target,
 };
 use kestrel_scenario::{Host, RpcCall, RpcFailure, Seen};
 use kestrel_wallet::query::{self, Answer, Query};
@@ -60,6 +61,9 @@ impl Process {
             Output::Send { peer, message, confirm } => {
                 if host.full_node.is_some() {
                     self.count_copy(&message, context);
+                }
+                if let Message::Monitor(MonitorMessage::Report(_)) = message {
+                    context.note(Note::Reported);
                 }
                 host.sockets.send(peer, message, confirm, context);
             }

@@ -8,6 +8,7 @@ mod forgers;
 mod general;
 mod markets;
 mod mix;
+mod monitors;
 mod providers;
 mod releases;
 mod runs;
@@ -72,7 +73,9 @@ impl Trial {
         };
         let mut storm = Storm::new(&timeline, rng);
         (mix.plan)(&mut storm);
+        let monitors = monitors::add(&mut storm);
         timeline.steps = storm.into_steps();
+        timeline.monitors = monitors;
         Self { timeline, settings }
     }
 
@@ -99,8 +102,14 @@ impl Trial {
 
 impl fmt::Display for Trial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Timeline { world, providers, nodes, steps, .. } = &self.timeline;
-        writeln!(f, "{world:?}\n{:?}\n{} providers", self.settings, providers.len())?;
+        let Timeline { world, providers, monitors, nodes, steps, .. } = &self.timeline;
+        writeln!(
+            f,
+            "{world:?}\n{:?}\n{} providers, {} monitors",
+            self.settings,
+            providers.len(),
+            monitors.len()
+        )?;
         for (index, NodeSpec { reachable, start, .. }) in nodes.iter().enumerate() {
             writeln!(f, "node {index}: {start:?}{}", if *reachable { ", reachable" } else { "" })?;
         }
@@ -152,6 +161,7 @@ fn fleet(seed: u64, rng: &mut ChaCha8Rng) -> Timeline {
         },
         homes: None,
         providers: (0..providers).map(|_| line(rng)).collect(),
+        monitors: Vec::new(),
         nodes,
         steps: Vec::new(),
         events: vec![Event { name: HEALED.into(), limits: Limits::default() }],

@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use kestrel_protocol::{
     self as protocol, CloseReason, Input, Message, NodeKey, PeerId, Target, Transport,
 };
+use kestrel_scenario::Host;
 use kestrel_scenario::flow::Control;
 use litemap::LiteMap;
 
@@ -124,14 +125,17 @@ impl Sockets {
     /// An address where nobody listens, or across a partition, never answers.
     pub fn dial(&mut self, peer: PeerId, target: Target, sparing: bool, context: &mut Context) {
         let (address, key) = match target {
-            Target::Provider(id) => (address_of(id.into()), None),
+            Target::Provider(id) | Target::Sounding { provider: id, .. } => {
+                (address_of(id.into()), None)
+            }
+            Target::Monitor(id) => (address_of(context.world.id(Host::Monitor(id.into()))), None),
             Target::Relay(address) | Target::Probe(address) => (address, None),
             Target::Punched { address, key } => (address, Some(Box::new(key))),
             Target::Source => unreachable!("a provider's full node is no host"),
         };
-        let is_punched = key.is_some();
+        let is_punched = !tries(target, Transport::Tcp);
         self.links.insert(peer, Link::Dialling(key));
-        if !matches!(target, Target::Probe(_)) {
+        if tries(target, Transport::Quic) {
             self.gateway.send_datagram(address, context.now);
         }
         if let Some(to) = context.world.listener(address).filter(|&to| reaches(to, context))
@@ -150,14 +154,14 @@ impl Sockets {
         sparing: bool,
         context: &Context,
     ) -> Option<(Nanos, Transport)> {
-        let (world, tries_tcp) = (context.world, !matches!(target, Target::Punched { .. }));
+        let (world, tries_tcp) = (context.world, tries(target, Transport::Tcp));
         let Some((luck, tcp)) = self.wire.luck().zip(world.tcp) else {
             return tries_tcp.then(|| (3 * world.delay(context.id, to), Transport::Tcp));
         };
         let (path, has_udp) = (world.path(context.id, to), self.gateway.passes_udp());
         // A driver that has only ever got through over TCP no longer waits for QUIC.
         let tries_quic =
-            !sparing && !matches!(target, Target::Probe(_)) && (has_udp || !self.has_connected);
+            !sparing && tries(target, Transport::Quic) && (has_udp || !self.has_connected);
         let head_start = if tries_quic { FALLBACK_DELAY } else { 0 };
         let quic = (tries_quic && has_udp)
             .then(|| (path.time_to_hello(Control::Quic, luck), Transport::Quic));
@@ -310,6 +314,15 @@ impl Sockets {
             }
             (Packet::Data { .. } | Packet::Reset { .. }, _) => [None, None],
         }
+    }
+}
+
+fn tries(target: Target, transport: Transport) -> bool {
+    match target {
+        Target::Punched { .. } => transport == Transport::Quic,
+        Target::Probe(_) => transport == Transport::Tcp,
+        Target::Sounding { transport: only, .. } => transport == only,
+        _ => true,
     }
 }
 

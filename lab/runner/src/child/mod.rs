@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use kestrel_basechain::Credentials;
 use kestrel_liars::{Liar, Replayed, Switch};
 use kestrel_market::Listing;
-use kestrel_network::Network;
+use kestrel_network::{Network, SigningKey};
 use kestrel_node::{Config, Handle, Hooks, Market, Node};
 use kestrel_protocol::HistoryPolicy;
 use kestrel_provider::{Login, Rpc};
@@ -70,6 +70,10 @@ pub fn run() -> Result<()> {
         (provider.index as u8, product::provider_key(provider.seed, provider.index))
     });
     let mut liar = Liar::new(network.id(), network.mark, signer.clone());
+    let monitor_key = launch.monitor_key.as_ref().map(SigningKey::from_bytes);
+    if let Some(key) = monitor_key.clone() {
+        liar.report_as(Arc::new(network.rules(&network.roster)), key);
+    }
     let running = Arc::new(OnceLock::<Handle>::new());
     let consulted = running.clone();
     liar.consult(move |block| Replayed::read(&*consulted.get()?.reader()?, block).map(Arc::new));
@@ -127,6 +131,7 @@ pub fn run() -> Result<()> {
         },
         threads: launch.threads.unwrap_or(defaults.threads),
         run_proofs: launch.run_proofs,
+        monitor_key,
         ..defaults
     };
     let meter = controls.meter.clone();

@@ -86,6 +86,9 @@ impl<'a> Checker<'a> {
                 self.judge.roster.apply(*provider, &HostEvent::Kill {}, observation.at);
                 self.judge.rule(Promise::Scenario, who, Err(format!("died: {cause}")));
             }
+            Seen::Died { host: who @ Host::Monitor(_), cause } => {
+                self.judge.rule(Promise::Scenario, who, Err(format!("died: {cause}")));
+            }
             Seen::Blamed { by, provider, evidence } => {
                 let verdict = self.first_lies.check_blame(*provider, evidence, observation.at);
                 if verdict.is_err() {
@@ -236,7 +239,8 @@ impl<'a> Checker<'a> {
             Action::Host(Host::Provider(provider), event) => {
                 self.judge.roster.apply(*provider, event, now);
             }
-            Action::Chain(_) => {}
+            // No promise depends on monitors, so what befalls them excuses nothing.
+            Action::Host(Host::Monitor(_), _) | Action::Chain(_) => {}
         }
         if let Some(event) = step.event {
             self.on_all(|judge, _, node| judge.begin_wait(node, event));

@@ -142,12 +142,15 @@ fn plan(step: Value<'_>) -> Result<Planned, Mistake> {
 
     let schedule: Schedule = decode(as_value(schedule))?;
     let event = as_value([(verb, as_value(fields))].into_iter().collect());
-    let what = if schedule.nodes.is_some() || schedule.providers.is_some() {
+    let what = if schedule.nodes.is_some()
+        || schedule.providers.is_some()
+        || schedule.monitors.is_some()
+    {
         What::Host(decode(event)?)
     } else {
         What::Chain(decode(event).map_err(|mut mistake| {
             if mistake.message.starts_with("unknown variant") && mistake.message.contains("reorg") {
-                mistake.message += "; other steps need `nodes` or `providers`";
+                mistake.message += "; other steps need `nodes`, `providers` or `monitors`";
             }
             mistake
         })?)

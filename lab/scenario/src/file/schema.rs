@@ -86,13 +86,14 @@ pub(crate) struct Schedule {
     pub rate_per_s: Option<f64>,
     pub nodes: Option<Pick>,
     pub providers: Option<Pick>,
+    pub monitors: Option<Pick>,
     pub reachable: Option<bool>,
     pub share: Option<f64>,
     pub count: Option<u32>,
 }
 
 impl Schedule {
-    pub const KEYS: [&str; 13] = [
+    pub const KEYS: [&str; 14] = [
         "at_s",
         "event",
         "with_purchase",
@@ -103,6 +104,7 @@ impl Schedule {
         "rate_per_s",
         "nodes",
         "providers",
+        "monitors",
         "reachable",
         "share",
         "count",

@@ -4,17 +4,21 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_network::{Endpoint, Network, PublicKey, Roster, Signed, SigningKey, Whereabouts};
+use kestrel_network::{
+    Endpoint, Network, Provider, PublicKey, Roster, Signed, SigningKey, Whereabouts,
+};
 use kestrel_protocol::NetworkId;
 use kestrel_protocol::limits::MAX_PROVIDERS;
-use serde::{Deserialize, Serialize};
 
 use crate::limits::MOVE_INTERVAL;
 
 /// The first byte of the notices on disk and on the wire.
 const VERSION: u8 = 1;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What follows that byte. The roster's monitors come last, and only if it has any.
+type Encoded = (Option<Signed<(u32, Vec<Provider>)>>, Vec<Signed<Whereabouts>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Notices {
     pub roster: Option<Signed<Roster>>,
     /// In the roster's order, so that two nodes that hold the same notices have the same bytes.
@@ -23,13 +27,22 @@ pub struct Notices {
 
 impl Notices {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a vector takes any notices")
+        let roster = self.roster.clone().map(|signed| signed.map(|it| (it.number, it.providers)));
+        let bytes = match self.roster.as_ref().map(|signed| &signed.notice.monitors[..]) {
+            None | Some([]) => postcard::to_extend(&(roster, &self.moves), vec![VERSION]),
+            Some(monitors) => postcard::to_extend(&(roster, &self.moves, monitors), vec![VERSION]),
+        };
+        bytes.expect("a vector takes any notices")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[VERSION])?)
-            .ok()
-            .filter(|it: &Self| it.moves.len() <= MAX_PROVIDERS)
+        let ((roster, moves), rest) =
+            postcard::take_from_bytes::<Encoded>(bytes.strip_prefix(&[VERSION])?).ok()?;
+        let monitors =
+            if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
+        let roster =
+            roster.map(|it| it.map(|(number, providers)| Roster { number, providers, monitors }));
+        (moves.len() <= MAX_PROVIDERS).then_some(Self { roster, moves })
     }
 }
 
@@ -165,8 +178,6 @@ impl Book {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_network::Provider;
-
     use super::*;
 
     const MAINTAINER: u8 = 99;
@@ -185,7 +196,7 @@ mod tests {
             key: (&key(*seed)).into(),
             addresses: at("old"),
         };
-        Roster { number, providers: seeds.iter().map(provider).collect() }
+        Roster::new(number, seeds.iter().map(provider).collect())
     }
 
     fn book() -> Book {

@@ -125,7 +125,7 @@ fn an_audit_goes_to_the_providers_of_the_newest_roster() {
     let config = Config { history: everything(), ..bench.config("p1") };
     let successor = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
     let wary = Node::start(Config { snapshot, ..bench.config("wary") }, bench.hooks()).unwrap();
-    let roster = Roster { number: 2, providers: vec![listed(1)] };
+    let roster = Roster::new(2, vec![listed(1)]);
     let signed = Signed::new(roster, &bench.network.id(), &maintainer()).unwrap();
     for node in [&successor, &wary] {
         assert_eq!(publish(node, &signed), 200);

@@ -104,7 +104,7 @@ fn a_later_roster_needs_no_new_signatures() {
     let successor = Config { provider_key: Some(key(1)), ..config("p1") };
     let successor = bench.provider_with(1, successor, rpc(&bench.base), bench.hooks());
     let node = Node::start(config("trader"), bench.hooks()).unwrap();
-    let roster = Roster { number: 2, providers: vec![listed(1)] };
+    let roster = Roster::new(2, vec![listed(1)]);
     let roster = Signed::new(roster, &bench.network.id(), &maintainer()).unwrap();
     assert_eq!([&successor, &node].map(|host| publish(host, &roster)), [200; 2]);
     bench.expect_current(&node);

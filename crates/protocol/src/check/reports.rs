@@ -1,0 +1,104 @@
+//! When a node asks the monitors, and how much of their time it counts.
+//!
+//! A node asks only about an outage whose beginning it has missed, and at most twice for each start or
+//! wake. So the monitors' load follows the arrivals, whatever happens to the nodes that are awake.
+
+use std::time::Duration;
+
+use super::downtime::Credit;
+use super::roster::Roster;
+use crate::limits::{ASK_MONITORS_AFTER, ASK_MONITORS_AGAIN, MONITORS_NEEDED};
+use crate::timing::Alarm;
+use crate::{MonitorId, Outage, ProviderId, Symptom};
+
+struct Report {
+    monitor: MonitorId,
+    came_at: Duration,
+    outages: Vec<Outage>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Asked {
+    #[default]
+    Never,
+    Once(Duration),
+    Twice,
+}
+
+/// The questions and answers since the node last came online.
+#[derive(Default)]
+pub(super) struct Reports {
+    online_since: Duration,
+    asked: Asked,
+    /// The newest of each monitor.
+    held: Vec<Report>,
+}
+
+impl Reports {
+    /// A provider may have come and gone while the node was away, so earlier reports are void.
+    pub fn follow(&mut self, online_since: Duration, roster: &mut Roster) {
+        if online_since != self.online_since {
+            *self = Self { online_since, ..Self::default() };
+            roster.ids().for_each(|provider| roster[provider].downtime.on_arrival());
+        }
+    }
+
+    /// Whether to ask the monitors now.
+    pub fn ask(&mut self, now: Duration, alarm: &mut Alarm, roster: &Roster) -> bool {
+        let untimed = |symptom| {
+            let since = roster.iter().filter_map(|(_, it)| it.untimed(symptom, self.online_since));
+            since.min()
+        };
+        let (due, next) = match self.asked {
+            Asked::Never => {
+                let since = Symptom::ALL.into_iter().filter_map(untimed).min();
+                (since.map(|since| since + ASK_MONITORS_AFTER), Asked::Once(now))
+            }
+            // The outage may have been too young to report.
+            Asked::Once(at) => {
+                (untimed(Symptom::Unheard).map(|_| at + ASK_MONITORS_AGAIN), Asked::Twice)
+            }
+            Asked::Twice => return false,
+        };
+        // No report counts without most of the roster, and a fleet that has lost them must not all call.
+        let heard = || roster.those(|watch| watch.is_heard_on_arrival(self.online_since)).len();
+        let is_due = due.is_some_and(|due| roster.is_majority(heard()) && alarm.reached(now, due));
+        if is_due {
+            self.asked = next;
+        }
+        is_due
+    }
+
+    /// Takes the checked answer to a question of `asked_at`.
+    pub fn take(
+        &mut self,
+        now: Duration,
+        roster: &mut Roster,
+        (monitor, asked_at): (MonitorId, Duration),
+        mut outages: Vec<Outage>,
+    ) {
+        if asked_at < self.online_since {
+            return;
+        }
+        // A monitor that misses half of the roster is more likely cut off than right.
+        let unheard = outages.iter().filter(|it| it.lasted(Symptom::Unheard).is_some()).count();
+        if !roster.is_majority(roster.ids().len() - unheard) {
+            outages.clear();
+        }
+        self.held.retain(|report| report.monitor != monitor);
+        self.held.push(Report { monitor, came_at: now, outages });
+        for provider in roster.ids() {
+            roster[provider].downtime.credit = self.credit(now, provider).map(Box::new);
+        }
+    }
+
+    /// The least that any monitor has said against this provider.
+    fn credit(&self, now: Duration, provider: ProviderId) -> Option<Credit> {
+        let credits = self.held.iter().map(|report| {
+            let outage = report.outages.iter().find(|outage| outage.provider == provider)?;
+            Some(Credit::new(outage, report.came_at, now))
+        });
+        let credits: Vec<_> = credits.collect::<Option<_>>()?;
+        credits.into_iter().reduce(Credit::least).filter(|_| self.held.len() >= MONITORS_NEEDED)
+    }
+}

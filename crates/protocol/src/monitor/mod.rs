@@ -1,0 +1,176 @@
+//! Monitors time each provider's outage once, for all nodes. `docs/monitor.md` has the rules.
+//!
+//! A monitor is a leaf of the swarm that also *sounds* every provider, by sending it a nonce, and signs
+//! reports for the nodes that call it. What a node makes of those is in `check/reports`.
+
+mod comeback;
+mod observer;
+mod queries;
+mod report;
+
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+
+pub(crate) use self::comeback::Comeback;
+pub use self::observer::Observation;
+use self::observer::Observer;
+pub(crate) use self::queries::Queries;
+use self::queries::Query;
+pub use self::report::*;
+use crate::limits::{SIGNATURE_EFFORT, SOUNDING_INTERVAL};
+use crate::net::peer::{Errand, Phase};
+use crate::{
+    CloseReason, Config, Hello, Input, Machine, Message, PeerId, ProviderId, Role, Target,
+    Transport,
+};
+
+pub(crate) struct Monitor {
+    key: Box<SigningKey>,
+    observer: Observer,
+    turn: u8,
+    next_turn: Duration,
+    has_full_node: bool,
+    /// The last link to that full node.
+    source: Option<PeerId>,
+}
+
+/// What a monitor's status page shows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Observations {
+    /// Most of the roster answer. Otherwise the monitor's own line is in doubt, and it reports no outage.
+    pub is_online: bool,
+    /// In the roster's order.
+    pub providers: Vec<Observation>,
+}
+
+impl Monitor {
+    /// `None` for any other role.
+    pub fn new(config: &Config) -> Option<Box<Self>> {
+        let Role::Monitor { key, has_full_node } = config.role.clone() else { return None };
+        let observer = Observer::new(config.rules.roster.len());
+        let next_turn = Duration::ZERO;
+        Some(Box::new(Self { key, observer, turn: 0, next_turn, has_full_node, source: None }))
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.next_turn
+    }
+
+    pub fn has_full_node(&self) -> bool {
+        self.has_full_node
+    }
+}
+
+impl Machine {
+    /// `None` unless this is a monitor.
+    pub fn observations(&self) -> Option<Observations> {
+        let (observer, now) = (&self.monitor.as_ref()?.observer, self.out.now);
+        let providers = observer.observations(now, &self.check.roster);
+        Some(Observations { is_online: observer.is_online(now), providers })
+    }
+
+    /// Each nonce goes on a new connection, as that of a node does which has just woken.
+    pub(crate) fn sound_providers(&mut self) {
+        let Some(monitor) = &mut self.monitor else { return };
+        monitor.observer.count_turn(self.out.now, &self.check.roster);
+        let turn = monitor.turn;
+        (monitor.turn, monitor.next_turn) =
+            (turn.wrapping_add(1), self.out.now + SOUNDING_INTERVAL);
+        if monitor.has_full_node && !monitor.source.is_some_and(|id| self.peers.contains(&id)) {
+            let source = self.dial(Target::Source, Errand::Call, None);
+            self.monitor.iter_mut().for_each(|monitor| monitor.source = Some(source));
+        }
+        for provider in self.check.roster.ids() {
+            for transport in [Transport::Quic, Transport::Tcp] {
+                self.query(Target::Sounding { provider, transport, turn });
+            }
+        }
+    }
+
+    /// The full node is visited for good. It gives headers, and is asked for no blocks or statements.
+    pub(crate) fn on_monitors_source_connected(&mut self, source: PeerId) {
+        self.peers.update(source, |peer| peer.phase = Phase::Visitor);
+        self.peers.keep_until(source, Duration::MAX);
+    }
+
+    /// After a sleep, or on another network.
+    pub(crate) fn restart_monitoring(&mut self) {
+        self.end_queries();
+        self.monitor.iter_mut().for_each(|monitor| monitor.observer.start_over());
+    }
+
+    /// Returns whether the connection is still needed.
+    fn on_sounding_input(&mut self, provider: ProviderId, query: Query, input: Input) -> bool {
+        let Some(Monitor { observer, .. }) = self.monitor.as_deref_mut() else { return false };
+        let (now, Query { nonce, asked_at, .. }) = (self.out.now, query);
+        match input {
+            Input::Connected { peer } => {
+                observer.on_connected(now, provider);
+                let hello = self.hello(Target::Provider(provider), Errand::Call);
+                self.out
+                    .send(peer, Message::Hello(Box::new(Hello { nonce: Some(nonce), ..hello })));
+                self.out.send(peer, Message::Monitor(MonitorMessage::GetVersion));
+                return true;
+            }
+            Input::Received { peer, message: Message::Welcome(welcome) } => {
+                let signed_from = now.min(asked_at + Duration::from_millis(welcome.held_ms.into()));
+                if let Some(fresh) = welcome.fresh
+                    && self.on_fresh_statement(peer, provider, (nonce, signed_from), fresh)
+                    && let Some(monitor) = &mut self.monitor
+                {
+                    monitor.observer.on_answer(now, provider, now - asked_at);
+                }
+                return true;
+            }
+            Input::Received {
+                message: Message::Monitor(MonitorMessage::Version(text)), ..
+            } => {
+                observer.on_version(provider, &text);
+            }
+            Input::Received { message: Message::WrongVersion { speaks }, .. } => {
+                observer.on_version(provider, &format!("protocol {speaks}"));
+            }
+            Input::Closed { reason: CloseReason::Local, .. } => {
+                observer.on_local_failure(now, provider)
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Takes the one message that a monitor's caller may send.
+    pub(crate) fn on_monitor_called(&mut self, id: PeerId, message: Message) {
+        let (Some(monitor), peer, now) = (&self.monitor, &self.peers[&id], self.out.now) else {
+            return;
+        };
+        self.door.on_hello(id, peer.origin, peer.is_quic());
+        match message {
+            _ if peer.is_greeted() => {}
+            Message::Monitor(MonitorMessage::GetReport(nonce))
+                if self.effort.take(now, peer, SIGNATURE_EFFORT) =>
+            {
+                let outages = monitor.observer.outages(now, &self.check.roster);
+                let signed = OutageReport { nonce, outages }.sign(&self.rules, &monitor.key);
+                self.out.send(id, Message::Monitor(MonitorMessage::Report(Box::new(signed))));
+                self.stats.monitor_reports += 1;
+                // The caller hangs up, so that a report whose packet is lost is sent again.
+                return self.peers.update(id, |peer| peer.phase = Phase::Visitor);
+            }
+            Message::Monitor(MonitorMessage::Returned(statement)) => {
+                self.on_statements(id, vec![statement]);
+            }
+            _ => {}
+        }
+        self.close(id);
+    }
+
+    /// Takes such a message from a peer of the swarm.
+    pub(crate) fn on_monitor_message(&mut self, id: PeerId, message: &MonitorMessage) {
+        if *message != MonitorMessage::GetVersion || self.signer.is_none() {
+            return self.expel(id);
+        }
+        let version = MonitorMessage::Version(env!("CARGO_PKG_VERSION").into());
+        self.send_reply(id, Message::Monitor(version));
+    }
+}

@@ -1,0 +1,137 @@
+//! A monitor's timing of each provider.
+//!
+//! A time that is too long makes nodes pass over a provider that they could have heard, and one that
+//! is too short only makes them wait. So every doubt starts a time afresh.
+
+use std::time::Duration;
+
+use super::{Outage, Symptom};
+use crate::ProviderId;
+use crate::check::roster::Roster;
+use crate::limits::{LINE_SILENCE, MAX_VERSION_CHARS, ROUND_DEADLINE, SOUNDING_SLACK};
+
+/// What a monitor knows of one provider, beyond its row in the table of providers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Observation {
+    /// What the monitor tells nodes about it now.
+    pub outage: Option<Outage>,
+    /// The release that it says it runs. This is the provider's own text.
+    pub version: Option<String>,
+    /// How long its last answer to a nonce took, once connected.
+    pub delay: Option<Duration>,
+    /// The turns in which the monitor's own line worked.
+    pub turns: u64,
+    /// Those of them in which it had no outage to report.
+    pub sound_turns: u64,
+}
+
+#[derive(Clone, Default)]
+struct Subject {
+    observation: Observation,
+    answered_at: Option<Duration>,
+    connected_at: Option<Duration>,
+    /// The last reason, other than a statement, to think that a node could hear it.
+    doubted_at: Duration,
+}
+
+pub(super) struct Observer {
+    subjects: Vec<Subject>,
+    /// Since when most of the roster have kept answering, which shows that the monitor's line works.
+    online_since: Duration,
+}
+
+impl Observer {
+    pub fn new(providers: usize) -> Self {
+        Self { subjects: vec![Subject::default(); providers], online_since: Duration::ZERO }
+    }
+
+    pub fn is_online(&self, now: Duration) -> bool {
+        let answers = self.subjects.iter().filter_map(|subject| subject.answered_at);
+        2 * answers.filter(|at| now < *at + LINE_SILENCE).count() > self.subjects.len()
+    }
+
+    /// The monitor has slept, or has joined another network.
+    pub fn start_over(&mut self) {
+        self.subjects.iter_mut().for_each(|subject| subject.answered_at = None);
+    }
+
+    /// A provider that takes calls again may be about to answer. One that takes them all along and
+    /// signs nothing, as when its full node is down, is still unheard.
+    pub fn on_connected(&mut self, now: Duration, provider: ProviderId) {
+        let subject = &mut self.subjects[usize::from(provider)];
+        if subject.connected_at.replace(now).is_none_or(|last| now >= last + ROUND_DEADLINE) {
+            subject.doubted_at = now;
+        }
+    }
+
+    /// A dial has failed at the monitor's own end, which says nothing about the provider.
+    pub fn on_local_failure(&mut self, now: Duration, provider: ProviderId) {
+        self.subjects[usize::from(provider)].doubted_at = now;
+    }
+
+    pub fn on_answer(&mut self, now: Duration, provider: ProviderId, delay: Duration) {
+        if !self.is_online(now) {
+            self.online_since = now;
+        }
+        let subject = &mut self.subjects[usize::from(provider)];
+        (subject.answered_at, subject.doubted_at) = (Some(now), now);
+        subject.observation.delay = Some(delay);
+    }
+
+    pub fn on_version(&mut self, provider: ProviderId, version: &str) {
+        let version = version.chars().take(MAX_VERSION_CHARS).collect();
+        self.subjects[usize::from(provider)].observation.version = Some(version);
+    }
+
+    /// Counts one turn towards each provider's uptime.
+    pub fn count_turn(&mut self, now: Duration, roster: &Roster) {
+        if !self.is_online(now) {
+            return;
+        }
+        for provider in roster.ids() {
+            let is_sound = self.outage(now, roster, provider).is_none();
+            let observation = &mut self.subjects[usize::from(provider)].observation;
+            observation.turns += 1;
+            observation.sound_turns += u64::from(is_sound);
+        }
+    }
+
+    fn outage(&self, now: Duration, roster: &Roster, provider: ProviderId) -> Option<Outage> {
+        let (watch, subject) = (&roster[provider], &self.subjects[usize::from(provider)]);
+        // It may have answered nodes until the next nonce reached it.
+        let silent_from = watch.news_at.max(subject.doubted_at) + SOUNDING_SLACK;
+        let seconds = Symptom::ALL.map(|symptom| {
+            let since = match symptom {
+                Symptom::Unheard => Some(silent_from),
+                // It may have caught up while it was not heard.
+                _ if now >= silent_from + Symptom::Unheard.grace() => None,
+                _ => watch.lags_since(symptom),
+            };
+            let lasted = since.map(|since| now.saturating_sub(since.max(self.online_since)));
+            lasted.filter(|lasted| *lasted >= symptom.grace()).map_or(0, |it| it.as_secs() as u32)
+        });
+        let claim = watch.latest.as_ref().map(|latest| &latest.claim);
+        let slack_ms = SOUNDING_SLACK.as_millis() as u64;
+        (seconds != [0; 4]).then(|| Outage {
+            provider,
+            seconds,
+            silent_from_ms: claim.map_or(0, |claim| claim.time_ms.saturating_add(slack_ms)),
+            block: claim.map(|claim| claim.block),
+        })
+    }
+
+    pub fn outages(&self, now: Duration, roster: &Roster) -> Vec<Outage> {
+        if !self.is_online(now) {
+            return Vec::new();
+        }
+        roster.ids().filter_map(|provider| self.outage(now, roster, provider)).collect()
+    }
+
+    pub fn observations(&self, now: Duration, roster: &Roster) -> Vec<Observation> {
+        let mut all = Vec::from_iter(self.subjects.iter().map(|it| it.observation.clone()));
+        for outage in self.outages(now, roster) {
+            all[usize::from(outage.provider)].outage = Some(outage);
+        }
+        all
+    }
+}

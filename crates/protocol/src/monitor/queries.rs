@@ -1,0 +1,109 @@
+//! The short connections to and from monitors. Each carries one question, and none becomes a peer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::{MonitorId, MonitorMessage};
+use crate::limits::QUERY_TIMEOUT;
+use crate::{Input, Machine, Message, Nonce, Output, PeerId, Target};
+
+#[derive(Clone, Copy)]
+pub(super) struct Query {
+    target: Target,
+    pub nonce: Nonce,
+    dialled_at: Duration,
+    /// When the connection was made, and the nonce went.
+    pub asked_at: Duration,
+}
+
+/// Ids grow with time, so the first is the oldest.
+#[derive(Default)]
+pub(crate) struct Queries(BTreeMap<PeerId, Query>);
+
+impl Queries {
+    pub fn deadline(&self) -> Duration {
+        self.0.values().next().map_or(Duration::MAX, |oldest| oldest.dialled_at + QUERY_TIMEOUT)
+    }
+
+    /// The connection that the input is about, if it is one of these.
+    pub fn concerned_by(&self, input: &Input) -> Option<PeerId> {
+        match input {
+            Input::Connected { peer }
+            | Input::Closed { peer, .. }
+            | Input::Received { peer, .. } => self.0.contains_key(peer).then_some(*peer),
+            _ => None,
+        }
+    }
+}
+
+impl Machine {
+    pub(super) fn query(&mut self, target: Target) {
+        let (peer, now) = (self.peers.next_dial(), self.out.now);
+        let query = Query { target, nonce: self.out.rng.random(), dialled_at: now, asked_at: now };
+        self.queries.0.insert(peer, query);
+        self.out.queue.push_back(Output::Dial { peer, target, sparing: false });
+    }
+
+    /// A lite node asks them for their reports, and a provider tells them that it is back.
+    pub(crate) fn call_monitors(&mut self) {
+        (0..self.rules.monitors.len() as MonitorId).for_each(|id| self.query(Target::Monitor(id)));
+    }
+
+    pub(crate) fn end_oldest_query(&mut self) {
+        let oldest = self.queries.0.pop_first();
+        self.out.queue.extend(oldest.map(|(peer, _)| Output::Close { peer }));
+    }
+
+    /// An answer that waited out a sleep would pass for a new one.
+    pub(super) fn end_queries(&mut self) {
+        let ended = std::mem::take(&mut self.queries.0);
+        self.out.queue.extend(ended.into_keys().map(|peer| Output::Close { peer }));
+    }
+
+    pub(crate) fn on_query_input(&mut self, peer: PeerId, input: Input) {
+        let Some(mut query) = self.queries.0.remove(&peer) else { return };
+        if let Input::Connected { .. } = input {
+            query.asked_at = self.out.now;
+        }
+        let is_closed = matches!(input, Input::Closed { .. });
+        let goes_on = match query.target {
+            Target::Sounding { provider, .. } => self.on_sounding_input(provider, query, input),
+            Target::Monitor(monitor) => self.on_monitors_input(monitor, query, input),
+            _ => false,
+        };
+        if goes_on {
+            self.queries.0.insert(peer, query);
+        } else if !is_closed {
+            self.out.queue.push_back(Output::Close { peer });
+        }
+    }
+
+    /// Returns whether the connection is still needed.
+    fn on_monitors_input(&mut self, monitor: MonitorId, query: Query, input: Input) -> bool {
+        match input {
+            Input::Connected { peer } => {
+                let own =
+                    self.signer.as_ref().and_then(|it| self.check.roster[it.id].latest.clone());
+                let message =
+                    own.map_or(MonitorMessage::GetReport(query.nonce), MonitorMessage::Returned);
+                self.out.send(peer, Message::Monitor(message));
+                return true;
+            }
+            Input::Received {
+                message: Message::Monitor(MonitorMessage::Report(signed)), ..
+            } if signed.answers(query.nonce, monitor, &self.rules) => {
+                self.stats.monitor_reports += 1;
+                self.check.on_report(
+                    self.out.now,
+                    monitor,
+                    query.dialled_at,
+                    signed.report.outages,
+                );
+            }
+            _ => {}
+        }
+        false
+    }
+}

@@ -1,0 +1,350 @@
+//! What a node makes of monitors' reports, and what a monitor reports.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_protocol::Presence::{Expected, Lapsed, Present};
+use kestrel_protocol::Symptom::{Behind, Late, Replaying, Unheard};
+use kestrel_protocol::*;
+
+use crate::bench::{Bench, Script};
+use crate::world::{monitor_key, seen};
+
+const ROSTER: u8 = 14;
+
+fn outage(provider: ProviderId, symptom: Symptom, seconds: u32) -> Outage {
+    let seconds = Symptom::ALL.map(|other| if other == symptom { seconds } else { 0 });
+    Outage { provider, seconds, ..Outage::default() }
+}
+
+fn down(providers: Range<u8>) -> Vec<Outage> {
+    providers.map(|provider| outage(provider, Unheard, 600)).collect()
+}
+
+fn hang(script: &mut Script) {
+    script.mute = true;
+}
+
+impl Bench {
+    /// A node that started a second ago, and has found these providers in this state.
+    fn arriving(sick: Range<usize>, sickness: impl Fn(&mut Script)) -> Self {
+        let mut bench = Self::new(ROSTER);
+        bench.blocks.monitors = 3;
+        bench.providers.iter_mut().for_each(|script| script.tip = "a6".into());
+        bench.providers[sick].iter_mut().for_each(sickness);
+        bench.restart();
+        bench.wait(1);
+        bench
+    }
+
+    /// The connection and the nonce of the newest question to this monitor.
+    fn question(&self, monitor: MonitorId) -> (PeerId, Nonce) {
+        match self.sent_to_monitors.iter().rfind(|(peer, _)| self.monitor_links[peer] == monitor) {
+            Some(&(peer, Message::Monitor(MonitorMessage::GetReport(nonce)))) => (peer, nonce),
+            other => panic!("monitor {monitor} was sent {other:?}"),
+        }
+    }
+
+    fn answer_with(&mut self, monitor: MonitorId, sign: impl FnOnce(Nonce, Rules) -> SignedReport) {
+        let (peer, nonce) = self.question(monitor);
+        let report = MonitorMessage::Report(Box::new(sign(nonce, self.blocks.rules(ROSTER))));
+        self.give(Input::Received { peer, message: Message::Monitor(report) });
+    }
+
+    fn report(&mut self, monitors: Range<MonitorId>, outages: &[Outage]) {
+        for monitor in monitors {
+            self.answer_with(monitor, |nonce, rules| {
+                OutageReport { nonce, outages: outages.to_vec() }
+                    .sign(&rules, &monitor_key(monitor))
+            });
+        }
+    }
+
+    fn presence(&self) -> Presence {
+        self.machine.providers()[0].presence
+    }
+
+    /// The seconds until the node is synced, and until totals no longer wait for the first provider.
+    fn waits(mut self) -> (u64, u64) {
+        let (mut synced, mut lapsed) = (0, 0);
+        while self.presence() != Lapsed || self.shows().is_err() {
+            synced += u64::from(self.shows().is_err());
+            lapsed += u64::from(self.presence() != Lapsed);
+            assert!(synced.max(lapsed) < 100);
+            self.wait(1);
+        }
+        (synced, lapsed)
+    }
+}
+
+/// What is left, after the first second, of the waits of a node that no monitor answers.
+const UNAIDED: (u64, u64) = (7, 44);
+
+#[test]
+fn the_least_time_that_two_or_more_monitors_report_counts_towards_both_waits() {
+    for (seconds, waits) in [
+        (&[][..], UNAIDED),
+        (&[600], UNAIDED),
+        (&[600, 600], (0, 0)),
+        (&[600, 30], (0, 15)),
+        (&[600, 600, 20], (0, 25)),
+        (&[600, 0], UNAIDED),
+        (&[0, 600, 600], UNAIDED),
+    ] {
+        let mut bench = Bench::arriving(0..1, hang);
+        for (monitor, &seconds) in (0..).zip(seconds) {
+            let outages = Vec::from_iter((seconds > 0).then(|| outage(0, Unheard, seconds)));
+            bench.report(monitor..monitor + 1, &outages);
+        }
+        assert_eq!(bench.waits(), waits, "{seconds:?}");
+    }
+}
+
+#[test]
+fn a_report_for_another_nonce_roster_or_network_or_by_another_key_counts_for_nothing() {
+    let flaws: [fn(&mut OutageReport, &mut Rules, &mut MonitorId); 7] = [
+        |report, _, _| report.nonce[0] ^= 1,
+        |report, _, _| report.outages.extend(down(ROSTER..2 * ROSTER)),
+        |report, _, _| report.outages = report.outages.repeat(20),
+        |_, rules, _| rules.roster_number += 1,
+        |_, rules, _| rules.roster.swap(0, 1),
+        |_, rules, _| rules.network[0] ^= 1,
+        |_, _, signer| *signer = 0,
+    ];
+    for (index, flaw) in flaws.into_iter().enumerate() {
+        let mut bench = Bench::arriving(0..1, hang);
+        bench.report(0..1, &down(0..1));
+        bench.answer_with(1, |nonce, mut rules| {
+            let (mut report, mut signer) = (OutageReport { nonce, outages: down(0..1) }, 1);
+            flaw(&mut report, &mut rules, &mut signer);
+            report.sign(&rules, &monitor_key(signer))
+        });
+        assert_eq!(bench.waits(), UNAIDED, "flaw {index}");
+    }
+}
+
+#[test]
+fn reports_from_before_a_sleep_count_for_nothing_even_if_they_are_replayed() {
+    let mut bench = Bench::arriving(0..1, hang);
+    bench.report(0..2, &down(0..1));
+    let old = [0, 1].map(|monitor| (monitor, bench.question(monitor).1));
+    bench.give(Input::Woke);
+    bench.wait(1);
+    for (monitor, nonce) in old {
+        let report = OutageReport { nonce, outages: down(0..1) };
+        bench.answer_with(monitor, |_, rules| report.sign(&rules, &monitor_key(monitor)));
+    }
+    assert_eq!(bench.waits(), UNAIDED);
+}
+
+#[test]
+fn one_monitor_that_answers_twice_is_still_alone() {
+    let mut bench = Bench::arriving(0..1, hang);
+    bench.report(0..1, &down(0..1));
+    bench.wait(14);
+    bench.report(0..1, &down(0..1));
+    assert_eq!((bench.machine.stats().monitor_reports, bench.presence()), (2, Expected));
+}
+
+#[test]
+fn six_providers_may_be_reported_down_and_seven_may_not() {
+    let waits = |hung, reported| {
+        let mut bench = Bench::arriving(0..hung, hang);
+        bench.report(0..3, &down(0..reported));
+        bench.waits()
+    };
+    assert_eq!([waits(6, 6), waits(6, 7)], [(0, 0), UNAIDED]);
+    let bench = Bench::arriving(0..7, hang);
+    assert_eq!((bench.monitor_links.len(), bench.waits()), (0, (9, 44)));
+}
+
+#[test]
+fn reports_count_only_while_most_of_the_roster_agree() {
+    let mut bench = Bench::arriving(0..1, hang);
+    bench.change(1..7, |script| script.tip = "a1".into());
+    bench.report(0..3, &down(0..1));
+    assert_eq!(bench.waits(), (9, 44));
+}
+
+#[test]
+fn a_relayed_statement_from_after_the_reported_silence_cancels_the_reports() {
+    let mut bench = Bench::arriving(0..1, hang);
+    let [old, new] = [(); 2].map(|()| Arc::new(bench.sign(0, None)));
+    bench.report(0..3, &[Outage { silent_from_ms: old.claim.time_ms, ..outage(0, Unheard, 600) }]);
+    for (statement, presence) in [(old, Lapsed), (new, Expected)] {
+        bench.relay(1, Message::Statements(vec![statement]));
+        assert_eq!(bench.presence(), presence);
+    }
+}
+
+#[test]
+fn a_provider_that_answers_just_after_the_reports_corrects_the_tip_and_counts_for_totals() {
+    let mut bench = Bench::arriving(0..1, |script| script.dial_takes = Duration::from_secs(3));
+    bench.fork("b", "a0", 7);
+    bench.providers[0].tip = "b7".into();
+    bench.report(0..3, &down(0..1));
+    assert_eq!((bench.shows(), bench.presence()), (Ok("a6"), Lapsed));
+    bench.wait(2);
+    assert_eq!((bench.shows(), bench.presence()), (Err(Reason::AwaitingProviders), Present));
+    bench.wait(20);
+    assert_eq!(bench.shows(), Ok("b7"));
+}
+
+#[test]
+fn thirteen_frozen_providers_a_replayed_heartbeat_and_a_false_monitor_shut_no_slow_provider_out() {
+    for (tip, dissent) in [("b7", None), ("a5", Some("a6"))] {
+        let mut bench = Bench::arriving(0..1, |script| script.dial_takes = Duration::from_secs(7));
+        let heartbeat = Arc::new(bench.sign(0, None));
+        bench.fork("b", "a0", 7);
+        (bench.providers[0].tip, bench.providers[0].dissent) =
+            (tip.into(), dissent.map(Into::into));
+        bench.relay(1, Message::Statements(vec![heartbeat]));
+        bench.report(0..1, &[Outage { silent_from_ms: u64::MAX, ..outage(0, Unheard, 600) }]);
+        for second in 0..30 {
+            assert_ne!(bench.shows(), Ok("a6"), "after {second} s");
+            if second == 1 {
+                bench.report(1..3, &[]);
+            }
+            bench.wait(1);
+        }
+        assert_eq!(bench.shows(), Ok(tip));
+    }
+}
+
+#[test]
+fn a_reported_lag_counts_only_if_the_node_sees_the_same() {
+    let lags: [(_, fn(&mut Script), _); 3] = [
+        (Behind, |script| script.tip = "a1".into(), 59),
+        (Late, |script| script.tip = "a5".into(), 89),
+        (Replaying, |script| script.replaying = true, 59),
+    ];
+    for (symptom, sickness, unaided) in lags {
+        let other = if symptom == Replaying { Behind } else { Replaying };
+        let grace = symptom.grace().as_secs() as u32;
+        for (reported, wait) in [(symptom, 5), (other, unaided), (Unheard, unaided)] {
+            let mut bench = Bench::arriving(0..1, sickness);
+            bench.report(0..2, &[outage(0, reported, grace + 40)]);
+            assert_eq!(bench.stuck_at()[0].is_some(), reported == symptom);
+            assert_eq!(bench.waits(), (0, wait), "{symptom:?} reported as {reported:?}");
+        }
+    }
+}
+
+#[test]
+fn a_provider_that_catches_up_and_lags_again_has_all_its_time() {
+    let mut bench = Bench::arriving(0..1, |script| script.replaying = true);
+    let block = Some(bench.block("a6").id());
+    bench.report(0..2, &[Outage { block, ..outage(0, Replaying, 600) }]);
+    assert_eq!(bench.presence(), Lapsed);
+    bench.change(0..1, |script| script.replaying = false);
+    bench.change(0..1, |script| script.replaying = true);
+    assert_eq!(bench.waits(), (0, 60));
+}
+
+#[test]
+fn a_node_asks_twice_at_most_and_never_about_an_outage_that_it_saw_begin() {
+    let mut bench = Bench::arriving(0..1, hang);
+    bench.wait(120);
+    assert_eq!(bench.monitor_links.len(), 6);
+
+    let mut bench = Bench::arriving(0..0, hang);
+    bench.change(0..1, hang);
+    bench.change(1..2, |script| script.replaying = true);
+    bench.wait(30);
+    bench.fork("b", "a0", 7);
+    bench.reach(3..ROSTER, "b7");
+    bench.wait(120);
+    assert_eq!((bench.shows(), bench.monitor_links.len()), (Ok("b7"), 0));
+}
+
+impl Bench {
+    /// A monitor that has watched three sound providers for a while, and has just sounded them.
+    fn monitoring() -> Self {
+        let mut bench = Self::new(3);
+        bench.blocks.monitors = 1;
+        let role = Role::Monitor { key: Box::new(monitor_key(0)), has_full_node: false };
+        bench.machine = bench.blocks.machine(role, 3);
+        bench.wait(20);
+        bench
+    }
+
+    fn call_monitor(&mut self, message: MonitorMessage) {
+        let peer = PeerId::accepted(
+            self.sent.len() as u64 * 2 + u64::from(matches!(message, MonitorMessage::Returned(_))),
+        );
+        self.give(Input::Accepted { peer, from: seen() });
+        self.give(Input::Received { peer, message: Message::Monitor(message) });
+        self.give(Input::Closed { peer, reason: CloseReason::Reset });
+    }
+
+    /// What the monitor signs after so many more seconds.
+    fn reported_after(&mut self, seconds: u64) -> Vec<(ProviderId, [u32; 4])> {
+        self.wait(seconds);
+        self.call_monitor(MonitorMessage::GetReport([5; 16]));
+        let Some(Message::Monitor(MonitorMessage::Report(signed))) = self.sent.last() else {
+            panic!("the monitor gave no report");
+        };
+        assert!(signed.answers([5; 16], 0, &self.blocks.rules(3)));
+        signed.report.outages.iter().map(|outage| (outage.provider, outage.seconds)).collect()
+    }
+}
+
+#[test]
+fn a_monitor_reports_a_silence_only_once_it_has_outlasted_a_round() {
+    let mut bench = Bench::monitoring();
+    bench.change(0..1, hang);
+    assert_eq!(bench.reported_after(12), []);
+    assert_eq!(bench.reported_after(1), [(0, [10, 0, 0, 0])]);
+    assert_eq!(bench.reported_after(50), [(0, [60, 0, 0, 0])]);
+}
+
+#[test]
+fn a_monitor_never_reports_a_provider_that_is_only_slow() {
+    let mut bench = Bench::monitoring();
+    bench.change(0..1, |it| {
+        (it.answer_takes, it.is_unrelayed) = (Duration::from_millis(9_900), true)
+    });
+    (0..60).for_each(|_| assert_eq!(bench.reported_after(1), []));
+    let observed = &bench.machine.observations().unwrap().providers[0];
+    assert_eq!(observed.delay, Some(Duration::from_millis(9_900)));
+}
+
+#[test]
+fn a_monitor_times_each_kind_of_lag() {
+    let mut bench = Bench::monitoring();
+    bench.reach(1..3, "a6");
+    bench.change(1..2, |script| script.replaying = true);
+    assert_eq!(bench.reported_after(14), []);
+    assert_eq!(bench.reported_after(36), [(0, [0, 50, 50, 0]), (1, [0, 0, 0, 50])]);
+    bench.change(0..2, |script| (script.tip, script.replaying) = ("a6".into(), false));
+    assert_eq!(bench.reported_after(0), []);
+}
+
+#[test]
+fn any_sign_of_the_provider_and_any_fault_of_the_monitor_start_the_time_afresh() {
+    let doubts: [fn(&mut Bench); 5] = [
+        |bench| bench.give(Input::Woke),
+        |bench| bench.give(Input::Moved),
+        |bench| {
+            bench.change(1..3, hang);
+            assert_eq!(bench.reported_after(6), []);
+            bench.change(1..3, |script| script.mute = false);
+        },
+        |bench| {
+            let statement = Arc::new(bench.sign(0, None));
+            bench.relay(1, Message::Statements(vec![statement]));
+        },
+        |bench| {
+            let statement = Arc::new(bench.sign(0, None));
+            bench.call_monitor(MonitorMessage::Returned(statement));
+        },
+    ];
+    for (index, doubt) in doubts.into_iter().enumerate() {
+        let mut bench = Bench::monitoring();
+        bench.change(0..1, hang);
+        assert_eq!(bench.reported_after(60).len(), 1);
+        doubt(&mut bench);
+        assert_eq!([0, 9, 6].map(|wait| bench.reported_after(wait).len()), [0, 0, 1], "{index}");
+    }
+}
