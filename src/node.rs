@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_node::{Hooks, Node, Proxy};
+use kestrel_node::{Config, Hooks, Node, Proxy};
 
 use crate::cli::{Context, Settings, log};
 
@@ -13,8 +13,9 @@ pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
         tracing::info!(%proxy, "every connection goes through the proxy");
         hooks.transport = Arc::new(Proxy::new(proxy));
     }
-    let settings = Settings { proxy: None, ..settings };
-    let mut config = settings.node_config(context)?;
+    let metered = settings.metered.unwrap_or(false);
+    let settings = Settings { proxy: None, metered: None, ..settings };
+    let mut config = Config { metered, ..settings.node_config(context)? };
     if settings.relay == Some(false) {
         config.listen = None;
     } else if config.listen.is_none() {

@@ -79,10 +79,14 @@ fn describe(status: &StatusReply) -> String {
         (None, blocks) => format!(", {blocks} behind the best header"),
     };
     let relaying = if *relaying { "\nrelaying to other nodes" } else { "" };
+    let [received, sent] =
+        [status.traffic.received_bytes, status.traffic.sent_bytes].map(|bytes| bytes as f64 / 1e6);
+    let metered = if status.metered { ", on a metered line" } else { "" };
+    let traffic = format!("today: {received:.1} MB received, {sent:.1} MB sent{metered}");
     let warning = status.release_warning.as_ref().map(|it| format!("\nwarning: {it}"));
     let warning = warning.unwrap_or_default();
     format!(
-        "{condition}\n{label} {} ({}){behind}\n{reach}{relaying}{warning}",
+        "{condition}\n{label} {} ({}){behind}\n{reach}{relaying}\n{traffic}{warning}",
         block.height, block.hash
     )
 }

@@ -65,6 +65,10 @@ settings! {
         #[arg(long, env = "KESTREL_RELAY", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
         relay: bool,
+        /// For a line that is paid for by the byte: relay nothing, and take the least. It overrides --relay
+        #[arg(long, env = "KESTREL_METERED", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+        #[arg(value_parser = BoolishValueParser::new())]
+        metered: bool,
         /// Accept other nodes here [default: port 7413, or any if that is taken; 0.0.0.0:7411 for a provider]
         #[arg(long, env = "KESTREL_LISTEN", value_name = "IP:PORT", value_parser = parse::socket_address)]
         listen: SocketAddr,
@@ -218,6 +222,12 @@ impl Settings {
     fn validate(&self) -> anyhow::Result<()> {
         log::level(self.log.as_deref())?;
         self.proxy()?;
+        for (name, value) in [("archive", self.archive), ("verify-release", self.verify_release)] {
+            ensure!(
+                self.metered != Some(true) || value != Some(true),
+                "--{name} downloads the whole history, so it can't go with --metered; turn one off"
+            );
+        }
         if let Some(mbit) = self.upload_mbit {
             let (least, most) = UPLOAD_MBIT.into_inner();
             ensure!(
@@ -262,11 +272,15 @@ impl Settings {
         Ok(Network::read(path)?)
     }
 
-    /// A command that honours `proxy` takes it out first, so that no other can ignore it unnoticed.
+    /// A command that honours `proxy` or `metered` takes it out first, so that no other can ignore it unnoticed.
     pub fn node_config(&self, context: &Context) -> anyhow::Result<Config> {
         ensure!(
             self.proxy.is_none(),
             "only `kestrel node` can use a proxy; remove the setting `proxy`"
+        );
+        ensure!(
+            self.metered != Some(true),
+            "only `kestrel node` can run on a metered line; remove the setting `metered`"
         );
         let mut config = Config::new(context.folder()?, self.read_network(context)?);
         let installed =

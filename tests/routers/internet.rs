@@ -290,10 +290,14 @@ impl Home<'_> {
         fs::read_to_string(self.log_path("responder")).unwrap()
     }
 
+    pub fn status(&self) -> Result<Value, String> {
+        json(self.kestrel("status --json").output().unwrap())
+    }
+
     #[track_caller]
     fn await_status(&self, is_wanted: impl Fn(&Value) -> bool) {
         eventually(|| {
-            let status = json(self.kestrel("status --json").output().unwrap())?;
+            let status = self.status()?;
             let is_wanted = status["state"] == "synced" && is_wanted(&status);
             is_wanted.then_some(()).ok_or_else(|| format!("{status}\n{}", self.node_log()))
         });
@@ -335,6 +339,24 @@ impl Home<'_> {
         sh(&format!(
             "tc -n router{number} qdisc replace dev laptop{number} root tbf rate {rate} burst 16k latency 100ms"
         ));
+    }
+
+    /// Makes the laptop's link carry single packets, as a real one does.
+    pub fn split_batches(&self) {
+        let number = self.number;
+        sh(&format!(
+            "ip -n laptop{number} link set wan gso_max_segs 1
+             ip -n router{number} link set laptop{number} gso_max_segs 1"
+        ));
+    }
+
+    /// The bytes of IP packets that the laptop's interface has received and sent.
+    pub fn line_bytes(&self) -> [u64; 2] {
+        const ETHERNET_HEADER_BYTES: u64 = 14;
+        let links = sh(&format!("ip -n laptop{} -json -stats link show wan", self.number));
+        let stats = &serde_json::from_str::<Value>(&links).unwrap()[0]["stats64"];
+        let count = |way: &str, unit: &str| stats[way][unit].as_u64().unwrap();
+        ["rx", "tx"].map(|way| count(way, "bytes") - ETHERNET_HEADER_BYTES * count(way, "packets"))
     }
 
     /// Nothing arrives any more from a provider or the open relay.

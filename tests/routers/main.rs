@@ -9,6 +9,7 @@ mod internet;
 mod programs;
 mod proxy;
 mod responder;
+mod traffic;
 
 use std::process::{Command, ExitCode};
 use std::time::Duration;
@@ -33,6 +34,7 @@ const TESTS: &[(&str, fn())] = &[
     ("a_node_whose_address_changes_in_mid_download_catches_up", bad_days::move_in_mid_download),
     ("a_node_with_only_ipv6_reaches_ipv4_providers_through_nat64", bad_days::nat64),
     ("a_node_with_a_proxy_sends_nothing_another_way", proxy::nothing_leaves_another_way),
+    ("a_metered_node_relays_nothing_and_counts_what_its_line_carries", traffic::metered),
 ];
 
 fn main() -> ExitCode {

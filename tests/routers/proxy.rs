@@ -30,6 +30,9 @@ pub fn nothing_leaves_another_way() {
     let has_relay = || home.node_log().contains(":7413 over=Tcp");
     eventually(|| has_relay().then_some(()).ok_or_else(|| home.node_log()));
 
+    let traffic = &home.status().unwrap()["traffic"];
+    assert!(traffic["received_bytes"].as_u64() > Some(64_000), "a block is missing in {traffic}");
+
     let counted = laptop("nft list table inet watch");
     assert!(counted.contains("counter packets 0 "), "{counted}");
     let listening = laptop("ss -Hlntu");

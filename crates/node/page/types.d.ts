@@ -20,6 +20,8 @@ interface Status {
   catch_up: { from: number; height: number; goal: number; seconds_left: number | null } | null;
   relaying: boolean;
   reach_reason: string;
+  metered: boolean;
+  traffic: { received_bytes: number; sent_bytes: number };
   release_warning: string | null;
   network: string;
   version: string;

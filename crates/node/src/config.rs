@@ -27,6 +27,9 @@ pub struct Config {
     pub api: Option<SocketAddr>,
     /// Whether the API takes any free port if its own is in use.
     pub api_on_any_port: bool,
+    /// For a line that is paid for by the byte. A lite node then listens nowhere, whatever `listen` says,
+    /// and keeps fewer peers.
+    pub metered: bool,
     /// Where to accept other nodes, over TCP and UDP. The node relays once one has reached it there.
     pub listen: Option<SocketAddr>,
     /// Whether the node makes do if it can't listen there: with IPv4, with any free port, or with none.
@@ -119,6 +122,7 @@ impl Config {
             verify_release: false,
             api: None,
             api_on_any_port: false,
+            metered: false,
             listen: None,
             listen_if_able: false,
             public_port: None,

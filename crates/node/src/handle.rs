@@ -16,11 +16,12 @@ use kestrel_protocol::{
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
-use crate::api::Storage;
+use crate::api::{Storage, Traffic};
 use crate::driver::Errand;
 use crate::limits::{COMMAND_QUEUE, EVENT_QUEUE};
 use crate::metrics::Metrics;
 use crate::services::release::Standing;
+use crate::traffic::TrafficMeter;
 use crate::view::Board;
 use crate::{Clock, Config, View};
 
@@ -52,6 +53,7 @@ pub(crate) struct Shared {
     pub release_standing: watch::Sender<Standing>,
     pub stopping: watch::Sender<bool>,
     pub metrics: Metrics,
+    pub traffic: Arc<TrafficMeter>,
     requests: mpsc::Sender<Request>,
 }
 
@@ -91,7 +93,11 @@ pub struct Report {
 }
 
 impl Handle {
-    pub(crate) fn new(config: Config, clock: Arc<dyn Clock>) -> (Self, mpsc::Receiver<Request>) {
+    pub(crate) fn new(
+        config: Config,
+        clock: Arc<dyn Clock>,
+        traffic: Arc<TrafficMeter>,
+    ) -> (Self, mpsc::Receiver<Request>) {
         let run = crate::platform::random::<16>().expect("the system gives random bytes");
         let (requests, inbox) = mpsc::channel(COMMAND_QUEUE);
         let shared = Shared {
@@ -114,6 +120,7 @@ impl Handle {
             release_standing: watch::Sender::new(Standing::Unpinned),
             stopping: watch::Sender::new(false),
             metrics: Metrics::default(),
+            traffic,
             requests,
         };
         (Self(Arc::new(shared)), inbox)
@@ -137,6 +144,11 @@ impl Handle {
     /// What the ledger resumed from, and its newest snapshot.
     pub fn storage(&self) -> Storage {
         *self.0.storage.borrow()
+    }
+
+    /// What the node has received and sent since midnight.
+    pub fn traffic(&self) -> Traffic {
+        self.0.traffic.today()
     }
 
     pub fn network(&self) -> &Network {

@@ -29,6 +29,7 @@ pub mod page;
 mod platform;
 mod services;
 mod setup;
+mod traffic;
 mod tuning;
 mod view;
 mod wallet;

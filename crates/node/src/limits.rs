@@ -41,7 +41,6 @@ pub const DELIVERED_BYTES: u64 = 128 << 10;
 /// The least time between two tests of TCP beside one stalled QUIC connection.
 pub const TCP_TEST_INTERVAL: Duration = Duration::from_secs(5);
 /// What fits the 1,280 bytes that every IPv6 path must carry. Some tunnels drop larger packets silently.
-#[cfg(unix)]
 pub const TCP_SEGMENT_BYTES: u32 = 1_220;
 /// A dial gives up on a name's first look-up a little before the machine gives up on the dial, so that
 /// the delay is not held against the provider.
@@ -155,6 +154,10 @@ pub const USUAL_POLL: Duration = Duration::from_secs(30);
 pub const LONGEST_POLL: Duration = Duration::from_secs(100);
 /// Addresses in one balance call.
 pub const MAX_ADDRESSES: usize = 500;
+
+/// The day's traffic is saved whenever it has grown by this much, but no more often than this.
+pub const UNSAVED_TRAFFIC_BYTES: u64 = 1_000_000;
+pub const TRAFFIC_SAVE_GAP: Duration = Duration::from_secs(10);
 
 /// How long a start waits for the data folder's lock. A killed process holds it until its last sync ends.
 pub const LOCK_TRIES: u32 = 300;

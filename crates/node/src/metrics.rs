@@ -10,7 +10,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::api::state_name;
+use crate::api::{Traffic, state_name};
 use crate::{Report, View};
 
 type Label<T = &'static str> = [(&'static str, T); 1];
@@ -57,11 +57,12 @@ impl Default for Metrics {
 
 impl Metrics {
     /// The registry lives only for the scrape, so a node that nobody watches pays nothing for it.
-    pub fn render(&self, view: &View, report: &Report) -> String {
+    pub fn render(&self, view: &View, report: &Report, traffic: Traffic) -> String {
         let mut registry = Registry::with_prefix("kestrel");
         self.register(&mut registry);
         register_progress(&mut registry, view, report);
         register_providers(&mut registry, view, report);
+        register_traffic(&mut registry, traffic);
         let mut page = String::new();
         text::encode(&mut page, &registry).expect("a string takes any text");
         page
@@ -93,6 +94,15 @@ impl Metrics {
             "Time spent in each kind of work",
             self.phase_seconds.clone(),
         );
+    }
+}
+
+fn register_traffic(registry: &mut Registry, traffic: Traffic) {
+    for (name, bytes) in
+        [("today_received_bytes", traffic.received_bytes), ("today_sent_bytes", traffic.sent_bytes)]
+    {
+        let help = "Bytes of packets since midnight, headers included";
+        registry.register(name, help, ConstGauge::new(bytes as f64));
     }
 }
 

@@ -12,6 +12,7 @@ use crate::folder::LockedFolder;
 use crate::limits::{IDLE_THREAD, SERVICE_THREADS, STOP_TIMEOUT};
 use crate::net::mapping::{Mapper, Mapping};
 use crate::setup::Task;
+use crate::traffic::{CountedTransport, TrafficMeter};
 use crate::view::Board;
 use crate::{Config, Error, Gateway, Handle, Hooks, Market, Setup, api, net, platform, services};
 
@@ -53,7 +54,7 @@ impl Node {
         };
         let api = config.api.map(bind_api).transpose()?;
         let is_direct = hooks.transport.proxy().is_none();
-        let mut listener = match config.listen.filter(|_| is_direct) {
+        let mut listener = match config.listen.filter(|_| is_direct && !config.metered) {
             Some(address) if config.listen_if_able => net::bind_if_able(address),
             listen => listen.map(|address| net::bind("other nodes", address)).transpose()?,
         };
@@ -72,9 +73,12 @@ impl Node {
             _ => (None, None),
         };
 
-        let (handle, requests) = Handle::new(config, hooks.clock);
+        let traffic = TrafficMeter::open(disk.clone(), hooks.clock.clone());
+        let transport = Arc::new(CountedTransport::new(hooks.transport, traffic.clone()));
+        let (handle, requests) = Handle::new(config, hooks.clock, traffic.clone());
         let mut setup = Setup::new(handle.clone(), disk.clone());
-        services::attach(&mut setup, hooks.transport.clone())?;
+        setup.spawn(traffic.keep_saved());
+        services::attach(&mut setup, transport.clone())?;
         attach(&mut setup)?;
         let market = setup.market();
         let Setup { routes, mut tasks, observers, mailboxes, source, .. } = setup;
@@ -84,7 +88,7 @@ impl Node {
         if let Some(socket) = api {
             tasks.push(Box::pin(api::serve(socket, routes, handle.clone(), folder.token()?)));
         }
-        let (transport, tap) = (hooks.transport, hooks.tap);
+        let tap = hooks.tap;
         let driver = Driver { handle: handle.clone(), disk, transport, mailboxes, source };
 
         let network = runtime("check", handle.config().threads.max(1))?;
@@ -202,6 +206,7 @@ impl Drop for Node {
     fn drop(&mut self) {
         self.handle.stop();
         let _ = self.join();
+        self.handle.0.traffic.save();
     }
 }
 

@@ -54,6 +54,8 @@ impl Rules {
 pub enum Role {
     /// A lite node that accepts no connections.
     Leaf,
+    /// A leaf whose line is paid for by the byte. It keeps fewer relays, and takes statements from one.
+    Metered,
     /// A lite node that accepts connections on this port. It relays once it finds that others can
     /// reach it.
     Listener { port: u16 },

@@ -262,6 +262,9 @@ pub(crate) const QUEUED_ANSWER_BYTES: usize = 8_000_000;
 
 /// Relays that a lite node dials.
 pub const OUTBOUND_RELAYS: usize = 8;
+/// The same on a metered line. With fewer, two liars could hide a row of the book, and each lost relay
+/// would make the node needy.
+pub const METERED_RELAYS: usize = 4;
 /// How long a maker keeps a dialable peer after it has last asked for one.
 pub const HOST_KEPT_FOR: Duration = Duration::from_secs(900);
 /// With fewer outbound peers than this, a node that was turned away counts as needy.
@@ -379,8 +382,9 @@ pub(crate) const OPEN_EXPECTS: usize = 4;
 
 // Gossip
 
-/// Peers that push statements to a node.
+/// Peers that push statements to a node, and to one on a metered line.
 pub(crate) const FEEDS: usize = 3;
+pub(crate) const METERED_FEEDS: usize = 1;
 /// Those of them that push heartbeats too, to a relay and to a leaf. Nobody depends on a leaf.
 pub(crate) const FULL_FEEDS: [usize; 2] = [2, 1];
 /// The least time between two batches of changes.

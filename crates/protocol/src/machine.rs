@@ -8,8 +8,8 @@ use kestrel_chain::Chain;
 
 use crate::check::{CrossCheck, table};
 use crate::limits::{
-    DISPUTE_COST, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL,
-    PING_COST, PROFILE_COST,
+    DISPUTE_COST, FEEDS, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT,
+    MESSAGE_INTERVAL, METERED_FEEDS, METERED_RELAYS, OUTBOUND_RELAYS, PING_COST, PROFILE_COST,
 };
 use crate::monitor::{Comeback, Monitor, Queries};
 use crate::net::admission::Members;
@@ -153,6 +153,10 @@ impl Machine {
         };
         let directory =
             Directory::new(host.as_ref().map_or(0, Members::places) * rules.roster.len());
+        let (relays, feeds) = match role {
+            Role::Metered => (METERED_RELAYS, METERED_FEEDS),
+            _ => (OUTBOUND_RELAYS, FEEDS),
+        };
         let (tip, held_from) = (resume.tip.clone(), resume.held_from);
         Self {
             verifier,
@@ -167,13 +171,13 @@ impl Machine {
             replay: Replay::new(tip, held_from),
             signer: match role {
                 Role::Provider { id, key } => Some(Box::new(Signer::new(id, key, &out))),
-                Role::Leaf | Role::Listener { .. } | Role::Monitor { .. } => None,
+                Role::Leaf | Role::Metered | Role::Listener { .. } | Role::Monitor { .. } => None,
             },
             nonces: HeldNonces::default(),
             monitor,
             queries: Queries::default(),
             comeback: Comeback::default(),
-            peers: Peers::default(),
+            peers: Peers::new(relays),
             host,
             max_inbound,
             door,
@@ -184,7 +188,7 @@ impl Machine {
             directory,
             balancer: Balancer::default(),
             gossip: Gossip::new(rules.roster.len()),
-            feeds: Feeds::default(),
+            feeds: Feeds::new(feeds),
             asked_about: AskedAbout::default(),
             annexes: Annexes::new(rules.roster.len()),
             downloads: Scheduler::new(),

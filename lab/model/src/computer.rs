@@ -262,6 +262,7 @@ impl Computer {
                 None if let Some(key) = monitor_key.clone() => {
                     Role::Monitor { key: Box::new(key), has_full_node: false }
                 }
+                None if place.is_metered => Role::Metered,
                 // As by default. Calls to a host that is not reachable are never answered.
                 None => Role::Listener { port: PORT },
             },

@@ -45,6 +45,7 @@ const GATHER: u32 = 0x0e8b_2f51;
 pub struct Place {
     pub line: Line,
     pub router: Router,
+    pub is_metered: bool,
 }
 
 pub struct World {
@@ -83,10 +84,14 @@ impl World {
         let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
         let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "monitor key", index, 0));
         let monitor_keys: Vec<_> = (0..timeline.monitors.len() as HostId).map(key).collect();
-        let server = |&line: &Line| Place { line, router: Router::Open };
+        let server = |&line: &Line| Place { line, router: Router::Open, is_metered: false };
         let [providers, monitors] =
             [&timeline.providers, &timeline.monitors].map(|lines| lines.iter().map(server));
-        let nodes = timeline.nodes.iter().map(|it| Place { line: it.line, router: it.router() });
+        let nodes = timeline.nodes.iter().map(|it| Place {
+            line: it.line,
+            router: it.router(),
+            is_metered: timeline.run.meters(it.router()),
+        });
         let catalogue = past.oracle.catalogue.clone();
         let shares_chains = settings.stores == Stores::Shared;
         let network = draw(timeline.seed, "network", keys.len() as HostId, 0);

@@ -28,6 +28,8 @@ pub struct Launch {
     /// A lite node's disk space for history, if not the default.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_mb: Option<u64>,
+    #[serde(default)]
+    pub metered: bool,
     /// Threads for checking large blocks, if not the product's default.
     pub threads: Option<usize>,
     pub provider: Option<ProviderLaunch>,

@@ -92,6 +92,10 @@ impl Role {
             is_reachable,
             upload_bytes_per_s: line.upload_cap(host, timeline.homes.is_some()),
             history_mb: timeline.run.history_mb,
+            metered: match host {
+                Host::Node(index) => timeline.run.meters(timeline.nodes[index as usize].router()),
+                Host::Provider(_) | Host::Monitor(_) => false,
+            },
             // Where nodes outnumber the cores, more threads would only add switches. The few that have
             // proofs to check get a laptop's.
             threads: (provider.is_none() && stage.layout.my_nodes().len() > cores()).then_some(

@@ -203,11 +203,26 @@ pub struct Run {
     pub give_up_s: f64,
     /// The lite nodes' `--history-mb`. With less than the default, a short history is shared out like a long one.
     pub history_mb: Option<u64>,
+    /// Whether the nodes that nobody could call anyway have `--metered`.
+    pub metered: bool,
+}
+
+impl Run {
+    pub fn meters(&self, router: Router) -> bool {
+        self.metered && !router.lets_callers_in()
+    }
 }
 
 impl Default for Run {
     fn default() -> Self {
-        Run { nodes: 200_000, real_nodes: 1_000, linger_s: 2.0, give_up_s: 300.0, history_mb: None }
+        Run {
+            nodes: 200_000,
+            real_nodes: 1_000,
+            linger_s: 2.0,
+            give_up_s: 300.0,
+            history_mb: None,
+            metered: false,
+        }
     }
 }
 

@@ -37,7 +37,7 @@ export function network() {
         table("Standings", ["Provider", "Standing", "Signed", "Heard", "Why"], rows),
       ),
     ),
-    state.status && card("This node", null, relaying(state.status)),
+    state.status && card("This node", null, relaying(state.status), dayTraffic(state.status)),
   );
 }
 
@@ -45,6 +45,17 @@ export function network() {
 function relaying({ relaying, reach_reason }) {
   const part = relaying ? "It relays new blocks." : "It relays no new blocks.";
   return h("p", {}, `${sentence(reach_reason)} ${part}`);
+}
+
+/** @param {Status} status */
+function dayTraffic({ metered, traffic }) {
+  const [received, sent] = [traffic.received_bytes, traffic.sent_bytes].map((bytes) =>
+    (bytes / 1e6).toFixed(1),
+  );
+  const setting = metered
+    ? "It is set for a metered line."
+    : "On a metered line, start it with --metered.";
+  return h("p", {}, `Today it has received ${received} MB and sent ${sent} MB. ${setting}`);
 }
 
 /** @param {Provider[]} providers */

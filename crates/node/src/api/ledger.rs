@@ -97,6 +97,8 @@ async fn status(
         relaying: handle.is_relaying(),
         reach,
         reach_reason: reach.to_string(),
+        metered: handle.config().metered,
+        traffic: handle.traffic(),
         release: handle.release_standing().code().to_owned(),
         release_warning: handle.release_standing().warning(),
         network: handle.network().name.clone(),

@@ -93,7 +93,8 @@ fn entry(report: ProviderReport, listed: &Provider, checking: bool) -> ProviderE
 ))]
 async fn metrics(State(handle): State<Handle>) -> Result<impl IntoResponse, ApiError> {
     let report = handle.report().await.ok_or_else(ApiError::stopping)?;
-    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], handle.0.metrics.render(&handle.view(), &report)))
+    let page = handle.0.metrics.render(&handle.view(), &report, handle.traffic());
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], page))
 }
 
 #[cfg(test)]

@@ -99,6 +99,11 @@ pub struct StatusReply {
     /// The same, for people.
     #[serde(default)]
     pub reach_reason: String,
+    /// Whether it has the setting for metered lines.
+    #[serde(default)]
+    pub metered: bool,
+    #[serde(default)]
+    pub traffic: Traffic,
     /// The release snapshot that the network file pins: `none`, `signed`, `unsigned` or `revoked`. The node uses only a signed one.
     #[schema(example = "signed")]
     #[serde(default)]
@@ -109,6 +114,17 @@ pub struct StatusReply {
     pub network: String,
     /// The node's release.
     pub version: String,
+}
+
+/// What the node has exchanged with others today, with the packets' headers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Traffic {
+    /// The last midnight in the computer's time zone, in Unix seconds.
+    pub since_unix: u64,
+    /// The next one, at which the count begins again.
+    pub until_unix: u64,
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
 }
 
 /// How far a catch-up has come.

@@ -359,6 +359,9 @@ fn role(
             ),
         }
     }
-    bound_port
-        .map_or(Role::Leaf, |port| Role::Listener { port: config.public_port.unwrap_or(port) })
+    match bound_port {
+        Some(port) => Role::Listener { port: config.public_port.unwrap_or(port) },
+        None if config.metered => Role::Metered,
+        None => Role::Leaf,
+    }
 }

@@ -16,6 +16,7 @@ use tokio_socks::tcp::Socks5Stream;
 use super::Secured;
 use super::tls::{self, Keys};
 use crate::platform::random;
+use crate::traffic::{CountedStream, TrafficMeter};
 use crate::{Dialling, Stream, Tcp, Transport};
 
 /// A provider's key. All relays share `None`, since the node shows them all the same key anyway.
@@ -27,11 +28,18 @@ pub struct Proxy {
     passwords: Arc<Mutex<BTreeMap<Circuit, String>>>,
     /// The log has said so, and no dial has got through since.
     is_failing: Arc<AtomicBool>,
+    /// The node that reproduces a release shares the proxy, and its bytes count for its owner too.
+    meters: Vec<Arc<TrafficMeter>>,
 }
 
 impl Proxy {
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, passwords: Arc::default(), is_failing: Arc::default() }
+        Self { address, passwords: Arc::default(), is_failing: Arc::default(), meters: Vec::new() }
+    }
+
+    pub(crate) fn counted_by(mut self, meter: Arc<TrafficMeter>) -> Self {
+        self.meters.push(meter);
+        self
     }
 
     /// Its errors have no kind. Whoever runs one circuit's exit can forge a refusal or a reset on it
@@ -69,7 +77,8 @@ impl Proxy {
         {
             Ok(stream) => {
                 self.is_failing.store(false, Ordering::Relaxed);
-                Ok(Box::new(stream.into_inner()))
+                let count = |stream, meter| CountedStream::wrap(stream, self.address, meter);
+                Ok(self.meters.iter().cloned().fold(Box::new(stream.into_inner()), count))
             }
             Err(error) => {
                 match error {

@@ -13,9 +13,7 @@ use rand::seq::IteratorRandom;
 
 use super::peer::Kind;
 use super::peers::Peers;
-use crate::limits::{
-    BALANCE_GAP, LOAD_MARGIN_PERCENT, MOVES_PER_NEIGHBOUR, OUTBOUND_RELAYS, RATE_CHANGE_PARTS,
-};
+use crate::limits::{BALANCE_GAP, LOAD_MARGIN_PERCENT, MOVES_PER_NEIGHBOUR, RATE_CHANGE_PARTS};
 use crate::{Message, PeerId, Target};
 
 /// What has passed between this node and one member.
@@ -144,7 +142,7 @@ impl Balancer {
     pub fn accepts_move(&mut self, peers: &Peers, id: PeerId) -> bool {
         let moved =
             self.dealings.iter().filter(|(other, it)| **other != id && it.replaces.is_some());
-        let has_room = moved.count() < OUTBOUND_RELAYS / 2;
+        let has_room = moved.count() < peers.wanted_relays() / 2;
         let peer = &peers[&id];
         let is_own_relay = peer.is_member() && matches!(peer.dialled, Some(Target::Relay(_)));
         is_own_relay && !std::mem::replace(&mut self.with(id).asked, true) && has_room

@@ -10,7 +10,7 @@ use kestrel_chain::BlockId;
 use super::peer::Kind;
 use super::peers::Peers;
 use crate::check::roster::Roster;
-use crate::limits::{FEEDS, FULL_FEEDS, HEARTBEAT_OVERDUE, STATEMENTS_OVERDUE, WIDE_FOR};
+use crate::limits::{FULL_FEEDS, HEARTBEAT_OVERDUE, STATEMENTS_OVERDUE, WIDE_FOR};
 use crate::outbox::Outbox;
 use crate::timing::Alarm;
 use crate::{Feed, Message};
@@ -35,6 +35,8 @@ impl PeerFeed {
 
 #[derive(Default)]
 pub(crate) struct Feeds {
+    /// How many peers push statements while none is overdue.
+    count: usize,
     wide_until: Option<Duration>,
     /// A replayed block that waits for statements, and when they are overdue if they are not yet.
     unconfirmed: Option<(BlockId, Option<Duration>)>,
@@ -51,6 +53,10 @@ pub(crate) enum Overdue {
 }
 
 impl Feeds {
+    pub fn new(count: usize) -> Self {
+        Self { count, ..Self::default() }
+    }
+
     /// When to call [`Feeds::run`], if no input comes first.
     pub fn deadline(&self) -> Duration {
         self.alarm.at()
@@ -108,7 +114,7 @@ impl Feeds {
         for (rank, (&id, peer)) in ranked.into_iter().enumerate() {
             let feed = match rank {
                 _ if wide || rank < FULL_FEEDS[usize::from(!is_relay)] => Feed::Everything,
-                _ if rank < FEEDS => Feed::Changes,
+                _ if rank < self.count => Feed::Changes,
                 _ => Feed::Nothing,
             };
             if std::mem::replace(&mut peer.feed.subscribed, feed) != feed {

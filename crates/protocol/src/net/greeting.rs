@@ -11,8 +11,8 @@ use super::admission::{Applicant, Members, Seat};
 use super::peer::{Errand, Kind, Phase};
 use super::reach::{Report, Reporter};
 use crate::limits::{
-    FRESH_BLOCKS, KEPT_PROVIDERS, MAX_LISTED_RANGES, MAX_REFERRALS, OUTBOUND_RELAYS,
-    PUNCHED_RELAYS, RESCUE_RELAYS, VISIT_LINGER,
+    FRESH_BLOCKS, KEPT_PROVIDERS, MAX_LISTED_RANGES, MAX_REFERRALS, PUNCHED_RELAYS, RESCUE_RELAYS,
+    VISIT_LINGER,
 };
 use crate::{
     Admission, Event, Feed, Hello, Machine, Message, NodeKey, Origin, PeerId, Reach, Shares,
@@ -321,7 +321,7 @@ impl Machine {
             }
             let replaces =
                 self.balancer.replaced_by(id).is_some_and(|old| self.peers.contains(&old));
-            let has_room = relays < OUTBOUND_RELAYS
+            let has_room = relays < self.peers.wanted_relays()
                 || self.dialler.lacks_host(&self.peers) && peer.takes_ipv4();
             return peer.errand == Errand::Join && (has_room || replaces);
         };
@@ -330,7 +330,7 @@ impl Machine {
         {
             return false;
         }
-        let alone = self.dialler.book.is_empty() && relays + providers < OUTBOUND_RELAYS;
+        let alone = self.dialler.book.is_empty() && relays + providers < self.peers.wanted_relays();
         let wanted = peer.errand != Errand::Join || admission == Admission::Needed;
         self.signer.is_some()
             || self.check.roster[provider].blamed.is_none()

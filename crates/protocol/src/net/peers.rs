@@ -15,6 +15,7 @@ pub(crate) struct Peers {
     chosen: BTreeMap<PeerId, Box<Peer>>,
     others: BTreeMap<PeerId, Box<Peer>>,
     dials: u64,
+    wanted_relays: usize,
     /// Each connection that is not a member is here once, at or before its expiry.
     reviews: BTreeSet<(Duration, PeerId)>,
     /// The height of a block that every supplier should have by now, and when this node showed it.
@@ -29,6 +30,15 @@ impl Index<&PeerId> for Peers {
 }
 
 impl Peers {
+    pub fn new(wanted_relays: usize) -> Self {
+        Self { wanted_relays, ..Self::default() }
+    }
+
+    /// How many relays the node keeps dialled.
+    pub fn wanted_relays(&self) -> usize {
+        self.wanted_relays
+    }
+
     pub fn get(&self, id: &PeerId) -> Option<&Peer> {
         self.chosen.get(id).or_else(|| self.others.get(id)).map(Box::as_ref)
     }

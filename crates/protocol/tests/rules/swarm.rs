@@ -38,6 +38,8 @@ struct Leaf {
     /// The jobs that are left to the test.
     jobs: Vec<Job>,
     closed: Vec<PeerId>,
+    /// The peers that it has asked to push statements.
+    feeds: Vec<PeerId>,
 }
 
 impl Leaf {
@@ -56,6 +58,11 @@ impl Leaf {
     fn build(role: Role, admission: Admission, referrals: u8, joining: Duration) -> Self {
         let mut blocks = Blocks::new();
         blocks.fork("a", "a20", 20);
+        let most = if matches!(role, Role::Metered) {
+            kestrel_protocol::limits::METERED_RELAYS
+        } else {
+            usize::MAX
+        };
         let machine = blocks.machine(role, 1);
         let mut leaf = Self {
             machine,
@@ -71,9 +78,10 @@ impl Leaf {
             rescues: 0,
             jobs: Vec::new(),
             closed: Vec::new(),
+            feeds: Vec::new(),
         };
         leaf.give(Input::Tick);
-        assert_eq!(leaf.relays.len(), usize::from(referrals));
+        assert_eq!(leaf.relays.len(), usize::from(referrals).min(most));
         leaf
     }
 
@@ -245,12 +253,27 @@ impl Leaf {
                 return None;
             }
             Message::GetPeers if self.are_alive => Message::Peers(Vec::new()),
-            Message::Subscribe(_) | Message::Tip { .. } | Message::GetPeers => return None,
+            Message::Subscribe(feed) => {
+                self.feeds.retain(|other| *other != peer);
+                self.feeds.extend((feed != Feed::Nothing).then_some(peer));
+                return None;
+            }
+            Message::Tip { .. } | Message::GetPeers => return None,
             other => {
                 self.sent.push((peer, other));
                 return None;
             }
         })
+    }
+}
+
+#[test]
+fn a_metered_node_has_four_relays_and_one_feed_until_statements_are_overdue() {
+    for (role, counts) in [(Role::Leaf, (8, 3)), (Role::Metered, (4, 1))] {
+        let mut leaf = Leaf::build(role, Admission::Visitor, 8, Duration::ZERO);
+        assert_eq!((leaf.relays.len(), leaf.feeds.len()), counts);
+        leaf.run_for(Duration::from_secs(14), Duration::ZERO);
+        assert_eq!(leaf.feeds.len(), leaf.relays.len());
     }
 }
 

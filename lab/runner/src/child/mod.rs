@@ -123,6 +123,7 @@ pub fn run() -> Result<()> {
         } else {
             (Ipv4Addr::LOCALHOST, 0).into()
         }),
+        metered: launch.metered,
         public_port: Some(launch.listen.port()),
         upload_rate: launch.upload_bytes_per_s,
         history: HistoryPolicy {

@@ -8,8 +8,7 @@ use super::providers::ProviderVisits;
 use super::{Action, AddressBook, Plan, Progress, View};
 use crate::limits::{
     JOIN_BURST, JOIN_INTERVAL, KEPT_PROVIDERS, LONGEST_SEARCH, NEEDY_BELOW, NEEDY_JOIN_BURST,
-    NEEDY_JOIN_INTERVAL, OUTBOUND_RELAYS, PUNCHED_JOIN_COST, PUNCHED_RELAYS, SLOW_DIAL,
-    TURNS_PER_DIAL,
+    NEEDY_JOIN_INTERVAL, PUNCHED_JOIN_COST, PUNCHED_RELAYS, SLOW_DIAL, TURNS_PER_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::net::peers::Peers;
@@ -49,13 +48,13 @@ impl RelaySearch {
     ) {
         let (now, peers) = (view.now, view.peers);
         let (relays, punched) = (peers.outbound(Kind::Relay), peers.punched());
-        if relays >= OUTBOUND_RELAYS || punched >= PUNCHED_RELAYS {
+        if relays >= peers.wanted_relays() || punched >= PUNCHED_RELAYS {
             release_providers(view, plan);
         }
         self.host_until.take_if(|until| *until <= now);
         let (relays, introductions, wanted) = match self.lacks_host(peers) {
             true => (0, 0, 1),
-            false => (relays, introductions, OUTBOUND_RELAYS),
+            false => (relays, introductions, peers.wanted_relays()),
         };
         if relays >= wanted {
             return self.backoff.succeeded();
@@ -110,7 +109,7 @@ impl RelaySearch {
             let members = view.peers.chosen().filter(|(_, peer)| peer.is_member());
             members.filter(|(_, peer)| matches!(peer.dialled, Some(Target::Relay(_))))
         };
-        let is_spare = view.peers.outbound(Kind::Relay) > OUTBOUND_RELAYS;
+        let is_spare = view.peers.outbound(Kind::Relay) > view.peers.wanted_relays();
         let taken_in_need =
             dialable().find(|(_, it)| it.was_needy && it.said.reach == Reach::Punched);
         let released = taken_in_need.or_else(|| is_spare.then(|| dialable().choose(plan.rng))?);
