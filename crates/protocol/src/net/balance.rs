@@ -6,6 +6,7 @@
 //! what it can send each of them, and they ask most of whoever has the most to spare.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::Rng;
@@ -28,6 +29,8 @@ struct Dealings {
     moves: u8,
     /// This leaf has been asked to move, or this relay has asked.
     asked: bool,
+    /// Where this relay has asked the node to move, until the node acts on that.
+    move_to: Option<SocketAddr>,
     /// The relay that this one was dialled to replace.
     replaces: Option<PeerId>,
 }
@@ -135,6 +138,14 @@ impl Balancer {
             load -= step;
         }
         messages
+    }
+
+    pub fn on_move(&mut self, id: PeerId, address: SocketAddr) {
+        self.with(id).move_to = Some(address);
+    }
+
+    pub fn take_move(&mut self) -> Option<(PeerId, SocketAddr)> {
+        self.dealings.iter_mut().find_map(|(id, it)| Some((*id, it.move_to.take()?)))
     }
 
     /// Whether the node does as this relay asks. A load is only a claim, and liars could draw leaves

@@ -105,11 +105,22 @@ impl Machine {
     }
 
     pub(crate) fn on_move(&mut self, id: PeerId, address: SocketAddr) {
-        if self.balancer.accepts_move(&self.peers, id)
-            && self.dialler.book.may_join(&self.peers, address)
-        {
-            let new = self.visit(Target::Relay(address), Errand::Join);
-            self.balancer.on_moving(id, new);
+        self.balancer.on_move(id, address);
+        self.make_moves();
+    }
+
+    /// A move throws away what the old relay is sending. That pays only in a long catch-up, so a short one ends first.
+    pub(crate) fn make_moves(&mut self) {
+        if self.replay.tip != self.target && !self.is_far_behind() {
+            return;
+        }
+        while let Some((id, address)) = self.balancer.take_move() {
+            if self.balancer.accepts_move(&self.peers, id)
+                && self.dialler.book.may_join(&self.peers, address)
+            {
+                let new = self.visit(Target::Relay(address), Errand::Join);
+                self.balancer.on_moving(id, new);
+            }
         }
     }
 

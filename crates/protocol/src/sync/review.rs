@@ -36,6 +36,7 @@ impl Machine {
         }
         self.publish(reason, valid_until);
         self.watch_feeds();
+        self.make_moves();
         self.ask_about_dissenters();
         self.report_progress();
     }

@@ -176,3 +176,16 @@ fn each_relay_that_withholds_a_bundle_costs_no_more_time_than_the_first() {
         assert_eq!(bundles(sent), [1], "relay {relay}");
     }
 }
+
+#[test]
+fn a_leaf_leaves_a_busy_relay_only_after_a_short_catch_up_and_at_once_in_a_long_one() {
+    for (tip, relays_dialled) in [("a1", 2), ("a40", 3)] {
+        let mut leaf = Leaf::behind(tip, PROMPT);
+        leaf.hear_holds(0, "a1");
+        leaf.hear(0, Message::Move(([11, 9, 0, 1], 7413).into()));
+        leaf.hear_part(0, "a1", 0);
+        assert_eq!(leaf.relays.len(), relays_dialled);
+        leaf.hear_part(0, "a1", 1);
+        assert_eq!((leaf.relays.len(), leaf.closed.contains(&leaf.relays[0])), (3, true));
+    }
+}
