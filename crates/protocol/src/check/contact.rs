@@ -20,7 +20,10 @@ pub(super) struct Contact {
 }
 
 impl Contact {
-    /// Returns whom to send a nonce. One provider nearly always answers, so the rest are asked later.
+    /// Returns whom to send a nonce. One of two nearly always answers, so the rest are asked later.
+    ///
+    /// The provider that signed last is the likeliest to be alive, but one that is slow signs last too.
+    /// So the second is from the middle.
     pub fn want(&mut self, now: Duration, roster: &Roster) -> ProviderSet {
         if self.wanted_since.is_some() {
             return ProviderSet::default();
@@ -30,7 +33,10 @@ impl Contact {
         let newest = roster
             .iter()
             .max_by_key(|&(provider, watch)| (up_to_date.contains(provider), watch.heard));
-        newest.map(|(provider, _)| provider).into_iter().collect()
+        let newest = newest.map(|(provider, _)| provider);
+        let mut others = Vec::from_iter(up_to_date.iter().filter(|id| Some(*id) != newest));
+        others.sort_by_key(|id| roster[*id].heard);
+        newest.into_iter().chain(others.get(others.len() / 2).copied()).collect()
     }
 
     /// Ends the wait, or has the other providers asked.

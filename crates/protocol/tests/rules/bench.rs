@@ -79,6 +79,7 @@ pub struct Bench {
     /// The statuses that named a block at which the node's ledger was false.
     pub false_statuses: usize,
     pub past_hashes_asked: usize,
+    pub hearings_ended: usize,
     pub sent: Vec<Message>,
     /// When each provider was dialled, and whether sparingly.
     pub dialled: Vec<(Duration, ProviderId, bool)>,
@@ -115,6 +116,7 @@ impl Bench {
             ledger: ProvenLedger::default(),
             false_statuses: 0,
             past_hashes_asked: 0,
+            hearings_ended: 0,
             sent: Vec::new(),
             dialled: Vec::new(),
             monitor_links: BTreeMap::new(),
@@ -429,6 +431,7 @@ impl Bench {
                 self.false_statuses += usize::from(is_false);
                 self.status = Some(status);
             }
+            Output::Event(Event::HearingEnded { .. }) => self.hearings_ended += 1,
             Output::Event(Event::RolledBack { cause, .. }) => self.rollbacks.push(cause),
             Output::Event(Event::ConflictCounted(record)) => self.records.conflicts.push(*record),
             Output::Event(Event::CalledRecent(recent)) => self.records.recent = Some(recent),

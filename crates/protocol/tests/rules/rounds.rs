@@ -466,6 +466,21 @@ fn a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers(
 }
 
 #[test]
+fn no_one_provider_that_hangs_delays_a_node_that_is_about_to_sign() {
+    for hung in 0..5 {
+        let mut bench = Bench::new(5);
+        bench.meet_relay();
+        bench.change(0..5, |script| script.is_unrelayed = true);
+        bench.wait(2);
+        bench.providers[hung].mute = true;
+        bench.sent.clear();
+        bench.give(Input::Command(Command::HearProvider));
+        let visits = bench.sent.iter().filter(|it| matches!(it, Message::Hello(_)));
+        assert_eq!((bench.hearings_ended, visits.count() <= 2), (1, true), "provider {hung}");
+    }
+}
+
+#[test]
 fn a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign() {
     let mut bench = Bench::synced(3);
     bench.reach(0..2, "a9");
