@@ -116,6 +116,7 @@ impl Claims {
             },
             Message::Holds { from, to } => Message::Holds { from, to: hides(to).unwrap_or(to) },
             Message::Have { block, .. } if hides(block).is_some() => return None,
+            Message::PastHashes { .. } if plot.tells(Lie::ShunDisputes) => return None,
             Message::PastHashes { asked, signed: Some(signed) } => {
                 Message::PastHashes { asked, signed: self.retell_past(plot, signed.past) }
             }

@@ -27,6 +27,8 @@ pub enum Lie {
     ForgeProof,
     /// Signs past ledger hashes that go wrong at some block, when a node asks for them in a dispute.
     FalseDispute,
+    /// Leaves every request for its past ledger hashes unanswered.
+    ShunDisputes,
     /// Stays this many blocks behind its full node.
     Stale { blocks: u32 },
     /// Keeps signing fresh heartbeats for the tip that it had when the lie began.
