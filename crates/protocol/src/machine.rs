@@ -72,7 +72,7 @@ const PARTS: &[Part] = &[
     (|it| it.signer.as_ref().map_or(it.feeds.deadline(), |_| Duration::MAX), Machine::choose_feeds),
     (|it| it.queries.deadline(), Machine::end_oldest_query),
     (|it| it.monitor.as_deref().map_or(Duration::MAX, Monitor::deadline), Machine::sound_providers),
-    (|it| it.calls.deadline(), |it| it.calls.run(&mut it.out)),
+    (|it| it.calls.deadline(), |it| it.calls.run(&mut it.out, &it.peers)),
     (|it| it.alarms.disputes.at(), |it| it.step(|at| &mut at.disputes, Machine::put_questions)),
     (|it| it.alarms.witnesses.at(), |it| it.step(|at| &mut at.witnesses, Machine::ask_witness)),
     (|it| it.downloads.deadline(), |it| it.fetch(Scheduler::run)),

@@ -6,18 +6,23 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::peer::{Errand, Phase};
-use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS};
+use super::peers::Peers;
+use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS, SLOWEST_LINE};
 use crate::outbox::Outbox;
 use crate::{Callee, Event, Machine, Message, PeerId, Service, Target};
 
 /// The longest body, leaving room for the fields round it.
 const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES - 64;
+/// A question of this length fills a packet.
+const LARGE_BODY_BYTES: usize = 1_200;
 
 struct Call {
     peer: PeerId,
     deadline: Duration,
     /// The question, until its connection is up and the peer has room for it.
     unsent: Option<Message>,
+    /// The question waits until then, to leave the uplink to others.
+    held_until: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -29,7 +34,16 @@ impl Calls {
     }
 
     fn open(&mut self, now: Duration, call: u64, peer: PeerId, question: Message) {
-        self.0.insert(call, Call { peer, deadline: now + CALL_TIMEOUT, unsent: Some(question) });
+        let (deadline, unsent) = (now + CALL_TIMEOUT, Some(question));
+        self.0.insert(call, Call { peer, deadline, unsent, held_until: None });
+    }
+
+    /// Holds a question back, so that those which are held together fill no uplink. A wallet sends its
+    /// lookup to every provider at once, and requests for blocks would queue behind all the copies.
+    fn pace(&mut self, now: Duration, call: u64, bytes: usize) {
+        let after = self.0.values().filter_map(|call| call.held_until).max().unwrap_or(now);
+        let takes = Duration::from_micros(bytes as u64 * 1_000_000 / SLOWEST_LINE);
+        self.0.entry(call).and_modify(|call| call.held_until = Some(after + takes));
     }
 
     /// Questions follow the `Hello` without waiting for the `Welcome`, which saves a round trip. Those
@@ -38,12 +52,18 @@ impl Calls {
         let sent = self.0.values().filter(|call| call.peer == peer && call.unsent.is_none());
         let room = (OPEN_CALLS as usize).saturating_sub(sent.count());
         let calls = self.0.values_mut().filter(|call| call.peer == peer);
+        let calls = calls.take_while(|call| call.held_until.is_none());
         calls.filter_map(|call| call.unsent.take()).take(room).for_each(|it| out.send(peer, it));
     }
 
     /// Ends the call, and returns whether this peer owed it.
     fn end(&mut self, peer: PeerId, call: u64) -> bool {
         self.0.extract_if(call..=call, |_, open| open.peer == peer).count() > 0
+    }
+
+    /// An answer shows that a round trip has passed, and with it the first requests for blocks.
+    fn release(&mut self, now: Duration) {
+        self.0.values_mut().flat_map(|call| &mut call.held_until).for_each(|until| *until = now);
     }
 
     /// Its calls fail in this turn.
@@ -54,17 +74,25 @@ impl Calls {
 
     /// When to call [`Calls::run`].
     pub fn deadline(&self) -> Duration {
-        self.0.values().map(|call| call.deadline).min().unwrap_or(Duration::MAX)
+        self.0
+            .values()
+            .flat_map(|call| call.held_until.into_iter().chain([call.deadline]))
+            .min()
+            .unwrap_or(Duration::MAX)
     }
 
-    /// Fails the calls whose time is up.
-    pub fn run(&mut self, out: &mut Outbox) {
+    /// Fails the calls whose time is up, and sends the questions that are no longer held.
+    pub fn run(&mut self, out: &mut Outbox, peers: &Peers) {
         let now = out.now;
         let mut freed = Vec::new();
         for (call, open) in self.0.extract_if(.., |_, open| open.deadline <= now) {
             out.event(Event::Answered { call, body: None });
             freed.extend(open.unsent.is_none().then_some(open.peer));
         }
+        for open in self.0.values_mut() {
+            freed.extend(open.held_until.take_if(|until| *until <= now).map(|_| open.peer));
+        }
+        freed.retain(|peer| peers.get(peer).is_some_and(|peer| peer.phase != Phase::Dialling));
         freed.into_iter().for_each(|peer| self.send(out, peer));
     }
 }
@@ -78,7 +106,11 @@ impl Machine {
             Callee::Relay(address) => self.connection_to(Target::Relay(address)),
         };
         let Some(peer) = peer else { return self.out.event(Event::Answered { call, body: None }) };
+        let bytes = body.len();
         self.calls.open(self.out.now, call, peer, Message::Ask { call, service, body });
+        if bytes >= LARGE_BODY_BYTES && self.is_a_little_behind() {
+            self.calls.pace(self.out.now, call, bytes);
+        }
         if self.peers[&peer].phase != Phase::Dialling {
             self.calls.send(&mut self.out, peer);
         }
@@ -98,6 +130,7 @@ impl Machine {
 
     pub(crate) fn on_answer(&mut self, peer: PeerId, call: u64, body: Option<Bytes>) {
         if self.calls.end(peer, call) {
+            self.calls.release(self.out.now);
             self.calls.send(&mut self.out, peer);
             self.linger(peer);
             self.out.event(Event::Answered { call, body });

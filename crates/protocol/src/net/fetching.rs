@@ -102,6 +102,11 @@ impl Machine {
         self.target.height() > self.replay.tip.height() + FAR_BEHIND_BLOCKS
     }
 
+    /// Whether the node lacks blocks, but so few that round trips decide how long they take.
+    pub(crate) fn is_a_little_behind(&self) -> bool {
+        self.replay.tip != self.target && !self.is_far_behind()
+    }
+
     /// Since when the node has waited in vain for a block, or for any provider to sign it.
     pub(crate) fn stuck_since(&self) -> Option<Duration> {
         let signed =

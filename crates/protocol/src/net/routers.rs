@@ -111,7 +111,7 @@ impl Machine {
 
     /// A move throws away what the old relay is sending. That pays only in a long catch-up, so a short one ends first.
     pub(crate) fn make_moves(&mut self) {
-        if self.replay.tip != self.target && !self.is_far_behind() {
+        if self.is_a_little_behind() {
             return;
         }
         while let Some((id, address)) = self.balancer.take_move() {

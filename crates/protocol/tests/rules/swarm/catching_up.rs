@@ -189,3 +189,17 @@ fn a_leaf_leaves_a_busy_relay_only_after_a_short_catch_up_and_at_once_in_a_long_
         assert_eq!((leaf.relays.len(), leaf.closed.contains(&leaf.relays[0])), (3, true));
     }
 }
+
+#[test]
+fn large_questions_leave_one_by_one_in_a_short_catch_up_until_one_is_answered() {
+    let mut leaf = Leaf::behind("a1", PROMPT);
+    let asked = |sent: &[(PeerId, Message)]| {
+        sent.iter().filter(|(_, it)| matches!(it, Message::Ask { .. })).count()
+    };
+    for call in 0..4 {
+        let (to, body) = (Callee::Peer(leaf.relays[call as usize % 2]), vec![0; 2_500].into());
+        leaf.give(Input::Command(Command::Ask { call, to, service: Service::Wallet, body }));
+    }
+    assert_eq!(asked(&leaf.run_for(Duration::from_millis(30), PROMPT)), 1);
+    assert_eq!(asked(&leaf.hear(0, Message::Answer { call: 0, body: None })), 3);
+}
