@@ -41,6 +41,19 @@ A second model that read the code then found two more. A provider's agreement st
 that replaced them was shown during its dispute. And a false run could repeat a wallet's old receipt. That changes no ledger hash, and set the receipt's amount to 0. An effect of
 nothing in a proven block now only makes the wallet work the amount out as it does for a block that it missed.
 
+## Giving up sooner
+
+In `day-dispute` the liar answers, and a night's catch-up took 2.3, 5.2 and 14.5 s on cable, DSL and mobile lines, against 2.0, 4.9 and 14.0 s on a good day (medians of 300 modelled nodes). A liar that does not answer costs the deadline, and then the plain blocks.
+Plain blocks need nobody's word, so going back early is always safe. We tried giving each answer only 1.5 s more than the catch-up had taken. These are medians with `shun-disputes`, for 20 of 100 nodes in one seed:
+
+| | Fibre | Cable | DSL | Mobile |
+|---|---|---|---|---|
+| The deadline of 10 s | 12.5 s | 16.0 s | 27.4 s | 61.7 s |
+| [The early forfeit](attempts/early-forfeit.patch) | 5.6 s | 9.3 s | 23.8 s | 61.4 s |
+
+It was not kept. Liars that did answer within the deadline now caused rollbacks: in `disputers` seed 0 when the time counted from the dispute's start, and in seed 7 when it counted from each question. A node that had been cut off also gave up too soon.
+A rollback ends proofs until a restart, and a slow honest provider could have caused one. The way to overlap the two waits is to fetch and compare the plain bundles during the dispute, without going back. That was not built.
+
 ## What remains
 
 One silent liar makes each catch-up by proofs 10 s longer, as one dead provider in a split roster does to a round. A shorter deadline would cut that, and would also cut off honest

@@ -27,8 +27,21 @@ if its rejections are discounted, and only while it rejects that block. A repair
 The same would be wrong for `lacking`. An honest provider whose full node is always 20 s late has just such a record, and it does get the block. So `false-lack` holds no KST, and holds totals as any late provider does.
 The lab's `false-dissent` had no ground. It now says `rejected`, which is what a dissent meant in the manual, and `false-lack` is the other half.
 
+## Results
+
+These are p99 waits for KST in the model, with 300 nodes and seed 1.
+
+| | After a nap | After a block | After a reorganisation |
+|---|---|---|---|
+| `day-dissent`, before | 40.8 s | 41.2 s | Never |
+| `day-dissent`, after | 2.30 s | 0.63 s | 1.30 s |
+| The same with `false-lack` | 5.20 s | 0.80 s | 1.26 s |
+
+The scenario's first naps end 5 s before a third lack has proved false. With this change alone, both totals took 2.03 s after a block, since wallets still visited the liar for the block before its dissent.
+
 ## What remains
 
+- An honest provider that has lacked three valid blocks no longer holds back, by itself, an invalid block that its backers withhold. Those backers still need most of the votes.
 - A liar holds back its first 2 blocks by rejecting them, and 3 more by lacking them. If it never builds on them, each count takes one block longer. It can do that again after 1,000 blocks without a false dissent.
 - A provider that dissents only in its answers to leaves' nonces leaves no evidence with relays. Its next heartbeat replaces the answer, so it adds about as much to a wake as one that stalls. Leaves could hand such answers
   to their relays, which would not shorten that bound.

@@ -25,6 +25,8 @@ The runs below have 800 modelled nodes in the home world, of which 320 return fr
 | That, with the lookups paced at 1 Mbit/s | 2.06, 1.99, 2.11, 2.03 | 1.83 to 1.87 | 0.80 | No |
 | That, with the lookups paced only until the first answer | 2.04, 1.98, 2.10, 2.03 | 1.82 to 1.85 | 0.52 to 0.58 | Yes |
 
+With both changes, `day-good` took 2.18 s at 2,000 nodes in a fresh seed, so the margin is thin. With the first alone it took 2.29 s at 500 nodes.
+
 A fixed pace suits only the slowest line. Ending it at the first answer makes it last one round trip, which is short on the lines that are fast.
 Putting moves off changed no wait in `full-block`, `home-block` or `crowd`, at 500 nodes. A long catch-up still moves at once, since there an idle relay is worth more than the bytes that are lost.
 
