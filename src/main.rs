@@ -8,11 +8,13 @@ mod inspect;
 #[cfg(feature = "lab")]
 mod lab;
 mod launch;
+mod monitor;
 mod node;
 mod page;
 mod provider;
 mod providers;
 mod roster;
+mod server;
 mod snapshot;
 mod status;
 mod trade;
@@ -72,7 +74,10 @@ enum Command {
     /// Set up, check and run a provider
     #[command(subcommand)]
     Provider(Box<provider::Command>),
-    /// Change the list of providers, as the maintainer
+    /// Set up and run a monitor, which times the providers' outages
+    #[command(subcommand)]
+    Monitor(Box<monitor::Command>),
+    /// Change the list of providers and monitors, as the maintainer
     #[command(subcommand)]
     Roster(roster::Command),
     /// Issue a new token
@@ -119,6 +124,7 @@ fn main() -> ExitCode {
         Command::Outputs(args) => trade::outputs::run(args, &context),
         Command::Reattach(args) => trade::reattach::run(args, &context),
         Command::Provider(command) => provider::run(*command, &context),
+        Command::Monitor(command) => monitor::run(*command, &context),
         Command::Token(command) => launch::token::run(*command, &context),
         Command::Network(command) => launch::network::run(*command, &context),
         Command::Snapshot(command) => snapshot::run(command, &context),

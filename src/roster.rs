@@ -1,15 +1,31 @@
-//! `kestrel roster`: how the maintainer adds, removes and replaces providers without a release.
+//! `kestrel roster`: how the maintainer changes the providers and the monitors without a release.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, ensure};
-use kestrel_network::{Network, PublicKey, Roster, Signed, read_key};
-use kestrel_node::api::PublishedRoster;
+use anyhow::{Context as _, bail, ensure};
+use kestrel_network::{Monitor, Network, Provider, PublicKey, Roster, Signed, read_key};
+use kestrel_node::api::{ProvidersReply, PublishedRoster};
+use kestrel_protocol::limits::MONITORS_NEEDED;
 
 use crate::cli::Context;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Drop a provider or a monitor from the network file, and sign and publish the new roster
+    Drop {
+        /// Its name or its key
+        host: String,
+        #[command(flatten)]
+        files: Files,
+    },
+    /// Add a monitor to the network file, and sign and publish the new roster
+    AddMonitor {
+        /// With the key that `monitor init` printed, and up to 4 addresses
+        #[arg(value_name = "NAME,KEY,HOST:PORT", value_parser = |text: &str| listed_host(text).map(Box::new))]
+        monitor: Box<Monitor>,
+        #[command(flatten)]
+        files: Files,
+    },
     /// Sign the roster in a network file. This needs no node, so the key can stay offline
     Sign {
         /// The network file, with its roster edited and the roster's number raised
@@ -26,37 +42,104 @@ pub enum Command {
     Publish { file: PathBuf },
 }
 
+#[derive(clap::Args)]
+pub struct Files {
+    /// The network file, which gets the new roster
+    #[arg(long, value_name = "FILE", default_value = "launch/network.toml")]
+    network: PathBuf,
+    /// The maintainer's key file [default: maintainer.key beside the network file]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+/// Reads a provider or a monitor from the command line.
+pub fn listed_host(text: &str) -> anyhow::Result<Provider> {
+    let parts: Vec<_> = text.split(',').map(str::trim).collect();
+    let [name, key, addresses @ ..] = &parts[..] else { bail!("write it as NAME,KEY,HOST:PORT") };
+    let addresses = addresses.iter().map(|address| address.parse()).collect::<Result<_, _>>()?;
+    let provider = Provider { name: (*name).into(), key: key.parse()?, addresses };
+    Ok(provider.validate().map(|()| provider)?)
+}
+
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
+        Command::Drop { host, files } => change(files, context, |roster| {
+            let is_meant = |it: &&Provider| it.name == host.trim() || host.parse() == Ok(it.key);
+            let key = roster.hosts().find(is_meant).map(|it| it.key).with_context(|| {
+                let names = Vec::from_iter(roster.hosts().map(|it| it.name.as_str())).join(", ");
+                format!("the roster has no {host:?}; it lists {names}")
+            })?;
+            roster.providers.retain(|it| it.key != key);
+            roster.monitors.retain(|it| it.key != key);
+            Ok(())
+        }),
+        Command::AddMonitor { monitor, files } => change(files, context, |roster| {
+            roster.monitors.push(*monitor);
+            Ok(())
+        }),
         Command::Sign { network, key, out } => {
-            let (network, key) = (Network::read(&network)?, read_key(&key)?);
-            let maintainer = network
-                .maintainer
-                .context("this network has no maintainer, so its roster is fixed")?;
-            ensure!(
-                maintainer == PublicKey::from(&key),
-                "that is not the key of the maintainer, {maintainer}"
-            );
+            let network = Network::read(&network)?;
+            let signed = sign(&network, &key)?;
             // A slip of the hand must not replace the key or the network file.
             ensure!(
                 !out.try_exists()? || Signed::<Roster>::read(&out).is_ok(),
                 "{} exists and is not a signed roster; choose another name",
                 out.display()
             );
-            let signed = Signed::new(network.roster.clone(), &network.id(), &key)?;
             signed.write(&out)?;
-            crate::snapshot::warn_if_unsigned(&network);
             context.show(&signed.notice, |roster| {
                 let (number, count, out) = (roster.number, roster.providers.len(), out.display());
                 format!("Signed roster {number}, of {count} providers. Spread it with `kestrel roster publish {out}`.")
             })
         }
         Command::Publish { file } => {
-            let signed = Signed::<Roster>::read(&file)?;
-            let reply: PublishedRoster = context.client()?.post("/v1/roster", &signed)?;
-            context.show(&reply, |it| {
-                format!("The node has roster {}, and {} peers to tell.", it.roster, it.peers)
-            })
+            show(&context.client()?.post("/v1/roster", &Signed::<Roster>::read(&file)?)?, context)
         }
     }
+}
+
+fn sign(network: &Network, key: &Path) -> anyhow::Result<Signed<Roster>> {
+    let key = read_key(key)?;
+    let maintainer =
+        network.maintainer.context("this network has no maintainer, so its roster is fixed")?;
+    ensure!(
+        maintainer == PublicKey::from(&key),
+        "that is not the key of the maintainer, {maintainer}"
+    );
+    crate::snapshot::warn_if_unsigned(network);
+    if (1..MONITORS_NEEDED).contains(&network.roster.monitors.len()) {
+        eprintln!("warning: nodes believe no single monitor; add a second one");
+    }
+    Ok(Signed::new(network.roster.clone(), &network.id(), &key)?)
+}
+
+/// The file changes only once the node has taken the roster, so a command that fails can be repeated.
+fn change(
+    files: Files,
+    context: &Context,
+    edit: impl FnOnce(&mut Roster) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut network = Network::read(&files.network)?;
+    edit(&mut network.roster)?;
+    network.roster.number =
+        network.roster.number.checked_add(1).context("the roster's number can't be raised")?;
+    network.validate()?;
+    let signed =
+        sign(&network, &files.key.unwrap_or(files.network.with_file_name("maintainer.key")))?;
+    let client = context.client()?;
+    let newest = client.get::<ProvidersReply>("/v1/providers", &[])?.roster;
+    ensure!(
+        newest <= network.roster.number,
+        "{} is older than roster {newest}, which the node has; name the newest file with --network",
+        files.network.display()
+    );
+    let reply = client.post("/v1/roster", &signed)?;
+    network.write(&files.network)?;
+    show(&reply, context)
+}
+
+fn show(reply: &PublishedRoster, context: &Context) -> anyhow::Result<()> {
+    context.show(reply, |it| {
+        format!("The node has roster {}, and {} peers to tell.", it.roster, it.peers)
+    })
 }

@@ -7,7 +7,7 @@ use indicatif::HumanDuration;
 use kestrel_node::api::{Progress, StatusReply};
 use kestrel_protocol::State;
 
-use crate::cli::{Context, progress_bar};
+use crate::cli::{Context, progress_bar, waiting_line};
 
 const BAR: &str = "{spinner} {msg}\n{wide_bar} {prefix}";
 /// How often the progress bar moves. A change of state ends a poll at once.
@@ -78,6 +78,7 @@ fn describe(status: &StatusReply) -> String {
         (None, 0) => String::new(),
         (None, blocks) => format!(", {blocks} behind the best header"),
     };
+    let waiting = waiting_line(&status.waiting_for);
     let relaying = if *relaying { "\nrelaying to other nodes" } else { "" };
     let [received, sent] =
         [status.traffic.received_bytes, status.traffic.sent_bytes].map(|bytes| bytes as f64 / 1e6);
@@ -86,7 +87,7 @@ fn describe(status: &StatusReply) -> String {
     let warning = status.release_warning.as_ref().map(|it| format!("\nwarning: {it}"));
     let warning = warning.unwrap_or_default();
     format!(
-        "{condition}\n{label} {} ({}){behind}\n{reach}{relaying}\n{traffic}{warning}",
+        "{condition}\n{label} {} ({}){behind}{waiting}\n{reach}{relaying}\n{traffic}{warning}",
         block.height, block.hash
     )
 }

@@ -107,3 +107,12 @@ pub fn print(text: &str) -> anyhow::Result<()> {
         _ => Ok(()),
     }
 }
+
+/// A line that names the providers for which the node waits, after a line break. Empty if there are none.
+pub fn waiting_line(providers: &[String]) -> String {
+    match providers {
+        [] => String::new(),
+        [name] => format!("\nwaiting for the provider {name:?}"),
+        names => format!("\nwaiting for {} providers: {}", names.len(), names.join(", ")),
+    }
+}

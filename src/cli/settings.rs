@@ -1,4 +1,4 @@
-//! The settings of `node` and `provider`. A flag beats the environment, which beats the settings file.
+//! The settings of `node`, `provider` and `monitor`. A flag beats the environment, which beats the settings file.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -95,6 +95,10 @@ settings! {
         #[arg(long, env = "KESTREL_RUN_PROOFS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
         run_proofs: bool,
+        /// Take two monitors' word on how long a provider has been down, in place of waiting for it [default: true]
+        #[arg(long, env = "KESTREL_MONITORS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+        #[arg(value_parser = BoolishValueParser::new())]
+        monitors: bool,
         /// Threads that check large blocks [default: the cores, up to 8]
         #[arg(long, env = "KESTREL_THREADS", value_name = "N")]
         threads: usize,
@@ -313,6 +317,7 @@ impl Settings {
             _ => config.history.bytes,
         };
         config.run_proofs = self.run_proofs.unwrap_or(config.run_proofs);
+        config.asks_monitors = self.monitors.unwrap_or(config.asks_monitors);
         config.threads = self.threads.map_or(config.threads, |threads| threads.min(MOST_THREADS));
         Ok(config)
     }

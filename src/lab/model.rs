@@ -28,7 +28,7 @@ pub struct EngineArgs {
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
     /// Print one host's inputs and outputs
-    #[arg(long, value_parser = host, value_name = "node-N|provider-N")]
+    #[arg(long, value_parser = host, value_name = "node-N|provider-N|monitor-N")]
     pub trace: Option<Host>,
 }
 

@@ -2,12 +2,13 @@
 
 use anyhow::{Context as _, bail, ensure};
 use kestrel_chain::BlockId;
-use kestrel_network::{Network, Notice, Provider, Roster, write_public};
+use kestrel_network::{Monitor, Network, Notice, Provider, Roster, write_public};
 use serde::Serialize;
 
 use super::Common;
 use super::base::{BaseChain, Progress, checkpoint, progress};
 use crate::cli::Context;
+use crate::roster::listed_host;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -21,8 +22,11 @@ pub struct Args {
     #[arg(long)]
     name: String,
     /// A provider, with the key that `provider init` printed and up to 4 addresses. Repeat it for each
-    #[arg(long, required = true, value_name = "NAME,KEY,HOST:PORT", value_parser = provider)]
+    #[arg(long, required = true, value_name = "NAME,KEY,HOST:PORT", value_parser = listed_host)]
     provider: Vec<Provider>,
+    /// A monitor, with the key that `monitor init` printed. Repeat it for two or three
+    #[arg(long, value_name = "NAME,KEY,HOST:PORT", value_parser = listed_host)]
+    monitor: Vec<Monitor>,
     /// Let nodes dial loopback and private addresses that they hear of. For test networks
     #[arg(long)]
     private_addresses: bool,
@@ -31,16 +35,6 @@ pub struct Args {
     min_depth: u32,
     #[command(flatten)]
     common: Common,
-}
-
-fn provider(text: &str) -> anyhow::Result<Provider> {
-    let parts: Vec<_> = text.split(',').map(str::trim).collect();
-    let [name, key, addresses @ ..] = &parts[..] else {
-        bail!("write a provider as NAME,KEY,HOST:PORT")
-    };
-    let addresses = addresses.iter().map(|address| address.parse()).collect::<Result<_, _>>()?;
-    let provider = Provider { name: (*name).into(), key: key.parse()?, addresses };
-    Ok(provider.validate().map(|()| provider)?)
 }
 
 #[derive(Serialize)]
@@ -52,7 +46,7 @@ struct Made {
 }
 
 pub fn run(Command::New(args): Command, context: &Context) -> anyhow::Result<()> {
-    let roster = Roster::new(1, args.provider);
+    let roster = Roster { number: 1, providers: args.provider, monitors: args.monitor };
     roster.validate()?;
     let (folder, base) = args.common.open()?;
     let terms = folder.terms()?.with_context(|| {

@@ -8,7 +8,7 @@ use kestrel_store::{Folder, Release, map_file};
 
 use super::workshop::Workshop;
 use crate::cli::Context;
-use crate::provider::stored_key;
+use crate::provider::PROVIDER;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -58,7 +58,8 @@ pub fn build(args: &Args, context: &Context) -> anyhow::Result<(Release, Option<
             .with_context(|| format!("cannot make {} readable", file.display()))?;
     }
     // Such a ledger is good enough to propose a first release, but only `attest` may sign for it.
-    let key = || anyhow::Ok(stored_key(context)?.filter(|_| !workshop.has_unknown_origin()));
+    let key =
+        || anyhow::Ok(PROVIDER.stored_key(context)?.filter(|_| !workshop.has_unknown_origin()));
     let pinned = pin_in.as_deref().map(|path| pin(&release, path, key()?)).transpose()?;
     Ok((release, pinned))
 }

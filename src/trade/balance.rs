@@ -5,7 +5,7 @@ use kestrel_wallet::Asset;
 use kestrel_wallet::api::{Balance, Units};
 
 use super::text;
-use crate::cli::Context;
+use crate::cli::{Context, waiting_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -82,11 +82,12 @@ fn describe(balance: &Balance) -> String {
         Some(total) => format!("{} at {}", total.named(Asset::COIN), text::block(coin.block)),
         None => format!("Base coin: unknown. {}", coin.unknown.as_deref().unwrap_or_default()),
     };
+    let waiting = waiting_line(&balance.waiting_for);
     let migration = (*outside_ring > 0).then(|| {
         format!("{outside_ring} outputs are on addresses outside the wallet's range; `kestrel wallet migrate` moves them.\n")
     });
     format!(
-        "{} at {}\n{token_parts}{coin_total}\n{coin_parts}{}{}",
+        "{} at {}\n{token_parts}{coin_total}{waiting}\n{coin_parts}{}{}",
         tokens.total.named(Asset::TOKEN),
         text::block(*block),
         migration.unwrap_or_default(),

@@ -5,6 +5,7 @@ mod archives;
 mod bad_pages;
 mod full_disk;
 mod init;
+mod monitors;
 mod open_files;
 #[path = "../programs/mod.rs"]
 mod programs;
@@ -30,6 +31,7 @@ use programs::{Running, TestFolder, eventually, free_address, json, kestrel, ref
 struct Site {
     folder: TestFolder,
     base: Process,
+    history: History,
     network: Network,
     listen: String,
     /// Some who hold tokens.
@@ -60,10 +62,19 @@ impl Site {
             ..kestrel_basechain::network(&history, &mut world, Roster::new(1, providers))
         };
         network.write(&folder.path().join("network.toml")).unwrap();
-        let config =
-            Config { cookie_file: Some(folder.path().join("cookie")), ..Config::new(history) };
+        let config = Config {
+            cookie_file: Some(folder.path().join("cookie")),
+            ..Config::new(history.clone())
+        };
         let owners = world.watched();
-        let site = Self { base: Process::start(config).unwrap(), folder, network, listen, owners };
+        let site = Self {
+            base: Process::start(config).unwrap(),
+            history,
+            folder,
+            network,
+            listen,
+            owners,
+        };
 
         let options = format!(
             "--rpc-url {} --rpc-cookie cookie --listen {}",

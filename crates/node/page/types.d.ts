@@ -18,6 +18,7 @@ interface Status {
   block: Block;
   target: Block;
   catch_up: { from: number; height: number; goal: number; seconds_left: number | null } | null;
+  waiting_for: string[];
   relaying: boolean;
   reach_reason: string;
   metered: boolean;
@@ -86,6 +87,7 @@ interface Balance {
   outside_ring: number;
   counted_from: number;
   not_counted: string | null;
+  waiting_for?: string[];
 }
 
 interface Addresses {
@@ -220,3 +222,22 @@ interface Traded extends Advice {
 
 /** What an element may hold. A string is always text; the empty values hold a place and show nothing. */
 type Child = Node | string | false | null | undefined | Child[];
+
+interface Monitored {
+  listed: boolean;
+  online: boolean;
+  target: Block;
+  providers: MonitoredProvider[];
+}
+
+interface MonitoredProvider {
+  name: string;
+  standing: Provider["standing"];
+  tip: Block | null;
+  outage: "unheard" | "behind" | "late" | "replaying" | null;
+  outage_s: number | null;
+  version: string | null;
+  delay_ms: number | null;
+  uptime: number | null;
+  drop_command: string | null;
+}

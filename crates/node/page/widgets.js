@@ -199,6 +199,12 @@ export function note(text, attributes = {}) {
   return h("p.note.warn", attributes, text);
 }
 
+/** @param {string[]} providers The names of those that a figure waits for. */
+export function waitingFor(providers = []) {
+  const whom = providers.length === 1 ? "the provider" : `${providers.length} providers:`;
+  return providers.length > 0 && h("p.hint", {}, `Waiting for ${whom} ${providers.join(", ")}.`);
+}
+
 /** Where a search of the chain begins. `readNumber` reads it. */
 export function heightField() {
   const attributes = { inputmode: "numeric", required: false, placeholder: "The token’s genesis" };

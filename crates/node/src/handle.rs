@@ -10,8 +10,8 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Span};
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{
-    Annex, Callee, CatchUp, Command, Done, Event, Frontier, PeerId, ProviderReport, Reach, Service,
-    Stats, Target,
+    Annex, Callee, CatchUp, Command, Done, Event, Frontier, Observations, PeerId, ProviderReport,
+    ProviderSet, Reach, Service, Stats, Target,
 };
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -43,6 +43,7 @@ pub(crate) struct Shared {
     pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
     pub relaying: AtomicBool,
     pub provider_changes: watch::Sender<()>,
+    pub expected_providers: watch::Sender<ProviderSet>,
     pub reach: watch::Sender<Reach>,
     pub catch_up: watch::Sender<Option<CatchUp>>,
     pub span_to_prove: watch::Sender<Option<Span>>,
@@ -90,6 +91,8 @@ pub struct Report {
     pub providers: Vec<ProviderReport>,
     pub stats: Stats,
     pub frontier: Frontier,
+    /// `None` unless this is a monitor.
+    pub observations: Option<Observations>,
 }
 
 impl Handle {
@@ -111,6 +114,7 @@ impl Handle {
             peers: watch::Sender::default(),
             relaying: AtomicBool::new(false),
             provider_changes: watch::Sender::default(),
+            expected_providers: watch::Sender::default(),
             reach: watch::Sender::default(),
             catch_up: watch::Sender::default(),
             span_to_prove: watch::Sender::default(),
@@ -204,6 +208,12 @@ impl Handle {
     /// Changes whenever the [report](Handle::report) has a new annex, or a provider is stuck, has lapsed or is back.
     pub fn provider_changes(&self) -> watch::Receiver<()> {
         self.0.provider_changes.subscribe()
+    }
+
+    /// The names of the providers that are unheard or stuck, and that the node still waits for.
+    pub fn expected_providers(&self) -> Vec<String> {
+        let (roster, expected) = (self.roster(), *self.0.expected_providers.borrow());
+        expected.iter().filter_map(|id| Some(roster.get(id)?.name.clone())).collect()
     }
 
     /// How other nodes can reach it.

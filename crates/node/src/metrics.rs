@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-use kestrel_protocol::{Standing, State};
+use kestrel_protocol::{Standing, State, Symptom};
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -63,6 +63,7 @@ impl Metrics {
         register_progress(&mut registry, view, report);
         register_providers(&mut registry, view, report);
         register_traffic(&mut registry, traffic);
+        register_observations(&mut registry, report);
         let mut page = String::new();
         text::encode(&mut page, &registry).expect("a string takes any text");
         page
@@ -141,6 +142,7 @@ fn register_progress(registry: &mut Registry, view: &View, Report { stats, .. }:
             "Callers closed before their handshake, for lack of uplink",
             stats.callers_shed,
         ),
+        ("monitor_reports", "Reports taken from monitors, or signed as one", stats.monitor_reports),
         ("expelled_peers", "Peers dropped for misbehaving", stats.peers_expelled),
         ("fresh_sent_bytes", "Bytes of new blocks sent", stats.fresh_bytes_sent),
         ("history_sent_bytes", "Bytes of older blocks sent", stats.history_bytes_sent),
@@ -166,4 +168,45 @@ fn register_providers(registry: &mut Registry, view: &View, report: &Report) {
         "Blocks of the best chain that the provider lacks",
         lag,
     );
+}
+
+fn register_observations(registry: &mut Registry, report: &Report) {
+    let Some(observed) = &report.observations else { return };
+    type Gauges = Family<Vec<(&'static str, String)>, Gauge<f64, AtomicU64>>;
+    let [outage, version, delay, uptime] = [(); 4].map(|()| Gauges::default());
+    for (seen, listed) in observed.providers.iter().zip(&report.roster.providers) {
+        let set = |gauges: &Gauges, label, value: Option<f64>| {
+            let labels = [Some(("provider", listed.name.clone())), label].into_iter().flatten();
+            value.map(|value| gauges.get_or_create(&labels.collect()).set(value))
+        };
+        for symptom in Symptom::ALL {
+            let lasted = seen.outage.and_then(|it| it.lasted(symptom)).unwrap_or_default();
+            let name = format!("{symptom:?}").to_lowercase();
+            set(&outage, Some(("symptom", name)), Some(lasted.as_secs_f64()));
+        }
+        if let Some(text) = &seen.version {
+            set(&version, Some(("version", as_label(text))), Some(1.0));
+        }
+        set(&delay, None, seen.delay.map(|delay| delay.as_secs_f64()));
+        set(&uptime, None, seen.uptime());
+    }
+    let online = ConstGauge::new(i64::from(observed.is_online));
+    registry.register("monitor_online", "1 while most of the roster answer", online);
+    registry.register("provider_outage_seconds", "How long each symptom has lasted", outage);
+    registry.register("provider_version", "1 for the release that it says it runs", version);
+    registry.register("provider_delay_seconds", "How long its last answer took", delay);
+    registry.register("provider_uptime_ratio", "The share of this run with no outage", uptime);
+}
+
+/// The encoder writes a label's value as it is, so a provider's quote or line break could add a metric.
+fn as_label(text: &str) -> String {
+    text.replace(|c: char| c.is_control() || c == '"' || c == '\\', "?")
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_providers_text_cannot_leave_its_label() {
+        assert_eq!(super::as_label("1\"} 1\nup{a=\"\\"), "1?} 1?up{a=??");
+    }
 }

@@ -28,6 +28,7 @@ macro_rules! files {
 }
 
 const INDEX: &str = include_str!("../page/index.html");
+const MONITOR: &str = include_str!("../page/monitor.html");
 const FILES: &[(&str, &str)] = files![
     "api.js",
     "base.css",
@@ -36,6 +37,7 @@ const FILES: &[(&str, &str)] = files![
     "format.js",
     "icon.svg",
     "main.js",
+    "monitor.js",
     "orders.js",
     "review.js",
     "state.js",
@@ -75,6 +77,7 @@ pub(crate) fn routes() -> Routes {
         .routes(routes!(amount))
         .routes(routes!(number))
         .route("/", get(async || serve("index.html", INDEX)))
+        .route("/monitor", get(async || serve("monitor.html", MONITOR)))
         .route("/page/{*name}", get(file))
 }
 

@@ -40,3 +40,25 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         Ok(())
     })
 }
+
+/// Starts a monitor. It needs `config.listen`. With `rpc`, it passes that full node's headers on.
+pub fn start_monitor(
+    mut config: Config,
+    key: SigningKey,
+    rpc: Option<Rpc>,
+    hooks: Hooks,
+) -> Result<Node, Error> {
+    if config.listen.is_none() {
+        return Err(Error::service("a monitor needs an address to listen on"));
+    }
+    if !config.addresses.is_empty() {
+        return Err(Error::service(
+            "only the roster can give a monitor's address; remove `address`",
+        ));
+    }
+    config.monitor_key = Some(key);
+    Node::start_with(config, hooks, |setup| {
+        rpc.into_iter().for_each(|rpc| source::attach(setup, BaseNode::new(rpc)));
+        Ok(())
+    })
+}

@@ -118,6 +118,8 @@ pub struct Search {
     pub known_before_loss: usize,
     /// The providers that answer and are not blamed.
     answering: Vec<ProviderKey>,
+    /// The witnesses that have not been searched beyond the whole height.
+    hindmost: Vec<ProviderKey>,
     /// Providers that have not moved on since a search with them failed.
     failed: BTreeSet<ProviderKey>,
     /// Providers that were searched past a payment which another then proved.
@@ -574,6 +576,13 @@ impl Search {
         let expected =
             witnesses.expected.iter().map(|key| self.cursor(key).max(self.completeness.whole));
         self.completeness.whole = present.chain(expected).fold(self.searched(), u32::min);
+        let all = witnesses.present.iter().chain(&witnesses.expected).copied();
+        self.hindmost = all.filter(|key| self.cursor(key) <= self.completeness.whole).collect();
+    }
+
+    /// The providers that the whole height waits for, if it is below the tip.
+    pub fn hindmost(&self) -> &[ProviderKey] {
+        &self.hindmost
     }
 
     pub fn matches(&self, block: BlockId, filter: FilterHash) -> Option<&[Fingerprint]> {

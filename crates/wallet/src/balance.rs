@@ -39,6 +39,11 @@ impl Wallet {
         Ok((block, coverage.why_no_total().or_else(|| (!is_begun).then(|| coverage.searching()))))
     }
 
+    /// The providers that the base-coin total waits for, if it is for an older block.
+    pub fn awaited_providers(&self) -> &[crate::ProviderKey] {
+        self.search.hindmost()
+    }
+
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
         let coverage = self.current(ledger)?;
         if !self.reading.is_whole() {
@@ -109,6 +114,8 @@ impl Wallet {
             (self.outside_ring().count() as u32, self.network.genesis_height);
         let (uncounted, not_counted) = (reach.uncounted(), reach.caveat());
         Ok(Balance {
+            // Only the node knows the providers' names.
+            waiting_for: Vec::new(),
             block,
             tokens,
             coin,

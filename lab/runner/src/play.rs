@@ -162,13 +162,16 @@ impl Plan {
     /// Returns the path of the record.
     async fn play(&self, timeline: Arc<Timeline>) -> Result<PathBuf> {
         let began = Instant::now();
+        let mut cast = cast(&timeline);
+        if cast.monitors > 0 && !crate::product::has_monitors(&self.binary) {
+            cast.monitors = 0;
+        }
         let layout = match &self.spread {
             Some(s) => {
-                let cast = cast(&timeline);
                 let at_home = if s.remote_traders { 0 } else { cast.at_home };
                 Layout::spread(&s.hosts, s.servers, s.index, Cast { at_home, ..cast })?
             }
-            None => Layout::local(cast(&timeline))?,
+            None => Layout::local(cast)?,
         };
         let start_at = self.spread.as_ref().map(|spread| spread.start_at);
         let mut head = head(&timeline, &layout, start_at)?;

@@ -1,6 +1,8 @@
 //! What the lab must know of the product's files.
 
 use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use bitcoin::BlockHash;
@@ -25,6 +27,11 @@ pub fn hash(block: BlockHash) -> Hash {
 pub fn provider_key(seed: u64, index: u32) -> SigningKey {
     let material = format!("{seed} {index}");
     SigningKey::from_bytes(&blake3::derive_key("kestrel lab provider key", material.as_bytes()))
+}
+
+/// A build from before there were monitors plays every scenario without them.
+pub fn has_monitors(binary: &Path) -> bool {
+    Command::new(binary).args(["monitor", "--help"]).output().is_ok_and(|it| it.status.success())
 }
 
 pub fn monitor_key(seed: u64, monitor: Host) -> SigningKey {

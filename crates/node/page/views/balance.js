@@ -5,7 +5,7 @@ import { amount, ASSET_NAMES, change, decimal, sentence } from "../format.js";
 import { walletOrder } from "../orders.js";
 import { reviewFromButton } from "../review.js";
 import { canTrade, confirmedBalance, feeds, isSynced, foundNothing } from "../state.js";
-import { badge, blockTag, button, card, facts, note } from "../widgets.js";
+import { badge, blockTag, button, card, facts, note, waitingFor } from "../widgets.js";
 import { condition } from "./frame.js";
 
 const DETACHED =
@@ -38,7 +38,7 @@ export function balance() {
       ["Detached", tokens.detached],
       ["In blocks that providers have pruned", tokens.pruned],
     ]),
-    holding("coin", coin.block, coin, [
+    holding("coin", coin.block, { ...coin, awaited: held.waiting_for }, [
       ["Carrying tokens", String(BigInt(coin.with_tokens) - BigInt(held.offer_reserves))],
       ["Held to cancel offers", held.offer_reserves],
     ]),
@@ -56,7 +56,7 @@ export function balance() {
  * The total and what is pending add up to what can be spent and the other lines.
  * @param {Asset} asset
  * @param {Block} block
- * @param {Holding & { total: Units | null, unknown?: string | null }} figures
+ * @param {Holding & { total: Units | null, unknown?: string | null, awaited?: string[] }} figures
  * @param {[string, Units][]} more The lines that only this asset has.
  */
 function holding(asset, block, figures, more) {
@@ -74,6 +74,7 @@ function holding(asset, block, figures, more) {
       h("small", {}, ASSET_NAMES[asset]),
     ),
     h("p.hint", {}, unknown ? sentence(unknown) : ["at ", blockTag(block)]),
+    waitingFor(figures.awaited),
     facts([
       ["Pending", pending !== "0" && change(pending, asset)],
       ["Spendable", (spendable !== total || pending !== "0") && amount(spendable, asset)],

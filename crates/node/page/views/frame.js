@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { count, duration, sentence } from "../format.js";
 import { feeds, isSynced, state } from "../state.js";
-import { badge, blockTag } from "../widgets.js";
+import { badge, blockTag, waitingFor } from "../widgets.js";
 
 /** @returns {{ tone: import("../widgets.js").Tone, label: string, reason: string }} */
 export function condition() {
@@ -54,7 +54,11 @@ export function alarm() {
       tone,
       `${label}. Trading is off, and no balance is confirmed.`,
       reason,
-      status && [catchUp(status), warning && h("p", {}, warning)],
+      status && [
+        catchUp(status),
+        status.code !== "no_provider" && waitingFor(status.waiting_for),
+        warning && h("p", {}, warning),
+      ],
     );
   }
   if (!wallet || wallet.rescanning_from === null) {

@@ -11,7 +11,7 @@ const STANDINGS = {
   blamed: { tone: "bad", label: "Lying" },
 };
 
-/** @param {Provider} provider */
+/** @param {Pick<Provider, "standing" | "checking">} provider */
 export function standingOf({ standing, checking }) {
   if (checking) return STANDINGS.checking;
   return STANDINGS[standing] ?? { tone: "plain", label: standing };

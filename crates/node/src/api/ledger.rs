@@ -93,6 +93,7 @@ async fn status(
         block: view.block().into(),
         target: view.target.into(),
         catch_up: catch_up.map(|it| Progress::new(it, handle.clock().elapsed())),
+        waiting_for: handle.expected_providers(),
         storage: handle.storage(),
         relaying: handle.is_relaying(),
         reach,

@@ -3,6 +3,7 @@
 mod error;
 mod guard;
 mod ledger;
+mod monitor;
 mod providers;
 mod server;
 mod tokens;
@@ -19,6 +20,7 @@ use utoipa::openapi::{Info, OpenApi, RefOr};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use error::{ApiError, ErrorBody};
+pub use monitor::{MonitorReply, MonitoredProvider};
 pub use types::*;
 
 use self::tokens::Tokens;
@@ -56,7 +58,11 @@ pub(crate) fn router(
             .route_layer(middleware::from_fn(guard::token))
     };
     let private = sections.private.into_iter().map(guarded);
-    let own = ledger::routes().merge(providers::routes()).with_state(handle).merge(tokens.routes());
+    let own = ledger::routes()
+        .merge(providers::routes())
+        .merge(monitor::routes())
+        .with_state(handle)
+        .merge(tokens.routes());
     let (router, description) =
         sections.open.into_iter().chain(private).fold(own, Routes::merge).split_for_parts();
 

@@ -88,6 +88,9 @@ pub struct StatusReply {
     /// Null unless the node is unsynced and lacks more than a few new blocks.
     #[serde(default)]
     pub catch_up: Option<Progress>,
+    /// The names of the providers that are unheard or lag, and that a start or a base-coin total still waits for.
+    #[serde(default)]
+    pub waiting_for: Vec<String>,
     #[serde(flatten)]
     pub storage: Storage,
     /// Whether it serves other nodes, as a lite node does once they have reached it.

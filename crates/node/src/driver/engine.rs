@@ -4,14 +4,16 @@
 //! machine, and a peer that sends faster than the machine works is held back by flow control.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use kestrel_protocol::{Frontier, Input, Machine, NoTap, Now, Output, ProviderReport, Stats, Tap};
+use kestrel_network::Roster;
+use kestrel_protocol::{Input, Machine, NoTap, Now, Output, Presence, ProviderSet, Tap};
 
-use crate::Handle;
 use crate::clock::now;
 use crate::limits::LEASE;
+use crate::{Handle, Report};
 
 pub struct Engine {
     handle: Handle,
@@ -87,9 +89,20 @@ impl Engine {
         self.woke.take()
     }
 
-    pub fn report(&self) -> (Vec<ProviderReport>, Stats, Frontier) {
+    pub fn report(&self, roster: Arc<Roster>) -> Report {
         let (machine, _) = &*self.machine.borrow();
-        (machine.providers(), machine.stats(), machine.frontier())
+        Report {
+            roster,
+            providers: machine.providers(),
+            stats: machine.stats(),
+            frontier: machine.frontier(),
+            observations: machine.observations(),
+        }
+    }
+
+    pub fn expected_providers(&self) -> ProviderSet {
+        let rows = self.machine.borrow().0.providers().into_iter();
+        rows.filter(|row| row.presence == Presence::Expected).map(|row| row.provider).collect()
     }
 
     pub fn take_tap(&self) -> Box<dyn Tap> {

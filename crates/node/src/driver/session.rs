@@ -28,7 +28,7 @@ use crate::handle::Request;
 use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
 use crate::platform::random;
 use crate::services::{blame, recent_block};
-use crate::{Call, Error, Mail, Peer, Report, clock};
+use crate::{Call, Error, Mail, Peer, clock};
 
 pub enum End {
     Stop,
@@ -249,11 +249,7 @@ impl Session {
                     body,
                 }));
             }
-            Request::Report(reply) => {
-                let (providers, stats, frontier) = self.engine.report();
-                let _ =
-                    reply.send(Report { roster: self.roster.clone(), providers, stats, frontier });
-            }
+            Request::Report(reply) => _ = reply.send(self.engine.report(self.roster.clone())),
             Request::Errand(errand) => self.jobs.errand(errand),
             Request::Reload => return Some(End::Reload),
         }
@@ -274,7 +270,10 @@ impl Session {
                 tracing::info!(relaying, "a node relays for as long as others can reach it");
                 shared.relaying.store(relaying, Ordering::Relaxed);
             }
-            Event::ProvidersChanged => shared.provider_changes.send_replace(()),
+            Event::ProvidersChanged => {
+                shared.expected_providers.send_replace(self.engine.expected_providers());
+                shared.provider_changes.send_replace(());
+            }
             Event::Reached(reach) => _ = shared.reach.send_replace(reach),
             Event::CatchingUp(catch_up) => _ = shared.catch_up.send_replace(catch_up),
             Event::Prove(span) => _ = shared.span_to_prove.send_replace(span),

@@ -41,7 +41,19 @@ async fn receive(State(purse): State<Purse>, Body(request): Body<Receive>) -> Re
     responses((status = OK, body = Balance), Refusal))]
 async fn balance(State(purse): State<Purse>) -> Reply<Balance> {
     purse.let_search_finish(BALANCE_PATIENCE).await;
-    purse.reply(|wallet, ledger| wallet.balance(ledger)).await
+    let roster = purse.0.handle.roster();
+    let reply = purse.reply(move |wallet, ledger| {
+        let mut balance = wallet.balance(ledger)?;
+        if balance.coin.block != balance.block {
+            let awaited = roster
+                .providers
+                .iter()
+                .filter(|it| wallet.awaited_providers().contains(it.key.0.as_bytes()));
+            balance.waiting_for = awaited.map(|provider| provider.name.clone()).collect();
+        }
+        Ok(balance)
+    });
+    reply.await
 }
 
 /// The outputs that the wallet holds, or will once its unconfirmed transactions are mined.

@@ -56,10 +56,6 @@ impl Monitor {
     pub fn deadline(&self) -> Duration {
         self.next_turn
     }
-
-    pub fn has_full_node(&self) -> bool {
-        self.has_full_node
-    }
 }
 
 impl Machine {
@@ -88,6 +84,11 @@ impl Machine {
         }
     }
 
+    /// Whether this is a monitor that tells its peers of its full node's headers, though it is a leaf.
+    pub(crate) fn passes_headers_on(&self) -> bool {
+        self.monitor.as_ref().is_some_and(|monitor| monitor.has_full_node)
+    }
+
     /// The full node is visited for good. It gives headers, and is asked for no blocks or statements.
     pub(crate) fn on_monitors_source_connected(&mut self, source: PeerId) {
         self.peers.update(source, |peer| peer.phase = Phase::Visitor);
@@ -103,7 +104,8 @@ impl Machine {
     /// Returns whether the connection is still needed.
     fn on_sounding_input(&mut self, provider: ProviderId, query: Query, input: Input) -> bool {
         let Some(Monitor { observer, .. }) = self.monitor.as_deref_mut() else { return false };
-        let (now, Query { nonce, asked_at, .. }) = (self.out.now, query);
+        let (now, nonce, asked_at) =
+            (self.out.now, query.nonce, query.asked_at.unwrap_or_default());
         match input {
             Input::Connected { peer } => {
                 observer.on_connected(now, provider);
@@ -131,8 +133,11 @@ impl Machine {
             Input::Received { message: Message::WrongVersion { speaks }, .. } => {
                 observer.on_version(provider, &format!("protocol {speaks}"));
             }
-            Input::Closed { reason: CloseReason::Local, .. } => {
-                observer.on_local_failure(now, provider)
+            Input::Closed { reason, .. }
+                if reason == CloseReason::Local
+                    || reason == CloseReason::Reset && query.asked_at.is_none() =>
+            {
+                observer.on_doubtful_failure(now, provider)
             }
             _ => {}
         }

@@ -20,9 +20,16 @@ pub struct Observation {
     /// How long its last answer to a nonce took, once connected.
     pub delay: Option<Duration>,
     /// The turns in which the monitor's own line worked.
-    pub turns: u64,
+    turns: u64,
     /// Those of them in which it had no outage to report.
-    pub sound_turns: u64,
+    sound_turns: u64,
+}
+
+impl Observation {
+    /// The share of the monitor's run in which the provider had no outage.
+    pub fn uptime(&self) -> Option<f64> {
+        (self.turns > 0).then(|| self.sound_turns as f64 / self.turns as f64)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -64,8 +71,8 @@ impl Observer {
         }
     }
 
-    /// A dial has failed at the monitor's own end, which says nothing about the provider.
-    pub fn on_local_failure(&mut self, now: Duration, provider: ProviderId) {
+    /// A dial has failed at the monitor's own end, or the provider has hung up on it, as a busy one does.
+    pub fn on_doubtful_failure(&mut self, now: Duration, provider: ProviderId) {
         self.subjects[usize::from(provider)].doubted_at = now;
     }
 

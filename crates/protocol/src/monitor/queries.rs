@@ -15,7 +15,7 @@ pub(super) struct Query {
     pub nonce: Nonce,
     dialled_at: Duration,
     /// When the connection was made, and the nonce went.
-    pub asked_at: Duration,
+    pub asked_at: Option<Duration>,
 }
 
 /// Ids grow with time, so the first is the oldest.
@@ -41,7 +41,7 @@ impl Queries {
 impl Machine {
     pub(super) fn query(&mut self, target: Target) {
         let (peer, now) = (self.peers.next_dial(), self.out.now);
-        let query = Query { target, nonce: self.out.rng.random(), dialled_at: now, asked_at: now };
+        let query = Query { target, nonce: self.out.rng.random(), dialled_at: now, asked_at: None };
         self.queries.0.insert(peer, query);
         self.out.queue.push_back(Output::Dial { peer, target, sparing: false });
     }
@@ -65,7 +65,7 @@ impl Machine {
     pub(crate) fn on_query_input(&mut self, peer: PeerId, input: Input) {
         let Some(mut query) = self.queries.0.remove(&peer) else { return };
         if let Input::Connected { .. } = input {
-            query.asked_at = self.out.now;
+            query.asked_at = Some(self.out.now);
         }
         let is_closed = matches!(input, Input::Closed { .. });
         let goes_on = match query.target {

@@ -29,7 +29,8 @@ pub enum MonitorMessage {
 }
 
 /// The ways in which a provider can be of no use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Symptom {
     Unheard,
     /// It is more than 2 blocks from the best chain, with no dissent to explain that.

@@ -354,6 +354,8 @@ impl Machine {
         }
         if self.host.is_some() || is_rescue {
             self.introduce(id);
+        } else if self.passes_headers_on() {
+            self.out.send(id, self.tip_message(self.check.shown()));
         }
         self.announce_false_proof(id);
         self.balancer.on_members_changed();

@@ -52,7 +52,7 @@ impl Machine {
     }
 
     pub(crate) fn announce_tip(&mut self, previous: &Chain) {
-        if self.host.is_some() || self.monitor.as_ref().is_some_and(|it| it.has_full_node()) {
+        if self.host.is_some() || self.passes_headers_on() {
             self.tell_tip(previous);
         }
     }

@@ -269,6 +269,12 @@ impl Bench {
         bench
     }
 
+    fn fail_one_turn(&mut self, reason: CloseReason) {
+        self.outage = Some(reason);
+        self.wait(2);
+        self.outage = None;
+    }
+
     fn call_monitor(&mut self, message: MonitorMessage) {
         let peer = PeerId::accepted(
             self.sent.len() as u64 * 2 + u64::from(matches!(message, MonitorMessage::Returned(_))),
@@ -296,7 +302,8 @@ fn a_monitor_reports_a_silence_only_once_it_has_outlasted_a_round() {
     bench.change(0..1, hang);
     assert_eq!(bench.reported_after(12), []);
     assert_eq!(bench.reported_after(1), [(0, [10, 0, 0, 0])]);
-    assert_eq!(bench.reported_after(50), [(0, [60, 0, 0, 0])]);
+    bench.fail_one_turn(CloseReason::Refused);
+    assert_eq!(bench.reported_after(48), [(0, [60, 0, 0, 0])]);
 }
 
 #[test]
@@ -323,7 +330,9 @@ fn a_monitor_times_each_kind_of_lag() {
 
 #[test]
 fn any_sign_of_the_provider_and_any_fault_of_the_monitor_start_the_time_afresh() {
-    let doubts: [fn(&mut Bench); 5] = [
+    let doubts: [fn(&mut Bench); 7] = [
+        |bench| bench.fail_one_turn(CloseReason::Local),
+        |bench| bench.fail_one_turn(CloseReason::Reset),
         |bench| bench.give(Input::Woke),
         |bench| bench.give(Input::Moved),
         |bench| {

@@ -28,6 +28,9 @@ pub struct Balance {
     /// What the totals leave out, as a sentence for the owner.
     #[serde(default)]
     pub not_counted: Option<String>,
+    /// While `coin.block` is older than `block`, the names of the providers that it waits for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waiting_for: Vec<String>,
 }
 
 /// What this copy of the wallet has found so far outside its rings that other copies may not. It is in

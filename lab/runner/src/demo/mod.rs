@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_scenario::{Mode, Options, Report, Timeline};
+use kestrel_protocol::limits::MAX_MONITORS;
+use kestrel_scenario::{Line, Mode, Options, Report, Timeline};
 use tokio::time::{Instant, sleep_until};
 
 use crate::clock::unix_ms;
@@ -80,11 +81,13 @@ async fn open(binary: PathBuf, folder: &Path) -> Result<Company> {
     let file = folder.join("demo.toml");
     std::fs::write(&file, SCENARIO).context("cannot write to the temporary folder")?;
     let options = Options { mode: Mode::Real, nodes: None, seed: unix_ms(), size: None };
-    let timeline = Arc::new(Timeline::load(&file, options)?);
+    let monitors = vec![Line::PROVIDER; MAX_MONITORS];
+    let timeline = Arc::new(Timeline { monitors, ..Timeline::load(&file, options)? });
     tour::say(&format!(
-        "Starting {} miners, {} providers and {} lite nodes, each its own process.",
+        "Starting {} miners, {} providers, {} monitors and {} lite nodes, each its own process.",
         timeline.world.miners,
         timeline.providers.len(),
+        timeline.monitors.len(),
         timeline.nodes.len()
     ));
     let layout = Layout::local(cast(&timeline))?;

@@ -61,6 +61,7 @@ impl Tour<'_> {
         let [alice, carol] = [ALICE, CAROL].map(|node| stage.folder(Host::Node(node)));
         let (alice, carol) = (alice.display(), carol.display());
         let api = stage.layout.api_address(Host::Node(ALICE));
+        let monitor = stage.layout.api_address(Host::Monitor(0));
         let alices_page = self.desk(ALICE)?.page_link();
         let carols_page = Desk::at(stage, CAROL)?.page_link();
         let faucet = on_loopback(stage.layout.full_node_address(0));
@@ -71,6 +72,7 @@ impl Tour<'_> {
 Open these in a browser:
   Alice's page: {alices_page}
   Your page:    {carols_page}
+  A monitor:    http://{monitor}/monitor
 In another terminal, try:
   alias kestrel='{kestrel}'
   kestrel --data-dir '{alice}' status

@@ -244,6 +244,18 @@ mod tests {
     }
 
     #[test]
+    fn monitors_travel_with_the_roster_and_cannot_be_cut_off_it() {
+        let plain = new_roster(6, &[1], MAINTAINER).encode();
+        let roster = Roster { monitors: roster(0, &[7, 8]).providers, ..roster(6, &[1]) };
+        let signed = Signed::new(roster.clone(), &book().id, &key(MAINTAINER)).ok();
+        let (mut book, bytes) = (book(), Notices { roster: signed, moves: Vec::new() }.encode());
+        let mut merge = |bytes| book.merge(Notices::decode(bytes).unwrap(), Duration::ZERO);
+        assert_eq!(merge(&bytes[..plain.len()]), Err(Forged));
+        merge(&bytes).unwrap();
+        assert_eq!(book.roster(), roster);
+    }
+
+    #[test]
     fn a_provider_moves_only_itself_only_forward_and_not_too_often() {
         let mut book = book();
         let mut offer = |notices, now| {
