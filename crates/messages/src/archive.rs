@@ -3,16 +3,21 @@
 
 use std::collections::BTreeSet;
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
 use bitcoin::BlockHash;
 use kestrel_chain::BlockId;
 
+use crate::commitment::{Commitment, Source, Trie};
 use crate::filter::{self, Indexed};
 use crate::limits::MAX_QUERY_BLOCKS;
-use crate::lookup::Fingerprint;
+use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit};
 use crate::query::{Answer, Query};
 use crate::{Ancestors, Digest, Excerpt, Tagged, highest_tips};
 
 pub trait Archive {
+    fn genesis_height(&self) -> u32;
     /// The height of the provider's tip.
     fn height(&self) -> u32;
     /// The block at this height on the provider's chain.
@@ -47,6 +52,26 @@ pub trait Archive {
         let (stale, parents): (Vec<_>, BTreeSet<_>) =
             stale.filter_map(|block| Some((block, self.indexed(block.hash)?.parent()))).unzip();
         highest_tips(stale.into_iter().filter(|block| !parents.contains(&block.hash)))
+    }
+
+    /// The hits that stand for those of a block that [has none](Archive::may_have_hits), so that
+    /// openings have their true size.
+    fn filler_hits(&self) -> u64 {
+        0
+    }
+
+    /// A simulation may keep what `build` gives.
+    fn keep_trie(
+        &self,
+        _first: u32,
+        _last: BlockId,
+        build: &dyn Fn() -> Option<Arc<Trie>>,
+    ) -> Option<Arc<Trie>> {
+        build()
+    }
+
+    fn commitment(&self) -> Option<Commitment> {
+        Commitment::at(self.genesis_height(), self.height(), |heights| trie(self, heights))
     }
 
     /// None for a question that is no part of a search.
@@ -96,7 +121,55 @@ pub trait Archive {
                 let tags = Tagged::select(self.tagged().into_iter(), owners)?;
                 Answer::Tags { tip: self.block_at(self.height())?, tags }
             }
+            Query::Opening(commitment, lookup) => Answer::Opening(commitment.open(
+                lookup,
+                |it| trie(self, it),
+                |it| source(self, it),
+            )?),
+            Query::Block(block) => Answer::Block(self.indexed(*block)?.stripped().into()),
             _ => return None,
         })
     }
+}
+
+fn trie(archive: &(impl Archive + ?Sized), heights: RangeInclusive<u32>) -> Option<Arc<Trie>> {
+    let (first, last) = (*heights.start(), archive.block_at(*heights.end())?);
+    let build = || Trie::build(first, last, source(archive, heights.clone())?).map(Arc::new);
+    archive.keep_trie(first, last, &build)
+}
+
+fn source(archive: &(impl Archive + ?Sized), heights: RangeInclusive<u32>) -> Option<impl Source> {
+    let (mut hits, mut fill) = (Vec::new(), 0);
+    for height in heights.clone() {
+        if archive.may_have_hits(height) {
+            let block = archive.indexed(archive.block_at(height)?.hash)?;
+            hits.extend(block.hits(height, &[0..=Fingerprint::MAX]));
+        } else {
+            fill += archive.filler_hits();
+        }
+    }
+    hits.sort_unstable_by_key(|hit| hit.fingerprint);
+    Some(move |range| {
+        Some(within(&hits, &range).iter().copied().chain(filler(&heights, fill, &range)).collect())
+    })
+}
+
+/// `hits` must be in the order of their fingerprints.
+pub(crate) fn within<'a>(hits: &'a [Hit], range: &RangeInclusive<Fingerprint>) -> &'a [Hit] {
+    let hits = &hits[hits.partition_point(|hit| hit.fingerprint < *range.start())..];
+    &hits[..hits.partition_point(|hit| hit.fingerprint <= *range.end())]
+}
+
+/// A bucket's share of `total` hits, spread at random. Each counts no transaction.
+pub(crate) fn filler(
+    heights: &RangeInclusive<u32>,
+    total: u64,
+    bucket: &RangeInclusive<Fingerprint>,
+) -> impl Iterator<Item = Hit> {
+    let (height, start, width) =
+        (*heights.start(), *bucket.start(), bucket.end() - bucket.start() + 1);
+    let mut noise = vec![0; 8 * (total / ((1 << FINGERPRINT_BITS) / width)) as usize];
+    blake3::Hasher::new().update(&start.to_le_bytes()).finalize_xof().fill(&mut noise);
+    let words = noise.as_chunks().0.to_vec().into_iter().map(u64::from_le_bytes);
+    words.map(move |word| Hit { height, fingerprint: start + word % width, count: 0 })
 }

@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use bitcoin::bip158::GcsFilterWriter;
-use bitcoin::consensus::Decodable;
+use bitcoin::consensus::{Decodable, serialize};
 use bitcoin::hashes::{Hash, siphash24};
 use bitcoin::{BlockHash, OutPoint, VarInt};
-use kestrel_chain::{Bundle, RawBlock, Tx, is_marked};
+use kestrel_chain::{Bundle, Header, RawBlock, Tx, is_marked};
 
 use crate::limits::PROOF_REPLY_BYTES;
 use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, MANY};
@@ -173,6 +173,33 @@ impl Indexed {
         writer.finish().ok()?;
         all.sort_unstable();
         Some(Self { block, bundle, filter, fingerprints: all })
+    }
+
+    /// A block that a wallet has asked for. None unless `raw` is all of it.
+    pub fn fetched(raw: &[u8], block: BlockHash) -> Option<Self> {
+        // The mark only sorts a filter's items, and this block's filter is not used.
+        Self::new(raw, 0).filter(|whole| whole.bundle.block_hash() == block)
+    }
+
+    pub fn header(&self) -> &Header {
+        self.bundle.header()
+    }
+
+    /// The raw block without its witnesses, which is at most 1 MB.
+    pub fn stripped(&self) -> Vec<u8> {
+        let mut bytes = serialize(&(self.header(), VarInt::from(self.transactions().count())));
+        self.transactions().for_each(|tx| bytes.extend_from_slice(tx.bytes()));
+        bytes
+    }
+
+    /// Every page of [`Indexed::proofs`] in one.
+    pub fn all_proofs(&self, fingerprints: &[Fingerprint]) -> Proofs {
+        let (mut all, mut next) = self.proofs(fingerprints, 0);
+        while let Some((more, after)) = next.map(|from| self.proofs(fingerprints, from)) {
+            all.transactions.extend(more.transactions);
+            next = after;
+        }
+        all
     }
 
     pub fn parent(&self) -> BlockHash {

@@ -3,6 +3,7 @@
 mod addendum;
 mod ancestors;
 mod archive;
+pub mod commitment;
 mod digest;
 pub mod filter;
 pub mod limits;

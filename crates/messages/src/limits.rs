@@ -43,6 +43,12 @@ pub(crate) const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
 pub const LOOKUP_BLOCKS: u32 = 65_536;
 pub const MAX_PREFIXES: usize = 16_384;
 pub const MAX_HITS: usize = 8_192;
+/// The prefixes in a lookup that is to be proven, whose answer then stays near 1 MB at most.
+pub const MAX_PROVEN_PREFIXES: usize = 4_096;
+/// The bytes a second that a provider sends in openings and whole blocks: a third of its line.
+pub const STAND_IN_RATE: u64 = 4_000_000;
+/// Calls for those that may wait their turn, which is about 6 s of work.
+pub const WAITING_STAND_INS: usize = 64;
 /// Tags in one provider's answer. As many again are kept of its earlier ones, so a liar's made-up
 /// tags refuse one new key in 2^19.
 pub const MAX_LISTED_TAGS: usize = 1_024;

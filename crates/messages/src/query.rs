@@ -1,10 +1,12 @@
 //! What wallets ask of providers and relays. No answer is trusted: each is proven, or only ever adds work.
 
 use bitcoin::{BlockHash, Txid};
+use bytes::Bytes;
 use kestrel_chain::{BlockId, Header};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::commitment::{Commitment, Opening};
 use crate::filter::FilterHash;
 use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
 use crate::outspend::{OutspendQuery, Outspends};
@@ -48,8 +50,18 @@ pub enum Query {
         provider: ProviderKey,
         block: BlockId,
     },
+    /// A lookup that is to be proven against a commitment, which may be another provider's.
+    Opening(Commitment, Lookup),
+    Block(BlockHash),
     /// The tips of the abandoned branches whose blocks the provider has.
     StaleTips,
+}
+
+impl Query {
+    /// Whether it asks a provider to answer for another. Such answers are large, so they are rationed.
+    pub fn is_for_stand_in(&self) -> bool {
+        matches!(self, Self::Opening(..) | Self::Block(_))
+    }
 }
 
 /// Lists answer as many of the blocks as the provider could, in order.
@@ -90,6 +102,9 @@ pub enum Answer {
     },
     /// None if the provider has given none so far.
     Addendum(Option<Addendum>),
+    Opening(Opening),
+    /// It has no witnesses.
+    Block(Bytes),
     /// The [highest](crate::highest_tips) of them.
     StaleTips(Vec<BlockId>),
 }

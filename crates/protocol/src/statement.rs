@@ -69,10 +69,13 @@ pub struct Annex {
     pub digest: [u8; 16],
     /// In base units for 1,000 virtual bytes.
     pub fee_rate: Option<u64>,
+    /// Commits to its index of the older blocks: the first and the last height, and a hash.
+    #[serde(default)]
+    pub index: Option<(u32, u32, [u8; 16])>,
 }
 
 impl Claim {
-    /// The bytes that the signature covers. The annex and the grounds come last, and only if there
+    /// The bytes that the signature covers. The annex, the grounds and the index come last, and only if there
     /// are any, so the evidence that nodes have kept from before those still verifies.
     pub fn signed_bytes(&self, network: &NetworkId) -> Vec<u8> {
         let Self { provider, block, ledger, time_ms, dissents, nonce, annex } = self;
@@ -80,7 +83,10 @@ impl Claim {
         let grounds: Vec<_> = dissents.iter().map(|dissent| dissent.ground).collect();
         let fields = (provider, block, ledger.unwrap_or_default(), time_ms, blocks, nonce);
         let prefix = [DOMAIN, network].concat();
+        let index = annex.and_then(|annex| annex.index);
+        let annex = annex.map(|annex| (annex.digest, annex.fee_rate));
         let bytes = match (annex, grounds.contains(&Ground::Rejected)) {
+            _ if index.is_some() => postcard::to_extend(&(fields, annex, grounds, index), prefix),
             (None, false) => postcard::to_extend(&fields, prefix),
             (Some(_), false) => postcard::to_extend(&(fields, annex), prefix),
             (_, true) => postcard::to_extend(&(fields, annex, grounds), prefix),

@@ -75,8 +75,20 @@ fn grounds_are_signed_last_and_only_with_a_rejection() {
 }
 
 #[test]
+fn the_signature_covers_an_annexs_index() {
+    let annex = |index| Some(Annex { digest: [0x55; 16], fee_rate: Some(9), index });
+    let signed = |index| {
+        Claim { annex: annex(index), dissents: Vec::new(), ..claim(3) }.signed_bytes(&NETWORK)
+    };
+    assert_eq!(
+        signed(Some((2, 7, [0x66; 16]))),
+        [&signed(None)[..], &[0, 1, 2, 7], &[0x66; 16]].concat()
+    );
+}
+
+#[test]
 fn an_annex_is_signed_after_the_bytes_that_a_claim_has_without_one() {
-    let annex = Some(Annex { digest: [0x55; 16], fee_rate: Some(9) });
+    let annex = Some(Annex { digest: [0x55; 16], fee_rate: Some(9), index: None });
     let expected = [&claim(3).signed_bytes(&NETWORK)[..], &[1], &[0x55; 16], &[1, 9]].concat();
     assert_eq!(Claim { annex, ..claim(3) }.signed_bytes(&NETWORK), expected);
 }

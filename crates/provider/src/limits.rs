@@ -44,6 +44,8 @@ pub const CACHED_FILTERS: usize = 4_096;
 /// The blocks in each size of the index's segments, and in the smallest that is written to disk.
 pub const SEGMENT_BLOCKS: [u32; 5] = [8, 64, 512, 4_096, 32_768];
 pub const SAVED_SEGMENT_BLOCKS: u32 = 32;
+/// Smaller tries stay in memory, since they are quickly made again.
+pub const SAVED_TRIE_BLOCKS: u32 = 512;
 /// The full node is asked how far it is pruned after this many blocks are indexed, or this long.
 pub const INDEX_BATCH_BLOCKS: usize = 16;
 pub const PRUNING_CHECK: Duration = Duration::from_secs(10);
@@ -51,6 +53,8 @@ pub const PRUNING_CHECK: Duration = Duration::from_secs(10);
 pub const UNREADABLE_TRIES: u32 = 45;
 /// Lookups in the index at once. Each may wait for the disk.
 pub const PARALLEL_LOOKUPS: usize = 4;
+/// Answers for other providers that are made at once. They share the rate that such answers may take.
+pub const PARALLEL_STAND_INS: usize = 2;
 /// Between two readings of the mempool, so that no flood of calls keeps the full node busy.
 pub const MEMPOOL_PAUSE: Duration = Duration::from_millis(250);
 /// Transactions of the mempool in one call. The largest that full nodes relay then fit [`MAX_REPLY_BYTES`].

@@ -1,12 +1,13 @@
 //! Answers wallets: relays their transactions, and serves lookups, filters, proofs, tags and a fee rate.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_messages::filter::{self, Indexed};
 use kestrel_messages::limits::{
-    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
+    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES, STAND_IN_RATE,
+    WAITING_STAND_INS,
 };
 use kestrel_messages::lookup::Lookup;
 use kestrel_messages::outspend::{OutspendQuery, Purpose};
@@ -17,14 +18,14 @@ use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
 use kestrel_protocol::limits::HEARTBEAT;
 use kestrel_protocol::{Origin, Reason, Service};
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::cache::Cache;
-use crate::index::{Chain, Index};
+use crate::index::{Chain, Index, Tries};
 use crate::limits::{
     CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
-    PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS,
-    WALLET_CALL_BYTES,
+    PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_SUBMISSIONS,
+    WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
 use crate::mempool::Mempool;
 use crate::{BaseNode, RpcError};
@@ -34,6 +35,7 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>, key: Signing
     let desk = Arc::new(Desk {
         market: setup.market(),
         base,
+        tries: Tries::attach(setup, index.clone()),
         index,
         key,
         mark: handle.network().mark,
@@ -45,11 +47,13 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>, key: Signing
         indexing: Turns::new(PARALLEL_INDEXING),
         submitting: Turns::new(PARALLEL_SUBMISSIONS),
         looking_up: Turns::new(PARALLEL_LOOKUPS),
+        standing_in: Turns::new(PARALLEL_STAND_INS),
         handle,
     });
     setup.spawn(Caller { desk: desk.clone(), origin: Origin::own(0) }.annex_tips());
     // Searches have their own queue, so that no flood of them delays a swap.
     let [searches, submissions] = [(); 2].map(|()| Tasks::new(WAITING_WALLET_CALLS));
+    let stand_ins = Tasks::new(WAITING_STAND_INS);
     setup.spawn(async move {
         while let Some(mail) = mailbox.recv().await {
             let Mail::Call(mut call) = mail else { continue };
@@ -63,13 +67,23 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>, key: Signing
                     | Query::Outspends(OutspendQuery { purpose: Purpose::Swap { .. }, .. })
             ) {
                 &submissions
+            } else if query.is_for_stand_in() {
+                &stand_ins
             } else {
                 &searches
             };
             let caller = Caller { desk: desk.clone(), origin: call.origin };
             queue.spawn(call.origin, weight, async move {
-                if let Some(answer) = caller.answer(query).await {
-                    call.answer(query::encode(&answer).into());
+                let turn = match query.is_for_stand_in() {
+                    true => Some(caller.desk.standing_in.take(caller.origin).await),
+                    false => None,
+                };
+                let Some(answer) = caller.answer(query).await else { return };
+                let body = query::encode(&answer);
+                let share = (body.len() * PARALLEL_STAND_INS) as f64 / STAND_IN_RATE as f64;
+                call.answer(body.into());
+                if turn.is_some() {
+                    sleep(Duration::from_secs_f64(share)).await;
                 }
             });
         }
@@ -88,6 +102,7 @@ struct Desk {
     market: Market,
     base: BaseNode,
     index: Arc<Index>,
+    tries: Arc<Tries>,
     key: SigningKey,
     mark: u8,
     blocks: Cache<Arc<Indexed>>,
@@ -99,6 +114,7 @@ struct Desk {
     indexing: Turns,
     submitting: Turns,
     looking_up: Turns,
+    standing_in: Turns,
 }
 
 /// The desk, as it works for one call.
@@ -153,6 +169,13 @@ impl Caller {
                 let prove = move |_: &Desk| block.prove(&fingerprints, from);
                 Some(self.in_turn(&self.desk.indexing, prove).await)
             }
+            Query::Opening(commitment, lookup) => {
+                let open = move |desk: &Desk| {
+                    desk.tries.open(commitment, &lookup, &desk.handle.view().ledger)
+                };
+                self.in_turn(&self.desk.looking_up, open).await.map(Answer::Opening)
+            }
+            Query::Block(hash) => Some(Answer::Block(self.block(hash).await?.stripped().into())),
             Query::Lookup(lookup) => self.look_up(lookup).await,
             Query::Ancestors { wanted, block } => {
                 self.ancestors(Ancestors::new(&wanted, block)).await
@@ -270,9 +293,14 @@ impl Caller {
         loop {
             let block = handle.view().target;
             let ((digest, _), fee_rate) = tokio::join!(self.digest(block), self.fee_rate());
+            let index =
+                self.desk.tries.commitment(block.height).map(|it| (it.first, it.last, it.hash));
             if !digest.0.is_empty() {
                 handle
-                    .annex(block, kestrel_protocol::Annex { digest: digest.hash(), fee_rate })
+                    .annex(
+                        block,
+                        kestrel_protocol::Annex { digest: digest.hash(), fee_rate, index },
+                    )
                     .await;
             }
             let _ = timeout(HEARTBEAT, handle.wait_for(|view| view.target != block)).await.is_ok();

@@ -11,7 +11,7 @@ mod searcher;
 mod subject;
 
 pub use coverage::{Coverage, Gap};
-use kestrel_messages::{Annex, Digest, ProviderKey, filter, lookup, proofs, query};
+use kestrel_messages::{Annex, Digest, ProviderKey, commitment, filter, lookup, proofs, query};
 pub use ledger::Ledger;
 pub use progress::{
     Completeness, Findings, OldChain, Position, Search, Unsaved, Witnesses, shared_height, trail_of,

@@ -40,6 +40,16 @@ pub(crate) const ANNEX_PATIENCE: Duration = Duration::from_millis(300);
 /// before it asks that provider itself. The rest of [`SEARCH_GRACE`] is the provider's, whatever relays do.
 pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
 
+/// How long a provider may trail most others before they are asked to prove what it has committed to.
+pub(crate) const STAND_IN_PATIENCE: Duration = Duration::from_secs(1);
+/// How long it may trail with nothing that others can prove, before the wallet reads whole blocks. One
+/// that is down or late has lapsed by then. Each wallet adds up to as much again, which spreads the fleet.
+pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
+/// The most blocks that a wallet reads whole for one provider: 18 hours', or about 300 MB.
+pub(crate) const MAX_WHOLE_BLOCKS: u32 = 1_024;
+/// Tries after which a commitment that few providers share counts as one that nobody can open.
+pub(crate) const OPENING_TRIES: u32 = 3;
+
 /// Strangers' hits in a listing past this many delay the provider's next lookup, by a second for each as many.
 pub(crate) const FREE_DECOYS: usize = 2_000;
 /// Lookups' answers that are held for each provider while the ledger catches up: four years' worth.

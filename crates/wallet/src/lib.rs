@@ -85,8 +85,8 @@ pub use error::Error;
 pub use export::utc;
 pub use issue::Issuer;
 pub use kestrel_messages::{
-    Addendum, Annex, Archive, Digest, Excerpt, ProviderKey, Tagged, filter, lookup, proofs, query,
-    relay,
+    Addendum, Annex, Archive, Digest, Excerpt, ProviderKey, Tagged, commitment, filter, lookup,
+    proofs, query, relay,
 };
 use kestrel_search as search;
 pub use kestrel_search::{Ledger, Step, Subject};

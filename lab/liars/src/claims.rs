@@ -188,7 +188,7 @@ impl Claims {
         }
         claim.ledger.take_if(|_| plot.tells(Lie::NoLedgerHash));
         let annex = honest.annex.filter(|_| claim.block == honest.block);
-        claim.annex = annex.map(|annex| wallets::annex(plot, annex));
+        claim.annex = annex.and_then(|annex| wallets::annex(plot, annex));
         if claim == *honest {
             return None;
         }

@@ -270,9 +270,10 @@ impl Tap for Liar {
             {
                 return;
             }
-            &Input::Received { peer, message: Message::Ask { service: Service::Wallet, .. } }
-                if self.plot_against(peer).is_some_and(|plot| plot.tells(Lie::IgnoreWallets)) =>
-            {
+            &Input::Received {
+                peer,
+                message: Message::Ask { service: Service::Wallet, ref body, .. },
+            } if self.plot_against(peer).is_some_and(|plot| wallets::ignores(plot, body)) => {
                 return;
             }
             Input::Connected { peer } | Input::Accepted { peer, .. }

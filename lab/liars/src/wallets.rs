@@ -1,6 +1,7 @@
 //! False answers to wallets.
 
 use bytes::Bytes;
+use kestrel_messages::commitment::Node;
 use kestrel_messages::limits::MAX_QUERY_BLOCKS;
 use kestrel_messages::outspend::{Outspend, Outspends};
 use kestrel_messages::query::{self, Answer, Query};
@@ -15,11 +16,21 @@ fn empty_digest() -> Digest {
 }
 
 /// The annex that a provider signs in place of its honest one.
-pub fn annex(plot: &Plot, honest: Annex) -> Annex {
-    match plot.tells(Lie::Truncate) {
-        true => Annex { digest: empty_digest().hash(), fee_rate: Some(u64::MAX) },
-        false => honest,
+pub fn annex(plot: &Plot, honest: Annex) -> Option<Annex> {
+    let mut annex = Some(honest).filter(|_| !plot.tells(Lie::NoAnnex))?;
+    if plot.tells(Lie::Truncate) {
+        (annex.digest, annex.fee_rate) = (empty_digest().hash(), Some(u64::MAX));
     }
+    if plot.tells(Lie::FalseAnnex) {
+        annex.digest = kestrel_messages::filter::hash(&plot.hash(&honest.digest));
+        annex.index = honest.index.map(|(first, last, _)| (first, last, annex.digest));
+    }
+    Some(annex)
+}
+
+/// Whether a wallet's call gets no answer at all.
+pub fn ignores(plot: &Plot, body: &[u8]) -> bool {
+    plot.tells(Lie::IgnoreWallets) || plot.tells(Lie::IgnoreSomeWallets) && plot.pick(body, 2) == 0
 }
 
 /// The lie that answers a wallet's query, which the honest provider then never sees.
@@ -54,6 +65,11 @@ pub fn alter(plot: &Plot, body: &[u8]) -> Option<Bytes> {
         Answer::Proofs { proofs, next, .. } if plot.tells(Lie::Omit) => {
             (*proofs, *next) = Default::default()
         }
+        Answer::Opening(opening) if plot.tells(Lie::Truncate) || plot.tells(Lie::Omit) => {
+            let leaves = opening.nodes.iter_mut().filter(|node| matches!(node, Node::Leaf(_)));
+            leaves.for_each(|leaf| *leaf = Node::Leaf(Vec::new()));
+        }
+        Answer::Block(raw) if plot.tells(Lie::Truncate) => raw.truncate(raw.len() / 2),
         Answer::Listing { listing, fee_rate } if plot.tells(Lie::Truncate) => {
             (listing.hits, *fee_rate) = (Vec::new(), Some(u64::MAX))
         }

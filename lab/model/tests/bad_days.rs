@@ -50,13 +50,12 @@ fn a_providers_load_includes_the_handshakes_of_callers_that_it_tells_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "open bug unhelpful-provider-holds-totals")]
 fn a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long() {
     let scenario = format!("{HOMES}{RETURN}{}", provider_3_tells("ignore-wallets"));
     let report = outcome_of(&scenario).report;
     let waits = &report.waits["main"];
     assert!(waits.tokens.as_ref().unwrap().p99_s <= 3.0, "{report}");
-    assert!(waits.p99_s <= 5.0, "open bug unhelpful-provider-holds-totals: {report}");
+    assert!(waits.p99_s <= 5.0, "{report}");
 }
 
 #[test]

@@ -71,6 +71,12 @@ pub enum Lie {
     IgnoreWallets,
     /// As a monitor, reports as many providers long down as a node could believe.
     FalseOutages,
+    /// Signs a digest and a commitment that fit no data, and others at each block.
+    FalseAnnex,
+    /// Signs no annex.
+    NoAnnex,
+    /// Answers wallets, but for one call in two, which the plot picks by its contents.
+    IgnoreSomeWallets,
 }
 
 impl Lie {

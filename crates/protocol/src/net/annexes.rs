@@ -34,8 +34,8 @@ impl Annexes {
     }
 
     /// Returns whether anything is taken. Each digest makes wallets fetch filters, so a provider gets
-    /// only one for a block, and none for a block that is no better than its last. Its fee rate may
-    /// change at any time.
+    /// only one for a block, and none for a block that is no better than its last. Its fee rate and
+    /// its index may change at any time.
     pub fn offer(
         &mut self,
         provider: ProviderId,
@@ -45,7 +45,8 @@ impl Annexes {
     ) -> bool {
         let held = &mut self.0[usize::from(provider)];
         if let Some((_, kept)) = held.as_mut().filter(|(old, _)| old.id() == block.id()) {
-            return std::mem::replace(&mut kept.fee_rate, annex.fee_rate) != annex.fee_rate;
+            let renewed = Annex { digest: kept.digest, ..annex };
+            return std::mem::replace(kept, renewed) != renewed;
         }
         let is_better = held.as_ref().is_none_or(|(old, _)| {
             block.work() > old.work() || target.contains(block.id()) && !target.contains(old.id())

@@ -7,7 +7,7 @@ use crate::bench::Bench;
 use crate::provider::Provider;
 
 fn annex(number: u8) -> Option<Annex> {
-    Some(Annex { digest: [number; 16], fee_rate: None })
+    Some(Annex { digest: [number; 16], fee_rate: None, index: None })
 }
 
 /// Gives the provider the annex of its block `a1`, `a2` and so on.
@@ -47,10 +47,10 @@ fn a_node_takes_one_annex_from_a_provider_for_each_better_block() {
 fn a_node_follows_a_fee_rate_that_changes_between_blocks() {
     let mut bench = Bench::synced(3);
     for (signed, fee_rate) in [(1, Some(2_000)), (1, Some(20_000)), (2, None)] {
-        let signed = Annex { digest: [signed; 16], fee_rate };
+        let signed = Annex { digest: [signed; 16], fee_rate, index: None };
         bench.change(0..1, |script| (script.tip, script.annex) = ("a2".into(), Some(signed)));
         let kept = bench.machine.frontier().annexes[0].map(|(_, annex)| annex);
-        assert_eq!(kept, Some(Annex { digest: [1; 16], fee_rate }));
+        assert_eq!(kept, Some(Annex { digest: [1; 16], fee_rate, index: None }));
     }
 }
 

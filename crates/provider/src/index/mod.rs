@@ -11,6 +11,7 @@ mod measure;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod tries;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,6 +27,7 @@ use tokio::sync::watch;
 use self::segment::{Damaged, MergeError, Segment, Span};
 use crate::limits::{SAVED_SEGMENT_BLOCKS, SEGMENT_BLOCKS, UNREADABLE_TRIES};
 pub use builder::attach;
+pub use tries::Tries;
 
 const DRAFT: &str = "index.draft";
 /// While merges can't be written, only so many of the newest blocks wait for them in memory.

@@ -82,6 +82,39 @@ fn a_lookup_finds_what_the_blocks_hold_across_merges_and_a_restart_reads_few_blo
     assert!(is_whole(&index, &chain, GENESIS));
 }
 
+fn tries(index: &Arc<Index>, chain: &Forks) -> Tries {
+    build(index, chain).unwrap();
+    let tries = Tries::new(index.clone());
+    tries.renew(tries.wanted(chain));
+    tries
+}
+
+#[test]
+fn providers_commit_to_the_same_whatever_forks_restarts_and_damage_they_have_seen() {
+    let (disk, mut chain) = (MemoryDisk::new(), Forks(vec![0; 1_030]));
+    let index = Arc::new(open(&disk));
+    let forked = tries(&index, &chain);
+    chain.0.truncate(1_020);
+    chain.0.resize(1_040, 1);
+    build(&index, &chain).unwrap();
+    forked.renew(forked.wanted(&chain));
+    let commitment = tries(&Arc::new(open(&MemoryDisk::new())), &chain).commitment(1_039).unwrap();
+    assert_eq!((commitment.first, commitment.last), (GENESIS, 1_031));
+    let restarted = tries(&Arc::new(open(&disk)), &chain);
+    let saved = disk.list().unwrap().into_iter().filter(|file| file.name.ends_with(".trie"));
+    let [saved] = saved.collect_array().unwrap();
+    disk.remove(&saved.name).unwrap();
+    disk.create(&saved.name).unwrap().append(&[0; 99]).unwrap();
+    for tries in [forked, restarted, tries(&Arc::new(open(&disk)), &chain)] {
+        let lookup = Lookup::new(600..=1_023, 1, &[0, 77 << 30]);
+        let opening = tries.open(commitment, &lookup, &chain).unwrap();
+        assert_eq!(
+            opening.verify(commitment, &lookup).unwrap(),
+            index.look_up(&lookup, &chain).unwrap()
+        );
+    }
+}
+
 #[test]
 fn a_dead_fork_is_never_served_and_costs_a_few_times_its_depth() {
     for depth in [1, 2, 7, 30, 77, 200] {

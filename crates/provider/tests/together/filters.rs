@@ -169,3 +169,38 @@ fn a_relay_that_forges_an_honest_providers_filter_hides_nothing() {
 fn a_relay_that_withholds_filters_hides_nothing() {
     a_deposit_is_found_in_spite_of(Trick::Silence);
 }
+
+/// A provider that signs no annex, and counts wallets' questions about new blocks.
+struct Unannexed(Count);
+
+impl Tap for Unannexed {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        if !matches!(input, Input::Command(Command::Annex { .. })) {
+            self.0.handle(machine, now, input);
+        }
+    }
+}
+
+#[test]
+fn wallets_behind_a_relay_cost_a_provider_without_an_annex_one_question_for_a_block() {
+    let (bench, asked) = (Bench::new(2), Arc::new(AtomicUsize::new(0)));
+    let count =
+        Count(asked.clone(), |it| matches!(it, Query::Hashes(_) | Query::Addendum { .. }).into());
+    let hooks = Hooks { tap: Box::new(Unannexed(count)), ..bench.hooks() };
+    let _late = bench.provider_with(0, one_place(&bench, "p0"), rpc(&bench.base), hooks);
+    let _other = bench.provider_with(1, one_place(&bench, "p1"), rpc(&bench.base), bench.hooks());
+    let relay = bench.relay("relay");
+    bench.expect_current(&relay);
+    let leaves = ["a", "b", "c"].map(|name| Trader::start(&bench, name, &MemoryDisk::new()));
+    for leaf in &leaves {
+        leaf.ok("", json!({ "passphrase": "" }));
+        await_relay(leaf);
+    }
+    eventually(|| {
+        let before = asked.load(Ordering::SeqCst);
+        bench.mine(Order::extend(1, LOAD));
+        leaves.iter().for_each(|leaf| _ = leaf.balance());
+        let questions = asked.load(Ordering::SeqCst) - before;
+        (questions == 1).then_some(()).ok_or(format!("{questions} questions"))
+    });
+}

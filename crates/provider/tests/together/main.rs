@@ -15,4 +15,5 @@ mod roster;
 #[cfg(unix)]
 mod runs;
 mod trader;
+mod unhelpful;
 mod wallet;

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_chain::BlockId;
+
 use super::{filters, pages};
 use crate::ProviderKey;
 use crate::query::{Answer, Query, Recipient, Request};
@@ -12,6 +14,15 @@ pub(super) enum Purpose {
     Pages(pages::Call),
     /// Whether a pruned provider has its blocks again.
     Probe,
+    /// A helper answers these two for the lane's provider.
+    HelpedPages(pages::Call),
+    Block(BlockId),
+}
+
+impl Purpose {
+    pub fn is_stand_in(&self) -> bool {
+        matches!(self, Self::HelpedPages(_) | Self::Block(_))
+    }
 }
 
 struct Call<P> {
@@ -39,7 +50,18 @@ impl<P> Default for Calls<P> {
 impl<P> Calls<P> {
     /// Asks the lane's provider. The driver ends a call that takes too long.
     pub fn ask(&mut self, lane: ProviderKey, query: Query, purpose: P) {
-        let id = self.send(Recipient::Provider(lane), query);
+        self.ask_instead(lane, lane, query, purpose);
+    }
+
+    /// Like [`Calls::ask`], but `helper` answers for the lane's provider.
+    pub(super) fn ask_instead(
+        &mut self,
+        lane: ProviderKey,
+        helper: ProviderKey,
+        query: Query,
+        purpose: P,
+    ) {
+        let id = self.send(Recipient::Provider(helper), query);
         self.open.insert(id, Call { lane, purpose, answer: None });
     }
 
@@ -65,7 +87,16 @@ impl<P> Calls<P> {
     }
 
     pub fn take_answer(&mut self, lane: &ProviderKey) -> Option<(P, Option<Answer>)> {
-        let (&id, _) = self.open.iter().find(|(_, it)| it.lane == *lane && it.answer.is_some())?;
+        self.take_answer_to(lane, |_| true)
+    }
+
+    pub(super) fn take_answer_to(
+        &mut self,
+        lane: &ProviderKey,
+        pick: impl Fn(&P) -> bool,
+    ) -> Option<(P, Option<Answer>)> {
+        let mut ended = self.open.iter().filter(|(_, it)| it.lane == *lane && it.answer.is_some());
+        let (&id, _) = ended.find(|(_, it)| pick(&it.purpose))?;
         self.open.remove(&id).map(|call| (call.purpose, call.answer.flatten()))
     }
 

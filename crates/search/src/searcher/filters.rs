@@ -45,6 +45,16 @@ fn is_asking(context: &Context) -> bool {
     calls.any(|(lane, call)| *lane == context.provider && matches!(call, Purpose::Filters(_)))
 }
 
+/// The height of the block whose proofs the provider is being asked for.
+pub(super) fn proving(context: &Context) -> Option<u32> {
+    context.shared.calls.iter().find_map(|(lane, call)| match call {
+        Purpose::Filters(Call::Proofs { block, .. }) if *lane == context.provider => {
+            Some(block.height)
+        }
+        _ => None,
+    })
+}
+
 impl FilterSearch {
     pub fn is_idle(&self, context: &Context) -> bool {
         self.claims.is_empty() && !is_asking(context)

@@ -2,7 +2,7 @@
 //!
 //! Each provider has a lane, which goes at its own pace. A lane that is far behind [looks up](pages)
 //! whole runs of blocks, and does so while the ledger is still catching up. A lane that is near the
-//! tip reads [filters], which relays can share.
+//! tip reads [filters], which relays can share. One whose provider is overdue gets a [stand_in].
 
 mod addenda;
 mod calls;
@@ -10,6 +10,7 @@ mod excerpts;
 mod filters;
 mod pages;
 mod pool;
+mod stand_in;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,8 +23,10 @@ pub use self::calls::Calls;
 use self::calls::Purpose;
 use self::excerpts::Excerpts;
 use self::filters::{FilterSearch, Filters};
-use self::pages::Pages;
+use self::pages::{NEAR_BLOCKS, Pages};
 use self::pool::Pool;
+use self::stand_in::{Helper, Pace, StandIn};
+use crate::commitment::Commitment;
 use crate::limits::{
     DEAD_PROVIDER_GRACE, EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH,
     LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE,
@@ -58,9 +61,10 @@ pub struct Provider {
     pub heard_at: Option<Duration>,
     /// Not even relays have a statement of its for the last few blocks, though most providers are heard.
     pub seems_dead: bool,
-    /// The newest that it has signed, and the fee rate that came with it.
+    /// The newest that it has signed, and the fee rate and the commitment that came with it.
     pub annex: Option<Annex>,
     pub fee_rate: Option<u64>,
+    pub commitment: Option<Commitment>,
     /// The node has stopped waiting for it, as silent or far behind, and it has signed the target's
     /// blocks only up to this height.
     pub stuck_at: Option<u32>,
@@ -72,6 +76,7 @@ pub struct Provider {
 #[derive(Default)]
 pub struct Searcher {
     lanes: BTreeMap<ProviderKey, Lane>,
+    stand_in: StandIn,
     shared: Shared,
     /// A height that some provider has reached, and when the others have had their time to.
     lead: Option<(u32, Duration)>,
@@ -118,6 +123,7 @@ type Outcome = Result<(), Setback>;
 /// All that one lane works with.
 struct Context<'a> {
     provider: ProviderKey,
+    helper: Option<Helper>,
     wallet: &'a mut dyn Subject,
     ledger: &'a dyn Ledger,
     situation: &'a Situation,
@@ -161,11 +167,31 @@ impl Searcher {
         let misled = if is_ready { self.shared.pool.verify(ledger) } else { Vec::new() };
         let (mut misled, mut before) = (misled, None);
         loop {
+            let (provider, helper, shared) = (ProviderKey::default(), None, &mut self.shared);
+            let mut context = Context {
+                provider,
+                helper,
+                wallet,
+                ledger,
+                situation,
+                shared,
+                is_ready,
+                is_wanted,
+            };
             for (&provider, lane) in &mut self.lanes {
-                let shared = &mut self.shared;
-                let mut context =
-                    Context { provider, wallet, ledger, situation, shared, is_ready, is_wanted };
-                lane.run(&mut context, misled.contains(&provider));
+                context.provider = provider;
+                let pace = self.stand_in.paces.entry(provider).or_default();
+                lane.run(&mut context, pace, misled.contains(&provider));
+            }
+            let unhelped =
+                Vec::from_iter(self.lanes.keys().map(|key| context.wallet.progress().cursor(key)));
+            self.stand_in.run(&mut context);
+            for ((&provider, lane), cursor) in self.lanes.iter_mut().zip(unhelped) {
+                (context.provider, context.helper) = (provider, None);
+                if context.cursor() > cursor {
+                    self.stand_in.paces.entry(provider).or_default().is_quiet = true;
+                    lane.drop_moot_calls(&mut context);
+                }
             }
             misled.clear();
             self.conclude(wallet, situation, &witnesses);
@@ -178,7 +204,9 @@ impl Searcher {
             before = after;
         }
         let lanes = || self.lanes.values();
-        self.shared.pool.retain(|height| lanes().any(|lane| lane.pages.has_hit_at(height)));
+        self.shared.pool.retain(|height| {
+            self.stand_in.has_hit_at(height) || lanes().any(|lane| lane.pages.has_hit_at(height))
+        });
         self.shared.filters.retain(|hash, _| lanes().any(|lane| lane.filters.claims(hash)));
         self.shared.excerpts.sweep(|hash| lanes().any(|lane| lane.filters.claims(hash)));
         self.shared.calls.take_requests()
@@ -187,6 +215,7 @@ impl Searcher {
     fn follow_roster(&mut self, situation: &Situation) {
         let is_listed = |key: &ProviderKey| situation.providers.iter().any(|it| it.key == *key);
         self.lanes.retain(|key, _| is_listed(key));
+        self.stand_in.paces.retain(|key, _| is_listed(key));
         self.shared.calls.retain(|provider, _| is_listed(provider));
         for provider in &situation.providers {
             let lane = self.lanes.entry(provider.key).or_default();
@@ -266,15 +295,17 @@ impl Lane {
     }
 
     /// `is_misled` says that the provider has given proofs for a block that is not on the chain.
-    fn run(&mut self, context: &mut Context, is_misled: bool) {
+    fn run(&mut self, context: &mut Context, pace: &mut Pace, is_misled: bool) {
         let before = context.cursor();
-        let outcome = if is_misled { Err(Setback::Lagging) } else { self.advance(context) };
+        let outcome = if is_misled { Err(Setback::Lagging) } else { self.advance(context, pace) };
         if context.cursor() > before {
             (self.setbacks, self.failure) = (0, None);
         }
         if let Err(setback) = outcome {
             self.set_back(setback, context);
         }
+        pace.reach = self.pages.reach(context);
+        pace.matched_at = filters::proving(context).or(pace.matched_at);
         let silence_ends = self.silence_ends(context.listed());
         let times = silence_ends.into_iter().chain([self.paused_until]);
         for time in times.filter(|&time| time > context.situation.now) {
@@ -282,12 +313,24 @@ impl Lane {
         }
     }
 
-    fn advance(&mut self, context: &mut Context) -> Outcome {
-        while let Some((purpose, answer)) = context.shared.calls.take_answer(&context.provider) {
+    /// Once a helper has moved the provider on, its open calls must not keep its annex from being read.
+    fn drop_moot_calls(&mut self, context: &mut Context) {
+        context.drop_calls(|call| matches!(call, Purpose::Filters(filters::Call::Proofs { .. })));
+        if context.ledger.block().height.saturating_sub(context.cursor()) <= NEAR_BLOCKS {
+            (self.pages, self.paused_until) = Default::default();
+            context.drop_calls(|call| matches!(call, Purpose::Pages(_)));
+        }
+    }
+
+    fn advance(&mut self, context: &mut Context, pace: &mut Pace) -> Outcome {
+        while let Some((purpose, answer)) =
+            context.shared.calls.take_answer_to(&context.provider, |call| !call.is_stand_in())
+        {
+            pace.is_quiet &= answer.is_none();
             self.silent_since.take_if(|_| answer.is_some());
             match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
-                (Purpose::Probe, _) => {}
+                (Purpose::Probe | Purpose::HelpedPages(_) | Purpose::Block(_), _) => {}
                 (Purpose::Filters(call), answer) => self.filters.take(call, answer, context)?,
                 (Purpose::Pages(call), answer) => self.pages.take(call, answer, context)?,
             }
@@ -345,7 +388,7 @@ impl Lane {
     fn set_back(&mut self, setback: Setback, context: &mut Context) {
         let (provider, now) = (context.provider, context.situation.now);
         (self.pages, self.filters) = Default::default();
-        context.shared.calls.retain(|asker, _| *asker != provider);
+        context.drop_calls(|call| !call.is_stand_in());
         context.shared.pool.drop_unverified(&provider);
         self.setbacks = self.setbacks.saturating_add(1);
         // A call may fail only because the catch-up fills the line, and that must cost no provider its say.
@@ -371,6 +414,10 @@ impl<'a> Context<'a> {
     fn listed(&self) -> &'a Provider {
         let mut providers = self.situation.providers.iter();
         providers.find(|it| it.key == self.provider).expect("lanes follow the roster")
+    }
+
+    fn respondent(&self) -> ProviderKey {
+        self.helper.map_or(self.provider, |helper| helper.key)
     }
 
     fn cursor(&self) -> u32 {

@@ -13,16 +13,17 @@ use kestrel_chain::{BlockId, Header};
 use super::calls::Purpose;
 use super::pool::Fetched;
 use super::{Context, Outcome, Setback};
+use crate::filter::Indexed;
 use crate::limits::{
-    FREE_DECOYS, LOOKUP_BLOCKS, MAX_PAGES, MAX_PREFIXES, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS,
-    PROOF_CALLS, PROOF_TURN,
+    FREE_DECOYS, LOOKUP_BLOCKS, MAX_PAGES, MAX_PREFIXES, MAX_PROOF_PAGES, MAX_PROVEN_PREFIXES,
+    MAX_QUERY_BLOCKS, PROOF_CALLS, PROOF_TURN,
 };
 use crate::lookup::{Fingerprint, Hit, Listing, Lookup, MANY};
 use crate::proofs::Proofs;
 use crate::query::{Answer, Query};
 
 /// Filters are the cheaper way for this many blocks.
-const NEAR_BLOCKS: u32 = MAX_QUERY_BLOCKS as u32;
+pub(super) const NEAR_BLOCKS: u32 = MAX_QUERY_BLOCKS as u32;
 
 pub(super) enum Call {
     /// The answer must reach height `goal`.
@@ -35,6 +36,11 @@ pub(super) enum Call {
         height: u32,
         fingerprints: Vec<Fingerprint>,
         replies: usize,
+    },
+    /// A hit of [`MANY`] has no exact count, so only the whole block shows that a helper left nothing out.
+    Block {
+        block: BlockId,
+        fingerprints: Vec<Fingerprint>,
     },
 }
 
@@ -69,7 +75,8 @@ struct Page {
 /// The calls of all lanes, and whether each is this lane's.
 fn calls<'a>(context: &'a Context) -> impl Iterator<Item = (bool, &'a Call)> {
     context.shared.calls.iter().filter_map(|(lane, purpose)| match purpose {
-        Purpose::Pages(call) => Some((*lane == context.provider, call)),
+        Purpose::Pages(call) => Some((*lane == context.provider && context.helper.is_none(), call)),
+        Purpose::HelpedPages(call) => Some((context.helper.is_some(), call)),
         _ => None,
     })
 }
@@ -81,6 +88,12 @@ fn is_looking_up(context: &Context) -> bool {
 impl Pages {
     pub fn is_idle(&self, context: &Context) -> bool {
         self.pages.is_empty() && !is_looking_up(context)
+    }
+
+    /// The height up to which the provider has answered all that it was asked.
+    pub fn reach(&self, context: &Context) -> u32 {
+        let whole = self.pages.iter().take_while(|page| page.was_whole);
+        whole.map(|page| page.last).fold(context.cursor(), u32::max)
     }
 
     pub fn has_hit_at(&self, height: u32) -> bool {
@@ -107,7 +120,7 @@ impl Pages {
     }
 
     fn drop_outdated(&mut self, context: &mut Context) -> Outcome {
-        let (provider, cursor) = (context.provider, context.cursor());
+        let (is_helped, cursor) = (context.helper.is_some(), context.cursor());
         self.pages.retain(|page| page.last > cursor);
         let mut is_sound = self.pages.front().is_none_or(|page| page.first <= cursor + 1);
         for anchor in self.pages.iter().flat_map(|page| &page.anchors).filter(|_| context.is_ready)
@@ -120,8 +133,9 @@ impl Pages {
         }
         if !is_sound {
             self.pages.clear();
-            let calls = &mut context.shared.calls;
-            calls.retain(|lane, call| *lane != provider || !matches!(call, Purpose::Pages(_)));
+            context.drop_calls(|call| {
+                if is_helped { call.is_stand_in() } else { matches!(call, Purpose::Pages(_)) }
+            });
         }
         Ok(())
     }
@@ -141,6 +155,7 @@ impl Pages {
         if goal.saturating_sub(end) <= NEAR_BLOCKS
             || self.pages.len() >= room
             || !context.is_wanted
+            || context.helper.is_some_and(|helper| end >= helper.commitment.last)
             || context.wallet.progress().lacks_next(&context.provider)
             || is_looking_up(context)
         {
@@ -160,6 +175,21 @@ impl Pages {
 
     pub fn take(&mut self, call: Call, answer: Option<Answer>, context: &mut Context) -> Outcome {
         match (call, answer) {
+            (Call::Lookup { lookup, asked, .. }, answer) if let Some(helper) = context.helper => {
+                let Some(Answer::Opening(opening)) = answer else { return Err(Setback::Failed) };
+                let listing = opening.verify(helper.commitment, &lookup);
+                let listing = listing.filter(|it| lookup.is_met_by(it, lookup.first));
+                self.add(lookup.first, listing.ok_or(Setback::Failed)?, asked, context);
+                Ok(())
+            }
+            (Call::Block { block, fingerprints }, Some(Answer::Block(raw))) => {
+                let whole = Indexed::fetched(&raw, block.hash).ok_or(Setback::Failed)?;
+                let (height, proofs) = (block.height, whole.all_proofs(&fingerprints));
+                let pages = self.pages.iter_mut().filter(|page| page.hits.contains_key(&height));
+                pages.for_each(|page| page.anchors.push(block));
+                let answer = Answer::Proofs { header: *whole.header(), proofs, next: None };
+                self.take(Call::Proofs { height, fingerprints, replies: 0 }, Some(answer), context)
+            }
             (Call::Lookup { lookup, asked, goal }, Some(Answer::Listing { listing, fee_rate })) => {
                 context.estimated(fee_rate);
                 if !lookup.is_met_by(&listing, goal) {
@@ -206,7 +236,7 @@ impl Pages {
         asked: &[Fingerprint],
         context: &mut Context,
     ) -> Result<bool, Setback> {
-        let reply = Fetched::read(context.provider, block, proofs, asked, context.wallet);
+        let reply = Fetched::read(context.respondent(), block, proofs, asked, context.wallet);
         let reply = reply.ok_or(Setback::Failed)?;
         let is_kept = context.shared.pool.add(reply, context.ledger, !context.is_ready);
         self.awaits_ledger |= !is_kept;
@@ -216,7 +246,9 @@ impl Pages {
     /// Starts a page with a listing, or adds the listing to the page that it was asked for.
     fn add(&mut self, first: u32, listing: Listing, asked: Vec<Fingerprint>, context: &Context) {
         let last = listing.last.height;
-        if first == self.end(context) + 1 {
+        // A helper may have moved the provider part of the way since it was asked.
+        let next = self.end(context) + 1;
+        if first == next || self.pages.is_empty() && (first..=last).contains(&next) {
             self.pages.push_back(Page { first, last, ..Page::default() });
         }
         let Some(at) = self.pages.iter().position(|page| page.first == first) else { return };
@@ -266,7 +298,9 @@ impl Page {
     fn explain(&mut self, context: &mut Context) -> bool {
         let (mut own, mut others) = (BTreeSet::new(), BTreeSet::new());
         for (is_own, call) in calls(context) {
-            if let Call::Proofs { height, .. } = call {
+            if let Call::Proofs { height, .. } | Call::Block { block: BlockId { height, .. }, .. } =
+                call
+            {
                 if is_own { &mut own } else { &mut others }.insert(*height);
             }
         }
@@ -283,11 +317,20 @@ impl Page {
             } else if !others.contains(&height)
                 || !context.defers(&mut self.defers_until, PROOF_TURN)
             {
-                prove(height, fingerprints, 0, 0, context);
+                self.ask_about(height, fingerprints, context);
                 room -= 1;
             }
         }
         self.open.is_empty()
+    }
+
+    fn ask_about(&self, height: u32, fingerprints: Vec<Fingerprint>, context: &mut Context) {
+        if context.helper.is_none() || fingerprints.iter().all(|it| self.hits[&height][it] < MANY) {
+            prove(height, fingerprints, 0, 0, context);
+        } else if let Some(hash) = context.ledger.hash_at(height).filter(|_| context.is_ready) {
+            let block = BlockId { height, hash };
+            ask(Query::Block(hash), Call::Block { block, fingerprints }, context);
+        }
     }
 
     /// The fingerprints for which the provider claims more transactions than are known.
@@ -324,7 +367,7 @@ impl Page {
 }
 
 /// All that a page which ends at height `last` must be asked about, in order.
-fn watched(last: u32, context: &Context) -> Vec<Fingerprint> {
+pub(super) fn watched(last: u32, context: &Context) -> Vec<Fingerprint> {
     let mut watched = context.wallet.watched_up_to(last, context.is_ready);
     watched.extend(context.shared.pool.spends(last));
     watched.sort_unstable();
@@ -338,10 +381,13 @@ fn look_up(
     mut asked: Vec<Fingerprint>,
     context: &mut Context,
 ) {
-    asked.truncate(MAX_PREFIXES);
+    asked.truncate(if context.helper.is_some() { MAX_PROVEN_PREFIXES } else { MAX_PREFIXES });
     let lookup = Lookup::new(first..=last, goal + 1 - first, &asked);
-    context
-        .ask(Query::Lookup(lookup.clone()), Purpose::Pages(Call::Lookup { lookup, asked, goal }));
+    let query = match context.helper {
+        Some(helper) => Query::Opening(helper.commitment, lookup.clone()),
+        None => Query::Lookup(lookup.clone()),
+    };
+    ask(query, Call::Lookup { lookup, asked, goal }, context);
 }
 
 fn prove(
@@ -352,5 +398,12 @@ fn prove(
     context: &mut Context,
 ) {
     let query = Query::Proofs { height, hash: None, fingerprints: fingerprints.clone(), from };
-    context.ask(query, Purpose::Pages(Call::Proofs { height, fingerprints, replies }));
+    ask(query, Call::Proofs { height, fingerprints, replies }, context);
+}
+
+fn ask(query: Query, call: Call, context: &mut Context) {
+    let call =
+        if context.helper.is_some() { Purpose::HelpedPages(call) } else { Purpose::Pages(call) };
+    let respondent = context.respondent();
+    context.shared.calls.ask_instead(context.provider, respondent, query, call);
 }

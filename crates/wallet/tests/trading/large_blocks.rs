@@ -20,6 +20,10 @@ use crate::world::{Applied, MARK, Shown, World};
 struct Extended<'a>(&'a World, &'a Applied);
 
 impl Archive for Extended<'_> {
+    fn genesis_height(&self) -> u32 {
+        self.0.genesis_height()
+    }
+
     fn height(&self) -> u32 {
         self.1.chain.height()
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bitcoin::{BlockHash, OutPoint};
 use kestrel_chain::BlockId;
 use kestrel_poll::Presence;
+use kestrel_wallet::commitment::Commitment;
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::lookup::Fingerprint;
 use kestrel_wallet::query::{self, Answer, Query};
@@ -19,6 +20,10 @@ pub const ROUND_TRIP: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_secs(45);
 
 impl Archive for World {
+    fn genesis_height(&self) -> u32 {
+        self.network.genesis_height
+    }
+
     fn height(&self) -> u32 {
         self.base.tip().height()
     }
@@ -57,6 +62,7 @@ pub struct Provider {
     pub heard_at: Option<Duration>,
     pub seems_dead: bool,
     pub annex: Option<Annex>,
+    pub commitment: Option<Commitment>,
     pub stuck_at: Option<u32>,
 }
 
@@ -69,6 +75,7 @@ impl Provider {
             heard_at: None,
             seems_dead: false,
             annex: None,
+            commitment: None,
             stuck_at: None,
         }
     }
@@ -196,6 +203,7 @@ impl Line {
             heard_at: heard_at(it),
             annex: it.annex,
             fee_rate: None,
+            commitment: it.commitment,
             seems_dead: it.seems_dead,
             stuck_at: it.stuck_at,
         };

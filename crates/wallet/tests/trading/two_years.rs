@@ -87,6 +87,10 @@ impl Ledger for Years {
 }
 
 impl Archive for Years {
+    fn genesis_height(&self) -> u32 {
+        View::genesis_height(self)
+    }
+
     fn height(&self) -> u32 {
         TIP
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_protocol::{Callee, Frontier, PeerId, ProviderId, ProviderReport, Standing};
+use kestrel_wallet::commitment::Commitment;
 use kestrel_wallet::searcher::{self, Provider, Recipient};
 use kestrel_wallet::{Annex, ProviderKey, relay};
 
@@ -14,9 +15,9 @@ pub struct Outlook<'a> {
 }
 
 impl Outlook<'_> {
-    fn annex(&self, provider: usize) -> Option<(Annex, Option<u64>)> {
+    fn annex(&self, provider: usize) -> Option<(Annex, kestrel_protocol::Annex)> {
         let (block, annex) = (*self.frontier.annexes.get(provider)?)?;
-        Some((Annex { block, digest: annex.digest }, annex.fee_rate))
+        Some((Annex { block, digest: annex.digest }, annex))
     }
 
     pub fn for_search(
@@ -25,19 +26,23 @@ impl Outlook<'_> {
         attended_at: Duration,
         online_since: Duration,
     ) -> searcher::Situation {
-        let provider = |(id, (&key, report)): (usize, (&ProviderKey, &ProviderReport))| {
-            let (annex, fee_rate) = self.annex(id).unzip();
-            Provider {
-                key,
-                is_blamed: report.standing == Standing::Blamed,
-                presence: report.presence,
-                heard_at: report.heard_at,
-                seems_dead: report.seems_dead,
-                annex,
-                fee_rate: fee_rate.flatten(),
-                stuck_at: report.stuck_at,
-            }
-        };
+        let provider =
+            |(id, (&key, report)): (usize, (&ProviderKey, &ProviderReport))| {
+                let (annex, signed) = self.annex(id).unzip();
+                Provider {
+                    key,
+                    is_blamed: report.standing == Standing::Blamed,
+                    presence: report.presence,
+                    heard_at: report.heard_at,
+                    seems_dead: report.seems_dead,
+                    annex,
+                    fee_rate: signed.and_then(|it| it.fee_rate),
+                    commitment: signed
+                        .and_then(|it| it.index)
+                        .map(|(first, last, hash)| Commitment { first, last, hash }),
+                    stuck_at: report.stuck_at,
+                }
+            };
         let Frontier { target, fork_height, .. } = *self.frontier;
         searcher::Situation {
             now: self.now,

@@ -324,6 +324,7 @@ impl Composer<'_> {
             nonce: self.maybe(Self::nonce).flatten(),
             annex: self.maybe(|it| Annex {
                 digest: it.noise.random(),
+                index: Some((0, u32::MAX, [0; 16])),
                 fee_rate: it.noise.random::<bool>().then_some(u64::MAX),
             }),
         }

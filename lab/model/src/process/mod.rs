@@ -102,6 +102,8 @@ pub struct Process {
     pub rpc_fault: Option<RpcFault>,
     /// Counts a provider's requests for proofs. Each withdraws the one before.
     proving: u32,
+    /// When each answer that it is giving for another provider has had its share of the line.
+    stand_ins: Vec<Nanos>,
     status: Option<Status>,
     /// What the last reply said: its state, and its block if that was confirmed.
     replied: Option<(State, Option<BlockId>)>,
@@ -138,6 +140,7 @@ impl Process {
             poll_at: NEVER,
             rpc_fault: None,
             proving: 0,
+            stand_ins: Vec::new(),
             status: None,
             replied: None,
             marks: Marks::default(),

@@ -1,6 +1,7 @@
 //! Carries out what the machine asks, and plays a provider's full node.
 
 use kestrel_chain::BlockId;
+use kestrel_messages::limits::{STAND_IN_RATE, WAITING_STAND_INS};
 use kestrel_protocol::limits::SOURCE_POLL;
 use kestrel_protocol::{
     Annex, CloseReason, Command, Event, Input, Job, Message, MonitorMessage, Output, RollbackCause,
@@ -19,6 +20,8 @@ use crate::market::FullNodeCall;
 use crate::wallets::Answers;
 use crate::world::{MS, SECOND};
 
+/// For a provider to make an opening, or to read a whole block.
+const STAND_IN_TAKES: Nanos = 40 * MS;
 /// How long a provider takes to get a doubted block from its signers and hear its full node's word.
 const DOUBT_TIME: Nanos = 400 * MS;
 /// What a provider sends of a block within this time counts as copies of a new one.
@@ -168,8 +171,17 @@ impl Process {
                     && let Host::Provider(provider) = host.who =>
             {
                 let key = &context.world.keys[provider as usize];
-                let body = wallets.answers.get(body, tip, key, context.world);
-                (context.now + rpc_cost(0), Command::Answer { peer, call, body })
+                let is_rationed =
+                    query::decode(&body).is_some_and(|it: Query| it.is_for_stand_in());
+                let mut body = wallets.answers.get(body, tip, key, context.world);
+                let mut at = context.now + rpc_cost(0);
+                if is_rationed && let Some(bytes) = body.as_ref().map(|it| it.len()) {
+                    match self.stand_in_turn(bytes, context.now) {
+                        Some(turn) => at = turn + STAND_IN_TAKES * host.slowdown,
+                        None => body = None,
+                    }
+                }
+                (at, Command::Answer { peer, call, body })
             }
             Event::Asked { peer, call, .. } => {
                 (context.now, Command::Answer { peer, call, body: None })
@@ -205,6 +217,16 @@ impl Process {
         {
             *self.sent.entry(*block).or_default() += bytes.len();
         }
+    }
+
+    /// When a provider begins on an answer for another provider. None if too many are waiting.
+    fn stand_in_turn(&mut self, bytes: usize, now: Nanos) -> Option<Nanos> {
+        self.stand_ins.retain(|&end| end > now);
+        let start = self.stand_ins.last().copied().unwrap_or(now);
+        (self.stand_ins.len() < WAITING_STAND_INS).then(|| {
+            self.stand_ins.push(start + bytes as u64 * SECOND / STAND_IN_RATE);
+            start
+        })
     }
 
     /// Tells a provider's machine where its full node stands.
@@ -256,7 +278,7 @@ fn annex_tip(block: BlockId, host: &mut Hardware, context: &mut Context) {
     };
     let annex = match world.wallets {
         Some(_) => Answers::annex(&mined.chain, world),
-        None => Annex { digest: [0; 16], fee_rate: None },
+        None => Annex { digest: [0; 16], fee_rate: None, index: Some((0, block.height, [0; 16])) },
     };
     let at = context.now + filter_cost(mined.raw.len()) * host.slowdown;
     host.sockets.later(at, Work::Input(Input::Command(Command::Annex { block, annex })), context);

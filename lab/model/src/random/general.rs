@@ -107,6 +107,7 @@ fn broad(storm: &mut Storm) {
     storm.aside(1, 0.2, |storm, at| storm.tell(at, vec![Lie::CoverUp], 1.0));
     storm.aside(2, 0.2, |storm, at| storm.tell(at, vec![Lie::NoLedgerHash], 1.0));
     storm.aside(3, 0.2, Storm::dissent_falsely);
+    storm.aside(30, 0.2, Storm::fail_wallets);
     storm.heal();
 }
 

@@ -266,6 +266,20 @@ impl<'a> Storm<'a> {
         self.tell(at, lies.to_vec(), 1.0);
     }
 
+    pub fn fail_wallets(&mut self, at: Millis) {
+        use Lie::*;
+        let lies = self.pick(&[
+            &[IgnoreWallets][..],
+            &[IgnoreSomeWallets],
+            &[IgnoreSomeWallets, Truncate],
+            &[IgnoreWallets, FalseAnnex],
+            &[IgnoreWallets, NoAnnex],
+            &[FalseAnnex],
+            &[NoAnnex],
+        ]);
+        self.tell(at, lies.to_vec(), 0.8);
+    }
+
     /// Adds a fault to a share of the seeds. It draws from a stream of its own, so the seeds that it
     /// spares keep their scenarios.
     pub fn aside(&mut self, stream: u64, share: f64, fault: fn(&mut Self, Millis)) {

@@ -133,6 +133,7 @@ impl Story<'_, '_> {
         if self.storm.rng.random() {
             self.storm.rage(&[Storm::crash, Storm::freeze, Storm::partition, Storm::disturb]);
         }
+        self.storm.aside(30, 0.3, Storm::fail_wallets);
         self.storm.heal();
     }
 }

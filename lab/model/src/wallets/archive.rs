@@ -7,17 +7,23 @@ use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use kestrel_chain::{BlockHash, BlockId, Chain};
 use kestrel_protocol::Annex;
+use kestrel_wallet::commitment::Trie;
 use kestrel_wallet::filter::Indexed;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Addendum, Archive, Excerpt};
 
 use crate::world::World;
 
+/// The entries that a generated mean block adds to an index.
+const MEAN_BLOCK_HITS: u64 = 2_350;
+
 /// The fleet has one wallet, so few questions and answers differ, and each is kept once.
 #[derive(Default)]
 pub struct Answers {
     /// By the provider's tip and the question.
     known: Mutex<BTreeMap<(BlockId, Bytes), Known>>,
+    /// By their first heights and last blocks.
+    tries: Mutex<BTreeMap<(u32, BlockId), Option<Arc<Trie>>>>,
     filters: Mutex<BTreeSet<Bytes>>,
     /// Excerpts as relays send them.
     bodies: Mutex<BTreeSet<Bytes>>,
@@ -50,7 +56,9 @@ impl Answers {
 
     /// What a provider signs for wallets while its full node is at `tip`.
     pub fn annex(tip: &Chain, world: &World) -> Annex {
-        Annex { digest: Blocks { tip, world }.digest(tip.hash()).hash(), fee_rate: None }
+        let blocks = Blocks { tip, world };
+        let index = blocks.commitment().map(|it| (it.first, it.last, it.hash));
+        Annex { digest: blocks.digest(tip.hash()).hash(), fee_rate: None, index }
     }
 
     pub fn encode(&self, answer: &Answer) -> Bytes {
@@ -81,6 +89,25 @@ struct Blocks<'a> {
 }
 
 impl Archive for Blocks<'_> {
+    fn genesis_height(&self) -> u32 {
+        self.world.coin.genesis_height
+    }
+
+    fn filler_hits(&self) -> u64 {
+        MEAN_BLOCK_HITS
+    }
+
+    fn keep_trie(
+        &self,
+        first: u32,
+        last: BlockId,
+        build: &dyn Fn() -> Option<Arc<Trie>>,
+    ) -> Option<Arc<Trie>> {
+        let tries = &self.world.wallets.as_ref()?.answers.tries;
+        let mut tries = tries.lock().unwrap_or_else(PoisonError::into_inner);
+        tries.entry((first, last)).or_insert_with(build).clone()
+    }
+
     fn height(&self) -> u32 {
         self.tip.height()
     }
@@ -97,7 +124,7 @@ impl Archive for Blocks<'_> {
     /// Nobody pays the fleet's wallet in the old blocks that lack their unmarked transactions.
     fn may_have_hits(&self, height: u32) -> bool {
         let block = self.block_at(height).and_then(|it| self.world.commons.catalogue.get(it));
-        block.is_none_or(|block| block.is_whole)
+        height > self.genesis_height() && block.is_none_or(|block| block.is_whole)
     }
 
     /// A full node has no block that is higher than its tip.

@@ -210,6 +210,9 @@ fn tells_the_tip(provider: &Condition) -> bool {
                 | WrongLedgerHash
                 | DropSwaps
                 | IgnoreWallets
+                | IgnoreSomeWallets
+                | FalseAnnex
+                | NoAnnex
         )
     };
     !provider.disk_full && provider.lies().iter().all(about_contents)

@@ -4,6 +4,7 @@ mod forks;
 mod hidden;
 mod pruned;
 mod totals;
+mod unhelpful;
 
 use std::time::Duration;
 

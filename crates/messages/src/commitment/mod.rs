@@ -1,0 +1,322 @@
+//! A provider's commitment to its index, against which any other provider can prove a lookup.
+//!
+//! The chain is cut into *parts* by height alone, so honest providers agree. Each part has a Merkle
+//! trie of its hits, which branches on a fingerprint's bits. A path to a leaf therefore shows all
+//! hits that begin with some bits, and proves that there are no others.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash as _;
+use kestrel_chain::BlockId;
+use serde::{Deserialize, Serialize};
+
+use crate::filter;
+use crate::limits::MAX_PROVEN_PREFIXES;
+use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, Listing, Lookup, MANY};
+
+type Hash = [u8; 16];
+type Heights = RangeInclusive<u32>;
+type Fingerprints = RangeInclusive<Fingerprint>;
+/// A fingerprint, 16 bits for its block's place in the part, and 4 for its count. It is big-endian.
+type Entry = [u8; 8];
+
+/// The blocks in each size of part. What is left over forms the newest part.
+const PART_BLOCKS: [u32; 3] = [32_768, 4_096, 512];
+/// A commitment grows by this many blocks at a time.
+pub const STEP_BLOCKS: u32 = 8;
+/// It leaves out at least this many of the newest, so it is ready before a statement needs it.
+const LEAST_DEPTH: u32 = 4;
+const LEAF_ENTRIES: usize = 4;
+/// A trie keeps the hashes of at most this many levels, which take 2 MB.
+const MAX_KEPT_DEPTH: u32 = 16;
+
+/// What a statement says of its provider's index of the blocks from `first` to `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commitment {
+    pub first: u32,
+    pub last: u32,
+    /// Of the list of its parts.
+    pub hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub first: u32,
+    /// It names the chain that the hits are on.
+    pub last: BlockId,
+    pub root: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Node {
+    /// A subtree that the lookup does not ask about.
+    Closed(Hash),
+    Fork,
+    Leaf(Vec<Entry>),
+}
+
+/// The proven answer to a lookup, for the part that holds its first block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// Newest first.
+    pub parts: Vec<Part>,
+    /// In preorder.
+    pub nodes: Vec<Node>,
+}
+
+/// Gives one part's hits for some fingerprints, in any order. None if they can't be read.
+pub trait Source: FnMut(Fingerprints) -> Option<Vec<Hit>> {}
+impl<T: FnMut(Fingerprints) -> Option<Vec<Hit>>> Source for T {}
+
+/// The heights of the parts that a provider commits to at this tip, newest first.
+pub fn parts_at(genesis: u32, tip: u32) -> Vec<Heights> {
+    parts_below(genesis, tip.saturating_sub(LEAST_DEPTH - 1) / STEP_BLOCKS * STEP_BLOCKS)
+}
+
+fn parts_below(genesis: u32, mut end: u32) -> Vec<Heights> {
+    let mut parts = Vec::new();
+    while end > genesis {
+        let size = PART_BLOCKS.into_iter().find(|&size| end.is_multiple_of(size));
+        let first = end - size.unwrap_or(end % PART_BLOCKS[2]);
+        parts.push(first.max(genesis)..=end - 1);
+        end = first;
+    }
+    parts
+}
+
+impl Commitment {
+    /// To as many of the newest parts as `trie` gives.
+    pub fn at(
+        genesis: u32,
+        tip: u32,
+        trie: impl FnMut(Heights) -> Option<Arc<Trie>>,
+    ) -> Option<Self> {
+        let tries = parts_at(genesis, tip).into_iter().map_while(trie);
+        Self::to(&Vec::from_iter(tries.map(|trie| trie.part)))
+    }
+
+    fn to(parts: &[Part]) -> Option<Self> {
+        let hash = filter::hash(&postcard::to_stdvec(parts).expect("plain data always encodes"));
+        Some(Self { first: parts.last()?.first, last: parts.first()?.last.height, hash })
+    }
+
+    /// None unless the provider's own tries make this very commitment.
+    pub fn open<S: Source>(
+        self,
+        lookup: &Lookup,
+        trie: impl FnMut(Heights) -> Option<Arc<Trie>>,
+        source: impl FnOnce(Heights) -> Option<S>,
+    ) -> Option<Opening> {
+        let asked = lookup.ranges().filter(|ranges| ranges.len() <= MAX_PROVEN_PREFIXES)?;
+        let heights = parts_below(self.first, self.last.checked_add(1)?);
+        let tries: Vec<_> = heights.into_iter().map(trie).collect::<Option<_>>()?;
+        let (parts, mut nodes) = (Vec::from_iter(tries.iter().map(|trie| trie.part)), Vec::new());
+        (Self::to(&parts)? == self).then_some(())?;
+        let trie = tries.iter().find(|trie| trie.part.heights().contains(&lookup.first))?;
+        trie.open(Place::ROOT, &asked, &mut source(trie.part.heights())?, &mut nodes)?;
+        Some(Opening { parts, nodes })
+    }
+}
+
+impl Opening {
+    /// The listing that the commitment's signer would have given. None unless that is proven.
+    pub fn verify(&self, commitment: Commitment, lookup: &Lookup) -> Option<Listing> {
+        (Commitment::to(&self.parts)? == commitment).then_some(())?;
+        let part = self.parts.iter().find(|part| part.heights().contains(&lookup.first))?;
+        let (asked, mut nodes, mut hits) = (lookup.ranges()?, self.nodes.iter(), Vec::new());
+        let root = part.read(Place::ROOT, &asked, &mut nodes, &mut hits)?;
+        hits.retain(|it| {
+            it.height >= lookup.first && meets(&asked, it.fingerprint..=it.fingerprint)
+        });
+        hits.sort_unstable();
+        (root == part.root).then_some(Listing { last: part.last, hits })
+    }
+}
+
+/// A node's number. Those of its children are twice that, and one more.
+#[derive(Clone, Copy)]
+struct Place(u64);
+
+impl Place {
+    const ROOT: Self = Self(1);
+
+    fn fingerprints(self) -> Fingerprints {
+        let depth = self.0.ilog2();
+        let (prefix, shift) = (self.0 - (1 << depth), u32::from(FINGERPRINT_BITS) - depth);
+        prefix << shift..=((prefix + 1) << shift) - 1
+    }
+
+    /// None for the place of a single fingerprint.
+    fn children(self) -> Option<[Self; 2]> {
+        (self.0 >> FINGERPRINT_BITS == 0).then_some([Self(2 * self.0), Self(2 * self.0 + 1)])
+    }
+}
+
+fn meets(asked: &[Fingerprints], range: Fingerprints) -> bool {
+    let next = asked.get(asked.partition_point(|it| it.end() < range.start()));
+    next.is_some_and(|it| it.start() <= range.end())
+}
+
+impl Part {
+    pub fn heights(&self) -> Heights {
+        self.first..=self.last.height
+    }
+
+    /// Every node above this depth is a fork. Those at it are *buckets*, of about 100 hits in a small part.
+    fn buckets(&self) -> usize {
+        1 << ((self.last.height - self.first + 1).ilog2() + 5).min(MAX_KEPT_DEPTH)
+    }
+
+    /// The key is unknown until all hits are mined, so nobody can plant half of a collision among them.
+    fn hash(&self, kind: u8, bytes: &[u8]) -> Hash {
+        let mut hasher = blake3::Hasher::new_keyed(self.last.hash.as_byte_array());
+        *hasher.update(&[kind]).update(bytes).finalize().as_bytes().first_chunk().expect("32 bytes")
+    }
+
+    fn leaf(&self, entries: &[Entry]) -> Hash {
+        self.hash(0, entries.as_flattened())
+    }
+
+    fn fork(&self, children: [Hash; 2]) -> Hash {
+        self.hash(1, children.as_flattened())
+    }
+
+    /// Gives a bucket's hash, and adds the nodes that a lookup needs of it.
+    fn bucket(
+        &self,
+        place: Place,
+        asked: &[Fingerprints],
+        source: &mut impl Source,
+        nodes: &mut Vec<Node>,
+    ) -> Option<Hash> {
+        let pack = |hit: Hit| {
+            let block = u64::from(hit.height - self.first);
+            hit.fingerprint << 20 | block << 4 | u64::from(hit.count)
+        };
+        let mut packed = Vec::from_iter(source(place.fingerprints())?.into_iter().map(pack));
+        packed.sort_unstable();
+        let entries = Vec::from_iter(packed.into_iter().map(u64::to_be_bytes));
+        Some(self.subtree(place, &entries, asked, nodes))
+    }
+
+    fn subtree(
+        &self,
+        place: Place,
+        entries: &[Entry],
+        asked: &[Fingerprints],
+        nodes: &mut Vec<Node>,
+    ) -> Hash {
+        let (start, is_asked) = (nodes.len(), meets(asked, place.fingerprints()));
+        let asked = if is_asked { asked } else { &[] };
+        let hash = match place.children().filter(|_| entries.len() > LEAF_ENTRIES) {
+            Some([left, right]) => {
+                nodes.push(Node::Fork);
+                let middle = right.fingerprints().start() << 20;
+                let (low, high) = entries
+                    .split_at(entries.partition_point(|it| u64::from_be_bytes(*it) < middle));
+                self.fork([
+                    self.subtree(left, low, asked, nodes),
+                    self.subtree(right, high, asked, nodes),
+                ])
+            }
+            None => {
+                nodes.extend(is_asked.then(|| Node::Leaf(entries.to_vec())));
+                self.leaf(entries)
+            }
+        };
+        if !is_asked {
+            nodes.truncate(start);
+            nodes.push(Node::Closed(hash));
+        }
+        hash
+    }
+
+    /// Gives the hash of the next subtree, and adds its hits. None if it hides anything that was asked.
+    fn read(
+        &self,
+        place: Place,
+        asked: &[Fingerprints],
+        nodes: &mut std::slice::Iter<Node>,
+        hits: &mut Vec<Hit>,
+    ) -> Option<Hash> {
+        match nodes.next()? {
+            Node::Closed(hash) => (!meets(asked, place.fingerprints())).then_some(*hash),
+            Node::Fork => {
+                let [left, right] = place.children()?;
+                Some(self.fork([
+                    self.read(left, asked, nodes, hits)?,
+                    self.read(right, asked, nodes, hits)?,
+                ]))
+            }
+            Node::Leaf(entries) => {
+                hits.extend(entries.iter().map(|it| u64::from_be_bytes(*it)).map(|packed| Hit {
+                    height: self.first.saturating_add(u32::from((packed >> 4) as u16)),
+                    fingerprint: packed >> 20,
+                    count: packed as u8 & MANY,
+                }));
+                Some(self.leaf(entries))
+            }
+        }
+    }
+}
+
+/// A part's trie from its root to its buckets. What lies below is worked out from the index when needed.
+pub struct Trie {
+    pub part: Part,
+    /// By their places.
+    hashes: Vec<Hash>,
+}
+
+impl Trie {
+    pub fn build(first: u32, last: BlockId, mut source: impl Source) -> Option<Self> {
+        let part = Part { first, last, root: Hash::default() };
+        let bucket = |place| part.bucket(Place(place as u64), &[], &mut source, &mut Vec::new());
+        let buckets: Vec<_> =
+            (part.buckets()..2 * part.buckets()).map(bucket).collect::<Option<_>>()?;
+        Some(Self::above(part, &buckets))
+    }
+
+    fn above(part: Part, buckets: &[Hash]) -> Self {
+        let mut hashes = buckets.repeat(2);
+        for place in (1..buckets.len()).rev() {
+            hashes[place] = part.fork([hashes[2 * place], hashes[2 * place + 1]]);
+        }
+        Self { part: Part { root: hashes[1], ..part }, hashes }
+    }
+
+    /// The root, and then the buckets' hashes.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.part.root, self.hashes[self.part.buckets()..].as_flattened()].concat()
+    }
+
+    /// None if the bytes are damaged, or are of a part with another last block.
+    pub fn from_bytes(first: u32, last: BlockId, bytes: &[u8]) -> Option<Self> {
+        let (&root, buckets) = bytes.as_chunks().0.split_first()?;
+        let part = Some(Part { first, last, root }).filter(|it| it.buckets() == buckets.len())?;
+        Some(Self::above(part, buckets)).filter(|trie| trie.part == part)
+    }
+
+    fn open(
+        &self,
+        place: Place,
+        asked: &[Fingerprints],
+        source: &mut impl Source,
+        nodes: &mut Vec<Node>,
+    ) -> Option<()> {
+        if !meets(asked, place.fingerprints()) {
+            nodes.push(Node::Closed(self.hashes[place.0 as usize]));
+        } else if place.0 as usize >= self.part.buckets() {
+            self.part.bucket(place, asked, source, nodes)?;
+        } else {
+            nodes.push(Node::Fork);
+            for child in place.children()? {
+                self.open(child, asked, source, nodes)?;
+            }
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests;

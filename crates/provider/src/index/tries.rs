@@ -1,0 +1,146 @@
+//! The Merkle tries over the index, which the provider commits to and opens for other providers.
+//!
+//! A trie names its last block, and counts only while the chain has that block. Any that is missing
+//! or damaged is made again from the segments.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use kestrel_chain::BlockId;
+use kestrel_messages::commitment::{Commitment, Opening, STEP_BLOCKS, Source, Trie, parts_at};
+use kestrel_messages::lookup::Lookup;
+use kestrel_node::{Setup, blocking};
+use tokio::time::timeout;
+
+use super::{Chain, Index};
+use crate::limits::{PRUNING_CHECK, SAVED_TRIE_BLOCKS};
+
+const SUFFIX: &str = ".trie";
+
+pub struct Tries {
+    index: Arc<Index>,
+    /// By their first and last heights.
+    held: Mutex<BTreeMap<(u32, u32), Arc<Trie>>>,
+}
+
+impl Tries {
+    pub fn new(index: Arc<Index>) -> Self {
+        Self { index, held: Mutex::default() }
+    }
+
+    /// The tries have a task of their own, since a large one takes seconds and lookups must not wait.
+    pub fn attach(setup: &mut Setup, index: Arc<Index>) -> Arc<Self> {
+        let (handle, mut changes) = (setup.handle(), index.changes());
+        let tries = Arc::new(Self::new(index));
+        let kept = tries.clone();
+        setup.spawn(async move {
+            loop {
+                let _ = timeout(PRUNING_CHECK, changes.changed()).await;
+                let (tries, view) = (kept.clone(), handle.view());
+                if view.block() == view.target {
+                    let ends = tries.wanted(&view.ledger);
+                    drop(view);
+                    blocking(move || tries.renew(ends)).await;
+                }
+            }
+        });
+        tries
+    }
+
+    fn held(&self) -> MutexGuard<'_, BTreeMap<(u32, u32), Arc<Trie>>> {
+        self.held.lock().expect("nothing panics under this lock")
+    }
+
+    fn get(&self, heights: RangeInclusive<u32>) -> Option<Arc<Trie>> {
+        self.held().get(&heights.into_inner()).cloned()
+    }
+
+    pub fn commitment(&self, tip: u32) -> Option<Commitment> {
+        Commitment::at(self.index.genesis_height, tip, |heights| self.get(heights))
+    }
+
+    pub fn open(
+        &self,
+        commitment: Commitment,
+        lookup: &Lookup,
+        chain: &impl Chain,
+    ) -> Option<Opening> {
+        commitment.open(lookup, |heights| self.get(heights), |heights| self.source(heights, chain))
+    }
+
+    /// None unless the index has all of these blocks.
+    fn source(
+        &self,
+        heights: RangeInclusive<u32>,
+        chain: &impl Chain,
+    ) -> Option<Box<dyn Source + Send>> {
+        let (index, last) = (self.index.clone(), *heights.end());
+        let segments = index.covering(*heights.start(), last, chain);
+        (segments.last()?.span.last.height >= last).then_some(Box::new(move |range| {
+            let (ranges, mut hits) = ([range], Vec::new());
+            let read = segments.iter().try_for_each(|it| it.look_up(&ranges, &heights, &mut hits));
+            read.map_err(|damaged| index.condemn(damaged)).ok().map(|()| hits)
+        }))
+    }
+
+    /// The parts of the present commitment, of the next, and of the last, which a slower provider still signs.
+    pub(super) fn wanted(&self, chain: &impl Chain) -> Vec<Wanted> {
+        let tips = [chain.height(), chain.height() + 2, chain.height().saturating_sub(STEP_BLOCKS)];
+        let parts = tips.into_iter().flat_map(|tip| parts_at(self.index.genesis_height, tip));
+        let wanted = |heights: RangeInclusive<u32>| {
+            let (first, last) = (*heights.start(), chain.block_at(*heights.end())?);
+            Some(Wanted { first, last, source: self.source(heights, chain) })
+        };
+        parts.filter_map(wanted).collect()
+    }
+
+    /// Loads or makes the wanted tries, and drops all others.
+    pub(super) fn renew(&self, wanted: Vec<Wanted>) {
+        let names = Vec::from_iter(wanted.iter().map(|it| file_name(it.first, it.last)));
+        self.held().retain(|_, it| names.contains(&file_name(it.part.first, it.part.last)));
+        for Wanted { first, last, source } in wanted {
+            let Some(source) = source.filter(|_| self.get(first..=last.height).is_none()) else {
+                continue;
+            };
+            let is_saved = last.height - first + 1 >= SAVED_TRIE_BLOCKS;
+            let build = || {
+                let trie = Trie::build(first, last, source)?;
+                if is_saved && let Err(error) = self.save(&trie, &names) {
+                    tracing::warn!(%error, "cannot save a trie of the index, so the next start makes it again");
+                }
+                Some(trie)
+            };
+            if let Some(trie) = is_saved.then(|| self.load(first, last)).flatten().or_else(build) {
+                self.held().insert((first, last.height), Arc::new(trie));
+            }
+        }
+    }
+
+    fn load(&self, first: u32, last: BlockId) -> Option<Trie> {
+        let bytes = kestrel_store::map_with_retries(&*self.index.disk, &file_name(first, last));
+        Trie::from_bytes(first, last, &bytes.ok()?)
+    }
+
+    /// It also removes the files that are not `wanted`. A torn file fails its own root, so nothing is synced.
+    fn save(&self, trie: &Trie, wanted: &[String]) -> io::Result<()> {
+        let (disk, name) = (&self.index.disk, file_name(trie.part.first, trie.part.last));
+        for file in disk.list()? {
+            if file.name == name || file.name.ends_with(SUFFIX) && !wanted.contains(&file.name) {
+                disk.remove(&file.name)?;
+            }
+        }
+        disk.create(&name)?.append(&trie.to_bytes())
+    }
+}
+
+pub(super) struct Wanted {
+    first: u32,
+    last: BlockId,
+    source: Option<Box<dyn Source + Send>>,
+}
+
+fn file_name(first: u32, last: BlockId) -> String {
+    format!("index-{first}-{}-{}{SUFFIX}", last.height, last.hash)
+}

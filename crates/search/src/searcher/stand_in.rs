@@ -1,0 +1,244 @@
+//! Searches for a provider that is heard and does not answer, by asking another, the *helper*.
+//!
+//! Nothing rests on the helper's word. A lookup must prove against the commitment that the overdue
+//! provider has signed, and a whole block against its header. The provider's own lane goes on
+//! meanwhile, so helpers that lie or stall can't take a slow honest provider's say.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_chain::BlockId;
+use kestrel_poll::Presence;
+
+use super::calls::Purpose;
+use super::pages::{NEAR_BLOCKS, Pages, watched};
+use super::{Context, Outcome, Provider, Setback, Situation, doubled};
+use crate::ProviderKey;
+use crate::commitment::Commitment;
+use crate::filter::Indexed;
+use crate::limits::{
+    MAX_WHOLE_BLOCKS, OPENING_TRIES, SEARCH_BACKOFF, STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
+};
+use crate::query::{Answer, Query};
+
+/// Who answers a lane's lookups in its provider's place, and what they must prove against.
+#[derive(Clone, Copy)]
+pub(super) struct Helper {
+    pub key: ProviderKey,
+    pub commitment: Commitment,
+}
+
+/// How one lane keeps up with the others.
+#[derive(Default)]
+pub(super) struct Pace {
+    /// The height up to which the provider's own answers are complete.
+    pub reach: u32,
+    /// The height at which its filter has last matched, so that it was asked for proofs.
+    pub matched_at: Option<u32>,
+    /// A helper was quicker last time, and the provider has answered nothing since.
+    pub is_quiet: bool,
+    /// When whole blocks are due. None unless some witness is ahead.
+    blocks_due: Option<Duration>,
+    /// When proofs are due. It takes most witnesses to be ahead, so that a crowd which slows all
+    /// providers does not add to their load.
+    proofs_due: Option<Duration>,
+}
+
+/// It serves one lane at a time, and what it proves counts for all that have committed to the same.
+#[derive(Default)]
+pub(super) struct StandIn {
+    pub paces: BTreeMap<ProviderKey, Pace>,
+    job: Option<Job>,
+}
+
+#[derive(Default)]
+struct Job {
+    provider: ProviderKey,
+    /// The witnesses that are ahead of it.
+    helpers: Vec<ProviderKey>,
+    /// It stays until it fails, or liars would interrupt an honest one's every page.
+    helper: Option<ProviderKey>,
+    turn: usize,
+    pages: Pages,
+    /// The one that the pages were begun with.
+    commitment: Option<Commitment>,
+    /// Since the provider last moved on.
+    failures: u32,
+    failed_openings: u32,
+    paused_until: Duration,
+}
+
+fn witnesses(situation: &Situation) -> impl Iterator<Item = &Provider> {
+    situation.providers.iter().filter(|it| !it.is_blamed && it.presence != Presence::Lapsed)
+}
+
+/// Whether most witnesses have signed the same as the lane's provider.
+fn is_common<T: PartialEq>(context: &Context, signed: impl Fn(&Provider) -> Option<T>) -> bool {
+    let own = signed(context.listed());
+    let same = witnesses(context.situation).filter(|it| own.is_some() && signed(it) == own);
+    2 * same.count() > witnesses(context.situation).count()
+}
+
+impl StandIn {
+    pub fn has_hit_at(&self, height: u32) -> bool {
+        self.job.as_ref().is_some_and(|job| job.pages.has_hit_at(height))
+    }
+
+    /// Searches for the overdue provider that is furthest behind. It sets the context's provider.
+    pub fn run(&mut self, context: &mut Context) {
+        let overdue = witnesses(context.situation).filter_map(|it| {
+            context.provider = it.key;
+            let is_new = self.job.as_ref().is_none_or(|job| job.provider != it.key);
+            Some((context.cursor(), is_new, it.key, self.helpers_if_overdue(context)?))
+        });
+        let next = overdue.min();
+        if next.as_ref().is_none_or(|(_, is_new, ..)| *is_new) && self.job.take().is_some() {
+            context.shared.calls.retain(|_, call| !call.is_stand_in());
+        }
+        let Some((_, _, provider, helpers)) = next else { return };
+        // The clock spreads wallets over the helpers.
+        let turn = context.situation.now.subsec_micros() as usize;
+        let job = self.job.get_or_insert_with(|| Job { provider, turn, ..Job::default() });
+        (context.provider, job.helpers) = (provider, helpers);
+        if job.advance(&self.paces[&provider], context).is_err() {
+            job.fail(context);
+        }
+    }
+
+    /// The witnesses that are ahead of the context's provider, once it has had its time.
+    fn helpers_if_overdue(&mut self, context: &mut Context) -> Option<Vec<ProviderKey>> {
+        let (situation, now) = (context.situation, context.situation.now);
+        // During a catch-up, providers' listings end at their own tips.
+        let level = self.paces[&context.provider].reach.saturating_add(if context.is_ready {
+            0
+        } else {
+            NEAR_BLOCKS
+        });
+        let is_pruned = context.wallet.progress().lacks_next(&context.provider);
+        let ahead = witnesses(situation)
+            .map(|it| it.key)
+            .filter(|key| !is_pruned && self.paces[key].reach > level);
+        let ahead = Vec::from_iter(ahead);
+        let pace = self.paces.get_mut(&context.provider)?;
+        let spread = WHOLE_BLOCK_PATIENCE * (now.subsec_micros() % 1_000) / 1_000;
+        pace.blocks_due = (!ahead.is_empty())
+            .then(|| pace.blocks_due.unwrap_or(now + WHOLE_BLOCK_PATIENCE + spread));
+        let patience = if pace.is_quiet { Duration::ZERO } else { STAND_IN_PATIENCE };
+        let is_outrun = 2 * ahead.len() >= witnesses(situation).count();
+        pace.proofs_due = is_outrun.then(|| pace.proofs_due.unwrap_or(now + patience));
+        let dues = [pace.blocks_due, pace.proofs_due].into_iter().flatten();
+        dues.clone().filter(|due| *due > now).for_each(|due| context.shared.calls.wake_at(due));
+        (dues.min()? <= now).then_some(ahead)
+    }
+}
+
+impl Job {
+    fn advance(&mut self, pace: &Pace, context: &mut Context) -> Outcome {
+        let now = context.situation.now;
+        if now < self.paused_until {
+            context.shared.calls.wake_at(self.paused_until);
+            return Ok(());
+        }
+        let helper = *self.helper.get_or_insert(self.helpers[self.turn % self.helpers.len()]);
+        context.helper = self.commitment.map(|commitment| Helper { key: helper, commitment });
+        while let Some((call, answer)) =
+            context.shared.calls.take_answer_to(&context.provider, Purpose::is_stand_in)
+        {
+            match call {
+                Purpose::HelpedPages(call) => self.pages.take(call, answer, context)?,
+                Purpose::Block(block) => {
+                    self.read_block(block, answer, context).ok_or(Setback::Failed)?
+                }
+                _ => {}
+            }
+        }
+        let next = context.cursor() + 1;
+        let left = context.ledger.block().height.saturating_sub(context.cursor());
+        let is_last_resort =
+            pace.blocks_due.is_some_and(|due| due <= now) && left <= MAX_WHOLE_BLOCKS;
+        // Helpers that fail to open their own commitment are busy, and whole blocks would cost them more.
+        let is_hopeless =
+            self.failed_openings >= OPENING_TRIES && !is_common(context, |it| it.commitment);
+        if !(is_last_resort && is_hopeless) && self.look_up(helper, context)? {
+            return Ok(());
+        }
+        // A filter of the provider's own could match in every wallet, and send them all to the helpers at once.
+        let is_match = pace.matched_at == Some(next) && is_common(context, |it| it.annex);
+        if (is_match || is_last_resort)
+            && context.is_ready
+            && context.cursor() < next
+            && !context.shared.calls.iter().any(|(_, call)| call.is_stand_in())
+            && let Some(hash) = context.ledger.hash_at(next)
+        {
+            let call = Purpose::Block(BlockId { height: next, hash });
+            context.shared.calls.ask_instead(context.provider, helper, Query::Block(hash), call);
+        }
+        Ok(())
+    }
+
+    /// Says whether lookups are under way.
+    fn look_up(&mut self, key: ProviderKey, context: &mut Context) -> Result<bool, Setback> {
+        let before = context.cursor();
+        let covers = |it: &Commitment| (it.first..=it.last).contains(&(before + 1));
+        self.commitment = self.commitment.or(context.listed().commitment.filter(covers));
+        let Some(commitment) = self.commitment else { return Ok(false) };
+        context.helper = Some(Helper { key, commitment });
+        self.pages.advance(context)?;
+        self.pass(before, context.cursor(), |it| it.commitment == Some(commitment), context);
+        self.commitment.take_if(|_| self.pages.is_idle(context));
+        Ok(self.commitment.is_some())
+    }
+
+    /// None if the answer is not that block.
+    fn read_block(
+        &mut self,
+        block: BlockId,
+        answer: Option<Answer>,
+        context: &mut Context,
+    ) -> Option<()> {
+        let Answer::Block(raw) = answer? else { return None };
+        let (whole, mut asked) = (Indexed::fetched(&raw, block.hash)?, Vec::new());
+        // What the block shows may make the wallet watch more, or set its search back.
+        while context.is_ready
+            && context.cursor() + 1 == block.height
+            && context.ledger.contains(block)?
+        {
+            let watched = watched(block.height, context);
+            if watched.iter().all(|it| asked.binary_search(it).is_ok()) {
+                self.pass(block.height - 1, block.height, |_| true, context);
+                break;
+            }
+            context.wallet.found(context.ledger, block, whole.all_proofs(&watched))?;
+            asked = watched;
+        }
+        Some(())
+    }
+
+    /// Counts the blocks above `from`, up to `to`, as searched with each witness that they hold for.
+    fn pass(
+        &mut self,
+        from: u32,
+        to: u32,
+        holds: impl Fn(&Provider) -> bool,
+        context: &mut Context,
+    ) {
+        for provider in witnesses(context.situation).filter(|it| holds(it)) {
+            if (from..to).contains(&context.wallet.progress().cursor(&provider.key)) {
+                context.wallet.passed(provider.key, to);
+            }
+        }
+        if to > from {
+            self.failures = 0;
+        }
+    }
+
+    fn fail(&mut self, context: &mut Context) {
+        context.shared.calls.retain(|_, call| !call.is_stand_in());
+        self.failed_openings += u32::from(self.commitment.take().is_some());
+        (self.pages, self.helper, self.turn) = (Pages::default(), None, self.turn + 1);
+        self.paused_until =
+            context.situation.now + (doubled(self.failures) / 4).min(SEARCH_BACKOFF.end);
+        self.failures += 1;
+        context.shared.calls.wake_at(self.paused_until);
+    }
+}

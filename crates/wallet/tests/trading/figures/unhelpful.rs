@@ -1,0 +1,199 @@
+//! A provider that signs and does not answer is searched with others' data, if that proves.
+
+use kestrel_wallet::commitment::{Commitment, Node};
+use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::{Annex, Archive, Ledger};
+
+use super::{SECOND, failing, is_current, missed, pass};
+use crate::providers::{Line, Provider};
+use crate::trader::market;
+use crate::world::World;
+
+const ALL: &[usize] = &[0, 1, 2];
+
+/// Each of them signs the honest annex, whatever it then answers.
+fn signing<const N: usize>(world: &World, providers: [Provider; N]) -> Line {
+    let (block, commitment) = (world.shown().block(), world.commitment());
+    let annex = Some(Annex { block, digest: world.digest(block.hash).hash() });
+    Line::to(providers.map(|provider| Provider { annex, commitment, ..provider }))
+}
+
+fn hanging() -> Provider {
+    Provider { delay: 20 * SECOND, ..failing() }
+}
+
+/// It hides everything in its own name, and `forge` alters what it says for others.
+fn liar(forge: fn(&World, &Query, &mut Answer)) -> Provider {
+    Provider::new(move |world, query| {
+        let mut answer = world.answer(query)?;
+        match (query, &mut answer) {
+            (_, Answer::Listing { listing, .. }) => listing.hits.clear(),
+            (Query::Proofs { hash: Some(_), .. }, Answer::Proofs { proofs, .. }) => {
+                *proofs = Default::default()
+            }
+            (_, other) => forge(world, query, other),
+        }
+        Some(answer)
+    })
+}
+
+fn hider() -> Provider {
+    liar(|_, _, _| {})
+}
+
+fn whole_blocks(line: &Line) -> usize {
+    line.count(|query| matches!(query, Query::Block(_)))
+}
+
+#[test]
+fn liars_give_away_what_they_hid_when_they_answer_for_a_provider_that_does_not() {
+    for (is_spend, blocks) in [(false, 1), (true, 1), (false, 40), (true, 40)] {
+        for unhelpful in [failing(), hanging()] {
+            let (world, mut trader) = missed(is_spend, blocks);
+            let mut line = signing(&world, [hider(), hider(), unhelpful]);
+            pass(&mut line, &world, &mut trader, ALL, 3);
+            assert!(is_current(&world, &mut trader), "{is_spend} {blocks}");
+            assert!(trader.wallet.csv().is_ok());
+            assert_eq!(whole_blocks(&line), usize::from(blocks == 1));
+        }
+    }
+}
+
+#[test]
+fn forgeries_hide_nothing_and_cost_a_slow_honest_provider_no_time() {
+    let forgeries: [(u32, fn(&World, &Query, &mut Answer)); 6] = [
+        (40, |_, _, answer| {
+            if let Answer::Opening(opening) = answer {
+                let leaves = opening.nodes.iter_mut().filter(|it| matches!(it, Node::Leaf(_)));
+                leaves.for_each(|leaf| *leaf = Node::Leaf(Vec::new()));
+            }
+        }),
+        (40, |world, query, answer| {
+            if let Query::Opening(_, lookup) = query {
+                *answer =
+                    (Provider::hiding().behaviour)(world, &Query::Lookup(lookup.clone())).unwrap();
+            }
+        }),
+        (40, |world, query, answer| {
+            if query.is_for_stand_in() {
+                *answer = Answer::Pruned { first: world.height() };
+            }
+        }),
+        (40, |_, _, answer| {
+            if let Answer::Proofs { proofs, .. } = answer {
+                *proofs = Default::default();
+            }
+        }),
+        (2, |world, query, answer| {
+            if query.is_for_stand_in() {
+                *answer = world.answer(&Query::Block(world.shown().block().hash)).unwrap();
+            }
+        }),
+        (2, |_, _, answer| {
+            if let Answer::Block(raw) = answer {
+                let mut block: bitcoin::Block = bitcoin::consensus::deserialize(raw).unwrap();
+                block.txdata.truncate(1);
+                *raw = bitcoin::consensus::serialize(&block).into();
+            }
+        }),
+    ];
+    let slow = || Provider { delay: 19 * SECOND, ..Provider::honest() };
+    for (case, (blocks, forge)) in forgeries.into_iter().enumerate() {
+        let [(alone, _), (among_liars, asked)] = [&[0][..], ALL].map(|heard| {
+            let (world, mut trader) = missed(false, blocks);
+            let mut line = signing(&world, [slow(), liar(forge), liar(forge)]);
+            line.providers.truncate(heard.len());
+            let seconds = (1..200).find(|_| {
+                pass(&mut line, &world, &mut trader, heard, 1);
+                is_current(&world, &mut trader)
+            });
+            (seconds.unwrap(), line.count(Query::is_for_stand_in))
+        });
+        assert!(
+            (19..=alone).contains(&among_liars) && (1..12).contains(&asked),
+            "{case}: {alone} {among_liars} {asked}"
+        );
+    }
+}
+
+#[test]
+fn a_helper_hides_none_of_more_payments_than_a_hit_can_count() {
+    let (mut world, mut trader, _) = market();
+    let script = trader.wallet.receive(false).coin_script;
+    (0..17).for_each(|_| _ = world.pay(&script, 5_000, 0));
+    world.mine(40);
+    trader.skip(&world);
+    let short = || {
+        liar(|_, _, answer| {
+            if let Answer::Proofs { proofs, .. } = answer {
+                proofs.transactions.truncate(15)
+            }
+        })
+    };
+    let mut line = signing(&world, [short(), short(), hanging()]);
+    pass(&mut line, &world, &mut trader, ALL, 3);
+    assert!(is_current(&world, &mut trader) && whole_blocks(&line) == 1);
+}
+
+#[test]
+fn providers_that_answer_in_time_need_no_helper() {
+    let (world, mut trader) = missed(false, 40);
+    let slowest = Provider { delay: SECOND / 2, ..Provider::honest() };
+    let mut line = signing(&world, [Provider::honest(), Provider::honest(), slowest]);
+    pass(&mut line, &world, &mut trader, ALL, 200);
+    assert!(is_current(&world, &mut trader));
+    assert_eq!(line.count(Query::is_for_stand_in), 0);
+}
+
+#[test]
+fn providers_with_one_commitment_share_its_openings() {
+    let [one, two] = [Provider::honest(), hanging()].map(|third| {
+        let (world, mut trader) = missed(false, 40);
+        let mut line = signing(&world, [Provider::honest(), Provider::honest(), third, hanging()]);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 3);
+        assert!(is_current(&world, &mut trader));
+        line.count(Query::is_for_stand_in)
+    });
+    assert_eq!(one, two);
+}
+
+#[test]
+fn a_provider_that_trickles_or_never_proves_its_hits_holds_nothing_up() {
+    let trickling = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    let inventing = Provider::altering(|answer| {
+        if let Answer::Listing { listing, .. } = answer {
+            listing.hits.iter_mut().for_each(|hit| hit.count += 1);
+        }
+    });
+    for unhelpful in [trickling, inventing] {
+        let (world, mut trader) = missed(false, 600);
+        let mut line = signing(&world, [Provider::honest(), Provider::honest(), unhelpful]);
+        pass(&mut line, &world, &mut trader, ALL, 4);
+        assert!(is_current(&world, &mut trader));
+    }
+}
+
+/// Whether the total is current after two minutes in which the third provider answers nothing.
+fn outlasts(blocks: u32, signed: fn(Commitment, u8) -> Option<Commitment>) -> bool {
+    let (world, mut trader) = missed(false, blocks);
+    let mut line = signing(&world, [hider(), hider(), hanging()]);
+    for second in 0..120 {
+        line.providers[2].commitment = signed(line.providers[0].commitment.unwrap(), second);
+        pass(&mut line, &world, &mut trader, ALL, 1 + blocks / 500);
+    }
+    is_current(&world, &mut trader)
+}
+
+#[test]
+fn whole_blocks_end_the_wait_for_a_commitment_that_is_missing_false_or_changing() {
+    assert!(outlasts(40, |_, _| None));
+    assert!(outlasts(40, |honest, _| Some(Commitment { hash: [7; 16], ..honest })));
+    assert!(outlasts(40, |honest, second| Some(Commitment { hash: [second; 16], ..honest })));
+}
+
+#[test]
+#[should_panic(expected = "open bug false-commitment-holds-long-search")]
+fn a_false_commitment_holds_no_search_of_over_1_024_blocks() {
+    let ends = outlasts(1_030, |honest, _| Some(Commitment { hash: [7; 16], ..honest }));
+    assert!(ends, "open bug false-commitment-holds-long-search");
+}
