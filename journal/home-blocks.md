@@ -57,7 +57,7 @@ in a shorter scenario were 0.80, 1.45 and 1.53 s, which were the ledger's own.
 ## A provider that is late
 
 A wallet that has no annex from a provider 1.5 s after the block visits it, because relays might be withholding the annex. So a provider that is frozen, a block behind or without an annex meets the whole fleet at each block.
-**That still holds.** The cure below was built in 5163445 and taken out again, because it let liars hide a deposit.
+[Addenda](unhelpful-providers.md#the-late-provider) have since ended that. The cure below was built in 5163445 and taken out again, because it let liars hide a deposit.
 
 | Option | Verdict |
 |---|---|

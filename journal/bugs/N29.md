@@ -1,16 +1,10 @@
 # N29: every wallet visits a provider that is late, at each block
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited`, `crates/provider/tests/together/filters.rs::wallets_behind_a_relay_cost_a_provider_without_an_annex_one_question_for_a_block`
 - **Found by:** a model that read the project's journal and docs
 
-A wallet that has no annex from a provider 1.5 s after a block asks it directly, since relays might be withholding the annex. So a late provider meets the whole fleet, and sheds most of it.
-[An earlier cure](../home-blocks.md#a-provider-that-is-late) was taken out, because liars could hide a deposit while the visit was put off.
+A wallet that had no annex from a provider 1.5 s after a block asked it directly, since relays might be withholding the annex. So a late provider met the whole fleet, and shed most of it.
+[An earlier cure](../home-blocks.md#a-provider-that-is-late) was taken out, because liars could hide a deposit while the visit was put off. A second dropped the visit, and so left unheard a provider that could have answered.
 
-Totals now wait for that provider, so a second try was safe: no visit while a statement of the last 15 s says that it lacks the block. It was built and taken out too. A provider whose ledger trails its full node can answer
-a visitor, and without the visit it would hold every total a block back and keep the CSV refused. A cure needs such a provider to sign its annex ahead of its ledger.
-
-No cure in the wallet alone exists. A provider that lacks the block and one whose ledger only trails sign the same statement, and only the second can answer. A wallet that visits neither leaves the second unheard,
-though it may be the only honest one, and a wallet that visits later only moves the crowd.
-
-One fix is left, and was not built: the provider signs how far its full node is, beside its ledger's block. That changes every statement on the wire, for a fault that costs providers load and makes no figure wrong.
+Relays now [ask once for everyone](../unhelpful-providers.md#the-late-provider), and pass on the signed answer.

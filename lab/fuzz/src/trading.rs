@@ -1,12 +1,16 @@
 //! What wallets and markets take from providers, peers, counterparties and files.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::consensus::deserialize;
+use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use kestrel_market::message::{Call, Note, Reply, Request, Ticket, decode, encode};
 use kestrel_market::{Book, Gossip, Listing, Maker, Sheet, Stall, Step};
 use kestrel_protocol::{Now, PeerId};
+use kestrel_wallet::commitment::{Commitment, Opening, Trie};
 use kestrel_wallet::filter;
 use kestrel_wallet::lookup::{FINGERPRINT_BITS, Listing as Hits, Lookup};
 use kestrel_wallet::query::{self, Answer, Query};
@@ -56,6 +60,9 @@ pub const WALLET_QUERY: Target = Target {
             }
             _ => {}
         }
+        if let Some((commitment, lookup, opening)) = query::decode::<(_, _, Opening)>(data) {
+            opening.verify(commitment, &lookup);
+        }
         let Some((from, answers)) = query::decode::<(u32, Vec<Answer>)>(data) else { return };
         let (mut wallet, mut searcher) = (TRADERS.taker(), Searcher::default());
         wallet.rescan(from);
@@ -102,7 +109,13 @@ pub const WALLET_QUERY: Target = Target {
         let by_annex = vec![Answer::Excerpt(Excerpt { digest, filter }), proofs.clone()];
         let by_lookup =
             vec![Answer::Listing { listing: Hits { last: block, hits }, fee_rate }, proofs];
+        let source = |range: RangeInclusive<_>| Some(indexed.hits(7, &[range]).collect());
+        let trie = |_| Trie::build(7, BlockId { height: 7, ..block }, source).map(Arc::new);
+        let (commitment, lookup) =
+            (Commitment::at(7, 11, trie).unwrap(), Lookup::new(7..=7, 1, &fingerprints));
+        let opening = commitment.open(&lookup, trie, |_| Some(source)).unwrap();
         vec![
+            query::encode(&(commitment, lookup, opening)),
             query::encode(&Query::Lookup(Lookup::new(1..=99, 99, &fingerprints))),
             query::encode(&Query::Proofs { height: 1, hash: None, fingerprints, from: 0 }),
             query::encode(&(block.height, by_filter)),

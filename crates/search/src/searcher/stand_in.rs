@@ -68,8 +68,12 @@ struct Job {
     paused_until: Duration,
 }
 
+fn is_witness(provider: &Provider) -> bool {
+    !provider.is_blamed && provider.presence != Presence::Lapsed
+}
+
 fn witnesses(situation: &Situation) -> impl Iterator<Item = &Provider> {
-    situation.providers.iter().filter(|it| !it.is_blamed && it.presence != Presence::Lapsed)
+    situation.providers.iter().filter(|it| is_witness(it))
 }
 
 /// Whether most witnesses have signed the same as the lane's provider.
@@ -86,6 +90,9 @@ impl StandIn {
 
     /// Searches for the overdue provider that is furthest behind. It sets the context's provider.
     pub fn run(&mut self, context: &mut Context) {
+        for absent in context.situation.providers.iter().filter(|it| !is_witness(it)) {
+            self.paces.insert(absent.key, Pace::default());
+        }
         let overdue = witnesses(context.situation).filter_map(|it| {
             context.provider = it.key;
             let is_new = self.job.as_ref().is_none_or(|job| job.provider != it.key);
@@ -114,16 +121,24 @@ impl StandIn {
         } else {
             NEAR_BLOCKS
         });
-        let is_pruned = context.wallet.progress().lacks_next(&context.provider);
+        let is_asked =
+            context.is_wanted && !context.wallet.progress().lacks_next(&context.provider);
         let ahead = witnesses(situation)
             .map(|it| it.key)
-            .filter(|key| !is_pruned && self.paces[key].reach > level);
+            .filter(|key| is_asked && self.paces[key].reach > level);
         let ahead = Vec::from_iter(ahead);
         let pace = self.paces.get_mut(&context.provider)?;
         let spread = WHOLE_BLOCK_PATIENCE * (now.subsec_micros() % 1_000) / 1_000;
         pace.blocks_due = (!ahead.is_empty())
             .then(|| pace.blocks_due.unwrap_or(now + WHOLE_BLOCK_PATIENCE + spread));
-        let patience = if pace.is_quiet { Duration::ZERO } else { STAND_IN_PATIENCE };
+        // A provider that joins or returns is far behind in every wallet at the same moment.
+        let is_back = context.is_ready
+            && context.wallet.progress().front().saturating_sub(level) > NEAR_BLOCKS;
+        let patience = match pace.is_quiet {
+            true => Duration::ZERO,
+            false if is_back => STAND_IN_PATIENCE + spread,
+            false => STAND_IN_PATIENCE,
+        };
         let is_outrun = 2 * ahead.len() >= witnesses(situation).count();
         pace.proofs_due = is_outrun.then(|| pace.proofs_due.unwrap_or(now + patience));
         let dues = [pace.blocks_due, pace.proofs_due].into_iter().flatten();
@@ -237,7 +252,7 @@ impl Job {
         self.failed_openings += u32::from(self.commitment.take().is_some());
         (self.pages, self.helper, self.turn) = (Pages::default(), None, self.turn + 1);
         self.paused_until =
-            context.situation.now + (doubled(self.failures) / 4).min(SEARCH_BACKOFF.end);
+            context.situation.now + (doubled(2 * self.failures) / 4).min(SEARCH_BACKOFF.end);
         self.failures += 1;
         context.shared.calls.wake_at(self.paused_until);
     }

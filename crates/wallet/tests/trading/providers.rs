@@ -120,6 +120,8 @@ impl Provider {
             Answer::Listing { listing, .. } => listing.hits.clear(),
             Answer::Hashes { hashes, .. } => hashes.fill(filter::hash(&[0])),
             Answer::Filters(filters) => filters.fill(vec![0]),
+            Answer::Block(raw) => raw.clear(),
+            Answer::Opening(opening) => opening.nodes.clear(),
             Answer::Tags { tags, .. } => tags.clear(),
             _ => {}
         })

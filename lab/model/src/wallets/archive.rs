@@ -22,12 +22,14 @@ const MEAN_BLOCK_HITS: u64 = 2_350;
 pub struct Answers {
     /// By the provider's tip and the question.
     known: Mutex<BTreeMap<(BlockId, Bytes), Known>>,
-    /// By their first heights and last blocks.
-    tries: Mutex<BTreeMap<(u32, BlockId), Option<Arc<Trie>>>>,
+    tries: Mutex<Tries>,
     filters: Mutex<BTreeSet<Bytes>>,
     /// Excerpts as relays send them.
     bodies: Mutex<BTreeSet<Bytes>>,
 }
+
+/// By their first heights and last blocks.
+type Tries = BTreeMap<(u32, BlockId), Option<Arc<Trie>>>;
 
 /// Worked out once, by whichever thread first needs it.
 type Known = Arc<OnceLock<Option<Bytes>>>;

@@ -9,6 +9,8 @@ use crate::providers::{Line, Provider};
 use crate::trader::market;
 use crate::world::World;
 
+type Forgery = fn(&World, &Query, &mut Answer);
+
 const ALL: &[usize] = &[0, 1, 2];
 
 /// Each of them signs the honest annex, whatever it then answers.
@@ -23,7 +25,7 @@ fn hanging() -> Provider {
 }
 
 /// It hides everything in its own name, and `forge` alters what it says for others.
-fn liar(forge: fn(&World, &Query, &mut Answer)) -> Provider {
+fn liar(forge: Forgery) -> Provider {
     Provider::new(move |world, query| {
         let mut answer = world.answer(query)?;
         match (query, &mut answer) {
@@ -61,7 +63,7 @@ fn liars_give_away_what_they_hid_when_they_answer_for_a_provider_that_does_not()
 
 #[test]
 fn forgeries_hide_nothing_and_cost_a_slow_honest_provider_no_time() {
-    let forgeries: [(u32, fn(&World, &Query, &mut Answer)); 6] = [
+    let forgeries: [(u32, Forgery); 6] = [
         (40, |_, _, answer| {
             if let Answer::Opening(opening) = answer {
                 let leaves = opening.nodes.iter_mut().filter(|it| matches!(it, Node::Leaf(_)));
@@ -143,6 +145,17 @@ fn providers_that_answer_in_time_need_no_helper() {
     pass(&mut line, &world, &mut trader, ALL, 200);
     assert!(is_current(&world, &mut trader));
     assert_eq!(line.count(Query::is_for_stand_in), 0);
+}
+
+#[test]
+fn a_provider_that_returns_gets_its_time_to_answer_again() {
+    let (world, mut trader) = missed(false, 40);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+    pass(&mut line, &world, &mut trader, &[0, 1], 200);
+    line.providers[2] = Provider { delay: 5 * SECOND, ..Provider::honest() };
+    pass(&mut line, &world, &mut trader, ALL, 20);
+    assert!(is_current(&world, &mut trader));
+    assert_eq!(whole_blocks(&line), 0);
 }
 
 #[test]

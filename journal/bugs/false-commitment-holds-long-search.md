@@ -1,0 +1,11 @@
+# false-commitment-holds-long-search: a silent provider with a false commitment holds a restore
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks`
+- **Found by:** a model, while it designed the commitment
+
+A provider answers no wallet, and signs a commitment that no other can open, or none. A wallet then reads whole blocks, but at most 1,024. A longer search gives no base-coin total and no CSV until the maintainer drops that provider.
+A restored wallet gives no balance at all meanwhile. No figure is wrong.
+
+In one world that provider lies. In the other it is the only honest one, and calls to it fail. A hash does not say in which block the two indexes differ, so the wallet sees the same bytes in both until it has read every block of its search.
+For two years that is about 300 GB. [The journal](../unhelpful-providers.md#a-commitment-of-its-own-or-none) has the ways out, and what each gives up.
