@@ -81,6 +81,8 @@ fn no_change_to_an_opening_hides_a_hit() {
         forged.nodes[at] = match node {
             Node::Leaf(entries) if !entries.is_empty() => Node::Leaf(entries[1..].to_vec()),
             Node::Leaf(_) => Node::Fork,
+            // An empty leaf would be the truth here.
+            Node::Closed(hash) if *hash == opening.parts[1].leaf(&[]) => Node::Fork,
             _ => Node::Leaf(Vec::new()),
         };
         forgeries.push(forged);

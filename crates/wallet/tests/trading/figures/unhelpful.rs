@@ -62,6 +62,16 @@ fn liars_give_away_what_they_hid_when_they_answer_for_a_provider_that_does_not()
 }
 
 #[test]
+fn a_restore_gives_its_balance_though_a_provider_answers_nothing() {
+    let (world, lost) = missed(false, 1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let mut line = signing(&world, [Provider::honest(), Provider::honest(), hanging()]);
+    pass(&mut line, &world, &mut trader, ALL, 6);
+    assert!(is_current(&world, &mut trader) && trader.wallet.balance(&world.shown()).is_ok());
+    assert_eq!(whole_blocks(&line), 0);
+}
+
+#[test]
 fn forgeries_hide_nothing_and_cost_a_slow_honest_provider_no_time() {
     let forgeries: [(u32, Forgery); 6] = [
         (40, |_, _, answer| {
