@@ -12,7 +12,7 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::filter;
-use crate::limits::MAX_PROVEN_PREFIXES;
+use crate::limits::{MAX_OPENED_ENTRIES, MAX_PROVEN_PREFIXES};
 use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, Listing, Lookup, MANY};
 
 type Hash = [u8; 16];
@@ -115,7 +115,8 @@ impl Commitment {
         (Self::to(&parts)? == self).then_some(())?;
         let trie = tries.iter().find(|trie| trie.part.heights().contains(&lookup.first))?;
         trie.open(Place::ROOT, &asked, &mut source(trie.part.heights())?, &mut nodes)?;
-        Some(Opening { parts, nodes })
+        let entries = nodes.iter().map(|it| if let Node::Leaf(leaf) = it { leaf.len() } else { 0 });
+        (entries.sum::<usize>() <= MAX_OPENED_ENTRIES).then_some(Opening { parts, nodes })
     }
 }
 
