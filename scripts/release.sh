@@ -29,7 +29,8 @@ if [ -z "$binary" ]; then
   binary=$(echo "$work"/built/bin/kestrel*)
 fi
 version=$("$binary" --version)
-name=kestrel-${version##* }-$(rustc -vV | sed -n 's/^host: //p')
+target=$(rustc -vV | sed -n 's/^host: //p')
+name=kestrel-${version##* }-$target
 stage=$work/$name
 
 mkdir -p "$stage/completions" "$out"
@@ -50,6 +51,12 @@ if [ -n "$snapshot" ]; then
   # A node looks for this name beside its network file.
   cp "$snapshot" "$stage/release.snapshot"
 fi
+"$binary" provider prover-builds | while read -r file features; do
+  # With --target, the features stay out of the build scripts, which must run on this machine.
+  RUSTFLAGS="-C target-feature=$features" cargo install --locked --force --target "$target" \
+    --path "$repo/crates/prover" --root "$work/prover" >&2
+  cp "$work"/prover/bin/kestrel-prover* "$stage/$file"
+done
 chmod -R a+rX "$stage"
 
 tar -C "$work" -czf "$out/$name.tar.gz" "$name"

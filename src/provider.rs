@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, bail, ensure};
 use kestrel_node::folder::is_in_use;
 use kestrel_node::{Hooks, ProverCommand, stored_roster};
+use kestrel_prover::Build;
 use kestrel_provider::{BaseNode, Grade, Login, Rpc};
 use kestrel_store::Folder;
 
@@ -33,6 +34,9 @@ pub enum Command {
     /// Make the proofs of one run, for a provider that has started this process
     #[command(hide = true)]
     Prove,
+    /// List the builds of the prover that a release ships, with their processor features
+    #[command(hide = true)]
+    ProverBuilds,
 }
 
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
@@ -49,7 +53,13 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let base = rpc(&Settings::from(args).complete(context)?.provider).map(BaseNode::new);
             crate::snapshot::attest(&file, &PROVIDER.key(context)?, base, context)
         }
-        Command::Prove => Ok(kestrel_provider::run_prover()?),
+        Command::Prove => Ok(kestrel_prover::run()?),
+        Command::ProverBuilds => {
+            for build in Build::all() {
+                println!("{} {}", build.file_name(), build.features);
+            }
+            Ok(())
+        }
     }
 }
 
@@ -88,7 +98,11 @@ fn start(settings: Settings, context: &Context) -> anyhow::Result<()> {
     };
     if let Some(memory_bytes) = memory_bytes.filter(|_| config.run_proofs) {
         let program = std::env::current_exe().context("cannot find this program's file")?;
-        let arguments = vec!["provider".into(), "prove".into()];
+        let (program, arguments) = match Build::quickest_beside(&program) {
+            Some(quicker) => (quicker, Vec::new()),
+            None => (program, vec!["provider".into(), "prove".into()]),
+        };
+        tracing::info!(program = %program.display(), "making run proofs");
         config.prover = Some(ProverCommand { program, arguments, memory_bytes });
     } else if config.run_proofs && settings.provider.prover_mb.is_none() {
         tracing::info!(

@@ -59,7 +59,7 @@ pub struct Config {
     pub asks_monitors: bool,
 }
 
-/// A program that runs `kestrel_provider::run_prover`, and the most memory that it may use.
+/// A program that runs `kestrel_prover::run`, and the most memory that it may use.
 #[derive(Clone, Debug)]
 pub struct ProverCommand {
     pub program: PathBuf,

@@ -4,9 +4,9 @@ use p3_challenger::FieldChallenger;
 
 use crate::Element;
 use crate::circuit::LOG_SLOT_BITS;
-use crate::commitment::Transcript;
 use crate::format::Proof;
 use crate::sumcheck::Rounds;
+use crate::transcript::Transcript;
 
 /// Adds `said` to the transcript, and draws a challenge.
 pub fn draw(transcript: &mut Transcript, said: &[Element]) -> Element {

@@ -1,12 +1,10 @@
 //! The commitment to the trace's bits, which is Plonky3's: ring switching, and then WHIR.
 
-use p3_binary_field::BinaryChallenger;
 use p3_binary_pcs::whir::{
     BinaryWhirDomain, BooleanWhirPcs, BooleanWhirProver, recommended_cap_height,
 };
 use p3_binary_pcs::{BooleanBackend, BooleanMultilinearPcs as _};
 use p3_blake3::Blake3;
-use p3_challenger::HashChallenger;
 use p3_field::PrimeCharacteristicRing;
 use p3_merkle_tree::MerkleTreeMmcs;
 use p3_multilinear_util::point::Point;
@@ -14,6 +12,7 @@ use p3_symmetric::{CompressionFunctionFromHasher, SerializingHasher};
 use p3_whir::{FoldingFactor, ProtocolParameters, SecurityAssumption, WhirConfig};
 
 use crate::circuit::{LOG_COLUMNS, LOG_SLOT_BITS, LOG_SLOTS};
+use crate::transcript::Transcript;
 use crate::{Element, Packed, Statement};
 
 /// What each of WHIR's rounds is sized for. Together they give over 100 bits.
@@ -29,23 +28,15 @@ const CLEAR_VARIABLES: usize = 6;
 /// An element of [`Packed`] holds 2^6 bits.
 pub const LOG_PACKING: usize = 6;
 
-// With threads, grinding returns whichever nonce is found first, so provers' bytes would differ.
-const _: () = assert!(!p3_maybe_rayon::PARALLEL_ENABLED, "run proofs must be deterministic");
-
 type Compression = CompressionFunctionFromHasher<Blake3, 2, 32>;
 type Trees = MerkleTreeMmcs<Packed, u8, SerializingHasher<Blake3>, Compression, 2, 32>;
-pub type Transcript = BinaryChallenger<Packed, HashChallenger<u8, Blake3, 32>>;
 pub type Scheme = BooleanWhirPcs<Packed, Element, BinaryWhirDomain<Packed>, Trees, Transcript>;
 pub type Commitment = <Scheme as BooleanBackend<Element>>::Commitment;
 pub type Opening = <Scheme as BooleanBackend<Element>>::Proof;
 
-pub fn transcript(statement: &Statement) -> Transcript {
-    Transcript::from_hasher(statement.digest().into(), Blake3)
-}
-
 /// The transcript after step 1.
 pub fn committed(scheme: &Scheme, statement: &Statement, commitment: &Commitment) -> Transcript {
-    let mut transcript = transcript(statement);
+    let mut transcript = Transcript::new(statement);
     scheme.observe_commitment(commitment, &mut transcript);
     transcript
 }

@@ -18,6 +18,7 @@ mod system;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod transcript;
 mod verifier;
 mod wiring;
 mod zerocheck;

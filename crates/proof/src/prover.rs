@@ -5,6 +5,7 @@ use kestrel_chain::Txid;
 use p3_binary_pcs::{BooleanMultilinearPcs, PackedWords};
 use p3_challenger::FieldChallenger;
 use p3_field::PrimeCharacteristicRing;
+use rayon::prelude::*;
 
 use crate::challenges::{draw, draw_point};
 use crate::circuit::{
@@ -15,6 +16,7 @@ use crate::format::Proof;
 use crate::multilinear::eq_table;
 use crate::sumcheck;
 use crate::trace::{Trace, climb};
+use crate::transcript::Transcript;
 use crate::verifier::read_operands;
 use crate::wiring::Folding;
 use crate::{Element, Statement, zerocheck};
@@ -45,7 +47,7 @@ pub(crate) fn prove_trace(
     mut inspect: impl FnMut(Step, &mut [Vec<Element>]),
 ) -> Proof {
     const SOUND: &str = "the trace has the scheme's size";
-    let (log_rows, transcript) = (statement.log_rows(), &mut commitment::transcript(statement));
+    let (log_rows, transcript) = (statement.log_rows(), &mut Transcript::new(statement));
     let (scheme, height) = (commitment::scheme(log_rows), 1 << (log_rows - LOG_PACKING));
     let mut packed = PackedWords::zeroed(height << LOG_COLUMNS).expect(SOUND);
     trace.transpose_into(packed.words_mut());
@@ -113,7 +115,7 @@ fn slot_values(wired: &[u64], log_rows: usize, folding: &Folding) -> Vec<Element
         }
         folding.slot_value.apply(bits)
     };
-    (0..1 << (LOG_SLOTS + log_rows)).map(value).collect()
+    (0..1 << (LOG_SLOTS + log_rows)).into_par_iter().map(value).collect()
 }
 
 /// Each column's coefficient in `a + rho·b + rho²·c`, at the gate `point`.

@@ -1,11 +1,12 @@
 //! The sumcheck protocol for summands of degree at most 3 in each variable, highest variable first.
 
 use p3_field::{Field, PrimeCharacteristicRing};
+use rayon::prelude::*;
 
 use crate::Element;
 use crate::challenges::draw;
-use crate::commitment::Transcript;
 use crate::multilinear::fold;
+use crate::transcript::Transcript;
 
 /// Each round's polynomial, by its values at [`nodes`].
 pub type Rounds = Vec<[Element; 4]>;
@@ -25,14 +26,17 @@ pub struct Proved<const N: usize> {
 /// Proves the sum of `summand` over the entries of the tables.
 pub fn prove<const N: usize>(
     mut tables: [Vec<Element>; N],
-    summand: impl Fn([Element; N]) -> Element,
+    summand: impl Fn([Element; N]) -> Element + Sync,
     transcript: &mut Transcript,
 ) -> Proved<N> {
     let (mut rounds, mut point) = (Vec::new(), Vec::new());
     while let half @ 1.. = tables[0].len() / 2 {
         let at = |table: &[Element], i: usize, x| table[i] + x * (table[i] + table[i + half]);
         let sum = |x: Element| {
-            (0..half).map(|i| summand(tables.each_ref().map(|table| at(table, i, x)))).sum()
+            (0..half)
+                .into_par_iter()
+                .map(|i| summand(tables.each_ref().map(|table| at(table, i, x))))
+                .sum()
         };
         let round = nodes().map(sum);
         let challenge = draw(transcript, &round);
@@ -59,11 +63,10 @@ pub fn reduce(sum: Element, rounds: &Rounds, point: &[Element]) -> Option<Elemen
 mod tests {
     use super::*;
     use crate::Statement;
-    use crate::commitment::transcript;
 
     #[test]
     fn a_round_that_contradicts_the_sum_or_the_round_before_is_refused() {
-        let transcript = &mut transcript(&Statement { mark: 0, trees: Vec::new() });
+        let transcript = &mut Transcript::new(&Statement { mark: 0, trees: Vec::new() });
         let table: Vec<_> = Element::GENERATOR.powers().take(8).collect();
         let sum = table.iter().map(Element::cube).sum();
         let Proved { rounds, point, values } = prove([table], |[it]| it.cube(), transcript);

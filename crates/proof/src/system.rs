@@ -15,11 +15,16 @@ pub struct RunVerifier;
 
 impl Verifier for RunVerifier {
     fn accepts(&self, statement: &Statement, proof: &[u8]) -> bool {
-        verify(statement, proof).is_ok()
+        let check = || verify(statement, proof).is_ok();
+        // Outside a pool, the library would start a thread for each core and keep them all.
+        match rayon::ThreadPoolBuilder::new().num_threads(1).build() {
+            Ok(pool) => pool.install(check),
+            Err(_) => check(),
+        }
     }
 }
 
-/// Proves on the calling thread. Provers with the same [`Prover::max_nodes`] make the same runs.
+/// Proves on the current rayon pool. Provers with the same [`Prover::max_nodes`] make the same runs.
 #[derive(Clone, Copy, Debug)]
 pub struct RunProver {
     max_nodes: usize,

@@ -1,6 +1,7 @@
 //! The prover's table of bits.
 
 use bitcoin::hashes::{Hash as _, sha256d};
+use rayon::prelude::*;
 
 use crate::circuit::{self, COLUMNS, Gates, Slot, set_bits};
 use crate::commitment::LOG_PACKING;
@@ -51,7 +52,7 @@ impl Trace {
 
     /// Sets every column that has a gate.
     pub fn completed(mut self) -> Self {
-        self.words.chunks_mut(COLUMNS).for_each(|rows| circuit::run(&mut Filler(rows)));
+        self.words.par_chunks_mut(COLUMNS).for_each(|rows| circuit::run(&mut Filler(rows)));
         self
     }
 
@@ -61,16 +62,17 @@ impl Trace {
 
     /// Copies the words column by column, which is the commitment's order.
     pub fn transpose_into(&self, columns: &mut [u64]) {
-        // A tile fills whole cache lines on both sides.
+        // A tile of columns reads whole cache lines.
         const TILE: usize = 8;
         let height = self.words.len() / COLUMNS;
-        for (first, tile) in (0..).step_by(TILE).zip(self.words.chunks(TILE * COLUMNS)) {
-            for column in 0..COLUMNS {
-                for (offset, rows) in tile.chunks(COLUMNS).enumerate() {
-                    columns[column * height + first + offset] = rows[column];
+        let tiles = columns[..self.words.len()].par_chunks_mut(TILE * height);
+        tiles.enumerate().for_each(|(tile, columns)| {
+            for (word, rows) in self.words.chunks(COLUMNS).enumerate() {
+                for (column, bits) in columns.chunks_mut(height).zip(&rows[tile * TILE..]) {
+                    column[word] = *bits;
                 }
             }
-        }
+        });
     }
 }
 

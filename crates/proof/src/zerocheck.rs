@@ -9,12 +9,13 @@
 //! coefficient, called its value at infinity, fix it. At those three the columns are still bits.
 
 use p3_field::{Field, PrimeCharacteristicRing};
+use rayon::prelude::*;
 
 use crate::Element;
 use crate::circuit::{self, COLUMNS, GATES, Gates};
 use crate::commitment::LOG_PACKING;
 use crate::linear::{Factor, LinearMap};
-use crate::multilinear::{eq, eq_table, fold};
+use crate::multilinear::{eq, eq_table};
 use crate::sumcheck::nodes;
 use crate::trace::Trace;
 use crate::verifier::read_operands;
@@ -47,7 +48,7 @@ pub fn prove(
     };
 
     let bit_rounds = BIT_ROUNDS.min(trace.log_rows - LOG_PACKING);
-    let mut grid = grid(&trace, alpha, &tau[bit_rounds..], bit_rounds);
+    let mut grid = grid(&trace, alpha, &tau[bit_rounds..]);
     let (mut first, mut claim) = (Vec::new(), Element::ZERO);
     for done in 1..=bit_rounds {
         let later = tau[done..bit_rounds].iter().rev();
@@ -62,41 +63,40 @@ pub fn prove(
     }
 
     let (mut rows, alpha) = (fold_bits(trace, &first), Factor::new(alpha));
-    let mut slopes = vec![Element::ZERO; COLUMNS];
     for (done, &now) in tau.iter().enumerate().skip(bit_rounds) {
         let (low, high) = rows.split_at(rows.len() / 2);
-        let (mut zero, mut infinity) = (Element::ZERO, Element::ZERO);
-        let pairs = low.chunks(COLUMNS).zip(high.chunks(COLUMNS));
-        for ((low, high), weight) in pairs.zip(eq_table(&tau[done + 1..])) {
-            slopes.iter_mut().zip(low.iter().zip(high)).for_each(|(it, (&x, &y))| *it = x + y);
-            zero += weight * row_error(low, &alpha, true);
-            infinity += weight * row_error(&slopes, &alpha, false);
-        }
+        let pairs = low.par_chunks(COLUMNS).zip(high.par_chunks(COLUMNS));
+        let errors = pairs.zip(eq_table(&tau[done + 1..])).map(|((low, high), weight)| {
+            let slopes = Vec::from_iter(low.iter().zip(high).map(|(&x, &y)| x + y));
+            (weight * row_error(low, &alpha, true), weight * row_error(&slopes, &alpha, false))
+        });
+        let (zero, infinity) =
+            errors.reduce(|| (Element::ZERO, Element::ZERO), |x, y| (x.0 + y.0, x.1 + y.1));
         // The round before has fixed `zero + now·(zero + one)`.
         let quadratic = [zero, zero + (claim + zero) * now.inverse(), infinity];
         let r = round(quadratic);
         claim = at(quadratic, r);
-        fold(&mut rows, r);
+        fold_rows(&mut rows, r);
     }
     rows.shrink_to_fit();
     rows
 }
 
 /// The error with each of the first variables at 0, 1 and infinity, summed over the `later` ones.
-fn grid(trace: &Trace, alpha: Element, later: &[Element], variables: usize) -> Vec<Element> {
+fn grid(trace: &Trace, alpha: Element, later: &[Element]) -> Vec<Element> {
     let (words, lanes) = later.split_at(later.len() - LOG_PACKING);
     let (words, lanes) = (eq_table(words), eq_table(lanes));
     let powers = alpha.powers().collect_n(GATES);
-    let mut grid = vec![Element::ZERO; 3usize.pow(variables as u32)];
-    for (word, &weight) in words.iter().enumerate() {
+    let grids = words.par_iter().enumerate().map(|(word, &weight)| {
         let corners = Vec::from_iter(trace.words.chunks(COLUMNS).skip(word).step_by(words.len()));
-        let mut values = grid.iter_mut();
+        let mut grid = Vec::new();
         visit(&corners, true, &mut |columns, is_finite| {
-            let value = values.next().expect("there is one for each point");
-            *value += weight * LaneErrors::of(columns, &powers, is_finite, &lanes);
+            grid.push(weight * LaneErrors::of(columns, &powers, is_finite, &lanes));
         });
-    }
-    grid
+        grid
+    });
+    let add = |x: Vec<Element>, y: Vec<Element>| x.into_iter().zip(y).map(|(x, y)| x + y).collect();
+    grids.reduce_with(add).expect("a trace has rows")
 }
 
 /// Gives `read` the columns at each point of the grid in order, and whether no variable is infinite.
@@ -117,8 +117,8 @@ fn fold_bits(trace: Trace, point: &[Element]) -> Vec<Element> {
     let weights = eq_table(point);
     let weigh = LinearMap::new(|bit| weights.get(bit).copied().unwrap_or(Element::ZERO));
     let stride = trace.words.len() / weights.len();
-    let mut rows = vec![Element::ZERO; stride * LANES];
-    for (word, rows) in rows.chunks_mut(LANES * COLUMNS).enumerate() {
+    let mut rows = Element::zero_vec(stride * LANES);
+    rows.par_chunks_mut(LANES * COLUMNS).enumerate().for_each(|(word, rows)| {
         for column in 0..COLUMNS {
             let mut square = [0; LANES];
             let corners = trace.words[word * COLUMNS + column..].iter().step_by(stride);
@@ -128,8 +128,16 @@ fn fold_bits(trace: Trace, point: &[Element]) -> Vec<Element> {
                 rows[lane * COLUMNS + column] = weigh.apply([bits]);
             }
         }
-    }
+    });
     rows
+}
+
+/// Sets the rows' first variable to `r`, which halves them.
+fn fold_rows(rows: &mut Vec<Element>, r: Element) {
+    let (half, r) = (rows.len() / 2, Factor::new(r));
+    let (low, high) = rows.split_at_mut(half);
+    low.par_iter_mut().zip(high).for_each(|(low, high)| *low += r.times(*low + *high));
+    rows.truncate(half);
 }
 
 /// Bit `j` of word `i` becomes bit `i` of word `j`.

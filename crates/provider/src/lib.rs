@@ -19,7 +19,7 @@ use kestrel_node::{Config, Error, Hooks, Node};
 
 pub use base::{BaseNode, Submitted, Unready};
 pub use check::{Finding, Grade, check};
-pub use proving::{least_prover_memory, run_prover, usual_prover_memory};
+pub use proving::{least_prover_memory, usual_prover_memory};
 pub use rpc::{Login, Rpc, RpcError};
 
 /// Starts a provider. It needs `config.listen`, and waits for as long as its full node is not ready.

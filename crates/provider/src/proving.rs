@@ -1,29 +1,17 @@
-//! Proves the spans that the machine asks for, in a process of its own.
-//!
-//! A proof takes minutes and gigabytes. A process can be given the lowest priority and a hard limit on
-//! memory, can be stopped at once, and returns all its memory. If it fails, the provider goes on.
+//! Proves the spans that the machine asks for, in a process of its own. If that fails, the provider goes on.
 
-use std::io::{self, Read, Write};
+use std::io;
 use std::process::Stdio;
 
 use bytes::Bytes;
-use kestrel_chain::{Bundle, Header, Run, Span};
+use kestrel_chain::{Run, Span};
 use kestrel_node::{Handle, ProverCommand, Setup, blocking};
 use kestrel_proof::RunProver;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 
 /// By default a provider proves only if that takes at most one part in this many of its machine's memory.
 const MEMORY_SHARE: u64 = 3;
-
-/// What the prover reads from its standard input, after its length as 8 little-endian bytes.
-#[derive(Serialize, Deserialize)]
-struct Order {
-    mark: u8,
-    memory_bytes: u64,
-    bundles: Vec<(Header, Bytes)>,
-}
 
 /// The memory to give the prover on a machine that has so much, if the operator says nothing.
 pub fn usual_prover_memory(machine_bytes: u64) -> Option<u64> {
@@ -70,9 +58,7 @@ async fn prove(handle: &Handle, prover: &ProverCommand, span: Span) -> io::Resul
     let (reader, mark, memory_bytes) =
         (handle.reader(), handle.network().mark, prover.memory_bytes);
     let order = blocking(move || {
-        let bundles =
-            reader?.bundles_of(span)?.iter().map(|it| (*it.header(), it.wire())).collect();
-        postcard::to_stdvec(&Order { mark, memory_bytes, bundles }).ok()
+        Some(kestrel_prover::order(mark, memory_bytes, &reader?.bundles_of(span)?))
     });
     let order =
         order.await.ok_or_else(|| io::Error::other("its bundles are not all in the log"))?;
@@ -82,7 +68,6 @@ async fn prove(handle: &Handle, prover: &ProverCommand, span: Span) -> io::Resul
     let mut child = command.spawn()?;
     let pipes = child.stdin.take().zip(child.stdout.take());
     let (mut input, mut output) = pipes.expect("both were asked for");
-    input.write_u64_le(order.len() as u64).await?;
     input.write_all(&order).await?;
     let mut front = Vec::new();
     output.read_to_end(&mut front).await?;
@@ -92,26 +77,4 @@ async fn prove(handle: &Handle, prover: &ProverCommand, span: Span) -> io::Resul
             Err(io::Error::other(format!("the prover ended with {status}; it may lack memory")))
         }
     }
-}
-
-/// The body of the prover's process: reads one order, and writes the front of its run.
-pub fn run_prover() -> io::Result<()> {
-    let (mut length, mut order) = ([0; size_of::<u64>()], Vec::new());
-    io::stdin().read_exact(&mut length)?;
-    io::stdin().take(u64::from_le_bytes(length)).read_to_end(&mut order)?;
-    let Order { mark, memory_bytes, bundles } =
-        postcard::from_bytes(&order).map_err(io::Error::other)?;
-    drop(order);
-    // The provider keeps its end of the pipe open, so this ends the prover if the provider is killed.
-    std::thread::spawn(|| {
-        let _ = io::stdin().read(&mut [0]);
-        std::process::exit(1);
-    });
-    kestrel_os::become_background_process(memory_bytes)?;
-
-    let bundles = bundles.into_iter().map(|(header, wire)| Bundle::verify(&header, mark, wire));
-    let bundles: Vec<_> = bundles.collect::<Result<_, _>>().map_err(io::Error::other)?;
-    let wire = Run::encode(mark, &bundles, Some(&RunProver::LARGEST)).map_err(io::Error::other)?;
-    io::stdout().write_all(Run::front(&wire).map_err(io::Error::other)?)?;
-    io::stdout().flush()
 }

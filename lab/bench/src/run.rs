@@ -1,11 +1,14 @@
 //! What one run costs to make, to send and to check.
 
+use std::path::Path;
+use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use kestrel_chain::{Bundle, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
 use kestrel_proof::{RunProver, RunVerifier};
+use kestrel_prover::Build;
 use kestrel_traffic::{MARK, World};
 use serde::Serialize;
 
@@ -15,8 +18,8 @@ const CHECKS: usize = 5;
 /// So many mean blocks leave no plain coin from before them, so the earlier ones can be made quickly.
 const WHOLE_BLOCKS: u32 = 600;
 
-/// Bytes are for each block. Times are for the whole run on one thread, and those of checks are the
-/// least of five.
+/// Bytes are for each block. Times are for the whole run, and only proving uses several threads.
+/// Those of checks are the least of five.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct RunReport {
     pub bundle_bytes: usize,
@@ -73,6 +76,16 @@ impl Verifier for Timed {
     }
 }
 
+/// The front of the run, from one of the provers that a release ships, as a provider would get it.
+fn prove_with(program: &Path, bundles: &[Bundle]) -> Result<Vec<u8>> {
+    let mut child = Command::new(program).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let mut input = child.stdin.take().expect("it was asked for");
+    input.write_all(&kestrel_prover::order(MARK, RunProver::LARGEST.memory_bytes(), bundles))?;
+    let output = child.wait_with_output()?;
+    ensure!(output.status.success(), "{} ended with {}", program.display(), output.status);
+    Ok(output.stdout)
+}
+
 /// Measures the run of the shape's last blocks.
 pub fn run(shape: &Shape, prover_mb: u32) -> Result<RunReport> {
     let prover = RunProver::within(u64::from(prover_mb) * 1_000_000);
@@ -84,7 +97,17 @@ pub fn run(shape: &Shape, prover_mb: u32) -> Result<RunReport> {
     let bundles: Vec<Bundle> = blocks.map(|block| block.bundle(MARK)).collect::<Result<_, _>>()?;
 
     let timed = Timed { prover, spent: Mutex::default() };
-    let (wire, encode_ms, prove_ms) = timed.split(|| Run::encode(MARK, &bundles, Some(&timed)));
+    let is_largest = prover.is_some_and(|it| it.max_nodes() == RunProver::LARGEST.max_nodes());
+    let quicker = Build::quickest_beside(&std::env::current_exe()?).filter(|_| is_largest);
+    let (wire, encode_ms, prove_ms) = match quicker {
+        Some(program) => {
+            let (front, prove_ms, _) = timed.split(|| prove_with(&program, &bundles));
+            let front = front?;
+            let (wire, encode_ms, _) = timed.split(|| Run::complete(&front, &bundles));
+            (wire, encode_ms, prove_ms)
+        }
+        None => timed.split(|| Run::encode(MARK, &bundles, Some(&timed))),
+    };
     let (wire, last) = (wire?, bundles[bundles.len() - 1].block_hash());
     let (mut decode_ms, mut verify_ms, mut proven_blocks) = (f64::MAX, f64::MAX, 0);
     for _ in 0..CHECKS {

@@ -44,13 +44,12 @@ impl Prover for CachingProver<'_> {
 pub fn prove_all(mark: u8, spans: &[Vec<Bundle>], folder: &Path) -> Result<Vec<Bytes>> {
     fs::create_dir_all(folder)?;
     let fitting = kestrel_os::machine_memory() * 3 / 4 / RunProver::LARGEST.memory_bytes();
-    let threads = (fitting as usize).clamp(1, rayon::current_num_threads());
     let prove = |bundles: &Vec<Bundle>| {
         let encode =
             |is_eager| Run::encode(mark, bundles, Some(&CachingProver { folder, is_eager }));
         let (wire, bare) = (encode(false)?, Run::encode(mark, bundles, None)?);
         Ok(if wire == bare { encode(true)? } else { wire })
     };
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
-    pool.install(|| spans.par_iter().with_max_len(1).map(prove).collect())
+    let batches = spans.chunks((fitting as usize).max(1));
+    batches.flat_map(|batch| Vec::from_par_iter(batch.par_iter().map(prove))).collect()
 }
