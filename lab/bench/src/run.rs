@@ -1,5 +1,6 @@
 //! What one run costs to make, to send and to check.
 
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
