@@ -114,10 +114,11 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 fn load_figures(kind: &str, loads: &[Load], seconds: f64) -> String {
     let mbit = |bytes: fn(&Load) -> u64| loads.iter().map(bytes).max().unwrap_or(0) as f64 * 8e-6;
     format!(
-        "A {kind} sent at most {:.1} Mbit/s over the run and {:.1} Mbit in one second, and received {:.1} Mbit/s.\n",
+        "A {kind} sent at most {:.1} Mbit/s over the run and {:.1} Mbit in one second, and received {:.1} Mbit/s and {:.1} Mbit.\n",
         mbit(|load| load.sent.bytes) / seconds,
         mbit(|load| load.sent.busiest_second),
         mbit(|load| load.received.bytes) / seconds,
+        mbit(|load| load.received.busiest_second),
     )
 }
 

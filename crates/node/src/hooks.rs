@@ -57,6 +57,10 @@ pub trait Datagrams: Send {
     /// Sends one byte that passes this computer's own routers and dies before it reaches `to`.
     fn punch(&mut self, to: SocketAddr) -> io::Result<()>;
 
+    /// Has the system drop QUIC's first packets, or no longer, if it can. They then cost the node nothing,
+    /// and leave the socket's buffer to the open connections.
+    fn drop_initials(&mut self, _drop: bool) {}
+
     /// An address at which, by an ICMP error that anyone can forge, a datagram did not arrive.
     fn take_bounce(&mut self) -> Option<SocketAddr> {
         None

@@ -38,6 +38,27 @@ pub fn limit_unsent(_: &TcpStream, _: u32) -> std::io::Result<()> {
     Ok(())
 }
 
+/// Sets or clears a socket filter for datagrams that begin with an Initial packet (RFC 9000, section 17.2.2).
+#[cfg(any(target_os = "linux", target_os = "android"))]
+pub fn drop_quic_initials(socket: &UdpSocket, drop: bool) -> std::io::Result<()> {
+    use socket2::{SockFilter, SockRef};
+    // Classic BPF, which sees the UDP header first.
+    const PROGRAM: [SockFilter; 5] = [
+        SockFilter::new(0x30, 0, 0, 8),        // ldb [8]
+        SockFilter::new(0x54, 0, 0, 0xf0),     // and #0xf0
+        SockFilter::new(0x15, 0, 1, 0xc0),     // jeq #0xc0, drop, keep
+        SockFilter::new(0x06, 0, 0, 0),        // drop: ret #0
+        SockFilter::new(0x06, 0, 0, u32::MAX), // keep: ret #-1
+    ];
+    let socket = SockRef::from(socket);
+    if drop { socket.attach_filter(&PROGRAM) } else { socket.detach_filter() }
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+pub fn drop_quic_initials(_: &UdpSocket, _: bool) -> std::io::Result<()> {
+    Ok(())
+}
+
 /// Raises the limit on open files as far as allowed. The usual 1,024 is too few for a provider in a storm.
 /// Gives the limit that then holds, if there is one.
 pub fn allow_many_files() -> Option<u64> {

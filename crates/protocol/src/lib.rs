@@ -10,6 +10,7 @@ mod history;
 mod io;
 mod job;
 pub mod limits;
+mod linked_headers;
 mod machine;
 mod message;
 mod monitor;

@@ -62,6 +62,10 @@ pub(crate) const LEAST_DOWNLOAD_RATE: u64 = 12_500_000;
 pub(crate) const VISIT_BURST: Duration = ms(200);
 /// The bytes of a visitor's calls about its wallet that count as part of the visit.
 pub(crate) const COUNTED_CALL_BYTES: u64 = 16_000;
+/// A provider's history may flow at twice its upload cap, less this for each caller in a second, and
+/// always at the least part. On 100 Mbit/s, it then begins to yield at 600 callers a second.
+pub(crate) const HISTORY_YIELDED_PER_CALLER: u64 = 20_000;
+pub(crate) const LEAST_HISTORY_PERCENT: u64 = 10;
 /// Handshakes that a host begins before it has caught up with its other work.
 pub const ANSWERS_AT_ONCE: usize = 8;
 /// A caller whose turn has not come in this time is shed.

@@ -41,6 +41,7 @@ pub enum Message {
     /// Children of `parent`, oldest first. Empty if the sender can't help.
     Headers {
         parent: BlockId,
+        #[serde(with = "crate::linked_headers")]
         headers: Vec<Header>,
     },
 

@@ -6,7 +6,10 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::limits::{HANDSHAKE_BYTES, UPLOAD_BURST};
+use crate::limits::{
+    HANDSHAKE_BYTES, HISTORY_YIELDED_PER_CALLER, LEAST_HISTORY_PERCENT, LEAST_HISTORY_RATE,
+    UPLOAD_BURST,
+};
 use crate::net::uplink::{Uplink, with_framing};
 use crate::timing::Lateness;
 use crate::{Event, Job, Message, Now, Output, PeerId};
@@ -73,6 +76,15 @@ impl Outbox {
         let rate = self.uplink.rate();
         let handshakes = (self.recent_handshakes() * HANDSHAKE_BYTES).min(rate / 2);
         Duration::from_nanos(with_framing(bytes) * 1_000_000_000 / (rate - handshakes))
+    }
+
+    /// How long history of this length takes at the pace that a provider's callers leave for it.
+    pub fn time_for_history(&self, bytes: usize) -> Duration {
+        let rate = self.uplink.rate();
+        let least = (rate / 100 * LEAST_HISTORY_PERCENT).max(LEAST_HISTORY_RATE);
+        let spare =
+            (2 * rate).saturating_sub(self.recent_handshakes() * HISTORY_YIELDED_PER_CALLER);
+        Duration::from_nanos(bytes as u64 * 1_000_000_000 / spare.max(least))
     }
 
     /// When bulk data may go again, if not now.

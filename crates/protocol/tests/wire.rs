@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
-use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
+use kestrel_protocol::limits::{MAX_HEADERS, MAX_MESSAGE_BYTES};
 use kestrel_protocol::{
     Annex, Claim, DecodeError, Dissent, Form, Ground, Message, SliceSet, VERSION,
 };
@@ -115,6 +115,19 @@ fn a_hello_of_an_earlier_release_is_read_far_enough_to_refuse_it() {
 #[test]
 fn the_longest_evidence_of_a_false_proof_fits_a_message() {
     encoded(&Message::FalseProof(vec![0; kestrel_chain::MAX_FALSE_PROOF_BYTES].into()));
+}
+
+#[test]
+fn a_header_that_follows_the_one_before_it_takes_49_bytes_and_any_other_still_arrives() {
+    let first = bitcoin::constants::genesis_block(bitcoin::Network::Regtest).header;
+    let child = kestrel_chain::Header { prev_blockhash: first.block_hash(), ..first };
+    let message = |headers: &[_]| Message::Headers { parent: block(), headers: headers.to_vec() };
+    let added = |next| encoded(&message(&[first, next])).len() - encoded(&message(&[first])).len();
+    assert_eq!([child, first].map(added), [49, 81]);
+
+    let mut too_many = Vec::new();
+    message(&vec![first; MAX_HEADERS + 1]).encode(&mut too_many);
+    assert!(Message::decode(&too_many).is_err());
 }
 
 #[test]

@@ -120,6 +120,11 @@ impl Datagrams for Udp {
         with_punch_hops(&socket, limits, || socket.send_to(&[0], &to).map(drop))
     }
 
+    fn drop_initials(&mut self, drop: bool) {
+        // Without the filter, the node reads them and drops them itself.
+        let _ = crate::platform::drop_quic_initials(&self.socket, drop);
+    }
+
     fn take_bounce(&mut self) -> Option<SocketAddr> {
         self.bounces.pop()
     }
@@ -207,6 +212,25 @@ mod tests {
             arrived.extend(poll_fn(|cx| far.poll_receive(cx).map_ok(note)).await.unwrap());
         }
         assert_eq!(arrived, [&[0][..], &[1, 1, 1], &[2, 2]]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn the_filter_drops_only_first_packets_and_only_while_it_is_set() {
+        let (near, mut far) = (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), bind());
+        let [initial, handshake, short] = [0xc3, 0xe3, 0x43];
+        for (drop, wanted) in
+            [(true, &[handshake, short][..]), (false, &[initial, handshake, short])]
+        {
+            far.drop_initials(drop);
+            for first in [initial, handshake, short] {
+                near.send_to(&[first], far.local_address().unwrap()).unwrap();
+            }
+            for &first in wanted {
+                let read = poll_fn(|cx| far.poll_receive(cx).map_ok(|batch| batch.bytes[0]));
+                assert_eq!(read.await.unwrap(), first);
+            }
+        }
     }
 
     #[cfg(target_os = "linux")]

@@ -41,7 +41,10 @@ struct Visitor {
 /// The callers that are not members.
 pub(crate) struct Door {
     waiting: Shares<Caller>,
+    /// It shrinks with each caller that has waited in vain and grows with each that has not, up to what
+    /// the line can greet in time. So a host that is short of processor time sheds at once too.
     waiting_places: usize,
+    most_waiting_places: usize,
     /// Handshakes that the driver has been told to begin, and has yet to catch up with.
     answering: Vec<PeerId>,
     /// Answered callers before their `Hello`, and after it. The larger of the two gives way, so that
@@ -67,6 +70,7 @@ impl Door {
         Self {
             waiting,
             waiting_places,
+            most_waiting_places: waiting_places,
             answering,
             shaking_hands,
             visiting,
@@ -92,6 +96,7 @@ impl Door {
         let &Caller { id: oldest, gives_up_at, .. } = self.waiting.values().next()?;
         if now >= gives_up_at {
             self.waiting.remove(oldest.0);
+            self.waiting_places = (self.waiting_places - 1).max(1);
             return Some(Reception::Shed(oldest));
         }
         if now < self.opens_at() {
@@ -99,6 +104,7 @@ impl Door {
         }
         let Caller { id, from, .. } = self.waiting.pop(|_| true)?;
         let origin = Origin::of(from.ip());
+        self.waiting_places = (self.waiting_places + 1).min(self.most_waiting_places);
         let evicts = self.make_room(origin);
         self.shaking_hands.insert(id.0, origin, 1, Visitor { id, countable: COUNTED_CALL_BYTES });
         self.answering.push(id);

@@ -312,6 +312,26 @@ fn an_address_that_claims_the_longest_wait_in_every_place_gets_only_half_of_the_
 }
 
 #[test]
+fn history_leaves_a_providers_line_to_a_crowd_but_for_a_tenth() {
+    let blocks = Blocks::new();
+    let bundles_in_two_seconds = |callers_a_tick| {
+        let mut provider = Host::provider(&blocks);
+        let fetcher = provider.visitors(MODEST, 1)[0];
+        for tick in 0..400 {
+            for block in
+                (1..=20).filter(|_| tick == 200).map(|height| blocks[&format!("a{height}")].id())
+            {
+                provider.hear(fetcher, Message::GetBundle { block, waited_ms: 0 });
+            }
+            (0..callers_a_tick).for_each(|_| _ = provider.call(GREEDY, Hello::default()));
+            provider.pass(10_000);
+        }
+        provider.sent_to(fetcher, |message| matches!(message, Message::Bundle { .. }))
+    };
+    assert_eq!([0, 1].map(bundles_in_two_seconds), [20, 5]);
+}
+
+#[test]
 fn an_answer_is_queued_and_soon_sent_although_another_address_has_filled_the_queue() {
     let mut provider = Host::provider(&Blocks::new());
     let mut peers = provider.visitors(GREEDY, 200);

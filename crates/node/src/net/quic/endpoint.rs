@@ -31,6 +31,8 @@ pub struct Endpoint {
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     pub unproven: Unproven,
     pub pauses: Pauses,
+    /// What the socket was last told.
+    drops_initials: bool,
     pub knocks: Knocks,
     /// The bytes of all datagrams so far.
     pub received: u64,
@@ -54,6 +56,7 @@ impl Endpoint {
             timers: BTreeSet::new(),
             unproven: Unproven::default(),
             pauses: Pauses::default(),
+            drops_initials: false,
             knocks: Knocks::default(),
             received: 0,
             blocked: None,
@@ -183,6 +186,10 @@ impl Endpoint {
 
     /// Runs the timers that are due, and sends one turn's share of datagrams.
     pub fn transmit(&mut self, now: Instant) {
+        if self.drops_initials != self.pauses.covers_all(now) {
+            self.drops_initials = !self.drops_initials;
+            self.socket.drop_initials(self.drops_initials);
+        }
         while let Some(&(due, handle)) = self.timers.first()
             && due <= now
         {

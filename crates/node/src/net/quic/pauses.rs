@@ -24,7 +24,11 @@ impl Pauses {
     }
 
     pub fn covers(&self, now: Instant, caller: SocketAddr) -> bool {
-        let paused = || self.shed.iter().filter(|(_, until)| now < *until);
-        paused().count() == CROWD_ORIGINS || paused().any(|(it, _)| *it == Origin::of(caller.ip()))
+        let origin = Origin::of(caller.ip());
+        self.covers_all(now) || self.shed.iter().any(|&(shed, until)| shed == origin && now < until)
+    }
+
+    pub fn covers_all(&self, now: Instant) -> bool {
+        self.shed.len() == CROWD_ORIGINS && now < self.shed[0].1
     }
 }

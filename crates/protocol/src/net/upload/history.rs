@@ -1,12 +1,15 @@
 //! Serves whole bundles and parts of runs, one at a time, to the peer that has waited longest.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_chain::BlockId;
 
 use super::{Context, Duty, UploadEvent, Uploader};
-use crate::limits::{FETCHING_VISITORS, MAX_PARTS, QUEUED_BUNDLES, ROUND_ROBIN_TURNS};
+use crate::limits::{
+    FETCHING_VISITORS, MAX_PARTS, QUEUED_BUNDLES, ROUND_ROBIN_TURNS, UPLOAD_BURST,
+};
 use crate::net::history_item::HistoryItem;
 use crate::net::peer::Kind;
 use crate::outbox::Outbox;
@@ -48,9 +51,18 @@ pub(super) struct History {
     /// That bundle is being read from a provider's full node.
     pub reading_source: bool,
     turns: u32,
+    /// On a provider, when the next part may go without taking the line from a crowd.
+    free_at: Duration,
 }
 
 impl History {
+    /// When the next part may go, if not now.
+    pub fn busy_until(&self, out: &Outbox) -> Option<Duration> {
+        let for_crowd = (self.free_at > out.now + UPLOAD_BURST)
+            .then_some(self.free_at.saturating_sub(UPLOAD_BURST));
+        out.uplink.history_busy_until(out.now).max(for_crowd)
+    }
+
     pub fn forget(&mut self, id: PeerId) {
         self.visitors.remove(id.0);
         self.keys.remove(&id).and_then(|key| self.waiting.remove(key));
@@ -255,10 +267,13 @@ impl Uploader {
         None
     }
 
-    pub(super) fn send_part(&mut self, out: &mut Outbox, to: Option<PeerId>) -> bool {
+    pub(super) fn send_part(&mut self, cx: &mut Context, to: Option<PeerId>) -> bool {
         let next = |id| Some((id, self.clients.0.get_mut(&id)?.history.parts.pop_front()?));
         let Some((id, (_, part))) = to.and_then(next) else { return false };
-        let bytes = part.wire_len();
+        let (bytes, out) = (part.wire_len(), &mut *cx.out);
+        if cx.duty.is_provider() {
+            self.history.free_at = self.history.free_at.max(out.now) + out.time_for_history(bytes);
+        }
         out.uplink.on_history_sent(out.now, bytes);
         self.transmit(out, id, part, bytes);
         true

@@ -258,7 +258,7 @@ impl Uploader {
         loop {
             // The next bundle is read while the uplink is still busy with the last.
             let history = self.prepare_history(cx.out).filter(|_| {
-                let yields_until = cx.out.uplink.history_busy_until(cx.out.now);
+                let yields_until = self.history.busy_until(cx.out);
                 yields_until.inspect(|at| self.alarm.set(*at)).is_none()
             });
             if let Some(free_at) = cx.out.uplink_busy_until() {
@@ -289,7 +289,7 @@ impl Uploader {
         let in_turn = LANES.into_iter().cycle().skip(self.next_lane).take(LANES.len());
         let served = in_turn.filter(|lane| *lane as usize >= first).find(|&lane| match lane {
             Lane::Replies => self.send_queued_reply(cx.out),
-            Lane::History => self.send_part(cx.out, history),
+            Lane::History => self.send_part(cx, history),
             _ => self.send_slice(cx, lane),
         });
         served.inspect(|lane| self.next_lane = *lane as usize + 1).is_some()
