@@ -9,6 +9,7 @@ mod builder;
 #[cfg(test)]
 mod measure;
 mod segment;
+mod sieve;
 #[cfg(test)]
 mod tests;
 mod tries;

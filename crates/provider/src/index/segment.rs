@@ -5,12 +5,15 @@
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use itertools::{Itertools, process_results};
 use kestrel_chain::BlockId;
 use kestrel_messages::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, MANY};
 use twox_hash::XxHash3_64;
+
+use super::sieve::Sieve;
 
 const COUNT_BITS: u32 = 4;
 const PLACE_BITS: u32 = 16;
@@ -32,6 +35,8 @@ pub struct Span {
 pub struct Segment {
     pub span: Span,
     bytes: Bytes,
+    /// Made at the first lookup, unless the segment is too large for one.
+    sieve: OnceLock<Option<Sieve>>,
 }
 
 /// The span of a segment whose bytes are not what was written.
@@ -94,7 +99,7 @@ impl Segment {
     /// None if `bytes` have the wrong length.
     pub fn new(span: Span, bytes: Bytes) -> Option<Self> {
         let length = span.entries.div_ceil(SHEET_ENTRIES).checked_mul(SHEET_BYTES)?;
-        (bytes.len() == length).then_some(Self { span, bytes })
+        (bytes.len() == length).then_some(Self { span, bytes, sieve: OnceLock::new() })
     }
 
     /// `counts` must be in order.
@@ -106,7 +111,7 @@ impl Segment {
             bytes.extend_from_slice(more);
             Ok::<_, std::convert::Infallible>(())
         });
-        Self { span, bytes: bytes.into() }
+        Self { span, bytes: bytes.into(), sieve: OnceLock::new() }
     }
 
     /// Gives `out` the bytes of the segment with `span`, which [joins](Span::joining) the `parts`.
@@ -132,8 +137,8 @@ impl Segment {
         heights: &RangeInclusive<u32>,
         hits: &mut Vec<Hit>,
     ) -> Result<(), Damaged> {
-        let mut reader = self.reader();
-        for range in ranges {
+        let (mut reader, sieve) = (self.reader(), self.sieve()?);
+        for range in ranges.iter().filter(|range| sieve.is_none_or(|sieve| sieve.passes(range))) {
             for at in reader.first_from(range.start() << LOW_BITS)?..self.span.entries {
                 let entry = reader.entry(at)?;
                 let hit = Hit {
@@ -150,6 +155,15 @@ impl Segment {
         Ok(())
     }
 
+    fn sieve(&self) -> Result<Option<&Sieve>, Damaged> {
+        if let Some(made) = self.sieve.get() {
+            return Ok(made.as_ref());
+        }
+        let mut reader = self.reader();
+        let made = Sieve::of((0..self.span.entries).map(|at| Ok(reader.entry(at)? >> LOW_BITS)))?;
+        Ok(self.sieve.get_or_init(|| made).as_ref())
+    }
+
     fn reader(&self) -> Reader<'_> {
         Reader { segment: self, checked: None }
     }
@@ -163,7 +177,7 @@ struct Reader<'a> {
 
 impl Reader<'_> {
     fn entry(&mut self, at: usize) -> Result<u64, Damaged> {
-        let (Segment { span, bytes }, number) = (self.segment, at / SHEET_ENTRIES);
+        let (Segment { span, bytes, .. }, number) = (self.segment, at / SHEET_ENTRIES);
         let (entries, sum) =
             bytes[number * SHEET_BYTES..][..SHEET_BYTES].split_at(8 * SHEET_ENTRIES);
         if self.checked != Some(number) && span.checksum(number, entries) != sum {
