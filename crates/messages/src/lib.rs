@@ -12,6 +12,7 @@ pub mod outspend;
 pub mod proofs;
 pub mod query;
 pub mod relay;
+mod rice;
 mod submitter;
 pub mod tags;
 mod verdict;

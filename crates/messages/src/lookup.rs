@@ -37,7 +37,8 @@ pub struct Lookup {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prefixes {
     bits: u8,
-    /// Each prefix less the one before, which takes about two bytes.
+    /// Each prefix less the one before.
+    #[serde(with = "crate::rice")]
     steps: Vec<u64>,
 }
 
@@ -142,6 +143,22 @@ mod tests {
             assert_eq!(ranges.len(), fingerprints.len());
             assert!(ranges.iter().zip(&fingerprints).all(|(range, it)| range.contains(it)));
             assert_eq!(ranges[0], 0..=(1 << (FINGERPRINT_BITS - bits)) - 1);
+        }
+    }
+
+    #[test]
+    fn a_lookup_arrives_as_it_was_made_in_about_14_bits_a_prefix() {
+        let hashed = |number: u32| {
+            let hash = BlockHash::hash(&number.to_le_bytes()).to_byte_array();
+            u64::from_le_bytes(hash.as_chunks().0[0]) >> (64 - FINGERPRINT_BITS)
+        };
+        for (count, most_bytes) in [(0, 10), (1, 14), (2_500, 4_470)] {
+            let mut fingerprints = Vec::from_iter((0..count).map(hashed));
+            fingerprints.sort_unstable();
+            let lookup = Lookup::new(1..=514, 514, &fingerprints);
+            let bytes = crate::query::encode(&lookup);
+            assert!(bytes.len() <= most_bytes, "{}", bytes.len());
+            assert_eq!(crate::query::decode(&bytes), Some(lookup));
         }
     }
 
