@@ -29,11 +29,10 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 
 Not tried: false proofs on real nodes, since the unchanged verifier accepts none; a very large mempool; and a laptop that really sleeps.
 
-These concern a provider's overload. They come from reading the code, and none is measured:
+These concern a provider's [overload](overload.md). They come from reading the code, and none is measured:
 
-- `Visitors::receive` admits by a byte budget for each whole second, so a crowd is admitted in a burst. When 8,192 visitors are present it evicts the oldest, who may be in mid-handshake.
-- Nothing ties admission to the processor time that is really free. A shed TCP caller still costs an accept, a task and a turn of the machine.
-- `LONGEST_RETRY` is 30 s, so 200,000 nodes dial a dead provider about 9,000 times a second, each over QUIC and TCP.
+- When a provider dies, every awake node dials it 15 to 17 s after its last heartbeat, and about five more times in the next half minute. Those dials are sparing, but they come in step.
+- The door knows nothing of the threads that answer lookups. If those are the limit, a provider greets callers whose lookups it then drops.
 - `dialler/outage.rs` adds 1.1 dials a second for a node that has no peer and hears no provider, unless a dial was hung up on or slowly refused. Through a proxy a hang-up reads as `Local`, so such a node keeps that pace.
 
 These concern laptops' networks:
