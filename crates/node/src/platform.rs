@@ -38,24 +38,24 @@ pub fn limit_unsent(_: &TcpStream, _: u32) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Sets or clears a socket filter for datagrams that begin with an Initial packet (RFC 9000, section 17.2.2).
+/// Has the system drop a socket's packets whose byte at an offset, under a mask, has a value. The offset
+/// counts from the TCP or UDP header. `None` ends that.
 #[cfg(any(target_os = "linux", target_os = "android"))]
-pub fn drop_quic_initials(socket: &UdpSocket, drop: bool) -> std::io::Result<()> {
-    use socket2::{SockFilter, SockRef};
-    // Classic BPF, which sees the UDP header first.
-    const PROGRAM: [SockFilter; 5] = [
-        SockFilter::new(0x30, 0, 0, 8),        // ldb [8]
-        SockFilter::new(0x54, 0, 0, 0xf0),     // and #0xf0
-        SockFilter::new(0x15, 0, 1, 0xc0),     // jeq #0xc0, drop, keep
-        SockFilter::new(0x06, 0, 0, 0),        // drop: ret #0
-        SockFilter::new(0x06, 0, 0, u32::MAX), // keep: ret #-1
-    ];
-    let socket = SockRef::from(socket);
-    if drop { socket.attach_filter(&PROGRAM) } else { socket.detach_filter() }
+pub fn drop_packets(socket: socket2::SockRef, pattern: Option<[u8; 3]>) -> std::io::Result<()> {
+    use socket2::SockFilter;
+    let Some([offset, mask, value]) = pattern else { return socket.detach_filter() };
+    // Classic BPF.
+    socket.attach_filter(&[
+        SockFilter::new(0x30, 0, 0, offset.into()), // ldb [offset]
+        SockFilter::new(0x54, 0, 0, mask.into()),   // and #mask
+        SockFilter::new(0x15, 0, 1, value.into()),  // jeq #value, drop, keep
+        SockFilter::new(0x06, 0, 0, 0),             // drop: ret #0
+        SockFilter::new(0x06, 0, 0, u32::MAX),      // keep: ret #-1
+    ])
 }
 
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
-pub fn drop_quic_initials(_: &UdpSocket, _: bool) -> std::io::Result<()> {
+pub fn drop_packets(_: socket2::SockRef, _: Option<[u8; 3]>) -> std::io::Result<()> {
     Ok(())
 }
 

@@ -267,6 +267,9 @@ pub enum Event {
     },
     /// [`Machine::frontier`] has a new annex, or a provider has become stuck, lapsed or returned.
     ProvidersChanged,
+    /// Even refusals are about to fill the uplink. If the driver can, it has the system ignore new callers
+    /// for [`SWAMPED_FOR`](crate::limits::SWAMPED_FOR).
+    Swamped,
     /// Answers [`Command::HearProvider`] with the time at which an up-to-date provider last signed.
     HearingEnded {
         signed_at: Option<Duration>,

@@ -66,6 +66,12 @@ pub(crate) const COUNTED_CALL_BYTES: u64 = 16_000;
 /// always at the least part. On 100 Mbit/s, it then begins to yield at 600 callers a second.
 pub(crate) const HISTORY_YIELDED_PER_CALLER: u64 = 20_000;
 pub(crate) const LEAST_HISTORY_PERCENT: u64 = 10;
+/// What shedding a TCP caller sends, and the part of the upload cap that this may take after a first burst.
+pub(crate) const REFUSAL_BYTES: u64 = 200;
+pub(crate) const REFUSAL_UPLINK_PERCENT: u64 = 20;
+pub(crate) const REFUSAL_BURST: u32 = 1_000;
+/// How long a host then ignores callers. Those in its waiting room keep it busy meanwhile.
+pub const SWAMPED_FOR: Duration = ms(200);
 /// Handshakes that a host begins before it has caught up with its other work.
 pub const ANSWERS_AT_ONCE: usize = 8;
 /// A caller whose turn has not come in this time is shed.

@@ -274,6 +274,9 @@ impl Session {
                 shared.expected_providers.send_replace(self.engine.expected_providers());
                 shared.provider_changes.send_replace(());
             }
+            Event::Swamped => {
+                self.ports.porch.iter().for_each(|porch| porch.borrow().shut_briefly())
+            }
             Event::Reached(reach) => _ = shared.reach.send_replace(reach),
             Event::CatchingUp(catch_up) => _ = shared.catch_up.send_replace(catch_up),
             Event::Prove(span) => _ = shared.span_to_prove.send_replace(span),

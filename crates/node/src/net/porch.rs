@@ -5,21 +5,29 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::thread::JoinHandle;
 
+use kestrel_protocol::limits::SWAMPED_FOR;
 use kestrel_protocol::{Origin, Shares};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet, yield_now};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Bound;
 use crate::Tcp;
 use crate::limits::{CAUSES_PER_TURN, HANDSHAKE_TIMEOUT};
+use crate::platform::drop_packets;
+
+/// A TCP header with the flag SYN, and without ACK.
+const SYN: [u8; 3] = [13, 0x12, 0x02];
 
 pub struct Porch {
     callers: mpsc::Receiver<Caller>,
+    shut: Arc<Notify>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -38,12 +46,15 @@ impl Porch {
     /// Joins the current runtime.
     pub fn new(listener: Bound, places: usize) -> io::Result<Self> {
         let (spoken, callers) = mpsc::channel(places);
-        tokio::spawn(attend(listener.listen()?, places, spoken));
-        Ok(Self { callers, thread: None })
+        let shut = Arc::<Notify>::default();
+        tokio::spawn(attend(listener.listen()?, places, spoken, shut.clone()));
+        Ok(Self { callers, shut, thread: None })
     }
 
     pub fn on_own_thread(listener: Bound, places: usize) -> io::Result<Self> {
         let (spoken, callers) = mpsc::channel(places);
+        let shut = Arc::<Notify>::default();
+        let shuts = shut.clone();
         let (failed, failure) = std::sync::mpsc::channel();
         let open = || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -53,11 +64,16 @@ impl Porch {
             std::thread::Builder::new().name("porch".into()).spawn(move || match open() {
                 Ok((listener, runtime)) => {
                     drop(failed);
-                    runtime.block_on(attend(listener, places, spoken));
+                    runtime.block_on(attend(listener, places, spoken, shuts));
                 }
                 Err(error) => _ = failed.send(error),
             })?;
-        failure.recv().map_or(Ok(Self { callers, thread: Some(thread) }), Err)
+        failure.recv().map_or(Ok(Self { callers, shut, thread: Some(thread) }), Err)
+    }
+
+    /// New callers get no packet for a while. Their systems try again by themselves, a second later.
+    pub fn shut_briefly(&self) {
+        self.shut.notify_one();
     }
 
     pub fn next_caller(&mut self, cx: &mut Context) -> Option<Caller> {
@@ -91,14 +107,31 @@ impl Drop for Caller {
     }
 }
 
+/// It never ends. Where the system has no filters, callers are still refused one by one.
+async fn ignore_callers(listener: &TcpListener, shuts: &Notify) {
+    loop {
+        shuts.notified().await;
+        let _ = drop_packets(listener.into(), Some(SYN));
+        sleep(SWAMPED_FOR).await;
+        let _ = drop_packets(listener.into(), None);
+    }
+}
+
 /// It never waits for a place before it accepts, since the kernel's queue knows no shares.
-async fn attend(listener: TcpListener, places: usize, spoken: mpsc::Sender<Caller>) {
+async fn attend(
+    listener: TcpListener,
+    places: usize,
+    spoken: mpsc::Sender<Caller>,
+    shuts: Arc<Notify>,
+) {
+    let mut shutting = pin!(ignore_callers(&listener, &shuts));
     let (hang_up, mut shed) = mpsc::channel(places);
     let (mut waits, mut silent) = (JoinSet::new(), Shares::<AbortHandle>::default());
     for number in 0u64.. {
         let (socket, from) = loop {
             tokio::select! {
                 biased;
+                () = &mut shutting => return,
                 socket = shed.recv() => drop(socket),
                 Some(ended) = waits.join_next() => drop(ended.map(|number| silent.remove(number))),
                 () = spoken.closed() => return,

@@ -15,6 +15,9 @@ use crate::limits::{BOUNCES, PUNCH_HOPS, UDP_RECEIVE_BYTES};
 /// The kernel joins datagrams from one sender up to this size.
 const BATCH_BYTES: usize = 1 << 16;
 
+/// A first byte that begins with 1100, after the UDP header (RFC 9000, section 17.2.2).
+const QUIC_INITIAL: [u8; 3] = [8, 0xf0, 0xc0];
+
 /// The system's socket. Its addresses are canonical, so an IPv4 peer never appears as an IPv6 one.
 pub struct Udp {
     socket: UdpSocket,
@@ -122,7 +125,7 @@ impl Datagrams for Udp {
 
     fn drop_initials(&mut self, drop: bool) {
         // Without the filter, the node reads them and drops them itself.
-        let _ = crate::platform::drop_quic_initials(&self.socket, drop);
+        let _ = crate::platform::drop_packets((&self.socket).into(), drop.then_some(QUIC_INITIAL));
     }
 
     fn take_bounce(&mut self) -> Option<SocketAddr> {

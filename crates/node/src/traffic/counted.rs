@@ -92,6 +92,10 @@ impl Datagrams for CountedDatagrams {
         self.inner.punch(to).map(|()| self.meter.add(0, ip_header_bytes(to) + UDP_HEADER_BYTES + 1))
     }
 
+    fn drop_initials(&mut self, drop: bool) {
+        self.inner.drop_initials(drop);
+    }
+
     fn take_bounce(&mut self) -> Option<SocketAddr> {
         self.inner.take_bounce()
     }

@@ -236,7 +236,12 @@ impl Machine {
     pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
         let listens = self.host.is_some() || self.monitor.is_some() || self.reach.listens();
         let shed = if listens { self.door.on_caller(self.out.now, id, from) } else { Some(id) };
-        shed.into_iter().for_each(|id| self.shed(id));
+        if let Some(id) = shed {
+            self.shed(id);
+            if self.door.on_refusal(self.out.now) {
+                self.out.event(Event::Swamped);
+            }
+        }
         self.serve_door();
     }
 

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use crate::limits::{
     ANSWERS_AT_ONCE, ASSUMED_UPLOAD_RATE, COUNTED_CALL_BYTES, LEAST_DOWNLOAD_RATE,
-    LONGEST_WAIT_AT_DOOR, PROVIDER_VISITORS, QUIC_PADDING_BYTES, RELAY_VISITORS, VISIT_BURST,
-    VISIT_BYTES, VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT,
+    LONGEST_WAIT_AT_DOOR, PROVIDER_VISITORS, QUIC_PADDING_BYTES, REFUSAL_BURST, REFUSAL_BYTES,
+    REFUSAL_UPLINK_PERCENT, RELAY_VISITORS, SWAMPED_FOR, VISIT_BURST, VISIT_BYTES,
+    VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT,
 };
 use crate::share::{Origin, Shares};
+use crate::timing::Allowance;
 use crate::{Config, PeerId, Role};
 
 /// What is to be done with a caller.
@@ -54,6 +56,9 @@ pub(crate) struct Door {
     places: usize,
     uplink: Pace,
     downlink: Pace,
+    refusals: Allowance,
+    refusal_interval: Duration,
+    swamped_until: Duration,
 }
 
 impl Door {
@@ -77,6 +82,11 @@ impl Door {
             places,
             uplink,
             downlink,
+            refusals: Allowance::default(),
+            refusal_interval: Duration::from_nanos(
+                REFUSAL_BYTES * 1_000_000_000 / (rate / 100 * REFUSAL_UPLINK_PERCENT).max(1),
+            ),
+            swamped_until: Duration::ZERO,
         }
     }
 
@@ -90,6 +100,16 @@ impl Door {
         let gives_up_at = now + LONGEST_WAIT_AT_DOOR;
         self.waiting.insert(id.0, origin, 1, Caller { id, from, gives_up_at });
         shed
+    }
+
+    /// Counts a caller that was shed for lack of room. Returns whether the host is swamped from now on.
+    pub fn on_refusal(&mut self, now: Duration) -> bool {
+        let is_allowed = self.refusals.take(now, 1, REFUSAL_BURST, self.refusal_interval);
+        let is_swamped = !is_allowed && now >= self.swamped_until;
+        if is_swamped {
+            self.swamped_until = now + SWAMPED_FOR;
+        }
+        is_swamped
     }
 
     pub fn poll(&mut self, now: Duration) -> Option<Reception> {

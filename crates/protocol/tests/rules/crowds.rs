@@ -25,6 +25,7 @@ struct Tally {
     dropped: u32,
     /// The handshakes that it answered in each tenth of a second.
     tenths: Vec<u32>,
+    shed: u32,
 }
 
 /// Callers come from many networks at `rate`. Each makes one call, whose question and answer have `call_bytes`.
@@ -40,6 +41,7 @@ fn play(rate: u32, handshake_takes: Duration, call_bytes: [usize; 2]) -> Tally {
     let post = |inputs: &mut VecDeque<(Duration, Input)>, due, input| {
         inputs.insert(inputs.partition_point(|(other, _)| *other <= due), (due, input));
     };
+    let mut swamped_until = Duration::ZERO;
     while now < ends {
         let peer = PeerId::accepted(callers);
         let (due, input) =
@@ -48,6 +50,8 @@ fn play(rate: u32, handshake_takes: Duration, call_bytes: [usize; 2]) -> Tally {
                 let from = (Ipv4Addr::from_bits(11 << 24 | (callers as u32) << 8), 1).into();
                 (called_at(peer), Input::Accepted { peer, from })
             });
+        let is_ignored = due < swamped_until && matches!(input, Input::Accepted { .. });
+        let input = if is_ignored { Input::Tick } else { input };
         now = now.max(due) + INPUT_TAKES;
         machine.handle(at(now), input);
         while let Some(output) = machine.poll() {
@@ -75,7 +79,9 @@ fn play(rate: u32, handshake_takes: Duration, call_bytes: [usize; 2]) -> Tally {
                     tally.served += u32::from(counts && now < called_at(peer) + PATIENCE);
                     post(&mut inputs, now, Input::Closed { peer, reason: CloseReason::Reset });
                 }
+                Output::Event(Event::Swamped) => swamped_until = now + limits::SWAMPED_FOR,
                 Output::Close { peer } => {
+                    tally.shed += u32::from(counts);
                     let is_its = |input: &Input| matches!(input, Input::Received { peer: from, .. } if *from == peer);
                     tally.dropped += u32::from(inputs.iter().any(|(_, input)| is_its(input)));
                 }
@@ -95,7 +101,11 @@ fn ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them
         ("answers on its uplink", 113, quick, [0, 5_000]),
     ] {
         let [full, crowded] = [peak, 10 * peak].map(|rate| play(rate, handshake_takes, call_bytes));
-        for Tally { answered, served, dropped, tenths } in [full, crowded] {
+        for Tally { answered, served, dropped, tenths, shed } in [full, crowded] {
+            assert!(
+                200 * shed <= SECONDS * (1 << 20) / 4,
+                "{limit}: {shed} refusals take over a quarter of the uplink"
+            );
             assert!(10 * served >= 9 * peak * SECONDS, "{limit}: {served} were served");
             assert!(
                 20 * served >= 19 * answered && dropped == 0,

@@ -59,6 +59,7 @@ pub fn run(binary: &Path, seed: u64, live_outputs: u32) -> Result<Report> {
         let provider =
             ProviderSetup { binary: binary.into(), upload_mbit: UPLOAD_MBIT, extra_blocks: 0 };
         let mut pair = Pair::start(binary, seed, live_outputs, &provider).await?;
+        pair.restart_node().await?;
         let mut answers = Answers::default();
         answers.poll_until(&pair, pair.tip()?, &mut Vec::new()).await?;
         tokio::time::sleep(SETTLE).await;

@@ -39,7 +39,7 @@ pub struct Pair {
 }
 
 impl Pair {
-    /// Returns while the two still replay the history.
+    /// Returns while the provider still replays the history. No node runs yet.
     pub async fn start(
         binary: &Path,
         seed: u64,
@@ -75,10 +75,7 @@ impl Pair {
         )?;
 
         let (network, binary) = (network.into(), binary.into());
-        let mut pair =
-            Self { base, network, busiest, api: listen, provider, node: None, binary, folder };
-        pair.restart_node().await?;
-        Ok(pair)
+        Ok(Self { base, network, busiest, api: listen, provider, node: None, binary, folder })
     }
 
     /// Returns the instant at which the new process was started, once its API is up.

@@ -36,7 +36,7 @@ const CALLS_PER_CHECKED_SIGNATURE: u32 = 31;
 const CALLS_PER_TURN: u32 = 4;
 /// The /24s of 127.0.0.0/8 that callers are spread over.
 const NETWORKS: u32 = 65_000;
-const INDEXING_TIME: Duration = Duration::from_secs(600);
+const INDEXING_TIME: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
@@ -200,7 +200,11 @@ impl Crowd {
         };
         // A provider signs nothing while its full node is too slow to name its tip.
         let Some(fresh) = welcome.fresh else { return Ok(false) };
-        ensure!((fresh.claim.nonce, fresh.claim.block) == (nonce, self.tip), "a wrong statement");
+        ensure!(fresh.claim.nonce == nonce, "a statement has the wrong nonce");
+        if fresh.claim.block != self.tip {
+            ensure!(self.counts().served == 0, "a statement has the wrong block");
+            return Ok(false);
+        }
         let is_checked = visit.rng.random_ratio(1, CALLS_PER_CHECKED_SIGNATURE);
         ensure!(!is_checked || fresh.is_signed(&self.rules), "a bad signature");
         self.counts().greeted += 1;

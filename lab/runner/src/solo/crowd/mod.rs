@@ -18,7 +18,6 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::caller::{Counts, Crowd};
-use super::calls::Answers;
 use super::pair::{Pair, ProviderSetup};
 use crate::usage::{cpu_seconds, thread_cpu_seconds};
 
@@ -66,8 +65,6 @@ pub fn run(binary: &Path, settings: &Settings) -> Result<Vec<Stage>> {
     ensure!(cfg!(target_os = "linux"), "this benchmark needs Linux's loopback addresses");
     super::until_interrupted(async {
         let pair = Pair::start(binary, settings.seed, LIVE_OUTPUTS, &settings.provider).await?;
-        let mut answers = Answers::default();
-        answers.poll_until(&pair, pair.tip()?, &mut Vec::new()).await?;
         let rng = &mut SmallRng::seed_from_u64(settings.seed);
         let crowd = Arc::new(Crowd::new(&pair.network, pair.tip()?, settings, rng).await?);
         await_rest(&pair, &crowd).await?;
