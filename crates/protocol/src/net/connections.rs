@@ -238,7 +238,7 @@ impl Machine {
         let shed = if listens { self.door.on_caller(self.out.now, id, from) } else { Some(id) };
         if let Some(id) = shed {
             self.shed(id);
-            if self.door.on_refusal(self.out.now) {
+            if self.door.take_swamped(self.out.now) {
                 self.out.event(Event::Swamped);
             }
         }

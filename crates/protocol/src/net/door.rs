@@ -13,7 +13,6 @@ use crate::limits::{
     VISIT_DOWNLINK_PERCENT, VISIT_UPLINK_PERCENT,
 };
 use crate::share::{Origin, Shares};
-use crate::timing::Allowance;
 use crate::{Config, PeerId, Role};
 
 /// What is to be done with a caller.
@@ -56,9 +55,7 @@ pub(crate) struct Door {
     places: usize,
     uplink: Pace,
     downlink: Pace,
-    refusals: Allowance,
-    refusal_interval: Duration,
-    swamped_until: Duration,
+    refusals: Refusals,
 }
 
 impl Door {
@@ -82,11 +79,7 @@ impl Door {
             places,
             uplink,
             downlink,
-            refusals: Allowance::default(),
-            refusal_interval: Duration::from_nanos(
-                REFUSAL_BYTES * 1_000_000_000 / (rate / 100 * REFUSAL_UPLINK_PERCENT).max(1),
-            ),
-            swamped_until: Duration::ZERO,
+            refusals: Refusals::new(rate / 100 * REFUSAL_UPLINK_PERCENT),
         }
     }
 
@@ -94,6 +87,7 @@ impl Door {
     pub fn on_caller(&mut self, now: Duration, id: PeerId, from: SocketAddr) -> Option<PeerId> {
         let (origin, mut shed) = (Origin::of(from.ip()), None);
         if self.waiting.len() >= self.waiting_places {
+            self.refusals.count(now);
             let Some(displaced) = self.waiting.displace(origin, 1) else { return Some(id) };
             shed = Some(displaced.id);
         }
@@ -102,20 +96,16 @@ impl Door {
         shed
     }
 
-    /// Counts a caller that was shed for lack of room. Returns whether the host is swamped from now on.
-    pub fn on_refusal(&mut self, now: Duration) -> bool {
-        let is_allowed = self.refusals.take(now, 1, REFUSAL_BURST, self.refusal_interval);
-        let is_swamped = !is_allowed && now >= self.swamped_until;
-        if is_swamped {
-            self.swamped_until = now + SWAMPED_FOR;
-        }
-        is_swamped
+    /// Whether the host is swamped from now on. Ask only when the waiting room is full.
+    pub fn take_swamped(&mut self, now: Duration) -> bool {
+        self.refusals.take_swamped(now)
     }
 
     pub fn poll(&mut self, now: Duration) -> Option<Reception> {
         let &Caller { id: oldest, gives_up_at, .. } = self.waiting.values().next()?;
         if now >= gives_up_at {
             self.waiting.remove(oldest.0);
+            self.refusals.count(now);
             self.waiting_places = (self.waiting_places - 1).max(1);
             return Some(Reception::Shed(oldest));
         }
@@ -199,6 +189,35 @@ impl Door {
         self.on_caught_up(id);
         self.shaking_hands.remove(id.0);
         self.visiting.remove(id.0);
+    }
+}
+
+/// What shedding takes of the uplink.
+struct Refusals {
+    each_takes: Duration,
+    free_at: Duration,
+    swamped_until: Duration,
+}
+
+impl Refusals {
+    fn new(rate: u64) -> Self {
+        let each_takes = Duration::from_nanos(REFUSAL_BYTES * 1_000_000_000 / rate.max(1));
+        Self { each_takes, free_at: Duration::ZERO, swamped_until: Duration::ZERO }
+    }
+
+    /// Callers slip in before the driver can ignore them. They count too, but not for long.
+    fn count(&mut self, now: Duration) {
+        let latest = now + self.each_takes * REFUSAL_BURST + LONGEST_WAIT_AT_DOOR;
+        self.free_at = (self.free_at.max(now) + self.each_takes).min(latest);
+    }
+
+    fn take_swamped(&mut self, now: Duration) -> bool {
+        let is_swamped =
+            now >= self.swamped_until && self.free_at > now + self.each_takes * REFUSAL_BURST;
+        if is_swamped {
+            self.swamped_until = now + SWAMPED_FOR;
+        }
+        is_swamped
     }
 }
 
