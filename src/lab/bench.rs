@@ -41,7 +41,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         block: Option<PathBuf>,
     },
-    /// Make and check the run of the last 30 blocks
+    /// Make and check the run of the span that has the last block
     Run {
         #[command(flatten)]
         traffic: Traffic,

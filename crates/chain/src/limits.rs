@@ -16,6 +16,9 @@ pub const MAX_WIRE_BYTES: usize = 1_150_000;
 
 /// Blocks in a run. Thirty blocks of 2,140 transactions just fit one proof.
 pub const RUN_BLOCKS: u32 = 30;
+/// A run's names keep their meanings in the ledgers of so many blocks before its span. So three runs can
+/// be checked while a fourth is applied.
+pub const NAME_LEAD_BLOCKS: u32 = 3 * RUN_BLOCKS;
 /// Merkle nodes above the leaves in one proof. It bounds the prover's memory.
 pub const MAX_PROOF_NODES: usize = 1 << 16;
 /// The largest proof has about 170,000 bytes.

@@ -12,11 +12,12 @@ pub const FEWEST_ROWS: usize = 1 << 8;
 pub struct Statement {
     pub mark: u8,
     pub trees: Vec<Tree>,
+    pub choices: Option<Hash>,
 }
 
 impl From<&kestrel_chain::Statement> for Statement {
     fn from(checked: &kestrel_chain::Statement) -> Self {
-        Self { mark: checked.mark(), trees: checked.trees().to_vec() }
+        Self { mark: checked.mark(), trees: checked.trees().to_vec(), choices: checked.choices() }
     }
 }
 
@@ -40,6 +41,9 @@ impl Statement {
             for (position, txid) in named {
                 hasher.update(&number(*position)).update(txid);
             }
+        }
+        if let Some(choices) = &self.choices {
+            hasher.update(choices);
         }
         hasher.finalize().into()
     }

@@ -66,7 +66,8 @@ mod tests {
 
     #[test]
     fn a_round_that_contradicts_the_sum_or_the_round_before_is_refused() {
-        let transcript = &mut Transcript::new(&Statement { mark: 0, trees: Vec::new() });
+        let transcript =
+            &mut Transcript::new(&Statement { mark: 0, trees: Vec::new(), choices: None });
         let table: Vec<_> = Element::GENERATOR.powers().take(8).collect();
         let sum = table.iter().map(Element::cube).sum();
         let Proved { rounds, point, values } = prove([table], |[it]| it.cube(), transcript);

@@ -30,7 +30,8 @@ fn a_true_run_passes_and_one_that_hides_a_transfer_does_not() {
     let mut blocks =
         Vec::from_iter(bundles.iter().map(|it| (*it.header(), Vec::from_iter(it.leaves()))));
     let verdict = |blocks: &[_]| {
-        let wire = Run::encode_leaves(MARK, blocks, Some(&Eager(RunProver::LARGEST))).unwrap();
+        let wire =
+            Run::encode_leaves(MARK, blocks, Some(&Eager(RunProver::LARGEST)), None).unwrap();
         Run::verify(bundles[bundles.len() - 1].block_hash(), MARK, wire, &RunVerifier)
     };
     for (block, bundle) in verdict(&blocks).unwrap().blocks().iter().zip(&bundles) {

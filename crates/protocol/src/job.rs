@@ -40,7 +40,8 @@ pub enum Job {
     ConfirmProofs(Proven),
 
     /// Checks parts of one edition of a run, each in its chunks, and logs the run. With only the parts
-    /// of the proofs, the rest is built from logged bundles. The blocks in `hold` wait to be applied.
+    /// of the proofs, the rest is built from logged bundles. With all but those of the glossary, that is
+    /// taken from the ledger. The blocks in `hold` wait to be applied.
     CheckRun { run: RunId, edition: Edition, parts: Vec<(u8, Vec<Bytes>)>, hold: Vec<BlockId> },
     /// Holds these blocks of a logged run, and drops the run if it is damaged or of another branch.
     LoadRun { run: RunId, hold: Vec<BlockId> },
@@ -112,14 +113,14 @@ pub enum Finding {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RunVerdict {
-    /// The run has this many bytes, and the worker now holds these blocks of it.
-    Good { bytes: usize, held: Vec<BlockId> },
+    /// The worker now holds these blocks of the run.
+    Good { held: Vec<BlockId> },
     /// These parts don't hash to their edition, which convicts their senders.
     BadParts(SliceSet),
     /// The edition is no run of that block, which convicts every peer that named it.
     Bad,
-    /// The proofs don't fit the logged bundles. Only the other parts can show who is wrong.
-    NeedsBody,
+    /// The node's own bundles or ledger don't complete the edition. Only the other parts can show who is wrong.
+    NeedsRest,
     /// A proof verifies, and yet contradicts a logged bundle. The evidence is as in [`Finding::FalseProof`].
     FalseProof(Bytes),
     /// The log has lost the run.

@@ -524,9 +524,11 @@ pub const SETTLED_BLOCKS: u32 = 6;
 /// A provider that was not the first to prove the last span waits this many blocks more, and one for
 /// each provider before it in the roster.
 pub const PROVING_WAIT_BLOCKS: u32 = 10;
-/// Every run has this many parts. The first few of a proven run hold its proofs.
+/// Every run has this many parts. The first few of a proven run hold its proofs, and the last ones
+/// its glossary if it has names.
 pub const RUN_PARTS: usize = 32;
 pub const PROOF_PARTS: usize = 6;
+pub const GLOSSARY_PARTS: usize = 16;
 /// The longest part, with its edition and its branch.
 pub const MAX_RUN_PART_BYTES: usize =
     kestrel_chain::MAX_RUN_BYTES / (RUN_PARTS - PROOF_PARTS) + 256;

@@ -7,7 +7,7 @@ use kestrel_chain::{BlockId, RUN_BLOCKS, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::SliceSet;
-use crate::limits::{PROOF_PARTS, RUN_PARTS, SETTLED_BLOCKS};
+use crate::limits::{GLOSSARY_PARTS, PROOF_PARTS, RUN_PARTS, SETTLED_BLOCKS};
 
 /// The numbers of the spans that start at height `from` or later, and that lie so far under a tip at
 /// height `tip` that a reorganisation will seldom reach them.
@@ -33,6 +33,11 @@ impl RunId {
     /// The parts that hold its proofs. A node that has the blocks needs no others.
     pub fn proof_parts(self) -> SliceSet {
         SliceSet::lowest(if self.proven { PROOF_PARTS } else { 0 })
+    }
+
+    /// The parts before its glossary, if it has names. A node whose ledger is near it needs no others.
+    pub fn leading_parts(self) -> SliceSet {
+        SliceSet::lowest(RUN_PARTS - if self.proven { GLOSSARY_PARTS } else { 0 })
     }
 }
 

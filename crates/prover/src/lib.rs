@@ -9,7 +9,7 @@ use std::io::{self, Read, Write};
 use std::num::NonZero;
 
 use bytes::Bytes;
-use kestrel_chain::{Bundle, Header, Run};
+use kestrel_chain::{Bundle, Choices, Header, Run};
 use kestrel_proof::RunProver;
 use serde::{Deserialize, Serialize};
 
@@ -23,13 +23,14 @@ struct Order {
     mark: u8,
     memory_bytes: u64,
     bundles: Vec<(Header, Bytes)>,
+    choices: Option<Choices>,
 }
 
 /// What the prover must read from its standard input to prove these bundles. The caller keeps that
 /// pipe open for as long as it wants the proof.
-pub fn order(mark: u8, memory_bytes: u64, bundles: &[Bundle]) -> Vec<u8> {
+pub fn order(mark: u8, memory_bytes: u64, bundles: &[Bundle], choices: Option<Choices>) -> Vec<u8> {
     let bundles = bundles.iter().map(|bundle| (*bundle.header(), bundle.wire())).collect();
-    let order = postcard::to_stdvec(&Order { mark, memory_bytes, bundles });
+    let order = postcard::to_stdvec(&Order { mark, memory_bytes, bundles, choices });
     let order = order.expect("an order has only numbers and bytes");
     [&(order.len() as u64).to_le_bytes()[..], &order].concat()
 }
@@ -39,7 +40,7 @@ pub fn run() -> io::Result<()> {
     let (mut length, mut order) = ([0; size_of::<u64>()], Vec::new());
     io::stdin().read_exact(&mut length)?;
     io::stdin().take(u64::from_le_bytes(length)).read_to_end(&mut order)?;
-    let Order { mark, memory_bytes, bundles } =
+    let Order { mark, memory_bytes, bundles, choices } =
         postcard::from_bytes(&order).map_err(io::Error::other)?;
     drop(order);
     // This ends the prover if its caller is killed.
@@ -57,7 +58,8 @@ pub fn run() -> io::Result<()> {
 
     let bundles = bundles.into_iter().map(|(header, wire)| Bundle::verify(&header, mark, wire));
     let bundles: Vec<_> = bundles.collect::<Result<_, _>>().map_err(io::Error::other)?;
-    let wire = Run::encode(mark, &bundles, Some(&RunProver::LARGEST)).map_err(io::Error::other)?;
+    let wire = Run::encode_with_names(mark, &bundles, &RunProver::LARGEST, choices.as_ref());
+    let wire = wire.map_err(io::Error::other)?;
     io::stdout().write_all(Run::front(&wire).map_err(io::Error::other)?)?;
     io::stdout().flush()
 }

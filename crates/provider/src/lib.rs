@@ -8,6 +8,7 @@ mod doubt;
 mod index;
 mod limits;
 mod mempool;
+mod naming;
 mod offers;
 mod proving;
 mod rpc;

@@ -10,6 +10,8 @@ use kestrel_proof::RunProver;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 
+use crate::naming::Names;
+
 /// By default a provider proves only if that takes at most one part in this many of its machine's memory.
 const MEMORY_SHARE: u64 = 3;
 
@@ -26,13 +28,14 @@ pub fn least_prover_memory() -> u64 {
 pub fn attach(setup: &mut Setup) {
     let handle = setup.handle();
     let Some(prover) = handle.config().prover.clone() else { return };
+    let names = Names::attach(setup);
     setup.spawn(async move {
         let mut wanted = handle.span_to_prove();
         loop {
             let span = *wanted.borrow_and_update();
             let work = async {
                 if let Some(span) = span {
-                    let front = prove(&handle, &prover, span).await;
+                    let front = prove(&handle, &prover, names.clone(), span).await;
                     match &front {
                         Ok(front) if Run::has_proofs(front) => {
                             tracing::info!(%span, "proved a run")
@@ -54,11 +57,18 @@ pub fn attach(setup: &mut Setup) {
 }
 
 /// Returns the front of the span's run.
-async fn prove(handle: &Handle, prover: &ProverCommand, span: Span) -> io::Result<Bytes> {
+async fn prove(
+    handle: &Handle,
+    prover: &ProverCommand,
+    names: Names,
+    span: Span,
+) -> io::Result<Bytes> {
     let (reader, mark, memory_bytes) =
         (handle.reader(), handle.network().mark, prover.memory_bytes);
     let order = blocking(move || {
-        Some(kestrel_prover::order(mark, memory_bytes, &reader?.bundles_of(span)?))
+        let bundles = reader?.bundles_of(span)?;
+        let choices = names.choices(bundles.last()?.block_hash());
+        Some(kestrel_prover::order(mark, memory_bytes, &bundles, choices))
     });
     let order =
         order.await.ok_or_else(|| io::Error::other("its bundles are not all in the log"))?;

@@ -10,6 +10,7 @@ mod error;
 mod files;
 mod journal;
 mod layer;
+mod lexicon;
 mod limits;
 mod log;
 mod lookahead;

@@ -24,7 +24,7 @@ pub use observer::Observer;
 pub use pieces::verdict;
 pub use prepared::Glance;
 pub use reader::Reader;
-pub use runs::{CheckedRun, Cut, Runs};
+pub use runs::{CheckedRun, Cut, Namer, Naming, Runs};
 pub use worker::Worker;
 
 /// No critical section in this crate leaves its data half changed, so poisoning is ignored.

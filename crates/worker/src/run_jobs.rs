@@ -45,11 +45,18 @@ impl Reader {
     ) -> RunVerdict {
         let Some(runs) = &self.pieces.runs else { return RunVerdict::Unusable };
         let (mark, bundles) = (self.pieces.mark, || self.bundles_of(id.span()));
-        let checked =
-            match CheckedRun::from_parts((id, edition), parts, mark, bundles, &*self.verifier) {
-                Ok(checked) => checked,
-                Err(verdict) => return verdict,
-            };
+        let checked = CheckedRun::from_parts(
+            (id, edition),
+            parts,
+            mark,
+            bundles,
+            &self.view(),
+            &*self.verifier,
+        );
+        let checked = match checked {
+            Ok(checked) => checked,
+            Err(verdict) => return verdict,
+        };
         if let Some(evidence) = self.refute(id, &checked.run) {
             return RunVerdict::FalseProof(self.end_proofs(Some(evidence)));
         }
@@ -78,7 +85,7 @@ impl Reader {
 
     fn hold(&self, run: &Run, mut held: Vec<BlockId>) -> RunVerdict {
         held.retain(|&id| block_of(run, id).map(|it| self.pieces.hold_whole(id, it)).is_some());
-        RunVerdict::Good { bytes: run.wire().len(), held }
+        RunVerdict::Good { held }
     }
 
     pub(crate) fn build_run(&self, span: Span, front: Option<&[u8]>) -> Option<()> {

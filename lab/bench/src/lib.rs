@@ -39,7 +39,12 @@ mod tests {
             let shape = Shape { blocks: 35, load: Load::new(20, 200), ..SMALL };
             let report = run(&Shape { load: Load { wallets, ..shape.load }, ..shape }, 0).unwrap();
             assert_eq!(report.proven_blocks, 30);
-            let bytes = [report.run_bytes, report.bytes_without_proofs, report.bundle_bytes];
+            let bytes = [
+                report.fetched_bytes,
+                report.run_bytes,
+                report.bytes_without_proofs,
+                report.bundle_bytes,
+            ];
             assert!(bytes.is_sorted_by(|a, b| a < b), "{bytes:?}");
         }
     }

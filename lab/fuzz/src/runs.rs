@@ -5,8 +5,10 @@ use std::sync::LazyLock;
 use bitcoin::hex::FromHex;
 use bytes::Bytes;
 use kestrel_chain::{
-    BlockId, Bundle, FalseProof, Leaf, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier,
+    BlockId, Bundle, Choices, FalseProof, Leaf, Lexicon, Name, Noun, OutPoint, Prover, RUN_BLOCKS,
+    Run, Statement, Term, Txid, Verifier,
 };
+use kestrel_ledger::Owner;
 use kestrel_proof::verify;
 use kestrel_protocol::{Edition, RunId, RunVerdict};
 use kestrel_traffic::{History, Load, World};
@@ -40,6 +42,34 @@ static SPAN: LazyLock<Vec<Bundle>> = LazyLock::new(|| {
     let mut world = World::new(&history);
     let blocks = world.blocks().skip(history.fan_out_height() as usize + 1);
     blocks.map(|block| block.bundle(MARK).unwrap()).collect()
+});
+
+/// Stands for a ledger that has each owner of the span, and output 1 of each transaction that it spends from.
+struct Ledger;
+
+impl Lexicon for Ledger {
+    fn look_up(&self, noun: Noun, names: &[Name]) -> Vec<Option<[u8; 32]>> {
+        let all = SPAN.iter().flat_map(Bundle::marked);
+        let terms = match noun {
+            Noun::Txid => {
+                let spent = all.flat_map(|tx| tx.inputs()).map(|input| input.outpoint.txid);
+                Vec::from_iter(spent.map(|txid| Term::of_outpoint(OutPoint::new(txid, 1))))
+            }
+            Noun::Key => {
+                let owners = all
+                    .flat_map(|tx| tx.outputs())
+                    .filter_map(|(_, script)| Owner::from_script(script));
+                Vec::from_iter(owners.map(|owner| Term::of_owner(owner.as_bytes())))
+            }
+        };
+        let meaning = |name: &Name| Some(terms.iter().find(|term| term.name == *name)?.meaning);
+        names.iter().map(meaning).collect()
+    }
+}
+
+static WITH_NAMES: LazyLock<Bytes> = LazyLock::new(|| {
+    let choices = Choices::make(&SPAN, &Ledger).unwrap();
+    Run::encode_with_names(MARK, &SPAN, &Oracle::Sound, Some(&choices)).unwrap()
 });
 
 /// A proof system whose proofs are one byte. Its verifier knows the truth, or else accepts anything.
@@ -81,7 +111,8 @@ pub const RUN: Target = Target {
     name: "run",
     run: |data| {
         let completed = Run::front(data).and_then(|front| Run::complete(front, &SPAN));
-        for wire in [Bytes::copy_from_slice(data)].into_iter().chain(completed) {
+        let guessed = Run::guess_glossary(data.into(), &Ledger).filter(|wire| wire != data);
+        for wire in [Bytes::copy_from_slice(data)].into_iter().chain(completed).chain(guessed) {
             let Some(run) = verify_run(wire.clone(), Oracle::Broken) else { continue };
             let is_sound = verify_run(wire, Oracle::Sound).is_some();
             assert_eq!(is_sound, SPAN.iter().all(|bundle| run.refute(bundle).is_none()));
@@ -91,7 +122,9 @@ pub const RUN: Target = Target {
     },
     seeds: || {
         let provers = [None, Some(&Oracle::Sound as &dyn Prover)];
-        provers.map(|prover| Run::encode(MARK, &SPAN, prover).unwrap().into()).into()
+        let plain = provers.map(|prover| Run::encode(MARK, &SPAN, prover).unwrap());
+        let leading = WITH_NAMES.slice(..WITH_NAMES.len() - Run::glossary_bytes(&WITH_NAMES));
+        plain.into_iter().chain([WITH_NAMES.clone(), leading]).map(Vec::from).collect()
     },
 };
 
@@ -106,7 +139,10 @@ pub const RUN_PARTS: Target = Target {
         parts[usize::from(index)].1 = bytes.chunks(100).map(Bytes::copy_from_slice).collect();
         let last = BlockId { height: RUN_BLOCKS - 1, hash: SPAN[SPAN.len() - 1].block_hash() };
         let id = (RunId { last, proven: true }, *edition);
-        let found = CheckedRun::from_parts(id, &parts, MARK, || None, &Oracle::Sound).err();
+        let leading = id.0.leading_parts();
+        parts.retain(|(other, _)| leading.contains(*other) || !leading.contains(index));
+        let found =
+            CheckedRun::from_parts(id, &parts, MARK, || None, &Ledger, &Oracle::Sound).err();
         // The machine has sorted the part by its first bytes, so the check does not read those.
         let is_true =
             bytes.get(edition.len()..) == true_parts[usize::from(index)].get(edition.len()..);
@@ -116,9 +152,8 @@ pub const RUN_PARTS: Target = Target {
 };
 
 static PARTS: LazyLock<(Edition, Vec<Bytes>)> = LazyLock::new(|| {
-    let wire = Run::encode(MARK, &SPAN, Some(&Oracle::Sound)).unwrap();
-    let cut = Cut::new(&wire, true).unwrap();
-    (cut.edition(), cut.parts(&wire))
+    let cut = Cut::new(&WITH_NAMES, true).unwrap();
+    (cut.edition(), cut.parts(&WITH_NAMES))
 });
 
 pub const FALSE_PROOF: Target = Target {
@@ -132,7 +167,7 @@ pub const FALSE_PROOF: Target = Target {
         for leaf in blocks.iter_mut().flat_map(|(_, leaves)| &mut leaves[1..]) {
             *leaf = Leaf::Bare(leaf.txid());
         }
-        let wire = Run::encode_leaves(MARK, &blocks, Some(&Oracle::Broken)).unwrap();
+        let wire = Run::encode_leaves(MARK, &blocks, Some(&Oracle::Broken), None).unwrap();
         let run = verify_run(wire, Oracle::Broken).unwrap();
         SPAN.iter().filter_map(|bundle| Some(run.refute(bundle)?.wire().into())).take(2).collect()
     },

@@ -8,7 +8,7 @@ use kestrel_chain::{
     BlockId, Bundle, Chain, Header, Leaf, Outline, Reader, Slice, Tx, Txid, encode_leaves,
     is_marked,
 };
-use kestrel_protocol::{Form, Job, Message};
+use kestrel_protocol::{Form, Job, Message, RunId};
 use kestrel_scenario::Lie;
 use kestrel_worker::Cut;
 
@@ -110,6 +110,14 @@ impl Contents {
                     };
                 }
             }
+            Message::RunPart { run, index, chunk, chunks, bytes }
+                if plot.tells(Lie::FalseNames) =>
+            {
+                match part_with_false_names(plot, *run, *index) {
+                    Some(part) => *bytes = chunk_of(&part, *chunk, *chunks),
+                    None => return Message::NoRun { run: *run },
+                }
+            }
             Message::RunPart { run, index, chunk, chunks, bytes } => {
                 match lie_about(plot, run.last) {
                     Some(lie @ (Lie::Truncate | Lie::Corrupt)) => *bytes = spoil(plot, lie, bytes),
@@ -160,6 +168,18 @@ fn false_part(plot: &Plot, last: BlockId, index: u8) -> Bytes {
     let wire = plot.hash(last.hash.as_ref()).repeat(FALSE_RUN_HASHES);
     let cut = Cut::new(&wire, false).expect("a bare run needs no front");
     cut.part(index.into(), &wire[cut.range(index.into())])
+}
+
+/// A part of an edition that looks like a true run to a node with a wrong ledger. Only its glossary
+/// could convict the liar, so for half of all runs that is refused.
+fn part_with_false_names(plot: &Plot, run: RunId, index: u8) -> Option<Bytes> {
+    // Version 2, one name of each kind, the bits that choose them, and an empty proof of the first block.
+    const FRONT: [u8; 19] = [2, 1, 0, 0, 0, 1, 0, 0, 0, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0];
+    let seed = run.last.hash.as_ref();
+    let wire = [&FRONT[..], &plot.hash(seed).repeat(FALSE_RUN_HASHES)].concat();
+    let cut = Cut::new(&wire, true).expect("it has a front, and room for its glossary");
+    let is_given = run.leading_parts().contains(index) || plot.pick(seed, 2) == 0;
+    is_given.then(|| cut.part(index.into(), &wire[cut.range(index.into())]))
 }
 
 /// A slice lists its leaves as a bundle does, but its outline gives their number.

@@ -78,8 +78,12 @@ impl Forger {
         let leaves = blocks.iter().map(|block| {
             (*block.bundle.header(), block.bundle.leaves().map(disguise).collect::<Vec<_>>())
         });
-        let wire =
-            Run::encode_leaves(self.mark, &Vec::from_iter(leaves), Some(&*self.broken.prover));
+        let wire = Run::encode_leaves(
+            self.mark,
+            &Vec::from_iter(leaves),
+            Some(&*self.broken.prover),
+            None,
+        );
         let wire = wire.ok()?;
         Some(Cut::new(&wire, true)?.parts(&wire))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
 use bytes::Bytes;
-use kestrel_chain::{BlockHash, BlockId, Bundle, Chain, Header, Outline};
+use kestrel_chain::{BlockHash, BlockId, Bundle, Chain, Choices, Header, Outline};
 use kestrel_ledger::LedgerHash;
 use kestrel_liars::Replayed;
 use kestrel_scenario::Figures;
@@ -44,6 +44,8 @@ pub struct Mined {
     pub view: Option<LedgerView>,
     pub cut: OnceLock<Cut>,
     pub indexed: OnceLock<Indexed>,
+    /// The names that a prover would choose, if this block ends a span.
+    pub choices: Option<Choices>,
     /// The bare run and the proven one, if this block ends a span.
     pub runs: [OnceLock<Option<Box<SharedRun>>>; 2],
 }

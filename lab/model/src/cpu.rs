@@ -24,6 +24,8 @@ const APPLY_BYTE_NS: Nanos = 3;
 const POOL_BYTE_NS: Nanos = 3;
 /// Decoding a run, hashing its parts and its transactions, and logging it, for each byte of the run.
 const RUN_BYTE_NS: Nanos = 16;
+/// Looking a run's names up in the ledger, for each byte of their glossary.
+const GLOSSARY_BYTE_NS: Nanos = 16;
 /// Encoding a span's bundles as a run, for each uncompressed byte.
 const BUILD_BYTE_NS: Nanos = 8;
 /// Checking a proof of the largest size, and making one, in an ordinary build.
@@ -108,7 +110,12 @@ impl Cpu {
                 let (bytes, front) = runs.get(*run).map_or((0, 0), |it| (it.bytes, it.front.len()));
                 let is_verified = run.proven && matches!(job, Job::CheckRun { .. });
                 let proofs = if is_verified { proofs_in(front) } else { 0 };
-                RUN_BYTE_NS * bytes as Nanos + proofs * proof_cost(PROOF_CHECK_NS, runs.proofs)
+                let is_guessed = matches!(job, Job::CheckRun { parts, .. } if parts.len() == run.leading_parts().len());
+                let guessed = runs.get(*run).filter(|_| is_guessed);
+                let glossary = guessed.map_or(0, |shared| shared.glossary_bytes);
+                RUN_BYTE_NS * bytes as Nanos
+                    + GLOSSARY_BYTE_NS * glossary as Nanos
+                    + proofs * proof_cost(PROOF_CHECK_NS, runs.proofs)
             }
             Job::BuildRun { span, .. } => {
                 let bytes = span.heights().filter_map(|height| catalogue.at(height).next());

@@ -5,13 +5,13 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, bail};
 use bitcoin::hashes::Hash as _;
 use bytes::Bytes;
-use kestrel_chain::{BlockHash, Bundle, Chain, Span};
-use kestrel_ledger::Owner;
+use kestrel_chain::{BlockHash, Bundle, Chain, Span, TokenBlock};
+use kestrel_ledger::{Delta, Owner};
 use kestrel_liars::Replayed;
 use kestrel_protocol::{Done, Job, PeerId};
 use kestrel_scenario::{Figures, Hash};
 use kestrel_store::LedgerView;
-use kestrel_worker::Worker;
+use kestrel_worker::{Namer, Naming, Observer, Worker};
 
 use crate::catalogue::{Catalogue, Mined};
 use crate::engine::Nanos;
@@ -66,17 +66,42 @@ pub struct Oracle {
     pub keeps_views: bool,
     /// The last span that is settled when the history ends. Liars can look up its blocks and all later ones.
     pub forged_span: Span,
+    pub names: Names,
+}
+
+/// Follows the oracle's ledger as a provider that proves follows its own.
+pub struct Names {
+    namer: Namer,
+    /// No span up to this height gets names. The fan-out has few, and would take long to search.
+    above: u32,
+    /// That of the last applied block.
+    naming: Option<Naming>,
+}
+
+impl Names {
+    pub fn above(above: u32) -> Self {
+        Self { namer: Namer::default(), above, naming: None }
+    }
+}
+
+impl Observer for Names {
+    fn applied(&mut self, view: &LedgerView, block: &TokenBlock, delta: &Delta) {
+        let is_named = Span::of(view.block().height).first() > self.above;
+        self.naming = self.namer.on_applied(view, block, delta).filter(|_| is_named);
+    }
+
+    fn rewound(&mut self, _: &LedgerView) {}
 }
 
 impl Oracle {
     /// Applies a block on any branch, and enters it in the catalogue.
     pub fn replay(&mut self, block: Raw) -> Result<()> {
-        advance(&mut self.worker, &block.chain, block.bundle.wire())?;
+        advance(&mut self.worker, &block.chain, block.bundle.wire(), &mut self.names)?;
         self.enter(block)
     }
 
     /// Enters the block that the worker stands at.
-    pub fn enter(&self, block: Raw) -> Result<()> {
+    pub fn enter(&mut self, block: Raw) -> Result<()> {
         let Raw { chain, bundle, bytes, is_whole, forged, published } = block;
         let parent = chain.parent().and_then(|parent| self.catalogue.get(parent.id()));
         let (view, wire) = (self.worker.store().view(), bundle.wire());
@@ -97,6 +122,7 @@ impl Oracle {
             is_whole,
             cut: OnceLock::new(),
             indexed: OnceLock::new(),
+            choices: self.names.naming.take().and_then(Naming::choose),
             runs: Default::default(),
             chain,
             bundle,
@@ -107,7 +133,12 @@ impl Oracle {
 }
 
 /// Takes a worker to `block`, whose ancestors it has applied before, and writes any snapshot due.
-pub fn advance(worker: &mut Worker, block: &Chain, wire: Bytes) -> Result<()> {
+pub fn advance(
+    worker: &mut Worker,
+    block: &Chain,
+    wire: Bytes,
+    observer: &mut dyn Observer,
+) -> Result<()> {
     let check = Job::CheckBundle { from: PeerId(0), block: block.clone(), parts: vec![wire] };
     worker.run(check, &mut ());
     if worker.store().chain().hash() != block.header().prev_blockhash {
@@ -115,7 +146,7 @@ pub fn advance(worker: &mut Worker, block: &Chain, wire: Bytes) -> Result<()> {
     }
     for height in worker.store().chain().height() + 1..=block.height() {
         let block = block.ancestor(height).context("the fork is too deep")?.clone();
-        match worker.run(Job::Apply { block }, &mut ()) {
+        match worker.run(Job::Apply { block }, observer) {
             Some(Done::Applied { .. }) => {}
             other => bail!("a sound worker can't apply block {height}: {other:?}"),
         }

@@ -17,7 +17,7 @@ use kestrel_worker::Worker;
 use rayon::prelude::*;
 
 use crate::catalogue::Catalogue;
-use crate::oracle::{Oracle, Raw, Watched, advance};
+use crate::oracle::{Names, Oracle, Raw, Watched, advance};
 use crate::runs::Runs;
 use crate::shared_worker::Saved;
 use crate::storage::{OwnDisk, Storage, open_worker};
@@ -70,6 +70,7 @@ impl Past {
         let blocks: Vec<Raw> = blocks.map(raw).collect::<Result<_>>()?;
         let first = blocks[0].chain.clone();
 
+        let names = Names::above(history.fan_out_height());
         let options = Options {
             limits: settings.limits,
             ..Options::new(history.params, genesis.clone(), first.checkpoint())
@@ -80,7 +81,17 @@ impl Past {
         let release_at = Some(&anchor).filter(|_| kinds.iter().any(|&(_, own)| own));
         let (reference, replayed) = rayon::join(
             || replay_reference(&blocks, genesis.txid.to_byte_array(), history.mark),
-            || replay_product(&blocks, &options, release_at, watched, history.mark, settings),
+            || {
+                replay_product(
+                    &blocks,
+                    &options,
+                    release_at,
+                    watched,
+                    names,
+                    history.mark,
+                    settings,
+                )
+            },
         );
         let Replayed { oracle, archive, release } = replayed?;
         let options = Options { pin: release.as_ref().map(|(pin, _)| *pin), ..options };
@@ -115,7 +126,7 @@ impl Past {
                         let block =
                             last.ancestor(height).and_then(|it| oracle.catalogue.get(it.id()));
                         let block = block.context("the catalogue has lost a block")?;
-                        advance(&mut worker, &block.chain, block.wire.clone())?;
+                        advance(&mut worker, &block.chain, block.wire.clone(), &mut ())?;
                     }
                     if settings.stocked {
                         stock(&worker, runs);
@@ -188,6 +199,7 @@ fn replay_product(
     options: &Options,
     release_at: Option<&Chain>,
     watched: Watched,
+    names: Names,
     mark: u8,
     settings: &Settings,
 ) -> Result<Replayed> {
@@ -204,6 +216,7 @@ fn replay_product(
         watched,
         keeps_views: false,
         forged_span,
+        names,
     };
     let mut release = None;
     for (index, block) in blocks.iter().cloned().enumerate() {

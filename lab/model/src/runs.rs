@@ -66,6 +66,7 @@ pub struct SharedRun {
     pub parts: Vec<Bytes>,
     pub front: Bytes,
     pub bytes: usize,
+    pub glossary_bytes: usize,
 }
 
 /// Makes each run of the published blocks once.
@@ -81,14 +82,18 @@ impl<'a> Runs<'a> {
     pub fn get(self, id: RunId) -> Option<&'a SharedRun> {
         let last = self.catalogue.get(id.last).filter(|_| id.span().last() == id.last.height)?;
         let make = || {
-            let prover = id.proven.then_some(&self.proofs as &dyn Prover);
-            let wire = Run::encode(self.mark, &self.bundles(id.last)?, prover).ok()?;
+            let (bundles, choices) = (self.bundles(id.last)?, last.choices.as_ref());
+            let wire = match id.proven {
+                true => Run::encode_with_names(self.mark, &bundles, &self.proofs, choices).ok()?,
+                false => Run::encode(self.mark, &bundles, None).ok()?,
+            };
             let CheckedRun { run, cut } =
                 CheckedRun::verify(id.last, self.mark, wire.clone(), &self.proofs)?;
             let front = Bytes::copy_from_slice(Run::front(&wire).ok()?);
             let (edition, parts) = (cut.edition(), cut.parts(&wire));
+            let (bytes, glossary_bytes) = (wire.len(), cut.glossary_bytes());
             (run.rests_on_proof() == id.proven)
-                .then(|| Box::new(SharedRun { edition, parts, front, bytes: wire.len() }))
+                .then(|| Box::new(SharedRun { edition, parts, front, bytes, glossary_bytes }))
         };
         last.runs[usize::from(id.proven)].get_or_init(make).as_deref()
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Chain, Span};
-use kestrel_protocol::limits::RUN_PARTS;
+use kestrel_chain::{BlockId, Chain, NAME_LEAD_BLOCKS, Span};
+use kestrel_protocol::limits::{PROOF_PARTS, RUN_PARTS};
 use kestrel_protocol::{Edition, HeldRuns, RunId, RunInventory, RunVerdict, settled_spans};
 use kestrel_worker::CheckedRun;
 use rayon::prelude::*;
@@ -56,34 +56,38 @@ impl SharedRunLog {
         }
     }
 
-    /// Logs the run if it is good, and returns its length. Bytes that differ from the catalogue's go
-    /// through the real check, and any other valid edition then stands for the catalogue's.
+    /// Logs the run if it is good. Bytes that differ from the catalogue's go through the real check, and
+    /// any other valid edition then stands for the catalogue's. `tip` is where the node's ledger stands.
     pub fn check(
         &mut self,
         (id, edition): (RunId, Edition),
         parts: &[(u8, Vec<Bytes>)],
-        has_bundles: bool,
+        (has_bundles, tip): (bool, BlockId),
         runs: Runs,
-    ) -> Result<usize, RunVerdict> {
-        let is_known = |run: &&SharedRun| {
+    ) -> Result<(), RunVerdict> {
+        let is_known = |run: &SharedRun| {
             let is_true = |(index, chunks): &(u8, Vec<Bytes>)| {
                 is_same(chunks, &run.parts[usize::from(*index)])
             };
-            run.edition == edition
-                && (has_bundles || parts.len() == RUN_PARTS)
-                && parts.iter().all(is_true)
+            let has_the_rest = match parts.len() {
+                RUN_PARTS => true,
+                PROOF_PARTS => has_bundles,
+                _ => run.glossary_bytes > 0 && knows_names(tip, id, runs),
+            };
+            run.edition == edition && has_the_rest && parts.iter().all(is_true)
         };
-        let bytes = match runs.get(id).filter(is_known) {
-            Some(run) => run.bytes,
-            None => {
-                let bundles = || runs.bundles(id.last).filter(|_| has_bundles);
-                CheckedRun::from_parts((id, edition), parts, runs.mark, bundles, &runs.proofs)?
-                    .run
-                    .wire()
-                    .len()
-            }
-        };
+        if !runs.get(id).is_some_and(is_known) {
+            let bundles = || runs.bundles(id.last).filter(|_| has_bundles);
+            CheckedRun::from_parts((id, edition), parts, runs.mark, bundles, &(), &runs.proofs)?;
+        }
         self.put(id, runs);
-        Ok(bytes)
+        Ok(())
     }
+}
+
+/// Whether the ledger at `tip` is one of those for which the run's names were chosen.
+fn knows_names(tip: BlockId, id: RunId, runs: Runs) -> bool {
+    let lead = id.span().first().checked_sub(tip.height + 1);
+    lead.is_some_and(|lead| lead <= NAME_LEAD_BLOCKS)
+        && runs.catalogue.get(id.last).is_some_and(|last| runs.catalogue.is_on(tip, &last.chain))
 }

@@ -260,16 +260,14 @@ impl SharedWorker {
                 return Some(self.rewind(&below, false, commons));
             }
             Job::CheckRun { run, edition, parts, hold } => {
-                let has_bundles = self.has_span(run.span());
-                let checked =
-                    self.saved.runs.check((run, edition), &parts, has_bundles, commons.runs());
-                let verdict = checked.map_or_else(|it| it, |bytes| self.hold(run, bytes, hold));
+                let own = (self.has_span(run.span()), self.saved.tip.id());
+                let checked = self.saved.runs.check((run, edition), &parts, own, commons.runs());
+                let verdict = checked.err().unwrap_or_else(|| self.hold(run, hold));
                 return Some(Done::RunChecked { run, edition: Some(edition), verdict });
             }
             Job::LoadRun { run, hold } => {
-                let bytes = self.saved.runs.get(run, commons.runs()).map(|it| it.bytes);
-                let verdict =
-                    bytes.map_or(RunVerdict::Unusable, |bytes| self.hold(run, bytes, hold));
+                let logged = self.saved.runs.get(run, commons.runs());
+                let verdict = logged.map_or(RunVerdict::Unusable, |_| self.hold(run, hold));
                 return Some(Done::RunChecked { run, edition: None, verdict });
             }
             Job::BuildRun { span, front } => {
@@ -367,12 +365,12 @@ impl SharedWorker {
         self.saved.logged_from <= span.first() && span.last() <= self.saved.tip.height()
     }
 
-    fn hold(&mut self, run: RunId, bytes: usize, held: Vec<BlockId>) -> RunVerdict {
+    fn hold(&mut self, run: RunId, held: Vec<BlockId>) -> RunVerdict {
         for block in &held {
             let waiting = self.waiting.entry(*block).or_default();
             if run.proven { waiting.proven = true } else { waiting.whole = true }
         }
-        RunVerdict::Good { bytes, held }
+        RunVerdict::Good { held }
     }
 
     fn pool(&mut self, commons: &Commons) -> &SharedPool {

@@ -18,6 +18,8 @@ pub enum Lie {
     Truncate,
     /// Flips bits in block data.
     Corrupt,
+    /// Serves runs whose names no ledger knows, and for half of them refuses the glossary.
+    FalseNames,
     /// Signs a ledger hash that no replay gives.
     WrongLedgerHash,
     /// Signs its true tip, and never a ledger hash, as if it were always replaying.

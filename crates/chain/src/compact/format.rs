@@ -50,6 +50,14 @@ pub(super) struct Template {
     pub suffix: &'static [u8],
 }
 
+impl Template {
+    /// Only such a script can own tokens.
+    #[inline]
+    pub fn is_witness(&self) -> bool {
+        self.suffix.is_empty()
+    }
+}
+
 /// P2TR, P2WSH, P2WPKH, P2PKH and P2SH.
 pub(super) const TEMPLATES: [Template; 5] = [
     Template { prefix: &[0x51, 32], hash_len: 32, suffix: &[] },

@@ -123,8 +123,7 @@ impl<'a> Packer<'a> {
             out.number(Number::ToTxid, distance);
             input::TXID_OF_INPUT
         } else {
-            out.byte(Field::TxidStart, txid[0]);
-            out.raw(&txid[1..]);
+            out.txid(outpoint);
             self.txids.push(txid);
             input::TXID_LITERAL
         };
@@ -165,14 +164,17 @@ impl<'a> Packer<'a> {
     fn script(&mut self, out: &mut impl Sink, script: &'a [u8]) -> u8 {
         let templated = TEMPLATES.iter().zip(0..).find_map(|(template, code)| {
             let hash = script.strip_prefix(template.prefix)?.strip_suffix(template.suffix)?;
-            (hash.len() == template.hash_len).then_some((code, hash))
+            (hash.len() == template.hash_len).then_some((template, code, hash))
         });
-        if let Some((code, hash)) = templated {
+        if let Some((template, code, hash)) = templated {
             if let Some(distance) = self.scripts.distance(script) {
                 out.number(Number::ToScript, distance);
                 return output::SCRIPT_REPEAT;
             }
-            out.raw(hash);
+            match template.is_witness() {
+                true => out.program(template.prefix, hash),
+                false => out.raw(hash),
+            }
             self.scripts.push(script);
             return code;
         }

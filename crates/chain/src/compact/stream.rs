@@ -1,6 +1,10 @@
 //! Where the bytes of the compact form go, and where they come from.
 
+use bitcoin::OutPoint;
+use bitcoin::hashes::Hash as _;
+
 use crate::Reader;
+use crate::hash::Hash;
 
 /// The longest varint.
 const MAX_VARINT_BYTES: usize = 10;
@@ -53,6 +57,24 @@ pub(crate) trait Sink {
     /// A tag comes before the fields that decide it.
     fn correct(&mut self, place: usize, byte: u8);
 
+    /// The txid of an input, unless it refers to an earlier one.
+    #[inline]
+    fn txid(&mut self, outpoint: OutPoint) {
+        self.written_txid(outpoint.txid.as_byte_array());
+    }
+
+    #[inline]
+    fn written_txid(&mut self, [first, rest @ ..]: &Hash) {
+        self.byte(Field::TxidStart, *first);
+        self.raw(rest);
+    }
+
+    /// The program of a witness script that starts with the two bytes of `prefix`, unless it is a repeat.
+    #[inline]
+    fn program(&mut self, _prefix: &[u8], program: &[u8]) {
+        self.raw(program);
+    }
+
     /// Appends what [`Source::number`] reads.
     #[inline]
     fn number(&mut self, number: Number, value: u64) {
@@ -76,6 +98,25 @@ pub(crate) trait Source<'a> {
     fn raw(&mut self) -> &mut Reader<'a>;
 
     fn field(&mut self, field: Field) -> Option<u8>;
+
+    /// Reads [`Sink::txid`], and then the input's vout by `vout`.
+    #[inline]
+    fn outpoint(&mut self, vout: impl FnOnce(&mut Self) -> Option<u32>) -> Option<(Hash, u32)> {
+        Some((self.written_txid()?, vout(self)?))
+    }
+
+    #[inline]
+    fn written_txid(&mut self) -> Option<Hash> {
+        let mut txid = [self.field(Field::TxidStart)?; 32];
+        txid[1..].copy_from_slice(self.raw().array::<31>()?);
+        Some(txid)
+    }
+
+    /// Appends the `len` bytes of a [`Sink::program`] to `out`.
+    #[inline]
+    fn program(&mut self, _prefix: &[u8], len: usize, out: &mut Vec<u8>) -> Option<()> {
+        self.raw().take(len).map(|program| out.extend_from_slice(program))
+    }
 
     /// A varint.
     #[inline]

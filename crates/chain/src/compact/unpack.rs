@@ -101,23 +101,24 @@ impl Unpacker {
     }
 
     #[inline(always)]
-    fn input<'a>(&mut self, tag: u8, reader: &mut impl Source<'a>, list: &mut List) -> Option<()> {
-        let txid = match tag & input::TXID_MASK {
+    fn input<'a, S: Source<'a>>(&mut self, tag: u8, reader: &mut S, list: &mut List) -> Option<()> {
+        let vout = |reader: &mut S| match tag >> input::VOUT_SHIFT {
+            input::VOUT_LITERAL => reader.number32(Number::Vout),
+            vout => Some(vout.into()),
+        };
+        let (txid, vout) = match tag & input::TXID_MASK {
             input::TXID_LITERAL => {
                 self.txids.push(list.bytes.len());
-                let mut txid = [reader.field(Field::TxidStart)?; 32];
-                txid[1..].copy_from_slice(reader.raw().array::<31>()?);
-                txid
+                reader.outpoint(vout)?
             }
-            input::TXID_OF_INPUT => *list.bytes
-                [self.txids[back(reader, Number::ToTxid, self.txids.len())?]..]
-                .first_chunk()?,
-            input::TXID_OF_LEAF => list.id_now(back(reader, Number::ToLeaf, list.len())?),
+            input::TXID_OF_INPUT => {
+                let at = self.txids[back(reader, Number::ToTxid, self.txids.len())?];
+                (*list.bytes[at..].first_chunk()?, vout(reader)?)
+            }
+            input::TXID_OF_LEAF => {
+                (list.id_now(back(reader, Number::ToLeaf, list.len())?), vout(reader)?)
+            }
             _ => return None,
-        };
-        let vout = match tag >> input::VOUT_SHIFT {
-            input::VOUT_LITERAL => reader.number32(Number::Vout)?,
-            vout => vout.into(),
         };
         let out = &mut list.bytes;
         out.extend_from_slice(&txid);
@@ -178,7 +179,10 @@ impl Unpacker {
         self.scripts.push(out.len());
         out.push((template.prefix.len() + template.hash_len + template.suffix.len()) as u8);
         out.extend_from_slice(template.prefix);
-        out.extend_from_slice(reader.raw().take(template.hash_len)?);
+        match template.is_witness() {
+            true => reader.program(template.prefix, template.hash_len, out)?,
+            false => out.extend_from_slice(reader.raw().take(template.hash_len)?),
+        }
         out.extend_from_slice(template.suffix);
         Some(())
     }

@@ -7,7 +7,9 @@ use bitcoin::block::Header;
 use bitcoin::consensus::{deserialize, serialize};
 use bytes::Bytes;
 
-use super::layout::{read_positions, read_proof, read_version, write_positions, write_string};
+use super::layout::{
+    VERSION_WITH_NAMES, read_has_names, read_positions, read_proof, write_positions, write_string,
+};
 use crate::RUN_BLOCKS;
 use crate::{Bundle, MAX_FALSE_PROOF_BYTES, Reader, Run, RunError, Statement, Tree, Tx, Verifier};
 
@@ -53,8 +55,8 @@ impl FalseProof {
             return Err(RunError::TooLarge);
         }
         let reader = &mut Reader::new(&wire);
-        read_version(reader)?;
-        let mut statement = Statement::new(mark);
+        let choices = read_has_names(reader)?.then(|| reader.array().copied().ok_or(Malformed));
+        let mut statement = Statement::with_choices(mark, choices.transpose()?);
         for _ in
             0..reader.byte().filter(|&trees| u32::from(trees) <= RUN_BLOCKS).ok_or(Malformed)?
         {
@@ -95,7 +97,11 @@ pub(super) fn encode(
     coinbase: Tx<'_>,
     bundle: &Bundle,
 ) -> Bytes {
-    let mut out = vec![Run::VERSION, statement.trees().len() as u8];
+    let mut out = match statement.choices() {
+        Some(hash) => [&[VERSION_WITH_NAMES], &hash[..]].concat(),
+        None => vec![Run::VERSION],
+    };
+    out.push(statement.trees().len() as u8);
     for Tree { root, leaves, named } in statement.trees() {
         out.extend_from_slice(root);
         write_positions(

@@ -6,6 +6,8 @@ use bitcoin::hashes::Hash as _;
 use bitcoin::{BlockHash, Txid};
 use bytes::Bytes;
 
+use super::choices::{Choices, Chooser, read_counts};
+use super::names::{self, Terms};
 use super::statement::named;
 use super::streams::{Streams, Writer};
 use crate::compact::{Number, Packer, Sink, Source, Unpacker};
@@ -17,8 +19,11 @@ use crate::{MAX_BLOCK_BYTES, MAX_LEAVES, MAX_PROOF_BYTES, MAX_RUN_BYTES, RUN_BLO
 /// Where a header has its parent's hash.
 const PARENT: std::ops::Range<usize> = 4..36;
 
+/// The first byte of a run that has names, and of evidence against its proofs. Others have [`Run::VERSION`].
+pub(super) const VERSION_WITH_NAMES: u8 = 2;
+
 /// A packer's tables have 2^this places. A run of mean blocks has 10,000 txids and as many scripts.
-const GUESS_BITS: u32 = 19;
+pub(super) const GUESS_BITS: u32 = 19;
 
 /// A block as it was read, with its transactions hashed but nothing checked.
 pub(super) struct Block<'a> {
@@ -44,10 +49,19 @@ pub(super) struct Proof<B> {
     pub bytes: B,
 }
 
+pub(super) struct Front<'a> {
+    pub chooser: Chooser<'a>,
+    pub proofs: Vec<Proof<&'a [u8]>>,
+}
+
 const _: () = assert!(RUN_BLOCKS < u32::BITS);
 
-pub(super) fn write_front(proofs: &[Proof<Vec<u8>>]) -> Vec<u8> {
-    let mut out = vec![Run::VERSION, proofs.len() as u8];
+pub(super) fn write_front(choices: Option<&Choices>, proofs: &[Proof<Vec<u8>>]) -> Vec<u8> {
+    let mut out = match choices.filter(|_| !proofs.is_empty()) {
+        Some(Choices(choices)) => [&[VERSION_WITH_NAMES], &choices[..]].concat(),
+        None => vec![Run::VERSION],
+    };
+    out.push(proofs.len() as u8);
     for Proof { blocks, bytes } in proofs {
         out.extend_from_slice(&blocks.to_le_bytes());
         write_string(&mut out, bytes);
@@ -56,15 +70,27 @@ pub(super) fn write_front(proofs: &[Proof<Vec<u8>>]) -> Vec<u8> {
 }
 
 /// Every proof covers a block, so none costs a check for nothing, and no block has two.
-pub(super) fn read_front<'a>(reader: &mut Reader<'a>) -> Result<Vec<Proof<&'a [u8]>>, RunError> {
-    read_version(reader)?;
+/// Choices need a proof, since nothing else keeps a relay from changing them.
+pub(super) fn read_front<'a>(reader: &mut Reader<'a>) -> Result<Front<'a>, RunError> {
+    let chooser = match read_has_names(reader)? {
+        true => Chooser::read(reader).ok_or(RunError::Malformed)?,
+        false => Chooser::default(),
+    };
     let (count, mut taken) = (reader.byte().ok_or(RunError::Malformed)?, u32::MAX << RUN_BLOCKS);
     let mut read = || {
         let blocks = reader.u32().filter(|&blocks| blocks != 0 && blocks & taken == 0)?;
         taken |= blocks;
         Some(Proof { blocks, bytes: read_proof(reader)? })
     };
-    (0..count).map(|_| read().ok_or(RunError::Malformed)).collect()
+    let proofs: Option<Vec<_>> = (0..count).map(|_| read()).collect();
+    let proofs = proofs.filter(|_| count > 0 || chooser.hash.is_none());
+    Ok(Front { chooser, proofs: proofs.ok_or(RunError::Malformed)? })
+}
+
+/// The length of the glossary that the first bytes of a run claim.
+pub(super) fn glossary_bytes(reader: &mut Reader<'_>) -> usize {
+    let counts = (read_has_names(reader) == Ok(true)).then(|| read_counts(reader));
+    counts.flatten().map_or(0, names::glossary_bytes)
 }
 
 fn cover(proofs: &[Proof<&[u8]>], block: usize) -> Option<usize> {
@@ -74,16 +100,11 @@ fn cover(proofs: &[Proof<&[u8]>], block: usize) -> Option<usize> {
 /// The whole run that starts with `front`.
 pub(super) fn write(front: &[u8], blocks: &[(Header, Vec<Leaf<'_>>)]) -> Result<Bytes, RunError> {
     let (mut out, reader) = (front.to_vec(), &mut Reader::new(front));
-    let proofs = read_front(reader)?;
+    let Front { chooser, proofs } = read_front(reader)?;
     if !reader.is_empty() {
         return Err(RunError::Malformed);
     }
-    out.extend_from_slice(blocks[0].0.prev_blockhash.as_byte_array());
-    for (header, _) in blocks {
-        let bytes = serialize(header);
-        out.extend(bytes[..PARENT.start].iter().chain(&bytes[PARENT.end..]));
-    }
-    let (mut streams, mut packer) = (Writer::default(), Packer::new(GUESS_BITS));
+    let (mut streams, mut packer) = (Writer::new(chooser), Packer::new(GUESS_BITS));
     for (at, (_, leaves)) in blocks.iter().enumerate() {
         let (positions, transactions): (Vec<_>, Vec<_>) = named(leaves.iter().copied()).unzip();
         if positions.first() != Some(&0) {
@@ -99,22 +120,31 @@ pub(super) fn write(front: &[u8], blocks: &[(Header, Vec<Leaf<'_>>)]) -> Result<
             packer.note_leaf(tx.id);
         }
     }
+    let terms = streams.terms().ok_or(RunError::Malformed)?;
+    terms.write_names(&mut out);
+    out.extend_from_slice(blocks[0].0.prev_blockhash.as_byte_array());
+    for (header, _) in blocks {
+        let bytes = serialize(header);
+        out.extend(bytes[..PARENT.start].iter().chain(&bytes[PARENT.end..]));
+    }
     streams.finish(&mut out);
+    terms.write_glossary(&mut out);
     if out.len() > MAX_RUN_BYTES { Err(RunError::TooLarge) } else { Ok(out.into()) }
 }
 
 /// The blocks that follow the front of the run that ends in the block `last`.
 pub(super) fn read<'a>(
     last: BlockHash,
-    proofs: &[Proof<&[u8]>],
+    Front { chooser, proofs }: &Front<'a>,
     mut reader: Reader<'a>,
 ) -> Result<Vec<Block<'a>>, RunError> {
     use RunError::Malformed;
+    let terms = Terms::read(&mut reader, chooser.counts).ok_or(Malformed)?;
     let headers = read_headers(&mut reader).ok_or(Malformed)?;
     if headers.last().map(Header::block_hash) != Some(last) {
         return Err(RunError::WrongBlocks);
     }
-    let streams = &mut Streams::open(reader).ok_or(Malformed)?;
+    let streams = &mut Streams::open(reader, *chooser, terms).ok_or(Malformed)?;
     // Any transaction may refer to any earlier one, so all go in one list, and each block gets a copy.
     let (mut all, mut unpacker) = (List::default(), Unpacker::new(0));
     let mut blocks = Vec::with_capacity(headers.len());
@@ -153,9 +183,11 @@ pub(super) fn leaves<'a>(
     leaves
 }
 
-pub(super) fn read_version(reader: &mut Reader<'_>) -> Result<(), RunError> {
+/// Reads the version byte.
+pub(super) fn read_has_names(reader: &mut Reader<'_>) -> Result<bool, RunError> {
     match reader.byte().ok_or(RunError::Malformed)? {
-        Run::VERSION => Ok(()),
+        Run::VERSION => Ok(false),
+        VERSION_WITH_NAMES => Ok(true),
         other => Err(RunError::Version(other)),
     }
 }

@@ -1,10 +1,12 @@
 //! Runs: the token data of a span of settled blocks, in far fewer bytes than their bundles.
 //! Section 9 of `docs/protocol.md` is normative.
 
+mod choices;
 mod cover;
 mod error;
 mod evidence;
 mod layout;
+mod names;
 mod range;
 mod span;
 mod statement;
@@ -17,8 +19,10 @@ use bitcoin::BlockHash;
 use bitcoin::block::Header;
 use bytes::Bytes;
 
+pub use choices::Choices;
 pub use error::RunError;
 pub use evidence::FalseProof;
+pub use names::{Lexicon, Name, Noun, Term, outpoint_key, owner_key};
 pub use span::Span;
 pub use statement::{Prover, Statement, StatementError, Tree, Verifier};
 
@@ -40,17 +44,30 @@ struct Inner {
 }
 
 impl Run {
-    /// A run's first byte. It changes with the layout, and with the proof system.
+    /// The version of the proof system, and the first byte of a run that has no names.
     pub const VERSION: u8 = 1;
 
+    /// [`Run::glossary_bytes`] reads no more of a run than this.
+    pub const START_BYTES: usize = 1 + 2 * size_of::<u32>();
+
     /// The run of a span's bundles, in order. The same bundles and prover always give the same bytes.
-    /// With no prover, every block keeps its bare txids.
+    /// With no prover, every block keeps its bare txids. The run has no names.
     pub fn encode(
         mark: u8,
         bundles: &[Bundle],
         prover: Option<&dyn Prover>,
     ) -> Result<Bytes, RunError> {
-        Self::encode_leaves(mark, &leaves_of(bundles), prover)
+        Self::encode_leaves(mark, &leaves_of(bundles), prover, None)
+    }
+
+    /// The same with the names that were chosen for these bundles, if the run needs any proof.
+    pub fn encode_with_names(
+        mark: u8,
+        bundles: &[Bundle],
+        prover: &dyn Prover,
+        choices: Option<&Choices>,
+    ) -> Result<Bytes, RunError> {
+        Self::encode_leaves(mark, &leaves_of(bundles), Some(prover), choices)
     }
 
     /// The same for any leaves that a statement can hold, true or not.
@@ -58,10 +75,12 @@ impl Run {
         mark: u8,
         blocks: &[(Header, Vec<Leaf<'_>>)],
         prover: Option<&dyn Prover>,
+        choices: Option<&Choices>,
     ) -> Result<Bytes, RunError> {
         require_span(blocks)?;
-        let proofs = prover.map_or(Ok(Vec::new()), |prover| prove(mark, blocks, prover))?;
-        layout::write(&layout::write_front(&proofs), blocks)
+        let empty = Statement::with_choices(mark, choices.map(Choices::hash));
+        let proofs = prover.map_or(Ok(Vec::new()), |prover| prove(&empty, blocks, prover))?;
+        layout::write(&layout::write_front(choices, &proofs), blocks)
     }
 
     /// The run that starts with this [`Run::front`], so that a node which has a span's bundles need
@@ -72,7 +91,8 @@ impl Run {
         layout::write(front, &blocks)
     }
 
-    /// The start of a run's bytes, which has its proofs. The rest follows from it and the bundles.
+    /// The start of a run's bytes, which has its choices and its proofs. The rest follows from it and
+    /// the bundles.
     pub fn front(wire: &[u8]) -> Result<&[u8], RunError> {
         let mut reader = Reader::new(wire);
         layout::read_front(&mut reader).map(|_| &wire[..wire.len() - reader.rest().len()])
@@ -80,7 +100,22 @@ impl Run {
 
     /// Whether this [`Run::front`] has any proof. Small blocks are shorter without.
     pub fn has_proofs(front: &[u8]) -> bool {
-        layout::read_front(&mut Reader::new(front)).is_ok_and(|proofs| !proofs.is_empty())
+        layout::read_front(&mut Reader::new(front)).is_ok_and(|front| !front.proofs.is_empty())
+    }
+
+    /// The length of the glossary, with which the run that has this start claims to end.
+    pub fn glossary_bytes(start: &[u8]) -> usize {
+        layout::glossary_bytes(&mut Reader::new(start))
+    }
+
+    /// Completes a run that lacks its glossary, if the lexicon knows all its names. The result is only
+    /// a guess, so its failing [`Run::verify`] would say nothing of the sender.
+    pub fn guess_glossary(mut wire: Vec<u8>, lexicon: &dyn Lexicon) -> Option<Bytes> {
+        let reader = &mut Reader::new(&wire);
+        let counts = layout::read_front(reader).ok()?.chooser.counts;
+        let glossary = names::guess_glossary(reader, counts, lexicon)?;
+        wire.extend_from_slice(glossary.as_flattened());
+        Some(wire.into())
     }
 
     /// Checks a peer's bytes against `last`, the hash of the span's last block. A run has its own
@@ -97,8 +132,9 @@ impl Run {
         let reader = &mut Reader::new(&wire);
         let front = layout::read_front(reader)?;
         let read = layout::read(last, &front, *reader)?;
-        let proof = |proof: &Proof<_>| (Statement::new(mark), wire.slice_ref(proof.bytes));
-        let mut proofs: Vec<_> = front.iter().map(proof).collect();
+        let empty = Statement::with_choices(mark, front.chooser.hash);
+        let proof = |proof: &Proof<_>| (empty.clone(), wire.slice_ref(proof.bytes));
+        let mut proofs: Vec<_> = front.proofs.iter().map(proof).collect();
         let mut blocks = Vec::with_capacity(read.len());
         for Block { header, count, positions, list, bare } in read {
             let named = positions.into_iter().zip(list.full());
@@ -167,7 +203,7 @@ fn require_span(blocks: &[(Header, Vec<Leaf<'_>>)]) -> Result<(), RunError> {
 
 /// One proof is made at a time, so a run needs no more memory than its largest.
 fn prove(
-    mark: u8,
+    empty: &Statement,
     blocks: &[(Header, Vec<Leaf<'_>>)],
     prover: &dyn Prover,
 ) -> Result<Vec<Proof<Vec<u8>>>, RunError> {
@@ -176,7 +212,7 @@ fn prove(
         bare: leaves.len() - named(leaves.iter().copied()).count(),
     };
     let proof = |covered: u32| {
-        let (mut statement, mut txids) = (Statement::new(mark), Vec::new());
+        let (mut statement, mut txids) = (empty.clone(), Vec::new());
         for (_, (header, leaves)) in
             blocks.iter().enumerate().filter(|(at, _)| covered >> at & 1 == 1)
         {

@@ -30,6 +30,7 @@ pub struct Statement {
     mark: u8,
     trees: Vec<Tree>,
     nodes: usize,
+    choices: Option<Hash>,
 }
 
 /// What a statement says of one block. Hashes are in hash order.
@@ -59,7 +60,11 @@ pub enum StatementError {
 
 impl Statement {
     pub fn new(mark: u8) -> Self {
-        Self { mark, trees: Vec::new(), nodes: 0 }
+        Self::with_choices(mark, None)
+    }
+
+    pub(super) fn with_choices(mark: u8, choices: Option<Hash>) -> Self {
+        Self { mark, trees: Vec::new(), nodes: 0, choices }
     }
 
     /// Adds a block of `count` transactions, whose coinbase and marked transactions are `named` with
@@ -106,6 +111,11 @@ impl Statement {
 
     pub fn mark(&self) -> u8 {
         self.mark
+    }
+
+    /// The hash of the run's [`Choices`](crate::Choices). It claims nothing, but the proof must fit no other.
+    pub fn choices(&self) -> Option<[u8; 32]> {
+        self.choices
     }
 
     pub fn trees(&self) -> &[Tree] {

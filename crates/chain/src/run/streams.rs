@@ -1,7 +1,13 @@
 //! A run's two streams: range-coded bytes for the fields that can be guessed, and raw bytes for the rest.
 
+use bitcoin::OutPoint;
+use bitcoin::hashes::Hash as _;
+
+use super::choices::{Chooser, TxidChoice};
+use super::names::{Noun, Term, Terms};
 use super::range::{Decoder, Encoder, Odds};
 use crate::compact::{Field, Sink, Source};
+use crate::hash::Hash;
 use crate::{Reader, write_varint};
 
 /// The odds of each bit of a byte, given the bits above it. Node 1 is the top bit, and node `n` leads
@@ -51,15 +57,26 @@ impl Model {
 }
 
 /// Tags are corrected late, so nothing is coded before the end.
-#[derive(Default)]
-pub(super) struct Writer {
+pub(super) struct Writer<'a> {
     /// Each byte after its context.
     fields: Vec<[u8; 2]>,
     raw: Vec<u8>,
+    chooser: Chooser<'a>,
+    terms: Terms,
 }
 
-impl Writer {
-    pub(super) fn finish(self, out: &mut Vec<u8>) {
+impl<'a> Writer<'a> {
+    pub(super) fn new(chooser: Chooser<'a>) -> Self {
+        Self { fields: Vec::new(), raw: Vec::new(), chooser, terms: Terms::default() }
+    }
+
+    /// What was left out of the streams. `None` if the choices were not made for these transactions.
+    pub(super) fn terms(&self) -> Option<&Terms> {
+        Some(&self.terms)
+            .filter(|terms| self.chooser.is_finished() && terms.counts() == self.chooser.counts)
+    }
+
+    pub(super) fn finish(&self, out: &mut Vec<u8>) {
         let (mut model, mut encoder) = (Model::new(), Encoder::new());
         for &[context, byte] in &self.fields {
             model.byte(context, |odds, place| {
@@ -78,7 +95,7 @@ impl Writer {
     }
 }
 
-impl Sink for Writer {
+impl Sink for Writer<'_> {
     fn raw(&mut self, bytes: &[u8]) {
         self.raw.extend_from_slice(bytes);
     }
@@ -91,6 +108,21 @@ impl Sink for Writer {
     fn correct(&mut self, place: usize, byte: u8) {
         self.fields[place][1] = byte;
     }
+
+    fn txid(&mut self, OutPoint { txid, vout }: OutPoint) {
+        let txid = txid.to_byte_array();
+        match self.chooser.txid().vout(vout) {
+            Some(vout) => self.terms.0[Noun::Txid as usize].push(Term::of_txid(txid, vout)),
+            None => self.written_txid(&txid),
+        }
+    }
+
+    fn program(&mut self, prefix: &[u8], program: &[u8]) {
+        match self.chooser.names_key() {
+            true => self.terms.0[Noun::Key as usize].push(Term::of_program(prefix, program)),
+            false => self.raw(program),
+        }
+    }
 }
 
 pub(super) struct Streams<'a> {
@@ -99,11 +131,14 @@ pub(super) struct Streams<'a> {
     raw: Reader<'a>,
     /// How many more bytes may be decoded.
     allowance: usize,
+    chooser: Chooser<'a>,
+    /// Those that are still to be used, by [`Noun`].
+    terms: [std::vec::IntoIter<Term>; 2],
 }
 
 impl<'a> Streams<'a> {
-    /// Takes what [`Writer::finish`] wrote, which ends the run.
-    pub(super) fn open(mut raw: Reader<'a>) -> Option<Self> {
+    /// Takes what [`Writer::finish`] wrote, and nothing after it.
+    pub(super) fn open(mut raw: Reader<'a>, chooser: Chooser<'a>, terms: Terms) -> Option<Self> {
         let allowance = raw.rest().len() * MAX_CODED_PER_BYTE;
         let len = raw.varint32()?;
         Some(Self {
@@ -111,13 +146,17 @@ impl<'a> Streams<'a> {
             model: Model::new(),
             raw,
             allowance,
+            chooser,
+            terms: terms.0.map(Vec::into_iter),
         })
     }
 
     pub(super) fn is_finished(&self) -> bool {
         let is_padding =
             self.allowance < MAX_CODED_PER_BYTE && self.raw.rest().iter().all(|&byte| byte == 0);
-        self.coded.is_finished() && (self.raw.is_empty() || is_padding)
+        let is_all_used =
+            self.chooser.is_finished() && self.terms.iter().all(|left| left.len() == 0);
+        is_all_used && self.coded.is_finished() && (self.raw.is_empty() || is_padding)
     }
 }
 
@@ -130,5 +169,26 @@ impl<'a> Source<'a> for Streams<'a> {
     fn field(&mut self, field: Field) -> Option<u8> {
         self.allowance = self.allowance.checked_sub(1)?;
         self.model.byte(context(field), |odds, _| self.coded.bit(odds))
+    }
+
+    // Each name must be that of its meaning, or a relay could pass on a run that no ledger can read.
+    #[inline]
+    fn outpoint(&mut self, vout: impl FnOnce(&mut Self) -> Option<u32>) -> Option<(Hash, u32)> {
+        let choice = self.chooser.txid();
+        if choice == TxidChoice::Written {
+            return Some((self.written_txid()?, vout(self)?));
+        }
+        let (term, vout) = (self.terms[Noun::Txid as usize].next()?, vout(self)?);
+        (term == Term::of_txid(term.meaning, choice.vout(vout)?)).then_some((term.meaning, vout))
+    }
+
+    #[inline]
+    fn program(&mut self, prefix: &[u8], len: usize, out: &mut Vec<u8>) -> Option<()> {
+        if !self.chooser.names_key() {
+            return self.raw.program(prefix, len, out);
+        }
+        let term = self.terms[Noun::Key as usize].next()?;
+        let program = &term.meaning[..len];
+        (term == Term::of_program(prefix, program)).then(|| out.extend_from_slice(program))
     }
 }

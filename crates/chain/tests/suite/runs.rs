@@ -90,7 +90,7 @@ fn forged(
     let mut blocks =
         Vec::from_iter(bundles.iter().map(|it| (*it.header(), Vec::from_iter(it.leaves()))));
     lie(&mut blocks[7].1);
-    verify(bundles, Run::encode_leaves(MARK, &blocks, prover)?)
+    verify(bundles, Run::encode_leaves(MARK, &blocks, prover, None)?)
 }
 
 const LIES: [fn(&mut Vec<Leaf<'_>>); 4] = [
@@ -244,7 +244,7 @@ fn a_few_bytes_cannot_grow_past_a_block() {
             Vec::from_iter(bundles.iter().map(|it| (*it.header(), Vec::from_iter(it.leaves()))));
         blocks[7].1.extend(vec![Leaf::Full(Tx::parse(&wide).unwrap()); copies]);
         blocks[7].1.extend(vec![Leaf::Bare(Txid::all_zeros()); bare]);
-        let wire = Run::encode_leaves(MARK, &blocks, Some(&FORGEABLE)).unwrap();
+        let wire = Run::encode_leaves(MARK, &blocks, Some(&FORGEABLE), None).unwrap();
         assert!(wire.len() < 60_000);
         verify(&bundles, wire).map(drop)
     };

@@ -122,6 +122,7 @@ fn run_vector(world: &World) -> Value {
         "blocks": Vec::from_iter(blocks.iter().map(serialize_hex)),
         "run_without_proofs": run(&[1, 0]),
         "run_with_an_empty_proof_of_all_but_the_last_block": run(&[1, 1, 0xff, 0xff, 0xff, 0x1f, 0]),
+        "the_same_with_names_for_two_txids_and_a_key": run(&[2, 2, 0, 0, 0, 1, 0, 0, 0, 1, 0x3a, 1, 1, 1, 0xff, 0xff, 0xff, 0x1f, 0]),
     })
 }
 

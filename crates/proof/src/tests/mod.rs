@@ -40,7 +40,8 @@ fn leaves(count: usize) -> Vec<Hash> {
 
 impl Witness {
     fn honest(blocks: &[Vec<Hash>]) -> Self {
-        let (mut statement, mut rows) = (Statement { mark: MARK, trees: Vec::new() }, Vec::new());
+        let (mut statement, mut rows) =
+            (Statement { mark: MARK, trees: Vec::new(), choices: None }, Vec::new());
         for leaves in blocks {
             let named = leaves.iter().copied().enumerate();
             let named =

@@ -106,7 +106,7 @@ fn a_host_that_has_the_blocks_fetches_only_the_proofs() {
 fn proofs_that_do_not_fit_the_blocks_convict_nobody_until_the_rest_has_come() {
     let mut provider = Provider::fetching_proofs();
     provider.is_served();
-    provider.judges(RunVerdict::NeedsBody);
+    provider.judges(RunVerdict::NeedsRest);
     assert!(provider.is_served().into_iter().eq(PROOF_PARTS as u8..RUN_PARTS as u8));
     assert_eq!(provider.closed, []);
     provider.judges(RunVerdict::Bad);

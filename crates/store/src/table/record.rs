@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 
 use bitcoin::hashes::Hash;
-use kestrel_chain::{OutPoint, Txid};
+use kestrel_chain::{OutPoint, Txid, outpoint_key, owner_key};
 use kestrel_ledger::{Entry, Owner};
 use zerocopy::big_endian::U64 as BigU64;
 use zerocopy::little_endian::{I64, U32};
@@ -69,19 +69,7 @@ pub trait Indexed: Record {
 
 #[inline]
 pub fn entry_key(outpoint: &OutPoint) -> u64 {
-    mix(outpoint.txid.as_byte_array(), outpoint.vout)
-}
-
-#[inline]
-fn mix(txid: &[u8; 32], vout: u32) -> u64 {
-    // The txid is a hash already, except for its first byte, the mark.
-    let random = u64::from_le_bytes(txid.as_chunks().0[1]);
-    random.wrapping_add(u64::from(vout).wrapping_mul(0x9e37_79b9_7f4a_7c15))
-}
-
-#[inline]
-pub fn owner_key(owner: &[u8; Owner::BYTES]) -> u64 {
-    twox_hash::XxHash3_64::oneshot(owner)
+    outpoint_key(outpoint.txid.as_byte_array(), outpoint.vout)
 }
 
 /// An entry that was created (weight 1) or spent (weight -1).
@@ -149,7 +137,7 @@ impl Record for Row {
 
     #[inline]
     fn key(&self) -> u64 {
-        mix(&self.txid, self.vout.get())
+        outpoint_key(&self.txid, self.vout.get())
     }
 
     fn add_weight(&mut self, other: &Self) {

@@ -66,7 +66,7 @@ fn proven(world: &World, marked: &[Transaction]) -> TokenBlock {
         }
         (*block.chain.header(), leaves)
     });
-    let wire = Run::encode_leaves(MARK, &leaves.collect::<Vec<_>>(), Some(&Broken)).unwrap();
+    let wire = Run::encode_leaves(MARK, &leaves.collect::<Vec<_>>(), Some(&Broken), None).unwrap();
     let run = Run::verify(blocks[blocks.len() - 1].chain.hash(), MARK, wire, &Broken).unwrap();
     let block = run.blocks()[(HEIGHT - SPAN.first()) as usize].clone();
     assert!(block.rests_on_proof());

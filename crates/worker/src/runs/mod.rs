@@ -1,6 +1,7 @@
 //! Checks, builds, logs and serves runs.
 
 mod check;
+mod namer;
 mod parts;
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -13,6 +14,7 @@ use kestrel_protocol::{HeldRuns, RunId, RunInventory};
 use kestrel_store::{LoggedRun, RunLog};
 
 pub use self::check::CheckedRun;
+pub use self::namer::{Namer, Naming};
 pub use self::parts::Cut;
 use crate::lock;
 
@@ -122,7 +124,7 @@ impl Runs {
     pub(crate) fn read_part(&self, id: RunId, index: u8) -> Option<Bytes> {
         let (logged, index) =
             (self.find(id)?, Some(usize::from(index)).filter(|it| *it < RUN_PARTS)?);
-        let head = self.log.read_range(logged, 0..Cut::BYTES)?;
+        let head = self.log.read_range(logged, 0..Cut::BYTES + Run::START_BYTES)?;
         let cut = Cut::from_bytes(&head, logged.bytes.checked_sub(Cut::BYTES)?)?;
         let range = cut.range(index);
         let data = self.log.read_range(logged, Cut::BYTES + range.start..Cut::BYTES + range.end)?;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kestrel_chain::Run;
-use kestrel_protocol::limits::{PROOF_PARTS, RUN_PARTS};
+use kestrel_protocol::limits::{GLOSSARY_PARTS, MAX_RUN_PART_BYTES, PROOF_PARTS, RUN_PARTS};
 use kestrel_protocol::{Edition, SliceSet};
 
 type Hash = [u8; 32];
@@ -15,12 +15,17 @@ type Hash = [u8; 32];
 const DEPTH: usize = RUN_PARTS.ilog2() as usize;
 /// The edition and the branch.
 const HEAD_BYTES: usize = (1 + DEPTH) * size_of::<Hash>();
+/// A glossary is set apart only if that leaves no part with more of the run than this.
+const MAX_DATA_BYTES: usize = 1_600_000;
+const _: () = assert!(HEAD_BYTES + MAX_DATA_BYTES <= MAX_RUN_PART_BYTES);
 
 /// Where a run is cut, and the hash of each part. The log keeps it in front of the run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cut {
     /// The bytes of the front, which has the proofs. It is 0 for a bare run, whose front is not set apart.
     front: usize,
+    /// The same for the glossary, which only a run with names has.
+    glossary: usize,
     total: usize,
     hashes: [Hash; RUN_PARTS],
 }
@@ -36,22 +41,41 @@ fn parent(pair: &[Hash]) -> Hash {
 impl Cut {
     pub const BYTES: usize = size_of::<u32>() + RUN_PARTS * size_of::<Hash>();
 
-    /// `None` if a run that is said to be proven has no front.
+    /// `None` if a run that is said to be proven has no front, or no room for its glossary.
     pub fn new(wire: &[u8], proven: bool) -> Option<Self> {
         let front = if proven { Run::front(wire).ok()?.len() } else { 0 };
-        let mut cut = Self { front, total: wire.len(), hashes: [Hash::default(); RUN_PARTS] };
+        let mut cut = Self::with(front, wire, wire.len(), [Hash::default(); RUN_PARTS])?;
         cut.hashes = std::array::from_fn(|index| leaf(&wire[cut.range(index)]));
         Some(cut)
+    }
+
+    /// `start` is the first bytes of a run that has `total`.
+    fn with(front: usize, start: &[u8], total: usize, hashes: [Hash; RUN_PARTS]) -> Option<Self> {
+        let glossary = if front == 0 { 0 } else { Run::glossary_bytes(start) };
+        let body = total.checked_sub(front)?.checked_sub(glossary)?;
+        let fits = body <= (RUN_PARTS - PROOF_PARTS - GLOSSARY_PARTS) * MAX_DATA_BYTES
+            && glossary <= GLOSSARY_PARTS * MAX_DATA_BYTES;
+        Some(Self { front, glossary: if fits { glossary } else { 0 }, total, hashes })
+    }
+
+    /// The bytes that a node need not fetch if its ledger knows the run's names.
+    pub fn glossary_bytes(&self) -> usize {
+        self.glossary
     }
 
     /// Where the part with this index lies in the run.
     pub fn range(&self, index: usize) -> Range<usize> {
         let first_of_body = if self.front == 0 { 0 } else { PROOF_PARTS };
-        let (start, bytes, place, count) = match index.checked_sub(first_of_body) {
-            None => (0, self.front, index, PROOF_PARTS),
-            Some(place) => (self.front, self.total - self.front, place, RUN_PARTS - first_of_body),
+        let first_of_glossary = RUN_PARTS - if self.glossary == 0 { 0 } else { GLOSSARY_PARTS };
+        let (section, parts) = if index < first_of_body {
+            (0..self.front, 0..first_of_body)
+        } else if index < first_of_glossary {
+            (self.front..self.total - self.glossary, first_of_body..first_of_glossary)
+        } else {
+            (self.total - self.glossary..self.total, first_of_glossary..RUN_PARTS)
         };
-        start + bytes * place / count..start + bytes * (place + 1) / count
+        let edge = |index| section.start + section.len() * (index - parts.start) / parts.len();
+        edge(index)..edge(index + 1)
     }
 
     /// The edition, and then the branch of this part from its lowest sibling up.
@@ -83,11 +107,12 @@ impl Cut {
         [&(self.front as u32).to_le_bytes(), self.hashes.as_flattened()].concat()
     }
 
-    /// `total` is the length of the run.
+    /// `bytes` are a cut and then the start of its run, whose length is `total`.
     pub(super) fn from_bytes(bytes: &[u8], total: usize) -> Option<Self> {
-        let (front, hashes) = bytes.split_first_chunk()?;
-        let front = Some(u32::from_le_bytes(*front) as usize).filter(|front| *front <= total)?;
-        Some(Self { front, total, hashes: hashes.as_chunks().0.try_into().ok()? })
+        let (cut, start) = bytes.split_at_checked(Self::BYTES)?;
+        let (front, hashes) = cut.split_first_chunk()?;
+        let hashes = hashes.as_chunks().0.try_into().ok()?;
+        Self::with(u32::from_le_bytes(*front) as usize, start, total, hashes)
     }
 }
 

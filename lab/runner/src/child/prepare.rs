@@ -8,14 +8,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, RUN_BLOCKS, Run, Span};
-use kestrel_ledger::{LedgerHash, Owner, apply};
+use kestrel_ledger::{Delta, LedgerHash, Owner, apply};
 use kestrel_network::Release as Pinned;
 use kestrel_proof::RunVerifier;
 use kestrel_protocol::limits::{HISTORY_BYTES, SETTLED_BLOCKS};
 use kestrel_protocol::settled_spans;
 use kestrel_store::{BundleLog, Folder, Options, Release, RunLog, Stage, Store};
 use kestrel_traffic::{Block, World};
-use kestrel_worker::{CheckedRun, Runs};
+use kestrel_worker::{CheckedRun, Namer, Naming, Runs};
 
 use super::proofs::prove_all;
 use super::{hear, tell};
@@ -54,9 +54,9 @@ impl Replica {
         Ok(())
     }
 
-    fn apply(&mut self, block: &Block, bundle: &Bundle, logged: bool) -> Result<()> {
+    fn apply(&mut self, block: &Block, bundle: &Bundle, logged: bool) -> Result<Delta> {
         let delta = self.store.read(|view| apply(view, block.id().height, bundle))??;
-        self.store.commit(&block.chain, delta)?;
+        self.store.commit(&block.chain, &delta)?;
         if logged {
             let log = match self.log.take() {
                 Some(log) => log,
@@ -64,7 +64,8 @@ impl Replica {
             };
             self.log.insert(log).append(&block.chain, &bundle.wire())?;
         }
-        Ok(self.store.run_tasks()?)
+        self.store.run_tasks()?;
+        Ok(delta)
     }
 
     fn keep_as(&mut self, template: &Path) -> Result<()> {
@@ -120,10 +121,14 @@ fn replay(
     undo_heights.retain(|height| *height >= history.fan_out_height());
     let mut earlier = Vec::new();
     let (mut recent, mut to_prove, mut logged_from) = (VecDeque::new(), Vec::new(), 0);
+    let (mut namer, mut naming) = (Namer::default(), None);
     for block in blocks {
         let age = history.height() - block.id().height;
         let (height, bundle) = (block.id().height, block.bundle(history.mark)?);
-        replica.apply(&block, &bundle, height > history.fan_out_height())?;
+        let delta = replica.apply(&block, &bundle, height > history.fan_out_height())?;
+        if recipe.proofs.is_some() {
+            naming = namer.on_applied(replica.store.view(), &(&bundle).into(), &delta).or(naming);
+        }
         // A node that follows the chain builds the run of each span as it settles.
         recent.push_back(bundle);
         if recent.len() > (RUN_BLOCKS + SETTLED_BLOCKS) as usize {
@@ -133,7 +138,7 @@ fn replay(
         if let Some(span) = settled.filter(|span| span.last() + SETTLED_BLOCKS == height) {
             let bundles = Vec::from_iter(recent.iter().take(RUN_BLOCKS as usize).cloned());
             if recipe.proofs.as_ref().is_some_and(|it| span.last() + it.blocks > history.height()) {
-                to_prove.push((span, bundles.clone()));
+                to_prove.push((span, (bundles.clone(), naming.take().and_then(Naming::choose))));
             }
             if span.first() >= logged_from {
                 replica.stock(span, Run::encode(history.mark, &bundles, None)?, history.mark)?;

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use bytes::Bytes;
-use kestrel_chain::{Bundle, Prover, Run, Statement, Txid, Verifier};
+use kestrel_chain::{Bundle, Choices, Prover, Run, Statement, Txid, Verifier};
 use kestrel_proof::{RunProver, RunVerifier};
 use rayon::prelude::*;
 
@@ -39,14 +39,20 @@ impl Prover for CachingProver<'_> {
     }
 }
 
-/// The proven run of each span's bundles. It makes as many proofs at once as three quarters of the
-/// machine's memory allow.
-pub fn prove_all(mark: u8, spans: &[Vec<Bundle>], folder: &Path) -> Result<Vec<Bytes>> {
+/// The proven run of each span's bundles and choices. It makes as many proofs at once as three quarters
+/// of the machine's memory allow.
+pub fn prove_all(
+    mark: u8,
+    spans: &[(Vec<Bundle>, Option<Choices>)],
+    folder: &Path,
+) -> Result<Vec<Bytes>> {
     fs::create_dir_all(folder)?;
     let fitting = kestrel_os::machine_memory() * 3 / 4 / RunProver::LARGEST.memory_bytes();
-    let prove = |bundles: &Vec<Bundle>| {
-        let encode =
-            |is_eager| Run::encode(mark, bundles, Some(&CachingProver { folder, is_eager }));
+    let prove = |(bundles, choices): &(Vec<Bundle>, Option<Choices>)| {
+        let encode = |is_eager| {
+            let prover = CachingProver { folder, is_eager };
+            Run::encode_with_names(mark, bundles, &prover, choices.as_ref())
+        };
         let (wire, bare) = (encode(false)?, Run::encode(mark, bundles, None)?);
         Ok(if wire == bare { encode(true)? } else { wire })
     };

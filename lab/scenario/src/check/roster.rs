@@ -203,6 +203,7 @@ fn tells_the_tip(provider: &Condition) -> bool {
             Omit | CoverUp
                 | ForgeProof
                 | FalseDispute
+                | FalseNames
                 | Invent
                 | Reorder
                 | Truncate

@@ -4,14 +4,17 @@
 //! peer is asked for what its own edition lacks. A liar then has to complete its false edition
 //! alone, and cannot hold up the true one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::{Edition, PeerId, SliceSet};
+use crate::{Edition, PeerId, RunId, SliceSet};
 
-#[derive(Default)]
 pub(super) struct Editions {
+    /// The parts from which the node hopes to make the rest itself.
+    hoped: SliceSet,
+    /// The editions for which that has failed. A liar's must not cost the node the rest of the true one.
+    needed_whole: BTreeSet<Edition>,
     /// Each part, with its sender, in the chunks in which it came.
     parts: BTreeMap<Edition, BTreeMap<u8, (PeerId, Vec<Bytes>)>>,
     /// An honest peer sends parts only of a run that it has checked, so each vouches for its edition.
@@ -19,6 +22,20 @@ pub(super) struct Editions {
 }
 
 impl Editions {
+    pub fn new(hoped: SliceSet) -> Self {
+        let (needed_whole, parts, named) = Default::default();
+        Self { hoped, needed_whole, parts, named }
+    }
+
+    pub fn need_whole(&mut self, edition: Edition) {
+        self.needed_whole.insert(edition);
+    }
+
+    fn needed(&self, edition: Option<Edition>) -> SliceSet {
+        let is_whole = edition.is_some_and(|edition| self.needed_whole.contains(&edition));
+        if is_whole { RunId::ALL_PARTS } else { self.hoped }
+    }
+
     /// Keeps a part, unless it is here already. Returns `false` if the peer has named another edition before.
     pub fn add(&mut self, from: PeerId, edition: Edition, index: u8, chunks: Vec<Bytes>) -> bool {
         let is_consistent = *self.named.entry(from).or_insert(edition) == edition;
@@ -42,7 +59,12 @@ impl Editions {
         self.named.get(&peer).copied().or_else(|| self.leading())
     }
 
-    pub fn have(&self, edition: Option<Edition>) -> SliceSet {
+    /// The parts that must still come before this edition can be checked.
+    pub fn missing(&self, edition: Option<Edition>) -> SliceSet {
+        self.needed(edition) - self.have(edition)
+    }
+
+    fn have(&self, edition: Option<Edition>) -> SliceSet {
         edition
             .and_then(|it| self.parts.get(&it))
             .into_iter()
@@ -50,13 +72,16 @@ impl Editions {
             .collect()
     }
 
-    /// An edition that has all these parts.
-    pub fn complete(&self, needed: SliceSet) -> Option<Edition> {
-        self.parts.keys().copied().find(|edition| (needed - self.have(Some(*edition))).is_empty())
+    /// An edition that misses no part.
+    pub fn complete(&self) -> Option<Edition> {
+        self.parts.keys().copied().find(|edition| self.missing(Some(*edition)).is_empty())
     }
 
+    /// The needed parts. A peer may have been asked for others before it named its edition.
     pub fn parts(&self, edition: Edition) -> Vec<(u8, Vec<Bytes>)> {
+        let needed = self.needed(Some(edition));
         let parts = self.parts.get(&edition).into_iter().flatten();
+        let parts = parts.filter(|(index, _)| needed.contains(**index));
         parts.map(|(index, (_, chunks))| (*index, chunks.clone())).collect()
     }
 
@@ -90,9 +115,10 @@ impl Editions {
     pub fn on_closed(&mut self, peer: PeerId) {
         self.named.remove(&peer);
         let leading = self.leading();
-        let Self { parts, named } = self;
+        let Self { parts, named, needed_whole, .. } = self;
         parts.retain(|edition, _| {
             Some(*edition) == leading || named.values().any(|it| it == edition)
         });
+        needed_whole.retain(|edition| parts.contains_key(edition));
     }
 }

@@ -30,7 +30,7 @@ use self::wanted::Wanted;
 use self::wanted_run::WantedRun;
 use crate::limits::{
     AHEAD_BLOCKS, AHEAD_BYTES, DELIVERY_TIMEOUT, FRESH_BLOCKS, MAX_STRIKES, POOL_BLOCKS, POOL_TIME,
-    USUAL_BUNDLE_BYTES, USUAL_RUN_PART_BYTES,
+    RUN_PARTS, USUAL_BUNDLE_BYTES, USUAL_RUN_PART_BYTES,
 };
 use crate::outbox::Outbox;
 use crate::sync::replay::Replay;
@@ -84,8 +84,9 @@ pub(crate) struct Scheduler {
     suppliers: Suppliers,
     /// The target against which the suppliers' offers were measured.
     target: Option<BlockId>,
-    /// Running means, of a bundle and of a part of a run.
+    /// Running means, of a bundle, of what is fetched of a run, and of one of its parts.
     bundle_bytes: usize,
+    run_bytes: usize,
     part_bytes: usize,
     downlink: Downlink,
     /// Since when the ledger has lacked blocks of the target.
@@ -104,6 +105,7 @@ impl Scheduler {
     pub fn new() -> Self {
         Self {
             bundle_bytes: USUAL_BUNDLE_BYTES,
+            run_bytes: USUAL_RUN_PART_BYTES * RUN_PARTS,
             part_bytes: USUAL_RUN_PART_BYTES,
             ..Self::default()
         }

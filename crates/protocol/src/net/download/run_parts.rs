@@ -10,9 +10,7 @@ use super::pieces::Pieces;
 use super::wanted::{Request, coming};
 use super::wanted_run::WantedRun;
 use super::{DownloadEvent, Scheduler};
-use crate::limits::{
-    LEAST_GAIN, MAX_STRAYS, OPEN_PIECES, RUN_PARTS, STOCKING_PARTS, UNCHECKED_RUN_BYTES,
-};
+use crate::limits::{LEAST_GAIN, MAX_STRAYS, OPEN_PIECES, STOCKING_PARTS, UNCHECKED_RUN_BYTES};
 use crate::net::history_item::HistoryItem;
 use crate::outbox::Outbox;
 use crate::{Edition, Form, Message, PeerId, RunId, RunVerdict, SliceSet};
@@ -57,8 +55,7 @@ impl Scheduler {
             return false;
         };
         let Some(proven) = row.favoured else { return false };
-        let (now, run, needed, is_stocked) =
-            (out.now, row.id(proven), row.needed, row.lacking.is_empty());
+        let (now, run, is_stocked) = (out.now, row.id(proven), row.lacking.is_empty());
         let bytes = row.attempt(proven).editions.part_bytes().unwrap_or(self.part_bytes);
         let owed: usize = self.suppliers.values().map(|it| it.backlog.bytes).sum();
         let own_queue = self.downlink.time_for(owed.saturating_sub(bytes));
@@ -75,7 +72,7 @@ impl Scheduler {
             let Some(supplier) = self.suppliers.get_mut(&id) else { continue };
             let edition = attempt.editions.of(id);
             let rivals = attempt.requests.iter().filter(|it| attempt.editions.of(it.to) == edition);
-            let missing = needed - attempt.editions.have(edition);
+            let missing = attempt.editions.missing(edition);
             let (coming, slack) = match may_race {
                 true => coming(rivals, id, time.max(own_queue) * 2 + margin),
                 false => (rivals.fold(Pieces::NONE, |all, it| all | it.pieces), Duration::MAX),
@@ -193,15 +190,17 @@ impl Scheduler {
     ) {
         let is_awaited = |row: &&mut WantedRun| row.check.is_some_and(|it| it.edition == edition);
         let (mut liars, mut is_over, mut is_stocked) = (Vec::new(), false, false);
+        let mut fetched = Vec::new();
         if let Some(row) = self.run_row(run.last).filter(is_awaited) {
             (row.check, is_stocked) = (None, row.lacking.is_empty());
             let editions = &mut row.attempt_mut(run.proven).editions;
+            fetched.extend(edition.into_iter().flat_map(|edition| editions.parts(edition)));
             match (&verdict, edition) {
                 (RunVerdict::BadParts(parts), Some(edition)) => {
                     liars = editions.drop_parts(edition, *parts);
                 }
                 (RunVerdict::Bad, Some(edition)) => liars = editions.drop_edition(edition),
-                (RunVerdict::NeedsBody, _) => row.needed = RunId::ALL_PARTS,
+                (RunVerdict::NeedsRest, Some(edition)) => editions.need_whole(edition),
                 // A run that the node's own log has lost is fetched like any other.
                 (RunVerdict::Unusable, None) => {}
                 _ => is_over = true,
@@ -218,8 +217,12 @@ impl Scheduler {
         {
             row.cancel(&mut self.suppliers, out);
         }
-        let RunVerdict::Good { bytes, held } = verdict else { return };
-        self.part_bytes = (self.part_bytes + bytes / RUN_PARTS).div_ceil(2);
+        let RunVerdict::Good { held } = verdict else { return };
+        let bytes: usize = fetched.iter().flat_map(|(_, chunks)| chunks).map(Bytes::len).sum();
+        if let Some(part_bytes) = bytes.checked_div(fetched.len()) {
+            self.run_bytes = (self.run_bytes + bytes).div_ceil(2);
+            self.part_bytes = (self.part_bytes + part_bytes).div_ceil(2);
+        }
         if let Some(first) = held.first() {
             self.on_progress(out.now, Some(first.height));
             self.events.extend(edition.map(|_| DownloadEvent::Fetched { bytes }));

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_chain::{BlockId, Chain, RUN_BLOCKS, Span};
+use kestrel_chain::{BlockId, Chain, NAME_LEAD_BLOCKS, RUN_BLOCKS, Span};
 
 use super::supplier::Supplier;
 use super::wanted_run::{Check, WantedRun};
@@ -65,8 +65,8 @@ impl Scheduler {
         self.alarm.ring();
         self.stocking.iter_mut().for_each(|row| row.cancel(&mut self.suppliers, out));
         self.stocking = order.map(|(run, parts)| {
-            let mut row = WantedRun::new(run.last, Vec::new());
-            (row.needed, row.favoured) = (parts, Some(run.proven));
+            let mut row = WantedRun::new(run.last, Vec::new(), |_| parts);
+            row.favoured = Some(run.proven);
             Box::new(row)
         });
     }
@@ -104,7 +104,7 @@ impl Scheduler {
 
     /// How many runs the download may run ahead of the ledger.
     pub fn runs_ahead(&self) -> u32 {
-        (AHEAD_BYTES / (self.part_bytes * RUN_PARTS)).clamp(2, AHEAD_RUNS) as u32
+        (AHEAD_BYTES / self.run_bytes).clamp(2, AHEAD_RUNS) as u32
     }
 
     /// Makes the table match what the ledger lacks, and what peers and the node's own log have.
@@ -135,9 +135,19 @@ impl Scheduler {
             }
             let blocks = blocks_after(last, from - 1, RUN_BLOCKS as usize);
             let lacking = blocks.into_iter().filter(|block| !has(block)).map(Chain::id).collect();
-            let mut row = WantedRun::new(last.id(), lacking);
+            // A ledger that is inside the span has spent some of what the run names.
+            let hoped = |run: RunId| {
+                if from > span.first() { RunId::ALL_PARTS } else { run.leading_parts() }
+            };
+            let mut row = WantedRun::new(last.id(), lacking, hoped);
             row.logged = [takes_proofs, false].into_iter().find(|it| logged.has(span, *it));
             self.runs.insert(to, row);
+        }
+        for row in self.runs.values_mut() {
+            let is_early = row.span().first() > fork + 1 + NAME_LEAD_BLOCKS;
+            if std::mem::replace(&mut row.is_early, is_early) && !is_early {
+                row.check_if_complete(out);
+            }
         }
         for row in self.runs.values_mut().take_while(|row| row.span().0 < first + LOADED_AHEAD_RUNS)
         {
@@ -157,7 +167,13 @@ impl Scheduler {
             |check: Check| self.alarm.reached(now, check.since + HEDGE_AFTER + plain_takes);
         let is_checking_slowly = self.runs.values().filter_map(|row| row.check).any(is_overdue);
 
+        let has_come =
+            |row: &WantedRun| row.is_early && row.attempt(true).editions.complete().is_some();
         for row in self.runs.values_mut() {
+            if has_come(row) {
+                row.favoured = Some(true);
+                continue;
+            }
             let pace = |serves: &dyn Fn(&Supplier) -> bool| -> f64 {
                 let each = |it: &Supplier| 1.0 / it.time_to_deliver(now, PART_BYTES).as_secs_f64();
                 self.suppliers.values().filter(|it| serves(it)).map(each).sum()
@@ -168,11 +184,11 @@ impl Scheduler {
             let plain = pace(&covers) / lacking / 2.0;
             let score = |proven: bool| {
                 let editions = &row.attempt(proven).editions;
-                let missing = RUN_PARTS - editions.have(editions.leading()).len();
+                let missing = editions.missing(editions.leading()).len();
                 let percent = f64::from(RUN_BYTES_PERCENT[usize::from(proven)]);
                 let blocks = f64::from(RUN_BLOCKS) * percent / 100.0 * missing.max(1) as f64
                     / RUN_PARTS as f64;
-                let is_new = missing == RUN_PARTS;
+                let is_new = editions.part_bytes().is_none();
                 let is_worse = blocks > lacking || proven && is_new && is_checking_slowly;
                 if proven && !view.takes_proofs_to(row.last.height) || is_worse && plain > 0.0 {
                     return 0.0;

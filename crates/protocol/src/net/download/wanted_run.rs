@@ -17,8 +17,8 @@ pub(super) struct WantedRun {
     /// The blocks of the span that the ledger lacks, lowest first. There are none if the run is wanted
     /// only for the log.
     pub lacking: Vec<BlockId>,
-    /// All parts, or only those of the proofs.
-    pub needed: SliceSet,
+    /// The ledger is too far below the span to know a proven run's names, so that run's check waits.
+    pub is_early: bool,
     /// Whether parts are now asked of the proven run or of the bare one. `None` leaves the span to bundles.
     pub favoured: Option<bool>,
     pub check: Option<Check>,
@@ -37,7 +37,6 @@ pub(super) struct Check {
 }
 
 /// The fetching of one form of a run.
-#[derive(Default)]
 pub(super) struct Attempt {
     /// The slices of each request stand for parts.
     pub requests: Vec<Request>,
@@ -45,9 +44,12 @@ pub(super) struct Attempt {
 }
 
 impl WantedRun {
-    pub fn new(last: BlockId, lacking: Vec<BlockId>) -> Self {
-        let (favoured, check, logged, attempts) = Default::default();
-        Self { last, lacking, needed: RunId::ALL_PARTS, favoured, check, logged, attempts }
+    /// `hoped` gives the parts of each form from which the node hopes to make the rest itself.
+    pub fn new(last: BlockId, lacking: Vec<BlockId>, hoped: impl Fn(RunId) -> SliceSet) -> Self {
+        let editions = [false, true].map(|proven| Editions::new(hoped(RunId { last, proven })));
+        let attempts = editions.map(|editions| Attempt { requests: Vec::new(), editions });
+        let (is_early, favoured, check, logged) = Default::default();
+        Self { last, lacking, is_early, favoured, check, logged, attempts }
     }
 
     pub fn span(&self) -> Span {
@@ -84,9 +86,9 @@ impl WantedRun {
 
     /// Has an edition checked, if one is complete and no other check is out.
     pub fn check_if_complete(&mut self, out: &mut Outbox) {
-        let complete =
-            |proven| Some((proven, self.attempt(proven).editions.complete(self.needed)?));
-        let found = self.check.is_none().then(|| [true, false].into_iter().find_map(complete));
+        let complete = |proven| Some((proven, self.attempt(proven).editions.complete()?));
+        let mut forms = [true, false].into_iter().filter(|proven| !(*proven && self.is_early));
+        let found = self.check.is_none().then(|| forms.find_map(complete));
         let Some((proven, edition)) = found.flatten() else { return };
         self.check = Some(Check { since: out.now, edition: Some(edition) });
         out.job(Job::CheckRun {

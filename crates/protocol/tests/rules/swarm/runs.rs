@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_chain::Span;
-use kestrel_protocol::limits::RUN_PARTS;
+use kestrel_protocol::limits::{GLOSSARY_PARTS, RUN_PARTS};
 use kestrel_protocol::*;
 
 use super::Leaf;
@@ -14,6 +14,7 @@ use super::Leaf;
 const TRUE: u8 = 1;
 const FALSE: u8 = 2;
 const PART_BYTES: usize = 25_000;
+const LEADING: usize = RUN_PARTS - GLOSSARY_PARTS;
 
 /// The parts that each relay has been asked for and has yet to send, as (relay, run, index).
 type Owed = Vec<(usize, RunId, u8)>;
@@ -106,10 +107,12 @@ impl CatchUp {
         let Job::CheckRun { run, edition, parts, hold } = self.leaf.jobs.remove(at.unwrap()) else {
             unreachable!()
         };
-        assert!(parts.iter().map(|(index, _)| usize::from(*index)).eq(0..RUN_PARTS));
+        // The ledger starts inside the first span.
+        let count =
+            if run.span() > Span(0) && parts.len() == LEADING { LEADING } else { RUN_PARTS };
+        assert!(parts.iter().map(|(index, _)| usize::from(*index)).eq(0..count));
         assert!(parts.iter().all(|(_, chunks)| chunks[0].starts_with(&edition)));
-        let verdict =
-            verdict.unwrap_or(RunVerdict::Good { bytes: RUN_PARTS * PART_BYTES, held: hold });
+        let verdict = verdict.unwrap_or(RunVerdict::Good { held: hold });
         self.done(Done::RunChecked { run, edition: Some(edition), verdict });
         edition[0]
     }
@@ -141,9 +144,56 @@ fn the_next_run_is_fetched_while_the_last_is_checked() {
     let mut node = CatchUp::behind(2, 80);
     (0..2).for_each(|relay| node.hear(relay, Message::HoldsRuns(proven([0, 1]))));
     node.serve();
-    assert_eq!((node.parts.len(), node.height()), (2 * RUN_PARTS, 0));
+    assert_eq!((node.parts.len(), node.height()), (RUN_PARTS + LEADING, 0));
     (0..2).for_each(|_| _ = node.judge(None));
     assert_eq!(node.height(), 59);
+}
+
+#[test]
+fn runs_are_fetched_far_ahead_and_checked_once_the_ledger_knows_their_names() {
+    let mut node = CatchUp::behind(2, 330);
+    (0..2).for_each(|relay| node.hear(relay, Message::HoldsRuns(proven(0..10))));
+    node.serve();
+    let checks = |node: &CatchUp| {
+        node.leaf.jobs.iter().filter(|job| matches!(job, Job::CheckRun { .. })).count()
+    };
+    assert_eq!((node.parts.len(), checks(&node)), (RUN_PARTS + 9 * LEADING, 4));
+    node.judge(None);
+    assert_eq!((node.height(), checks(&node)), (29, 4));
+    (1..10).for_each(|_| _ = node.judge(None));
+    assert_eq!((node.parts.len(), node.height()), (RUN_PARTS + 9 * LEADING, 299));
+}
+
+#[test]
+fn a_glossary_that_the_ledger_cannot_give_is_fetched_and_nobody_is_blamed() {
+    let mut node = CatchUp::behind(2, 80);
+    (0..2).for_each(|relay| node.hear(relay, Message::HoldsRuns(proven([0, 1]))));
+    node.serve();
+    node.judge(None);
+    node.parts.clear();
+    node.judge(Some(RunVerdict::NeedsRest));
+    node.serve();
+    let asked = BTreeSet::from_iter(node.parts.iter().map(|it| usize::from(it.2)));
+    assert!(asked.into_iter().eq(LEADING..RUN_PARTS));
+    node.judge(None);
+    assert_eq!((node.height(), node.expelled()), (59, Vec::new()));
+}
+
+#[test]
+fn a_liar_that_withholds_its_glossary_does_not_cost_the_node_the_true_one() {
+    let mut node = CatchUp::behind(2, 80);
+    node.hear(0, Message::HoldsRuns(proven([0])));
+    node.serve();
+    node.judge(None);
+    node.hear(1, Message::HoldsRuns(proven([1])));
+    node.serve_with(PART_BYTES, |_, _| Some(FALSE));
+    assert_eq!(node.judge(Some(RunVerdict::NeedsRest)), FALSE);
+    node.hear(0, Message::HoldsRuns(proven([0, 1])));
+    node.wait(3_000);
+    node.parts.clear();
+    node.serve_with(PART_BYTES, |relay, _| (relay == 0).then_some(TRUE));
+    assert!(node.parts.iter().all(|it| it.0 == 1 || usize::from(it.2) < LEADING));
+    assert_eq!((node.judge(None), node.height()), (TRUE, 59));
 }
 
 #[test]

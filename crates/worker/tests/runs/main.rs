@@ -4,12 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use kestrel_chain::{Bundle, Leaf, MAX_PROOF_NODES, Prover, Run, Span, Statement, Txid, Verifier};
+use kestrel_chain::{
+    Bundle, Choices, Leaf, MAX_PROOF_NODES, Prover, Run, Span, Statement, TokenBlock, Txid,
+    Verifier,
+};
+use kestrel_ledger::Delta;
 use kestrel_protocol::limits::{PROOF_PARTS, RUN_PARTS};
 use kestrel_protocol::{Done, Job, PeerId, RunId, RunVerdict, SliceSet, Stall};
-use kestrel_store::{BundleLog, Disk, MemoryDisk, Options, RunLog, Store};
+use kestrel_store::{BundleLog, Disk, LedgerView, MemoryDisk, Options, RunLog, Store};
 use kestrel_traffic::{Block, History, Load, Recipe, World};
-use kestrel_worker::{Cut, Runs, Worker};
+use kestrel_worker::{Cut, Namer, Observer, Runs, Worker};
+
+mod names;
 
 const MARK: u8 = 0x4b;
 const END_TIME: u32 = 1_800_000_000;
@@ -39,7 +45,25 @@ impl Verifier for Forgeable {
     }
 }
 
+/// Follows a ledger as a prover does.
+#[derive(Default)]
+struct Names {
+    namer: Namer,
+    newest: Option<Choices>,
+}
+
+impl Observer for Names {
+    fn applied(&mut self, view: &LedgerView, block: &TokenBlock, delta: &Delta) {
+        if let Some(naming) = self.namer.on_applied(view, block, delta) {
+            self.newest = naming.choose();
+        }
+    }
+
+    fn rewound(&mut self, _: &LedgerView) {}
+}
+
 struct Rig {
+    names: Names,
     world: World,
     /// By height, to the end of `SPAN`.
     blocks: Vec<Block>,
@@ -67,19 +91,29 @@ impl Rig {
     }
 
     fn with(load: Load, height: u32) -> Self {
-        let history = History::new(1, 100, END_TIME).then(60, load);
+        Self::of(History::new(1, 100, END_TIME).then(60, load), height)
+    }
+
+    fn of(history: History, height: u32) -> Self {
         let mut world = World::new(&history);
         let blocks: Vec<_> = world.blocks().collect();
         let options =
             Options::new(history.params, world.genesis().clone(), blocks[1].chain.checkpoint());
         let disk = MemoryDisk::new();
-        let mut rig = Self { worker: open(&disk, &options, true), world, blocks, options, disk };
+        let mut rig = Self {
+            names: Names::default(),
+            worker: open(&disk, &options, true),
+            world,
+            blocks,
+            options,
+            disk,
+        };
         (2..=height as usize).for_each(|height| rig.take(&rig.blocks[height].clone()));
         rig
     }
 
     fn run(&mut self, job: Job) -> Done {
-        self.worker.run(job, &mut ()).unwrap()
+        self.worker.run(job, &mut self.names).unwrap()
     }
 
     fn take(&mut self, block: &Block) {
@@ -111,7 +145,7 @@ impl Rig {
             Vec::from_iter(bundles.iter().map(|it| (*it.header(), Vec::from_iter(it.leaves()))));
         let hidden = blocks[7].1.iter_mut().rfind(|leaf| matches!(leaf, Leaf::Full(_))).unwrap();
         *hidden = Leaf::Bare(hidden.txid());
-        parts_of(&Run::encode_leaves(MARK, &blocks, Some(&Forgeable)).unwrap(), true)
+        parts_of(&Run::encode_leaves(MARK, &blocks, Some(&Forgeable), None).unwrap(), true)
     }
 
     /// The edition is the one that the first part names. The blocks above the ledger are held.
@@ -225,7 +259,7 @@ fn a_run_that_proves_too_little_is_refused_so_that_it_cannot_take_the_place_of_a
     let mut rig = Rig::with(Load::new(1, 320), SPAN.last());
     let fat =
         parts_of(&Run::encode(MARK, &rig.bundles(), Some(&Lazy(false.into()))).unwrap(), true);
-    assert_eq!(rig.check(true, &fat[..PROOF_PARTS]), RunVerdict::NeedsBody);
+    assert_eq!(rig.check(true, &fat[..PROOF_PARTS]), RunVerdict::NeedsRest);
     assert_eq!(rig.check(true, &fat), RunVerdict::Bad);
     assert!(matches!(rig.check(true, &rig.parts(true)), RunVerdict::Good { .. }));
 }
@@ -244,7 +278,7 @@ fn a_host_that_has_the_bundles_builds_the_same_run_from_its_proofs_alone() {
 fn a_host_that_saw_the_blocks_catches_a_false_proof_and_keeps_no_proven_run_after_that() {
     let mut rig = Rig::at(SPAN.last());
     let forged = rig.forged_parts();
-    assert_eq!(rig.check(true, &forged[..PROOF_PARTS]), RunVerdict::NeedsBody);
+    assert_eq!(rig.check(true, &forged[..PROOF_PARTS]), RunVerdict::NeedsRest);
     assert!(
         matches!(rig.check(true, &forged), RunVerdict::FalseProof(evidence) if !evidence.is_empty())
     );
