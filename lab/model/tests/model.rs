@@ -153,6 +153,13 @@ fn family(name: &str, seeds: impl Iterator<Item = u64>) -> Vec<Outcome> {
 }
 
 #[test]
+fn every_promise_holds_with_faults_in_the_middle_of_runs_that_have_names() {
+    let outcomes = family("names", 0..16);
+    let with_runs = outcomes.iter().filter(|outcome| outcome.blocks_from_runs > 0).count();
+    assert!(with_runs > 12, "blocks came in runs in only {with_runs} seeds");
+}
+
+#[test]
 fn every_promise_holds_with_liars_kills_and_reorganisations_in_the_middle_of_runs() {
     let outcomes = family("runs", 0..40);
     let with_runs = outcomes.iter().filter(|it| it.blocks_from_runs > 0).count();

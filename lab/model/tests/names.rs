@@ -3,7 +3,6 @@
 use kestrel_model::{Proofs, Settings, Stores, play};
 use kestrel_scenario::{Mode, Options, Timeline};
 
-/// A run has about 125 bytes for each of these transfers, of which names save about 50.
 const TRANSFERS: f64 = 100.0;
 
 fn bytes_for_each_transfer(stores: Stores, step: &str) -> f64 {
@@ -17,14 +16,13 @@ fn bytes_for_each_transfer(stores: Stores, step: &str) -> f64 {
     let settings = Settings { stores, proofs: Proofs::Tiny, ..Settings::new(&timeline) };
     let report = play(&timeline, &settings).unwrap().report;
     assert!(report.passed() && report.waits["main"].never == 0, "{report}");
-    eprintln!("{report}");
     report.catch_up_bytes_per_block.unwrap() / TRANSFERS
 }
 
 #[test]
 fn real_stores_and_shared_ones_skip_the_same_glossaries() {
     let [own, shared] = [Stores::Own, Stores::Shared].map(|it| bytes_for_each_transfer(it, ""));
-    assert!(own < 105.0 && (own - shared).abs() < 3.0, "{own} against {shared}");
+    assert!(own < 85.0 && (own - shared).abs() < 3.0, "{own} against {shared}");
 }
 
 #[test]

@@ -68,6 +68,7 @@ impl Mix {
         general::INTRODUCERS,
         markets::MARKET,
         runs::RUNS,
+        runs::NAMES,
         forgers::FORGERS,
         forgers::DISPUTERS,
         shares::SHARES,

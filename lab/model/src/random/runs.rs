@@ -18,11 +18,34 @@ use crate::Proofs;
 /// fetched and undone within one storm.
 pub const RUNS: Mix = Mix { name: "runs", shape, plan };
 
+/// The same with a ledger and a history in which entries outlast the lead of names, so that runs have many.
+pub const NAMES: Mix = Mix {
+    name: "names",
+    shape: |timeline, rng| {
+        timeline.world.live_outputs = 1_500;
+        shape_within(6..10, timeline, rng)
+    },
+    plan: |storm| {
+        let at = storm.moment();
+        storm.tell(at / 2, vec![Lie::FalseNames], 0.3);
+        plan(storm)
+    },
+};
+
 /// A catch-up of these tiny blocks is over within this time.
 pub const CATCH_UP_MS: Millis = 2_500;
 
 pub fn shape(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
-    let history = rng.random_range(2 * RUN_BLOCKS..5 * RUN_BLOCKS);
+    shape_within(2..5, timeline, rng)
+}
+
+/// The history has so many spans.
+fn shape_within(
+    spans: std::ops::Range<u32>,
+    timeline: &mut Timeline,
+    rng: &mut ChaCha8Rng,
+) -> Tuning {
+    let history = rng.random_range(spans.start * RUN_BLOCKS..spans.end * RUN_BLOCKS);
     timeline.world.snapshot_age_blocks = history;
     timeline.world.other_transactions = rng.random_range(2..12);
     timeline.world.retarget_blocks = super::NO_RETARGET;
