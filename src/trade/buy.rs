@@ -17,6 +17,9 @@ pub struct Args {
     /// Buy only from this row of `kestrel offer list --ids`
     #[arg(long, value_name = "ID")]
     row: Option<String>,
+    /// If others get the previewed rows first, go on with any row within --for. --yes does so too
+    #[arg(long, requires = "price", conflicts_with_all = ["row", "live"])]
+    any_row: bool,
     #[command(flatten)]
     live: Live,
     #[command(flatten)]
@@ -27,6 +30,6 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let deal = Deal::new(Side::Buy, &args.tokens, args.price.as_deref())?;
     match args.live.live {
         true => deal.quote(args.live, &args.consent, context),
-        false => deal.trade(args.row, &args.consent, context),
+        false => deal.trade(args.row, args.any_row, &args.consent, context),
     }
 }

@@ -143,6 +143,7 @@ impl Deal {
     pub fn trade(
         self,
         row: Option<String>,
+        any_row: bool,
         consent: &Consent,
         context: &Context,
     ) -> anyhow::Result<()> {
@@ -170,7 +171,7 @@ impl Deal {
             (order.limit, order.max_fee) = (Some(preview.limit), preview.max_fee);
             order.fee_rate = Some(preview.fee_rate);
             // With --yes nobody has read the preview, and what was agreed is the limit.
-            order.agreed = if consent.yes { Vec::new() } else { preview.agreed };
+            order.agreed = if consent.yes || any_row { Vec::new() } else { preview.agreed };
         }
         order.dry_run = false;
         let traded: Traded = unlocked(&client, || consent.order(&client, &path, key, &order))?;

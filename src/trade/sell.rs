@@ -21,6 +21,9 @@ pub struct Args {
     /// Sell only to this row of `kestrel offer list --ids`
     #[arg(long, value_name = "ID", requires = "now")]
     row: Option<String>,
+    /// If others get the previewed rows first, go on with any row within --for. --yes does so too
+    #[arg(long, requires_all = ["price", "now"], conflicts_with_all = ["row", "live"])]
+    any_row: bool,
     #[command(flatten)]
     live: Live,
     #[command(flatten)]
@@ -30,7 +33,7 @@ pub struct Args {
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let deal = Deal::new(Side::Sell, &args.tokens, args.price.as_deref())?;
     match deal.price.filter(|_| !args.now) {
-        None => deal.trade(args.row, &args.consent, context),
+        None => deal.trade(args.row, args.any_row, &args.consent, context),
         Some(_) if args.live.live => deal.quote(args.live, &args.consent, context),
         Some(price) => args.consent.place(
             context,

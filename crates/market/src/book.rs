@@ -433,6 +433,10 @@ impl Book {
         self.taken.len() > before
     }
 
+    pub(crate) fn taken(&self) -> &BTreeSet<OutPoint> {
+        &self.taken
+    }
+
     pub(crate) fn has_taken(&self) -> bool {
         self.height < self.taken_until
     }

@@ -24,6 +24,8 @@ pub enum Switched {
     Shortlist { caller: u64, tokens: Tokens, draw: Draw },
     /// Give an empty answer if [`Gossip::expect`](crate::Gossip::expect) takes it, and otherwise refuse.
     Expect { caller: u64, offer: Offer },
+    /// A provider replies with [`Gossip::taken_offers`](crate::Gossip::taken_offers), and any other node refuses.
+    Taken { caller: u64, salt: u64 },
 }
 
 /// A peer has one slot, so the table is no larger than the node's connections.
@@ -68,6 +70,9 @@ impl Switchboard {
             }
             (Some(Call::Expect(offer)), _) => {
                 self.outputs.push_back(Switched::Expect { caller, offer })
+            }
+            (Some(Call::Taken(salt)), _) => {
+                self.outputs.push_back(Switched::Taken { caller, salt })
             }
             _ => self.refuse([caller]),
         }

@@ -44,4 +44,5 @@ pub use row::{Row, RowId, Source};
 pub use spends::WholeBlock;
 pub use trade::Trade;
 pub use trading::{Effect, OrderError, Situation, Trading, find_own};
+pub use vetting::Inquiry;
 pub use wish::{Fill, Wish};

@@ -38,6 +38,14 @@ pub(crate) const UNSTAKED_SHEETS: usize = 1_024;
 pub(crate) const SHUN_BLOCKS: u32 = 2;
 /// The most blocks between two questions about an offer whose output providers call gone.
 pub(crate) const LONGEST_VETTING_GAP: u32 = 64;
+/// How long providers have to answer about the offers that a trader looks at.
+pub const VETTING_TIMEOUT: Duration = ms(3_000);
+/// The least time between two of a node's questions about taken offers.
+pub const TAKEN_GAP: Duration = ms(3_000);
+/// A provider spends 4 Mbit/s on those at most. Each counts with the connection that it comes on.
+pub(crate) const TAKEN_BYTE_INTERVAL: Duration = Duration::from_micros(2);
+pub(crate) const TAKEN_BURST_BYTES: u32 = 500_000;
+pub(crate) const TAKEN_CALL_BYTES: u32 = 2_500;
 /// Failures are forgotten this long after that.
 pub(crate) const CLEAN_BLOCKS: u32 = 30;
 /// A maker's new sheet is tried at once after up to this many failures. A stalled swap counts as more.

@@ -177,6 +177,23 @@ export function marketOrder(side, wish, choice) {
 }
 
 /**
+ * A trade with the book that the node holds to its limit and the preview's fee, whichever rows it gets.
+ * @param {Side} side
+ * @param {{ tokens: Units, limit: Units, fee_rate?: number }} wish
+ * @returns {Order}
+ */
+export function anyRowOrder(side, wish) {
+  return async (isRenewal) => {
+    const plan = await marketOrder(side, wish)(isRenewal);
+    const body = { .../** @type {{ limit: Units }} */ (plan.body), agreed: [] };
+    const label = `If others are quicker, ${side === "buy" ? "you pay at most" : "you get at least"}`;
+    /** @type {[string, Child][]} */
+    const terms = [...plan.terms, [label, h("strong", {}, amount(body.limit, "coin"))]];
+    return { ...plan, body, terms };
+  };
+}
+
+/**
  * A swap that is undecided when the node replies can still go either way, so the receipt goes by its items.
  * @param {Side} side
  * @param {bigint} planned
@@ -187,10 +204,10 @@ function tradeReceipt(side, planned, { fills, skipped }) {
   const tally = (/** @type {Activity[]} */ items) => {
     const sum = (/** @type {"tokens" | "price"} */ leg, /** @type {string[]} */ states) =>
       fills
-        .filter((_, at) => states.includes(items[at].state))
+        .filter((_, at) => states.includes(items[at].rejected ? "refused" : items[at].state))
         .reduce((total, fill) => total + BigInt(fill[leg] ?? 0), 0n);
     const sent = ["pending", "confirmed", "final", "reorged"];
-    const undecided = sum("tokens", ["signed", "cancelling"]);
+    const undecided = sum("tokens", ["signed", "cancelling", "refused"]);
     return { traded: sum("tokens", sent), price: sum("price", sent), undecided };
   };
   return {

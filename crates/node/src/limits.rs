@@ -237,7 +237,5 @@ pub const MAX_TRADES: usize = 10_000;
 pub const TRADE_BLOCKS: u32 = 1_440;
 pub const TRADE_READING: Duration = Duration::from_millis(200);
 
-/// How long a call for the book waits to hear whether its offers' outputs exist, and how long each
-/// provider has to say so.
+/// How long a call for the book waits to hear whether its offers can still be taken.
 pub(crate) const VETTING_WAIT: Duration = Duration::from_millis(250);
-pub(crate) const VETTING_TIMEOUT: Duration = Duration::from_secs(3);

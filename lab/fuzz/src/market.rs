@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use kestrel_market::message::{
-    Call, Note, Reply, Request, Shortlist, Slot, Ticket, decode, encode,
+    Call, Note, Reply, Request, Shortlist, Slot, TakenOffers, Ticket, decode, encode,
 };
 use kestrel_market::{Id, Listing};
 use serde::Serialize;
@@ -25,6 +25,7 @@ pub const MARKET: Target = Target {
     run: |data| {
         let _ =
             (read::<Note>(data), read::<Call>(data), read::<Reply>(data), read::<Shortlist>(data));
+        let _ = read::<TakenOffers>(data);
         if let Some(Request::Settle { proposal, .. }) = read(data) {
             let _ = bitcoin::Psbt::deserialize(&proposal);
         }

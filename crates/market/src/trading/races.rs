@@ -6,7 +6,7 @@ use std::time::Duration;
 use kestrel_wallet::{Error, Ties};
 
 use super::Turn;
-use super::unspent::SpendWatch;
+use super::unspent::{UnspentCheck, Verdict};
 use crate::limits::{MAX_LOSSES, ORDER_TIME, RACING_TIME};
 
 pub(super) struct Races {
@@ -15,7 +15,7 @@ pub(super) struct Races {
     losses: u8,
     /// Asks whether the swap to replace has lost by the wallet's own coins. Another copy of the wallet
     /// may have carried out the order, or a maker may have sent the swap after all.
-    own_coins: Option<SpendWatch>,
+    own_coins: Option<UnspentCheck>,
     is_chained: bool,
     began: Duration,
     /// No further swap starts after this.
@@ -48,7 +48,7 @@ impl Races {
     /// The swap in this item has lost, and the next one is to replace it.
     pub fn note_lost(&mut self, turn: &mut Turn, id: u64) -> Result<(), Error> {
         let coins = turn.wallet.coins_to_keep(id)?;
-        self.own_coins = Some(SpendWatch::begin(turn, coins, Duration::ZERO));
+        self.own_coins = Some(UnspentCheck::begin(turn, coins));
         (self.ties.replaces, self.is_chained) = (Some(id), true);
         self.deadline = (turn.now() + ORDER_TIME).min(self.began + RACING_TIME);
         self.note_late();
@@ -63,8 +63,8 @@ impl Races {
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<Result<(), Error>> {
         let Some(id) = self.ties.replaces else { return Poll::Ready(Ok(())) };
         turn.wallet.coins_to_keep(id)?;
-        if let Some(watch) = &mut self.own_coins
-            && ready!(watch.poll(turn))
+        if let Some(check) = &mut self.own_coins
+            && ready!(check.poll(turn)) == Verdict::Spent
         {
             let why = format!("providers say that the coins of item {id} are spent");
             return Poll::Ready(Err(Error::WrongState(why)));

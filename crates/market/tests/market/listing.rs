@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use kestrel_market::limits::TAKEN_GAP;
 use kestrel_market::limits::{OFFER_BLOCKS, RENEWAL_BLOCKS};
+use kestrel_market::message::{Call, decode, encode};
 use kestrel_market::{Book, Gossip, Listing, WholeBlock, api};
-use kestrel_messages::outspend::{Outspend, OutspendQuery, Purpose};
+use kestrel_messages::outspend::{Outspend, Outspends};
+use kestrel_messages::query::{self, Answer, Query};
 use kestrel_wallet::{Ledger, Side};
 
 use crate::cheat::{Cheat, build, output, prevout};
@@ -121,11 +124,27 @@ fn an_offer_that_a_large_transaction_has_spent_is_not_shown() {
     let proof = gossip.book().spends_in(&block.unwrap()).remove(0);
     gossip.publish(proof, &shown, Duration::ZERO);
     assert_eq!(shown_asks(&gossip, &shown), 1, "the proof is too large for the book");
-    let outputs = gossip.take_unvetted(0..50, tip.height, Duration::ZERO);
-    let query = OutspendQuery { outputs, purpose: Purpose::Book };
-    let answer = world.base.outspends(&query).outputs;
-    gossip.vet(query.outputs, &[answer], 1, tip.height);
+    vet(&mut gossip, (0..50, 1), &shown, Duration::ZERO, |_, body| {
+        let Query::Outspends(query) = query::decode(body)? else { return None };
+        Some(query::encode(&Answer::Outspends(world.base.outspends(&query))))
+    });
     assert_eq!(shown_asks(&gossip, &shown), 0);
+}
+
+/// Looks at a page, and lets that many providers answer all that is asked.
+fn vet(
+    gossip: &mut Gossip,
+    (page, providers): (std::ops::Range<usize>, usize),
+    ledger: &dyn Ledger,
+    now: Duration,
+    mut answer: impl FnMut(usize, &[u8]) -> Option<Vec<u8>>,
+) {
+    let mut open = gossip.vet(page, (providers, 70), ledger, now);
+    while let Some(inquiry) = open.pop() {
+        let answers =
+            Vec::from_iter(inquiry.calls().filter_map(|(to, _, body)| answer(to.into(), &body)));
+        open.extend(gossip.conclude(inquiry, &answers, ledger.block().height, now));
+    }
 }
 
 fn shown_asks(gossip: &Gossip, ledger: &dyn Ledger) -> usize {
@@ -139,20 +158,58 @@ fn an_offer_is_hidden_only_if_most_providers_lack_its_output_and_none_has_it() {
     let (_, offer) = seller.list(&mut world, 400, 50_000);
     let (shown, mut gossip) = (world.shown(), gossip(100));
     gossip.publish(Listing::offer(offer, shown.block().height), &shown, Duration::ZERO);
-    assert_eq!(gossip.take_unvetted(1..50, 10, Duration::ZERO), []);
-    // The offers that are shown after five providers were asked, if they were.
-    let mut hear = |height, said: &[Outspend]| {
-        let lots = gossip.take_unvetted(0..50, height, Duration::ZERO);
-        let was_asked = !lots.is_empty();
-        gossip.vet(lots, &Vec::from_iter(said.iter().map(|one| vec![*one])), 5, height);
+    // Whether the offer is shown after some blocks and five providers' answers, if they were asked.
+    let mut hear = |page, blocks, said: &[Outspend]| {
+        (0..blocks).for_each(|_| _ = world.mine(1));
+        let (shown, mut was_asked) = (world.shown(), false);
+        vet(&mut gossip, (page..50, 5), &shown, Duration::ZERO, |provider, body| {
+            let Query::Outspends(_) = query::decode(body)? else { return None };
+            was_asked = true;
+            let outspends = Outspends { outputs: vec![*said.get(provider)?], shortfall: None };
+            Some(query::encode(&Answer::Outspends(outspends)))
+        });
         assert_eq!(asks(&mut gossip, &shown).len(), 1, "orders still have it");
         was_asked.then(|| shown_asks(&gossip, &shown))
     };
-    assert_eq!(hear(10, &[Gone; 2]), Some(1));
-    assert_eq!(hear(10, &[Gone; 5]), None);
-    assert_eq!(hear(11, &[Gone, Gone, Gone, Gone, Unspent]), Some(1));
-    assert_eq!(hear(12, &[SpentInMempool; 5]), Some(1));
-    let asked = (100..300).filter(|&height| hear(height, &[Gone; 3]) == Some(0));
-    assert_eq!(Vec::from_iter(asked), [100, 101, 102, 104, 108, 116, 132, 164, 228, 292]);
-    assert_eq!(hear(400, &[Unspent]), Some(1));
+    assert_eq!(hear(1, 0, &[Gone; 5]), None);
+    assert_eq!(hear(0, 0, &[Gone; 2]), Some(1));
+    assert_eq!(hear(0, 0, &[Gone; 5]), None);
+    assert_eq!(hear(0, 1, &[Gone, Gone, Gone, Gone, Unspent]), Some(1));
+    assert_eq!(hear(0, 1, &[SpentInMempool; 5]), Some(1));
+    let asked = (0..200).filter(|_| hear(0, 1, &[Gone; 3]) == Some(0));
+    assert_eq!(Vec::from_iter(asked), [0, 1, 2, 4, 8, 16, 32, 64, 128, 192]);
+    assert_eq!(hear(0, 64, &[Unspent]), Some(1));
+}
+
+#[test]
+fn a_taken_offer_is_hidden_before_the_block_as_far_as_the_providers_allowance_goes() {
+    let (mut world, mut seller, _) = market();
+    let offers = [50_000, 60_000].map(|price| seller.list(&mut world, 400, price).1);
+    let (shown, mut now) = (world.shown(), Duration::ZERO);
+    let [mut trader, mut informed, mut unaware] = [(); 3].map(|()| {
+        let mut node = gossip(100);
+        for offer in offers.clone() {
+            node.publish(Listing::offer(offer, shown.block().height), &shown, now);
+        }
+        node
+    });
+    informed.book_mut().note_taken([offers[0].outpoint]);
+    // Each provider is informed, unaware, silent, or has had other callers. It gives the rows and the calls.
+    let mut look = |providers: &str| {
+        let mut calls = 0;
+        now += TAKEN_GAP;
+        vet(&mut trader, (0..50, 5), &shown, now, |provider, body| {
+            let Call::Taken(salt) = decode(body).filter(|_| body.len() < 16)? else { return None };
+            calls += 1;
+            match providers.as_bytes()[provider] {
+                b'i' => Some(encode(&informed.taken_offers(salt, now))),
+                b'u' => Some(encode(&unaware.taken_offers(salt, now))),
+                b'o' => (0..300).fold(None, |_, _| Some(encode(&informed.taken_offers(salt, now)))),
+                _ => None,
+            }
+        });
+        (shown_asks(&trader, &shown), calls)
+    };
+    let looks = ["ii...", "iiiiu", "iii..", "iiiii", "uiiii", "oiiii", "iiiii"].map(&mut look);
+    assert_eq!(looks, [(2, 6), (2, 6), (1, 6), (1, 1), (2, 1), (2, 1), (2, 0)]);
 }

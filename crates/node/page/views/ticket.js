@@ -3,7 +3,7 @@
 import { readAmount } from "../api.js";
 import { h } from "../dom.js";
 import { amount, ASSET_NAMES } from "../format.js";
-import { liveQuote, marketOrder, walletOrder } from "../orders.js";
+import { anyRowOrder, liveQuote, marketOrder, walletOrder } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade, confirmedBalance, redraw } from "../state.js";
 import { Task } from "../task.js";
@@ -101,12 +101,21 @@ function methodsOf(side) {
       fields: () => [
         tokensField(),
         priceField(side === "buy" ? "Highest price (optional)" : "Lowest price (optional)", false),
+        h(
+          "label.check",
+          {},
+          h("input", { type: "checkbox", name: "any_row" }),
+          "If others are quicker, go on as far as that price",
+        ),
         feeField(),
       ],
       read: async (values) => {
         const tokens = await readAmount(values.tokens, "token");
         const limit = values.price.trim() ? await readPrice(values, tokens) : undefined;
-        return marketOrder(side, { tokens, limit, fee_rate: await readFeeRate(values) });
+        const wish = { tokens, limit, fee_rate: await readFeeRate(values) };
+        if (!values.any_row) return marketOrder(side, wish);
+        if (limit === undefined) throw new Error("name the price as far as which to go on");
+        return anyRowOrder(side, { ...wish, limit });
       },
     },
     quote: {

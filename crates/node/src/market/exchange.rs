@@ -58,6 +58,12 @@ pub(super) async fn run(
                         shortlists.spawn(call.origin, 1, market.clone().expect(call, offer));
                     }
                 }
+                Switched::Taken { caller, salt } => {
+                    let call = callers.remove(&caller).expect("a call gets one reply");
+                    if handle.config().provider_key.is_some() {
+                        shortlists.spawn(call.origin, 1, market.clone().name_taken(call, salt));
+                    }
+                }
                 Switched::Deliver { caller, sealed, .. } => {
                     let call = callers.remove(&caller).expect("a call gets one reply");
                     let _ = market.0.trading.send(Input::Delivered(call, sealed));
@@ -94,6 +100,11 @@ impl Market {
             self.0.stir.notify_one();
             call.answer(Bytes::new());
         }
+    }
+
+    async fn name_taken(self, call: Call, salt: u64) {
+        let taken = self.read(move |gossip, _, now| gossip.taken_offers(salt, now)).await;
+        call.answer(encode(&taken).into());
     }
 
     async fn shortlist(self, call: Call, wanted: (Tokens, Draw)) {

@@ -195,6 +195,10 @@ impl Call {
             return Stage::Due(context.now + POLL);
         }
         find_own(desk.wallet, desk.ledger, desk.gossip.book_mut());
+        let seed = context.world.draw("vetting", context.id, context.now as u32);
+        let asked =
+            (context.world.keys.len(), u64::from_le_bytes(*seed.first_chunk().expect("32 bytes")));
+        desk.inquiries.unsent.extend(desk.gossip.vet(0..PAGE, asked, desk.ledger, now));
         let book = Book::read(desk.gossip, desk.ledger, 0..PAGE, now);
         let Some(order) = self.mover.pick(book, side, kind) else { return Stage::Answered(None) };
         // The wait that is measured begins with the order.

@@ -2,6 +2,7 @@
 //! drives them as the product's node does.
 
 mod bot;
+mod inquiries;
 mod shopper;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use kestrel_wallet::{Ledger, Parcel, Wallet};
 use kestrel_worker::wallet::{Shown, WalletFile};
 
 pub use self::bot::{Bot, Sent};
+use self::inquiries::Inquiries;
 pub use self::shopper::Shopper;
 use crate::computer::Context;
 use crate::engine::Nanos;
@@ -34,7 +36,8 @@ const CARRIED_OFFERS: u64 = 2_000_000;
 const SWITCHED_CALL: u64 = 1 << 62;
 const TRADING_CALL: u64 = 1 << 61;
 const SUBMITTED_CALL: u64 = SWITCHED_CALL | TRADING_CALL;
-const PART_BITS: u64 = 7 << 61;
+const VETTING_CALL: u64 = TRADING_CALL | 1 << 60;
+const PART_BITS: u64 = 15 << 60;
 
 /// What a turn takes, and one that signs and syncs the wallet's file.
 const TURN_TIME: Nanos = MS;
@@ -84,6 +87,7 @@ pub struct Desk<'a> {
     pub ledger: &'a dyn Ledger,
     pub gossip: &'a mut Gossip,
     pub trading: &'a mut Trading,
+    pub inquiries: &'a mut Inquiries,
     pub now: Now,
 }
 
@@ -110,6 +114,7 @@ pub struct Marketplace {
     switchboard: Switchboard,
     trading: Trading,
     submitter: Submitter,
+    inquiries: Inquiries,
     providers: usize,
     is_relay: bool,
     /// Each lasting peer, where it was dialled, and whether it relays.
@@ -134,6 +139,7 @@ impl Marketplace {
             switchboard: Switchboard::default(),
             trading: Trading::new(seed),
             submitter: Submitter::default(),
+            inquiries: Inquiries::default(),
             providers: world.keys.len(),
             is_relay: is_provider,
             peers: BTreeMap::new(),
@@ -193,6 +199,7 @@ impl Marketplace {
                 match call & PART_BITS {
                     SWITCHED_CALL => self.switchboard.answered(number, body),
                     TRADING_CALL => self.trading.answered(number, body),
+                    VETTING_CALL => self.inquiries.answered(number, body),
                     SUBMITTED_CALL => {
                         self.submitter.answered(number, body.as_deref(), attendance, now)
                     }
@@ -297,6 +304,7 @@ impl Marketplace {
                 .for_each(|it| gossip.receive(peer, it, ledger, now));
         }
         let next = gossip.advance(ledger, now).unwrap_or(Duration::MAX);
+        let next = next.min(self.inquiries.poll(gossip, ledger.block().height, now, commands));
         self.due = next.max(now + Duration::from_millis(1));
         self.has_news |= self.trading.awaits_book() && standing(gossip) != before;
         commands.extend(std::iter::from_fn(|| gossip.poll()).map(|output| match output {
@@ -328,6 +336,10 @@ impl Marketplace {
                 Switched::Expect { caller, offer } => {
                     let is_held = self.gossip.expect(offer, ledger, now);
                     commands.push((0, self.reply(caller, is_held.then(Vec::new))));
+                }
+                Switched::Taken { caller, salt } => {
+                    let taken = is_provider.then(|| encode(&self.gossip.taken_offers(salt, now)));
+                    commands.push((TURN_TIME, self.reply(caller, taken)));
                 }
                 Switched::Shortlist { caller, tokens, draw } => {
                     let shortlist =
@@ -361,7 +373,7 @@ impl Marketplace {
             let effects = self.trading.commit(Err(kestrel_wallet::Error::NoWallet));
             return drop(self.carry_out(effects, 0, commands));
         };
-        let Self { gossip, trading, was_synced, .. } = self;
+        let Self { gossip, trading, inquiries, was_synced, .. } = self;
         let work = |wallet: &mut Wallet| {
             let before = wallet.last_event();
             // What was sent before a sleep or an outage may have reached nobody.
@@ -371,7 +383,7 @@ impl Marketplace {
             for (txid, verdict) in verdicts {
                 wallet.submitted(txid, verdict);
             }
-            client.act(Desk { wallet, ledger, gossip, trading, now }, context);
+            client.act(Desk { wallet, ledger, gossip, trading, inquiries, now }, context);
             trading.turn(wallet, ledger, gossip, situation);
             has_written = wallet.last_event() > before;
             Ok(())

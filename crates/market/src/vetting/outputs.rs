@@ -1,8 +1,4 @@
-//! Hides from a trader the offers whose outputs are gone, where no proof of that fits the book.
-//!
-//! Only the offers that a trader is looking at are asked about, once for each block. One provider
-//! that has an output is enough to show its offer, as it is to take it. So the node asks one provider
-//! first, and all of them only about what that one lacks. Orders don't go by the outcome.
+//! The offers whose outputs are gone. Those that a trader looks at are asked about once for each block.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,17 +6,18 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, TxOut};
 use kestrel_messages::limits::MAX_QUERY_OUTPUTS;
-use kestrel_messages::outspend::Outspend;
+use kestrel_messages::outspend::{Outspend, OutspendQuery, Purpose};
+use kestrel_messages::query::{self, Answer, Query};
 use kestrel_wallet::Side;
 
 use crate::limits::LONGEST_VETTING_GAP;
 use crate::{Gossip, Row, Source};
 
 /// An offer's output as its seller signed it.
-type Lot = (OutPoint, TxOut);
+pub(super) type Lot = (OutPoint, TxOut);
 
 #[derive(Default)]
-pub(crate) struct Vetting(BTreeMap<OutPoint, Finding>);
+pub(super) struct Outputs(BTreeMap<OutPoint, Finding>);
 
 struct Finding {
     output: TxOut,
@@ -29,7 +26,7 @@ struct Finding {
     gone_since: Option<u32>,
 }
 
-impl Vetting {
+impl Outputs {
     fn finding(&self, row: &Row<'_>) -> Option<&Finding> {
         let finding = self.0.get(&row.id.outpoint)?;
         (lot_of(row)?.1 == finding.output).then_some(finding)
@@ -40,6 +37,10 @@ impl Vetting {
     }
 }
 
+pub(super) fn question(lots: &[Lot]) -> Vec<u8> {
+    query::encode(&Query::Outspends(OutspendQuery { outputs: lots.into(), purpose: Purpose::Book }))
+}
+
 fn lot_of(row: &Row<'_>) -> Option<Lot> {
     let Source::Standing(offer) = row.source else { return None };
     Some((offer.outpoint, offer.prevout()))
@@ -47,19 +48,26 @@ fn lot_of(row: &Row<'_>) -> Option<Lot> {
 
 impl Gossip {
     /// The outputs to ask about now, for the asks in `page` and those that are hidden among them.
-    pub fn take_unvetted(&mut self, page: Range<usize>, height: u32, now: Duration) -> Vec<Lot> {
+    pub(super) fn take_unvetted(
+        &mut self,
+        page: Range<usize>,
+        height: u32,
+        now: Duration,
+    ) -> Vec<Lot> {
         let (mut place, mut lots) = (0, Vec::new());
         for row in self.known_rows(Side::Sell, now) {
             if place >= page.end || lots.len() == MAX_QUERY_OUTPUTS {
                 break;
             }
-            if place >= page.start && self.vetting.finding(&row).is_none_or(|old| old.due <= height)
+            if place >= page.start
+                && !self.vetting.taken.hides(&row)
+                && self.vetting.outputs.finding(&row).is_none_or(|old| old.due <= height)
             {
                 lots.extend(lot_of(&row));
             }
             place += usize::from(!self.vetting.hides(&row));
         }
-        let Vetting(mut findings) = std::mem::take(&mut self.vetting);
+        let Outputs(mut findings) = std::mem::take(&mut self.vetting.outputs);
         findings.retain(|outpoint, _| self.book().standing(outpoint).is_some());
         for (outpoint, output) in lots.iter().cloned() {
             let old = findings.get(&outpoint).filter(|old| old.output == output);
@@ -69,22 +77,28 @@ impl Gossip {
             let due = height + gap.clamp(1, LONGEST_VETTING_GAP);
             findings.insert(outpoint, Finding { output, due, gone_since });
         }
-        self.vetting = Vetting(findings);
+        self.vetting.outputs = Outputs(findings);
         lots
     }
 
     /// Takes the answers about `lots` of some of the roster's `providers`. Gives the lots that they
     /// leave undecided: nobody has them, and no more than half of the roster has said so.
-    pub fn vet(
+    pub(super) fn weigh_outputs(
         &mut self,
         lots: Vec<Lot>,
-        answers: &[Vec<Outspend>],
+        answers: &[Vec<u8>],
         providers: usize,
         height: u32,
     ) -> Vec<Lot> {
+        let answers =
+            Vec::from_iter(answers.iter().filter_map(|body| match query::decode(body)? {
+                Answer::Outspends(answer) => Some(answer.outputs),
+                _ => None,
+            }));
         let mut undecided = Vec::new();
         for (at, lot) in lots.into_iter().enumerate() {
-            let finding = self.vetting.0.get_mut(&lot.0).filter(|finding| finding.output == lot.1);
+            let finding =
+                self.vetting.outputs.0.get_mut(&lot.0).filter(|finding| finding.output == lot.1);
             let Some(finding) = finding else { continue };
             let said = || answers.iter().filter_map(|answer| answer.get(at));
             if said().any(|outspend| *outspend != Outspend::Gone) {
