@@ -35,7 +35,7 @@ pub use book::Book;
 pub use coverage::Coverage;
 pub use crossing::BestRows;
 pub use draw::Draw;
-pub use gossip::{Gossip, Output};
+pub use gossip::{Gossip, Output, ShortlistDraft};
 pub use host::{Switchboard, Switched};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
 pub use maker::{Maker, Settlement, Step};

@@ -104,6 +104,8 @@ pub struct Shortlist {
     pub is_contested: bool,
     /// How many swaps it has seen take offers in the last few seconds.
     pub crowd: u32,
+    /// The offers that its full node has just found unspent. It asks only about the likeliest choices.
+    pub unspent: Vec<OutPoint>,
 }
 
 /// A taker's secret name for one firm.

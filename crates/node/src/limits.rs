@@ -224,7 +224,10 @@ pub const AUDIT_POLL: Duration = Duration::from_secs(1);
 /// Peers' notes that wait for the book. More are dropped, and a later comparison makes up for them.
 pub const MARKET_NOTES: usize = 128;
 /// Buyers for whom a provider is working out a shortlist at once.
-pub const SHORTLIST_CALLS: usize = 128;
+pub const SHORTLIST_CALLS: usize = 1_024;
+/// Calls to the full node at once for those, and how long a shortlist waits for its own.
+pub(crate) const PARALLEL_OFFER_CHECKS: usize = 4;
+pub(crate) const OFFER_CHECK_WAIT: Duration = Duration::from_millis(100);
 /// How often a call to lock the wallet looks whether the swaps under way are over.
 pub const LOCK_POLL: Duration = Duration::from_millis(50);
 /// Rows of each side in a reply, unless told and at most.

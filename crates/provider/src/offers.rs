@@ -20,6 +20,8 @@ use crate::{BaseNode, RpcError};
 
 pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
     let (handle, market) = (setup.handle(), setup.market());
+    let full_node = base.clone();
+    market.check_offers_with(Box::new(move |query| full_node.outspends(query).ok()));
     setup.spawn(pass_over_void(handle.clone(), market.clone(), base.clone()));
     setup.spawn(async move {
         let (mut view, mut checked) = (handle.view(), BTreeSet::new());

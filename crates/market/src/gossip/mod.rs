@@ -23,6 +23,7 @@ use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
 use kestrel_wallet::{Ledger, Offer, Side};
 
+pub use self::shortlist::ShortlistDraft;
 use crate::draw::Crowd;
 use crate::expected::Expected;
 use crate::limits::{AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, QUORUM};

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, TxOut};
 use kestrel_ledger::Tokens;
+use kestrel_messages::outspend::{Outspend, OutspendQuery, Outspends, Purpose};
 use kestrel_wallet::{Ledger, Side, Terms};
 
 use super::Gossip;
@@ -19,6 +20,29 @@ fn is_useful(size: Tokens, wanted: Tokens) -> bool {
     size.0 >= wanted.0.div_ceil(MAX_FILLS as u64)
 }
 
+/// A shortlist that waits for the full node's word on the offers that its buyer is likely to choose.
+/// That spares the buyer a round trip, in which others could take them.
+pub struct ShortlistDraft {
+    shortlist: Shortlist,
+    likely: Vec<(OutPoint, TxOut)>,
+}
+
+impl ShortlistDraft {
+    /// The question for the full node, if there is one.
+    pub fn query(&self) -> Option<OutspendQuery> {
+        let (outputs, purpose) = (self.likely.clone(), Purpose::Swap { least_fee_rate: 0 });
+        (!outputs.is_empty()).then_some(OutspendQuery { outputs, purpose })
+    }
+
+    pub fn finish(self, answer: Option<Outspends>) -> Shortlist {
+        let found =
+            self.likely.into_iter().zip(answer.into_iter().flat_map(|answer| answer.outputs));
+        let unspent =
+            found.filter(|(_, state)| *state == Outspend::Unspent).map(|((lot, _), _)| lot);
+        Shortlist { unspent: unspent.collect(), ..self.shortlist }
+    }
+}
+
 impl Gossip {
     /// The answer to a buyer of at most `tokens`, unless this node is still fetching the book.
     pub fn shortlist(
@@ -26,7 +50,7 @@ impl Gossip {
         (tokens, draw): (Tokens, Draw),
         ledger: &dyn Ledger,
         now: Duration,
-    ) -> Option<Shortlist> {
+    ) -> Option<ShortlistDraft> {
         self.is_sure(ledger).then_some(())?;
         let (crowd, is_contested) = (self.crowd.size(now), self.book.has_taken());
         // In a crowd, the best rows only show the buyer what its draw may cost.
@@ -35,10 +59,18 @@ impl Gossip {
         let last = (crowd >= CROWD_STEP).then(|| useful.nth(CROWDED_SHORTLIST_ROWS - 1)).flatten();
         let count = last.map_or(SHORTLIST_ROWS, |(count, _)| count);
         let (mut named, cut) = self.book.best(Side::Sell, count, tokens, now);
-        if let Some(cut) = cut.filter(|_| is_contested) {
-            named.extend(self.drawn(tokens, draw, draw.reach(crowd), cut));
-        }
-        Some(Shortlist { listings: self.book.copies(named), cut, is_contested, crowd })
+        let likely = match cut.filter(|_| is_contested) {
+            Some(cut) => self.drawn(tokens, draw, draw.reach(crowd), cut),
+            None => self.book.best(Side::Sell, 1, tokens, now).0.into_iter().collect(),
+        };
+        named.extend(&likely);
+        let likely = likely.iter().filter_map(|lot| match self.book.at(lot)? {
+            Listing::Offer { offer, .. } => Some((*lot, offer.prevout())),
+            _ => None,
+        });
+        let (listings, unspent) = (self.book.copies(named), Vec::new());
+        let shortlist = Shortlist { listings, cut, is_contested, crowd, unspent };
+        Some(ShortlistDraft { shortlist, likely: likely.collect() })
     }
 
     /// The reach counts from the cut, since any row before it may be the best that suits the buyer.

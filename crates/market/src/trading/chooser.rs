@@ -27,6 +27,8 @@ pub(super) struct Chooser {
 pub(super) struct Choice {
     /// The fill to try, and then any drawn offers that can stand in for it.
     pub fills: Vec<Fill>,
+    /// Whether providers have already found the first of those unspent.
+    pub is_checked: bool,
     /// If not, the wait ran out while a better row might still have come.
     pub is_certain: bool,
 }
@@ -51,7 +53,7 @@ impl Chooser {
         }
         find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         wish.track_row(turn.gossip.book());
-        let (next, fills) = self.best(turn, wish);
+        let (next, mut fills) = self.best(turn, wish);
         let listed = self.shortlists.as_ref().map_or(Coverage::Unknown, Shortlists::coverage);
         let known = turn.gossip.coverage(self.side).or_further(listed);
         let is_certain = !wish.may_be_beaten(fills.first(), known);
@@ -66,8 +68,12 @@ impl Chooser {
             turn.agenda.awaits_book = true;
             return Poll::Pending;
         }
+        let checked = self.shortlists.as_ref().and_then(|shortlists| {
+            fills.iter().position(|fill| shortlists.vouches_for(&fill.row.outpoint, turn.now()))
+        });
+        fills.drain(..checked.unwrap_or(0));
         (*wish, self.shortlists, self.again) = (next, None, None);
-        Poll::Ready(Choice { fills, is_certain })
+        Poll::Ready(Choice { fills, is_checked: checked.is_some(), is_certain })
     }
 
     /// The time by which a quote that is better than `fill` should be back in the book, if the last

@@ -111,7 +111,8 @@ enum Stage {
     /// It waits for the outcome of a ping, if the row's maker has been sent one.
     Calling(Fill),
     /// Other buyers may have got to these offers first, which the ledger won't show until the next block.
-    Taking(Vec<Fill>, UnspentCheck),
+    /// There is no check if the shortlists have made it.
+    Taking(Vec<Fill>, Option<UnspentCheck>),
     /// The purchase in this item waits for the providers' verdict, until that time.
     Sending(Fill, u64, Duration),
     Swapping(Fill, Box<Swap>),
@@ -216,11 +217,10 @@ impl Filling {
                     continue;
                 }
                 Stage::Choosing => {
-                    let fills = ready!(self.choose(turn));
-                    if fills.is_empty() {
+                    let Some(choice) = ready!(self.choose(turn)) else {
                         return Poll::Ready(Ok(()));
-                    }
-                    self.begin(turn, ticket, fills);
+                    };
+                    self.begin(turn, ticket, choice);
                     continue;
                 }
                 Stage::Calling(fill) => {
@@ -237,9 +237,14 @@ impl Filling {
                     }
                 }
                 Stage::Taking(fills, check) => {
-                    let verdict = ready!(check.poll(turn));
+                    let verdict = match check {
+                        Some(check) => ready!(check.poll(turn)),
+                        None => Verdict::Unspent,
+                    };
                     ready!(may_sign);
-                    let fill = fills[check.first_unspent().unwrap_or(0)].clone();
+                    let fill = fills
+                        [check.as_ref().and_then(UnspentCheck::first_unspent).unwrap_or(0)]
+                    .clone();
                     let begun = match (&fill.source, verdict) {
                         (Source::Standing(offer), Verdict::Unspent) => {
                             self.take(turn, ticket, &fill, offer)
@@ -289,30 +294,31 @@ impl Filling {
         }
     }
 
-    fn choose(&mut self, turn: &mut Turn) -> Poll<Vec<Fill>> {
-        let Choice { fills, is_certain } =
-            ready!(self.chooser.poll(turn, &mut self.wish, self.races.losses()));
+    fn choose(&mut self, turn: &mut Turn) -> Poll<Option<Choice>> {
+        let choice = ready!(self.chooser.poll(turn, &mut self.wish, self.races.losses()));
         // A repeat finds only so many items, and a replacement may need one of its own.
         let is_spent = self.done.skipped.len() >= MAX_SKIPPED || self.done.fills.len() >= MAX_FILLS;
-        if !fills.is_empty() && (is_spent || self.races.is_over(turn.now())) {
+        if !choice.fills.is_empty() && (is_spent || self.races.is_over(turn.now())) {
             self.done.has_given_up = true;
-            return Poll::Ready(Vec::new());
+            return Poll::Ready(None);
         }
-        if !is_certain && !self.done.skipped.iter().any(|cause| cause == PARTIAL_BOOK) {
+        if !choice.is_certain && !self.done.skipped.iter().any(|cause| cause == PARTIAL_BOOK) {
             self.done.skipped.push(PARTIAL_BOOK.into());
         }
-        Poll::Ready(fills)
+        Poll::Ready((!choice.fills.is_empty()).then_some(choice))
     }
 
     /// Starts on a live row, or on the offers of which it is to take one.
-    fn begin(&mut self, turn: &mut Turn, ticket: &Ticket, mut fills: Vec<Fill>) {
+    fn begin(&mut self, turn: &mut Turn, ticket: &Ticket, choice: Choice) {
+        let Choice { mut fills, is_checked, .. } = choice;
         (self.began, self.has_called_ahead) = (turn.now(), false);
         let lots = Vec::from_iter(fills.iter().filter_map(|fill| match &fill.source {
             Source::Standing(offer) => Some((offer.outpoint, offer.prevout())),
             Source::Live(_) => None,
         }));
         if !lots.is_empty() {
-            self.stage = Stage::Taking(fills, UnspentCheck::of_any(turn, lots));
+            self.stage =
+                Stage::Taking(fills, (!is_checked).then(|| UnspentCheck::of_any(turn, lots)));
             return;
         }
         if ticket.order.dry_run {

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::task::Poll;
+use std::time::Duration;
 
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
@@ -30,6 +31,7 @@ struct Answer {
     /// Whether it passed over taken offers.
     is_contested: bool,
     crowd: u32,
+    unspent: Vec<OutPoint>,
 }
 
 pub(super) struct Shortlists {
@@ -50,8 +52,14 @@ impl Shortlists {
     /// Puts the answers' listings in the book. It is ready once most of the providers that have not
     /// failed have answered.
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<()> {
-        self.providers.collect(turn, |turn, _, body| {
-            let Shortlist { listings, cut, is_contested, crowd } = decode(body)?;
+        self.providers.collect(turn, |turn, provider, body| {
+            let Shortlist { listings, cut, is_contested, crowd, mut unspent } = decode(body)?;
+            // One that is behind has missed spends, and does not show that the node hears the chain.
+            unspent.truncate(if turn.situation.current.contains(provider) {
+                DRAWN_ROWS
+            } else {
+                0
+            });
             if listings.len() > SHORTLIST_ROWS + DRAWN_ROWS
                 || !Coverage::is_sound_cut(cut, Side::Sell)
             {
@@ -59,7 +67,7 @@ impl Shortlists {
             }
             let named = listings.iter().map(|listing| listing.outpoint()).collect();
             let is_sound = turn.gossip.learn(listings, turn.ledger, turn.now());
-            is_sound.then_some(Answer { named, cut, is_contested, crowd })
+            is_sound.then_some(Answer { named, cut, is_contested, crowd, unspent })
         });
         if self.providers.poll.meets(Rule::Most(|_| true)) || self.providers.is_over(turn) {
             self.providers.close();
@@ -104,6 +112,12 @@ impl Shortlists {
     /// Whether most of the answers name a row.
     pub fn is_named(&self, row: &Row<'_>) -> bool {
         self.votes(row) > self.half()
+    }
+
+    /// Whether the full nodes behind most of the answers have just found an offer unspent.
+    pub fn vouches_for(&self, offer: &OutPoint, now: Duration) -> bool {
+        now < self.providers.limit
+            && self.providers.poll.count(|answer| answer.unspent.contains(offer)) > self.half()
     }
 
     fn votes(&self, row: &Row<'_>) -> usize {

@@ -120,7 +120,7 @@ fn offers_that_no_order_could_take_do_not_crowd_out_the_best_rows() {
     swarm.run(&stock, 10.0);
     let list =
         swarm.nodes[1].gossip.shortlist((Tokens(10), Draw::default()), &stock, swarm.now).unwrap();
-    assert_eq!(list.cut.unwrap().price, 1_000 + SHORTLIST_ROWS as u64);
+    assert_eq!(list.finish(None).cut.unwrap().price, 1_000 + SHORTLIST_ROWS as u64);
     swarm.nodes[LEAF].gossip.look(&stock, swarm.now);
     swarm.run(&stock, ROUND_TRIP_S);
     assert!(swarm.nodes[LEAF].gossip.knows_best(BEST_LISTINGS, swarm.now));

@@ -9,7 +9,7 @@ use kestrel_market::api::Order;
 use kestrel_market::limits::SHORTLIST_ROWS;
 use kestrel_market::message::{Call, Shortlist, decode, encode};
 use kestrel_market::{Book, Effect, Gossip, Listing, Situation, Trading};
-use kestrel_messages::outspend::{Outspend, Outspends};
+use kestrel_messages::outspend::{Outspend, OutspendQuery, Outspends};
 use kestrel_poll::{MAX_PROVIDERS, ProviderSet};
 use kestrel_protocol::{Callee, Now, Service};
 use kestrel_wallet::api::Kind;
@@ -36,6 +36,9 @@ struct Scene {
     has_book: bool,
     /// Providers give no shortlist before this time.
     unsure_until: Duration,
+    /// Whether their full nodes answer in time for a shortlist, and how often buyers have asked apart.
+    vouches: bool,
+    checks: usize,
 }
 
 impl Scene {
@@ -75,6 +78,8 @@ impl Scene {
             wanted: 100,
             has_book: false,
             unsure_until: Duration::ZERO,
+            vouches: false,
+            checks: 0,
         }
     }
 
@@ -124,11 +129,8 @@ impl Scene {
                                 || asked.outputs.iter().all(|it| !self.taken.contains(&it.0)),
                             "it is taken"
                         );
-                        let answer = Outspends {
-                            outputs: vec![Outspend::Unspent; asked.outputs.len()],
-                            shortfall: Some(0),
-                        };
-                        (call, query::encode(&Answer::Outspends(answer)))
+                        self.checks += 1;
+                        (call, query::encode(&Answer::Outspends(all_unspent(&asked))))
                     }
                     Effect::Ask { call, .. } if situation.now.elapsed < self.unsure_until => {
                         (call, Vec::new())
@@ -138,15 +140,11 @@ impl Scene {
                     }
                     Effect::Ask { call, body, .. } => {
                         let Some(Call::Shortlist(tokens, draw)) = decode(&body) else { panic!() };
-                        (
-                            call,
-                            encode(
-                                &self
-                                    .provider
-                                    .shortlist((tokens, draw), &shown, now.elapsed)
-                                    .unwrap(),
-                            ),
-                        )
+                        let draft =
+                            self.provider.shortlist((tokens, draw), &shown, now.elapsed).unwrap();
+                        let found =
+                            draft.query().filter(|_| self.vouches).map(|asked| all_unspent(&asked));
+                        (call, encode(&draft.finish(found)))
                     }
                     _ => continue,
                 };
@@ -161,8 +159,18 @@ impl Scene {
     }
 }
 
+fn all_unspent(asked: &OutspendQuery) -> Outspends {
+    Outspends { outputs: vec![Outspend::Unspent; asked.outputs.len()], shortfall: Some(0) }
+}
+
 fn naming(listings: &[Listing]) -> Shortlist {
-    Shortlist { listings: listings.to_vec(), cut: None, is_contested: true, crowd: u32::MAX }
+    Shortlist {
+        listings: listings.to_vec(),
+        cut: None,
+        is_contested: true,
+        crowd: u32::MAX,
+        unspent: listings.iter().map(Listing::outpoint).collect(),
+    }
 }
 
 #[test]
@@ -219,6 +227,15 @@ fn a_large_crowd_spreads_past_the_shortlist_and_no_further_than_its_size_allows(
 fn a_buyer_that_knows_no_row_asks_again_while_providers_change_branch() {
     let mut scene = Scene { unsure_until: Duration::from_secs(1), ..Scene::new(0) };
     assert_eq!(scene.prices(0, &naming(&[])), [90_000]);
+}
+
+#[test]
+fn a_buyer_asks_nothing_more_about_an_offer_that_most_shortlists_call_unspent() {
+    for vouches in [false, true] {
+        let mut scene = Scene { vouches, ..Scene::new(0) };
+        assert_eq!(scene.prices(2, &naming(&scene.listings)), [90_000]);
+        assert_eq!(scene.checks == 0, vouches);
+    }
 }
 
 #[test]

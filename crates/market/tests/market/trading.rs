@@ -274,7 +274,9 @@ impl Floor {
             {
                 let shortlist =
                     self.sheets.shortlist((tokens, draw), &self.world.shown(), self.now);
-                self.nodes[index].trading.answered(call, shortlist.map(|it| encode(&it)));
+                self.nodes[index]
+                    .trading
+                    .answered(call, shortlist.map(|it| encode(&it.finish(None))));
             }
             Effect::Ask { call, to: Callee::Provider(provider), service, body }
                 if service == Service::Wallet

@@ -10,11 +10,11 @@ use kestrel_market::{Draw, Switchboard, Switched};
 use kestrel_protocol::{Callee, PeerId, Service};
 use kestrel_wallet::Offer;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Market;
 use super::trading::Input;
-use crate::limits::SHORTLIST_CALLS;
+use crate::limits::{OFFER_CHECK_WAIT, SHORTLIST_CALLS};
 use crate::{Call, Mail, Mailbox, fair};
 
 pub(super) async fn run(
@@ -108,9 +108,18 @@ impl Market {
     }
 
     async fn shortlist(self, call: Call, wanted: (Tokens, Draw)) {
-        let shortlist = self.read(move |gossip, ledger, now| gossip.shortlist(wanted, ledger, now));
-        if let Some(shortlist) = shortlist.await {
-            call.answer(encode(&shortlist).into());
-        }
+        let draft = self.read(move |gossip, ledger, now| gossip.shortlist(wanted, ledger, now));
+        let (Some(draft), origin) = (draft.await, call.origin) else { return };
+        let check = async {
+            let (query, (_, turns)) = (draft.query()?, self.0.full_node.get()?);
+            let (turn, shared) = (turns.take(origin).await, self.0.clone());
+            crate::blocking(move || {
+                let _turn = turn;
+                shared.full_node.get()?.0(&query)
+            })
+            .await
+        };
+        let answer = timeout(OFFER_CHECK_WAIT, check).await.ok().flatten();
+        call.answer(encode(&draft.finish(answer)).into());
     }
 }

@@ -13,7 +13,7 @@ mod vetting;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, TxOut};
@@ -22,12 +22,14 @@ use kestrel_market::message::{Note, decode, encode};
 use kestrel_market::{
     BestRows, Book, Coverage, Gossip, Listing, Output, WholeBlock, api, find_own,
 };
+use kestrel_messages::outspend::{OutspendQuery, Outspends};
 use kestrel_protocol::{Now, PeerId, Service};
 use kestrel_wallet::{Error, Ledger, Side, Wallet};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{MARKET_NOTES, OFFER_BOOK_POLL, OFFER_BOOK_WAIT};
+use crate::fair::Turns;
+use crate::limits::{MARKET_NOTES, OFFER_BOOK_POLL, OFFER_BOOK_WAIT, PARALLEL_OFFER_CHECKS};
 use crate::wallet::Purse;
 use crate::{Handle, Setup};
 
@@ -48,7 +50,11 @@ struct Shared {
     trading: mpsc::UnboundedSender<trading::Input>,
     trades: Mutex<trades::Cache>,
     under_way: under_way::UnderWay,
+    /// Only a provider has one.
+    full_node: OnceLock<(Box<OutputLookup>, Turns)>,
 }
+
+type OutputLookup = dyn Fn(&OutspendQuery) -> Option<Outspends> + Send + Sync;
 
 /// What can be known of the book without its lock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,6 +79,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
         trading,
         trades: Mutex::default(),
         under_way: Default::default(),
+        full_node: OnceLock::new(),
     }));
     let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
     let mailbox = setup.mailbox(Service::Market);
@@ -99,6 +106,11 @@ impl Market {
     /// The same, each with the output that it was signed for.
     pub async fn offered_outputs(&self) -> BTreeSet<(OutPoint, TxOut)> {
         self.0.gossip.lock().await.book().offered_outputs()
+    }
+
+    /// Lets this provider's shortlists say which offers are unspent. `lookup` may block.
+    pub fn check_offers_with(&self, lookup: Box<OutputLookup>) {
+        self.0.full_node.get_or_init(|| (lookup, Turns::new(PARALLEL_OFFER_CHECKS)));
     }
 
     /// Leaves these offers out of this provider's shortlists for the next blocks.

@@ -13,12 +13,13 @@ use kestrel_market::api::Traded;
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{self, decode, encode};
 use kestrel_market::{
-    Book, Effect, Gossip, Listing, OrderError, Output, Situation, Switchboard, Switched, Trading,
+    Book, Effect, Gossip, Listing, OrderError, Output, ShortlistDraft, Situation, Switchboard,
+    Switched, Trading,
 };
 use kestrel_messages::{Call, Submitter};
 use kestrel_protocol::{Attendance, Callee, Command, Event, Now, PeerId, Service, Status, Target};
 use kestrel_scenario::{Cheat, Timeline};
-use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Ledger, Parcel, Wallet};
 use kestrel_worker::wallet::{Shown, WalletFile};
 
@@ -121,6 +122,9 @@ pub struct Marketplace {
     peers: BTreeMap<PeerId, (Option<Target>, bool)>,
     callers: BTreeMap<u64, (PeerId, u64)>,
     last_caller: u64,
+    /// A provider's shortlists that wait for its full node, and the questions that it has yet to put.
+    drafts: BTreeMap<(PeerId, u64), ShortlistDraft>,
+    pub checks: Vec<(PeerId, u64, Query)>,
     notes: Vec<(PeerId, Bytes)>,
     listings: Vec<Listing>,
     /// When the book and the switchboard next have work.
@@ -145,6 +149,8 @@ impl Marketplace {
             peers: BTreeMap::new(),
             callers: BTreeMap::new(),
             last_caller: 0,
+            drafts: BTreeMap::new(),
+            checks: Vec::new(),
             notes: Vec::new(),
             listings: Vec::new(),
             due: Duration::MAX,
@@ -164,8 +170,17 @@ impl Marketplace {
         self.due = Duration::ZERO;
     }
 
-    pub fn note_taken(&mut self, transaction: &[u8], now: Duration) {
-        self.gossip.note_accepted(transaction, now);
+    /// Gives the reply to the call for which the full node was asked.
+    pub fn on_full_node(&mut self, said: FullNodeAnswer, now: Duration) -> Command {
+        let FullNodeAnswer { peer, call, answer, accepted } = said;
+        accepted.into_iter().for_each(|raw| self.gossip.note_accepted(&raw, now));
+        let body = match (self.drafts.remove(&(peer, call)), answer) {
+            (Some(draft), Some(Answer::Outspends(found))) => {
+                Some(encode(&draft.finish(Some(found))))
+            }
+            (_, answer) => answer.map(|answer| query::encode(&answer)),
+        };
+        Command::Answer { peer, call, body: body.map(Into::into) }
     }
 
     /// Takes an event that is for the market alone, and gives any other back.
@@ -342,12 +357,20 @@ impl Marketplace {
                     commands.push((TURN_TIME, self.reply(caller, taken)));
                 }
                 Switched::Shortlist { caller, tokens, draw } => {
-                    let shortlist =
+                    let draft =
                         is_provider.then(|| self.gossip.shortlist((tokens, draw), ledger, now));
-                    commands.push((
-                        TURN_TIME,
-                        self.reply(caller, shortlist.flatten().map(|it| encode(&it))),
-                    ));
+                    match draft.flatten() {
+                        Some(draft) if let Some(query) = draft.query() => {
+                            let (peer, call) =
+                                self.callers.remove(&caller).expect("it has just called");
+                            self.checks.push((peer, call, Query::Outspends(query)));
+                            self.drafts.insert((peer, call), draft);
+                        }
+                        draft => {
+                            let body = draft.map(|draft| encode(&draft.finish(None)));
+                            commands.push((TURN_TIME, self.reply(caller, body)));
+                        }
+                    }
                 }
             }
         }

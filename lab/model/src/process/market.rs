@@ -4,9 +4,9 @@ use kestrel_protocol::{Input, Now, State};
 use kestrel_worker::wallet::Shown;
 
 use super::{Hardware, Process, Work};
-use crate::computer::Context;
+use crate::computer::{Context, Note};
 use crate::engine::{NEVER, Nanos};
-use crate::market::{Carriers, Client, Marketplace, Shopper};
+use crate::market::{Carriers, Client, FullNodeCall, Marketplace, Shopper};
 use crate::storage::Jobs;
 
 impl Process {
@@ -83,6 +83,10 @@ impl Process {
             };
         for (delay, command) in market.poll((&ledger, status, now), client, context) {
             host.sockets.later(context.now + delay, Work::Input(Input::Command(command)), context);
+        }
+        for (peer, call, query) in market.checks.drain(..) {
+            let call = FullNodeCall { run: host.sockets.run(), peer, call, query };
+            context.note(Note::FullNode(Box::new(call)));
         }
         if self.shopper.take_if(|shopper| shopper.0.is_done).is_some()
             && world.carriers != Carriers::Everyone

@@ -15,7 +15,6 @@ use kestrel_protocol::{
     Stats, Status, Tap,
 };
 use kestrel_scenario::{Counters, Host, RpcFault, Seen};
-use kestrel_wallet::query;
 use rand::rngs::SmallRng;
 
 use crate::computer::{Context, Note};
@@ -240,15 +239,8 @@ impl Process {
             }
             Work::Errand(errand) => return self.run_errand(errand, host, context),
             Work::FullNodeSaid(said) => {
-                let FullNodeAnswer { peer, call, answer, accepted } = *said;
                 let now = host.now(self.started, context.now).elapsed;
-                self.market
-                    .as_mut()
-                    .zip(accepted)
-                    .into_iter()
-                    .for_each(|(it, raw)| it.note_taken(&raw, now));
-                let body = answer.map(|answer| query::encode(&answer).into());
-                Some(Input::Command(Command::Answer { peer, call, body }))
+                self.market.as_mut().map(|market| Input::Command(market.on_full_node(*said, now)))
             }
             Work::Task => {
                 self.jobs.finish_task();
