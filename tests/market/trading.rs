@@ -67,6 +67,25 @@ fn a_buyer_finds_the_offers_of_a_seller_who_is_offline() {
 }
 
 #[test]
+fn buyers_who_come_at_once_each_get_an_offer_and_the_book_drops_those_before_the_block() {
+    let floor = Floor::new();
+    let [seller, buyers @ ..] = floor.traders(["seller", "first", "second", "third"]);
+    let asks = [1, 2, 3, 9].map(|price| {
+        seller.run::<Activity>(&format!("sell 100 --for 0.000{price} --yes"));
+        (100, price * 10_000)
+    });
+    floor.mine(4);
+    buyers.iter().for_each(|buyer| drop(buyer.expect_book(&asks, &[])));
+    let mut orders = buyers.each_ref().map(|buyer| buyer.command("buy 100 --for 0.0003 --yes"));
+    for order in orders.each_mut().map(|order| order.stdout(Stdio::piped()).spawn()) {
+        assert!(order.unwrap().wait_with_output().unwrap().status.success());
+    }
+    seller.expect_book(&asks[3..], &[]);
+    floor.mine(3);
+    buyers.iter().for_each(|buyer| assert_eq!(buyer.holdings().0, TOKENS + 100));
+}
+
+#[test]
 fn live_quotes_are_traded_in_parts_across_a_crash_until_cancelled() {
     let floor = Floor::new();
     let [mut maker, taker] = floor.traders(["maker", "taker"]);

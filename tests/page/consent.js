@@ -116,6 +116,22 @@ export function consent(world, browser) {
     await tab.misses("An order is under way");
   });
 
+  it("holds an order to its limit and not to its preview, if the trader says so", async () => {
+    await previewSale("80000");
+    await tab.page.keyboard.press("Escape");
+    await tab.order("Sell");
+    await tab.fill({ Amount: "10", "Lowest price (optional)": "0.00003" });
+    await tab.page.getByLabel("If others are quicker").check();
+    await tab.press("Preview");
+    await tab.sees("If others are quicker, you get at least", tab.dialog);
+    // The best bid may be another test's, so the order does not reach the node.
+    await tab.page.route("**/v1/market/sell", (route) => route.abort());
+    const placed = tab.page.waitForRequest("**/v1/market/sell");
+    await tab.press("Confirm and sign");
+    const { agreed, limit } = (await placed).postDataJSON();
+    assert.deepEqual([agreed, limit], [[], "30000"]);
+  });
+
   it("calls a swap undecided while it can go either way, and then says which", async () => {
     await previewSale("82000");
     const item = await pretendState();

@@ -204,7 +204,9 @@ function tradeReceipt(side, planned, { fills, skipped }) {
   const tally = (/** @type {Activity[]} */ items) => {
     const sum = (/** @type {"tokens" | "price"} */ leg, /** @type {string[]} */ states) =>
       fills
-        .filter((_, at) => states.includes(items[at].rejected ? "refused" : items[at].state))
+        .filter((_, at) =>
+          states.includes(items[at].refusal?.of === "order" ? "refused" : items[at].state),
+        )
         .reduce((total, fill) => total + BigInt(fill[leg] ?? 0), 0n);
     const sent = ["pending", "confirmed", "final", "reorged"];
     const undecided = sum("tokens", ["signed", "cancelling", "refused"]);

@@ -160,7 +160,7 @@ fn an_offer_is_hidden_only_if_most_providers_lack_its_output_and_none_has_it() {
     gossip.publish(Listing::offer(offer, shown.block().height), &shown, Duration::ZERO);
     // Whether the offer is shown after some blocks and five providers' answers, if they were asked.
     let mut hear = |page, blocks, said: &[Outspend]| {
-        (0..blocks).for_each(|_| _ = world.mine(1));
+        (0..blocks).for_each(|_| world.mine(1));
         let (shown, mut was_asked) = (world.shown(), false);
         vet(&mut gossip, (page..50, 5), &shown, Duration::ZERO, |provider, body| {
             let Query::Outspends(_) = query::decode(body)? else { return None };

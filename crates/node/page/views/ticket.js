@@ -105,7 +105,7 @@ function methodsOf(side) {
           "label.check",
           {},
           h("input", { type: "checkbox", name: "any_row" }),
-          "If others are quicker, go on as far as that price",
+          "If others are quicker, go on up to that limit",
         ),
         feeField(),
       ],
@@ -114,7 +114,7 @@ function methodsOf(side) {
         const limit = values.price.trim() ? await readPrice(values, tokens) : undefined;
         const wish = { tokens, limit, fee_rate: await readFeeRate(values) };
         if (!values.any_row) return marketOrder(side, wish);
-        if (limit === undefined) throw new Error("name the price as far as which to go on");
+        if (limit === undefined) throw new Error("going on needs a limit, so name a price");
         return anyRowOrder(side, { ...wish, limit });
       },
     },
