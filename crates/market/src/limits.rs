@@ -172,6 +172,10 @@ pub(crate) const CROWDED_SHORTLIST_ROWS: usize = 6;
 /// How long providers have to say whether coins are unspent, and to overrule most that say not.
 pub(crate) const UNSPENT_TIMEOUT: Duration = ms(3_000);
 pub(crate) const UNSPENT_DOUBT: Duration = ms(1_000);
+/// How long one that has answered, and seems to be behind, has to prove current. It is then asked again.
+pub(crate) const CATCH_UP_TIME: Duration = ms(1_500);
+/// How often to look whether it has. A statement causes no turn.
+pub(crate) const CATCH_UP_POLL: Duration = ms(50);
 
 // Live swaps
 

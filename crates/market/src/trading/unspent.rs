@@ -78,14 +78,12 @@ impl UnspentCheck {
     }
 
     fn collect(&mut self, turn: &mut Turn) {
-        self.providers.collect(turn, |turn, provider, body| {
+        self.providers.collect_current(turn, |body| {
             let Answer::Outspends(Outspends { outputs, shortfall }) = query::decode(body)? else {
                 return None;
             };
-            // One that is behind has missed spends, and does not show that the node hears the chain.
-            let counts = turn.situation.current.contains(provider) && outputs.len() == self.outputs;
-            let mut unspent =
-                counts.then_some(outputs)?.into_iter().map(|it| it == Outspend::Unspent);
+            let outputs = Some(outputs).filter(|outputs| outputs.len() == self.outputs)?;
+            let mut unspent = outputs.into_iter().map(|state| state == Outspend::Unspent);
             let passes = match &mut self.vouchers {
                 Some(vouchers) => unspent.position(|is| is).map(|at| vouchers[at] += 1).is_some(),
                 None => unspent.all(|is| is),

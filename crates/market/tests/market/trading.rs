@@ -51,6 +51,7 @@ struct Node {
     /// Its ledger has not got beyond this height.
     stays_at: Option<u32>,
     is_synced: bool,
+    current: ProviderSet,
     /// The keys in its roster count up from this one.
     first_key: u8,
     locks_at: Option<Duration>,
@@ -129,6 +130,7 @@ impl Floor {
                 delay,
                 stays_at: None,
                 is_synced: true,
+                current: ProviderSet::all(MAX_PROVIDERS),
                 first_key: 0,
                 locks_at: None,
                 lead: Duration::ZERO,
@@ -176,6 +178,7 @@ impl Floor {
             dialled,
             stays_at,
             is_synced,
+            current,
             first_key,
             locks_at,
             lead,
@@ -190,7 +193,7 @@ impl Floor {
             .map(|port| (PeerId(port.into()), Target::Relay(([0x2001; 8], port).into())));
         let now = Now { elapsed: self.now, unix: self.now + *lead };
         let situation = Situation {
-            current: ProviderSet::all(MAX_PROVIDERS),
+            current: *current,
             now,
             target: 0,
             roster: (0..providers.len()).map(|it| [it as u8 + *first_key; 32]).collect(),

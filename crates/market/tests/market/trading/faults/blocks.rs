@@ -256,3 +256,18 @@ fn an_order_waits_for_a_node_that_has_fallen_behind_since_it_began_but_not_for_e
         assert_eq!(floor.results.pop().unwrap().map(|traded| traded.price), expected);
     }
 }
+
+#[test]
+fn a_provider_that_only_seemed_behind_is_asked_again_and_one_that_is_behind_gets_no_say() {
+    for catches_up in [true, false] {
+        let mut floor = Floor::new();
+        let all = std::mem::take(&mut floor.nodes[TAKER].current);
+        assert_eq!(floor.buy(seconds(0.5)), None);
+        if catches_up {
+            floor.nodes[TAKER].current = all;
+        }
+        floor.turn(TAKER);
+        floor.run(seconds(if catches_up { 0.0 } else { 1.0 }));
+        assert_eq!(floor.results.pop().unwrap().is_ok(), catches_up);
+    }
+}
