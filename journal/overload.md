@@ -29,6 +29,23 @@ Charging a visitor's calls to the line as they happen would let 8,192 idle visit
 For 90% at ten times the load, a refusal may cost the greeting thread about 1% of a greeting. An `accept` and a `close` cost nearer 10%, so they moved to a thread of their own. Reading the ignored QUIC packets then still took 18% of the
 greeting thread, so the kernel drops them. On one core the target is out of reach.
 
+| Greetings a second, on an uplink that `tc` held to 2.1 Mbit/s | Of 150 calls | Of 1,400 |
+|---|---|---|
+| Before | 131 | 21 |
+| The door | 139 | 22 |
+| And the kernel ignores callers once refusals take a fifth of the line | 138 | 120 |
+| And callers that time out or slip in count as refusals | 138 | 132, 122, 127 |
+
+The provider still refused about twice its allowance, probably because callers slip in while its threads wait for a core. The downlink was not shaped. Ten times the callers can fill a real one with first packets, and only their own back-off helps then.
+
+| With the processor as the limit, in three pairs of stages | 700 calls a second | 7,000 |
+|---|---|---|
+| Greetings a second | 696, 701, 700 | 421, 693, 533 |
+| The greeting thread's time for each, in µs | 617 over QUIC; 442 and 425 over TCP | 593, 455, 522 over TCP |
+
+So **90% is not shown there**. By CPU time, a thread with a core to itself would keep 73 to 95% of its rate over TCP, and exceed its rate over QUIC. Before the kernel's filter and the shrinking room its time was 870 µs. Those two were not measured apart.
+The old version did not collapse on loopback, though I had expected it to. It went from 913 greetings a second to 745, shed nobody, and left so many callers hanging that the generator ran out of files.
+
 ## A dead provider
 
 A provider that returns is promised its say within 55 s, even if every relay hides it. So each node must dial it about every 40 s, and a longer back-off would break promise 2. What can shrink is the dial.
@@ -55,6 +72,10 @@ The dials could stop if monitors' reports were passed on by relays, dated by a c
 | Out: headers | 2,200 | 1,400 | In the model each of ten providers sends a night's headers to one arrival in 19. A header now takes 49 bytes and not 80 |
 
 With packets' headers that is about 68 Mbit/s in and 42 out. The book comes from relays. History used to fill the rest of the uplink, and took turns with lookups by the message, though its messages are six times as long. At this rate it now gets 14 Mbit/s.
+
+In the model, `home-burst` with 2,000 nodes has a p99 of 2.3 s after a nap and 0.8 s after a block, and a provider sends exactly the 20 copies that are allowed. That size has a hundredth of the rate.
+At the full rate for 3.6 s, with 7,000 nodes, a provider received at most 57 Mbit in a second, and a monitor's line carried at most 15. A provider's busiest second upwards was still a full one. That is probably history, which yields
+only after the crowd's first second and no longer once it is over. Those arrivals more than doubled the swarm at once, and the p99 after a nap was 4.8 s. The full size has not been run.
 
 | CPU for a night's arrival over QUIC, at 300 a second | Whole process | The greeting thread |
 |---|---|---|
