@@ -1,38 +1,89 @@
 # Providers that are up, and no help
 
-All figures are single runs of the model with 200 nodes and seed 1, each change by itself. They are the median and the 99th percentile until both totals are current. The earlier figures are from a slightly older build.
+A base-coin total waits for [every provider that the node hears](whole-blocks.md), since any of them may be the only honest one. So one that answered no wallet held every total for ever,
+and one that was late met the whole fleet at each block. Both had to end with no provider losing its say.
 
-| Change | Scenario and wait | Before | After |
-|---|---|---|---|
-| Proven filters from other providers | `day-ignoring`, after a nap | Never | 3.3 and 5.4 s |
-| | After a night | Never | 20 and 46 s |
-| | After a block | 90 of 510 never | 0.24 and 17 s |
-| | After a reorganisation | 60 of 200 never | 0.8 and 1.4 s |
-| An annex replaces a pending answer | `day-slow6`, after a block | 7.9 and 11.5 s | 6.1 and 6.7 s |
-| | After a reorganisation | 8.5 and 9.2 s | 6.1 and 6.8 s |
-| No visit to a provider that was heard in the last 20 s (tried, not kept) | `late-provider-collapse` | 1.9 and 2.6 s | 90 s, and 32 of 199 never |
+All waits are single runs of the model with seed 1. They are the median and the 99th percentile, in seconds, until both totals are current. "Before" is an older build, mostly with 200 nodes.
 
-## The fallback
+| Change | Scenario and wait | Nodes | Before | After |
+|---|---|---|---|---|
+| An annex replaces a pending answer | `day-slow6`, a block | 300 | 7.9, 11.5 | 6.1, 6.7 |
+| | A reorganisation | 300 | 8.5, 9.2 | 6.2, 6.5 |
+| Addenda | `late-provider-collapse`, the block | 2,000 | 2.2, 2.6 | 0.74, 1.18 |
+| | | 8,000 | | 0.80, 1.28 |
+| | `day-dissent`, a block | 300 | p99 2.0 | 0.23, 0.76 |
+| Proven lookups | `day-ignoring`, a nap | 300 | Never | 2.0, 4.0 |
+| | A night; `day-good` takes 2.0 and 14.0 | 300 | Never | 2.2, 14.5 |
+| | A block | 300 | 90 of 510 never | 0.24, 0.75 |
+| | A reorganisation | 300 | 60 of 200 never | 0.77, 1.28 |
+| A filter is asked of further signers | Naps of 6 blocks, beside the same liar | 500 | 260 of 350 over 60 | 1.6, 2.7 |
 
-A statement carries the head of a hash chain over its provider's last 4,096 filters. Once that provider has trailed most others for 1.5 s, and 20 ms for each block, the wallet takes the chain and the filters from one that signed the same head.
-A filter has no counts, so another's proofs could omit a transaction. On a match the wallet therefore reads the whole block, checked against its header.
+In `day-good`, none of 300 nodes asked for a proven lookup or a whole block.
 
-A chain from the genesis would not help a restore, whose filters come to about 8 GB by arithmetic. That needs lookups with Merkle proofs, which were neither built nor measured.
-So a provider can still hold a search of over 4,096 blocks, and any search if it signs a head of its own or none. A night's 4 MB come from providers, since relays keep only half an hour; that is unmeasured at scale.
-The model's old blocks have padded filters that never match falsely. By arithmetic a real night adds about three whole blocks.
+## Two kinds of fallback
 
-## The slow provider
+Both take data from another provider, and check it against what the silent one has signed.
 
-A wake already cost its delay only once (6.4 and 6.9 s), so the lookup need not travel with the nonce. The second delay was at new blocks: a wallet that had begun a visit ignored the annex when it came.
-That run counted 56 purchases by awake nodes where the earlier had 60, and 38 after naps for 40. The cause was not traced.
+**Filters.** A statement carries the head of a hash chain over 4,096 filters. [The code](attempts/proven-filters.patch) applies to 3ecdc0eb. It fetched one batch at a time after the catch-up, and waited 20 ms a block first,
+so its waits overstate the design's cost. One of its tests fails, because it drops a listing that straddles the cursor.
+
+**Lookups with Merkle proofs,** which were chosen. A statement commits to a trie over each part of the index ([the format](../docs/wire.md#the-commitment-to-the-index)).
+These are the measured bytes of one part's opening, for 2,500 keys and 2,350 entries a block (`bytes_of_an_opening_for_2_500_keys`).
+
+| Blocks in the part | 8 | 64 | 256 | 512 | 4,096 | 32,768 |
+|---|---|---|---|---|---|---|
+| KB | 96 | 219 | 306 | 351 | 487 | 636 |
+
+| Absence | Filters, at 7.8 KB a block | Their wait | Openings, summed from above | Their wait |
+|---|---|---|---|---|
+| A nap | 0.15 MB | 3.3, 5.4 | 0.1 to 0.35 MB | 2.0, 4.0 |
+| A night | 4 MB | 20, 46 | 0.35 to 0.7 MB | 2.2, 14.5 |
+| Three weeks | 224 MB | Not covered | About 5 MB | Not run |
+| A restore of two years | 7.8 GB | Not covered | About 22 MB | Not run |
+
+Openings also have counts, so a helper can't omit a transaction, and a deposit needs no whole block. The exception is a count of 15, which means "or more".
+
+A trie for each of the index's own segments was the first idea. A night spans about 12 of those, and each costs a path for every key, so it would have taken 2.4 MB. The newest part is therefore one trie of up to 504 blocks, built anew every 8.
+Parts go by height alone, so neither the time of a merge nor pruning makes honest providers differ.
+
+Tests of the searcher missed one fault, which a run with many short naps found. The last 4 to 16 blocks still go by filters, and a node without relays asked one signer for each. With 13 filters, one nearly always went to the liar.
+
+**Providers' lines can't bear 1,100 arrivals a second with either design.** Fourteen lines at 70% leave 110 KB for each arrival, and plain lookups take 60 KB of a night's. So each provider rations help to 4 MB/s.
+By arithmetic, 13 then serve about 180 naps or 80 nights a second. A larger crowd waits for its base-coin totals, and tokens and orders go on. That crowd was not run.
+Only relays have the bandwidth for more, and they would have to keep a night's filters.
+
+A node remembers who ignores wallets only in memory. Saving that would be safe, since it only starts proofs sooner, and would gain a nap 1 s. A night's catch-up already hides that second.
 
 ## The late provider
 
-A commitment does not give a total in 1.5 s. A provider that lacks a block has said nothing about it, and may be the only honest one, so the total must wait until it lapses. The lab's stale provider is quick only because it
-answers visitors about a block that it does not sign, which a real one does not do. Dropping the visit should end the load and cost a real network nothing, but the lab's waits and `home-reorg`'s limit rest on it.
-Meeting 1.5 s takes either a weaker promise, in which a provider that signs that it lacks a block is no witness for it, or whole blocks from the swarm.
+Promise 1 lets liars hide a payment only after 45 s in which no honest provider with the blocks was heard. So a total needs the late provider's word on the new block, or the whole block, or that wait.
 
-## Why none of this is in the product yet
+| The provider | Its statement | A visit would bring |
+|---|---|---|
+| Its ledger trails its full node | Already has the block and its annex | Nothing more |
+| Its full node holds the block and has not made it the tip, or its statement is held up. The lab's `stale` and `frozen` lies act so | Lacks the block | The filter |
+| Its full node lacks the block | Lacks the block | Nothing |
 
-[The code](attempts/proven-filters.patch) applies to 3ecdc0eb. It has no docs and no test on real nodes, and one of its own tests rightly fails. When the fallback moves a cursor part of the way, `Pages::add` drops the listing that
-was already asked for, so a slow honest provider pays one more round trip. It should accept a listing that straddles the cursor. That test stops at its second forgery, so the other three have never run.
+So a relayed statement does not say all that a visit could. Simply dropping the visit took `late-provider-collapse` to 90 s. Instead the swarm makes the visit: relays merge their callers' questions, and pass on a signed *addendum*.
+For one block the late provider got 122 calls from 500 nodes, and 175 from 2,000. Callers are the nodes that had the header from a provider, and providers' places bound those.
+
+**The 1.5 s hold only in the first two rows.** In the third the total stays at the older block until the provider has the new one or lapses, which took 90 s in the model. The same goes for each block of a provider that is always one late, and for a reorganisation.
+Monitors shorten that only for a waking node. "I lack the block" can't end the wait: the only honest provider signs just that while 13 quicker liars hide a deposit.
+Whole blocks from the swarm would be safe, but they are ten times a bundle, and one slow volunteer would make the whole fleet fetch every one. They were not built.
+
+A relay's "no addendum" is unsigned. If a node's feeds also withhold that provider's statements, its total waits the 15 s until the node asks directly, where it waited 1.5 s. The other choice was to visit whenever no signed answer comes,
+which sends the fleet to every slow provider.
+
+## A commitment of its own, or none
+
+Such a provider is no trouble while it answers. If it does not, the wallet reads whole blocks after 60 to 120 s. One block took 90 and 119 s, with 100 nodes, and each later block waits again.
+The wait is long and random because one liar can start this in every wallet at once. At full size the ration would serve only a twentieth of the fleet for each block.
+
+Evidence from one whole block was planned and not built. It needs the liar's signed data for that block, and a liar that signs a bare hash and answers nothing gives none. So it would convict only providers that already answer.
+[A search of over 1,024 blocks](bugs/false-commitment-holds-long-search.md) therefore still waits. These ways out remain:
+
+| Option | What it gives up |
+|---|---|
+| A provider forfeits if it does not open its commitment in time | An honest one on a bad line loses its say to 13 liars |
+| Read every block whole | About 300 GB for a restore |
+| Chain each block's root to the last commitment, so that two statements and one block convict | It misses a liar that signs nothing, skips blocks, or lied before the wallet's first block |

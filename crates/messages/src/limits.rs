@@ -20,6 +20,8 @@ pub const MAX_RELAYED_CHAIN_VBYTES: u64 = 101_000;
 /// Peers that are asked for a new block's filter before a provider is, and the time before each next.
 pub(crate) const RELAY_TRIES: u32 = 3;
 pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(250);
+/// The same time once no peer is left, and the providers that signed the filter are being asked.
+pub(crate) const SIGNER_PATIENCE: Duration = Duration::from_millis(750);
 /// How long a relay keeps a call for a filter that it lacks.
 pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
 /// A relay fetches filters for the annexes of this many of the newest blocks.

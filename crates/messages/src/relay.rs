@@ -4,7 +4,7 @@
 //! A node asks the peer that brought it the block's header, which has just asked its own. So a filter
 //! follows the header from the providers to everyone, at one message for each node. A provider's
 //! statement names the filter by a hash, so a peer can only withhold it. If the ledger has the block
-//! before the filter has come, the node asks its next peers, and at last a provider.
+//! before the filter has come, the node asks its next peers, and at last the providers that signed it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::addendum::Addenda;
 use crate::filter::FilterHash;
 use crate::limits::{
     MAX_QUERY_BLOCKS, RELAY_PATIENCE, RELAY_TRIES, RELAYED_BLOCKS, RELAYED_CALL_TIME,
-    RELAYED_FILTER_BYTES,
+    RELAYED_FILTER_BYTES, SIGNER_PATIENCE,
 };
 use crate::query::{Answer, Query, Recipient, Request};
 use crate::{Annex, Digest, Excerpt, ProviderKey};
@@ -66,14 +66,16 @@ pub struct Relaying {
 struct Fetch {
     /// Each call, and when it is refused so that the caller's place is free for another.
     callers: Vec<(u64, Duration)>,
-    /// A provider that has signed the annex. Nothing is asked until there is one, so callers can't
+    /// The providers that have signed the annex. Nothing is asked until there is one, so callers can't
     /// make up work.
-    signer: Option<ProviderKey>,
+    signers: Vec<ProviderKey>,
     /// Whom it has asked, each with the request while that is open.
     asked: Vec<(Recipient, Option<u64>)>,
     /// When the next is asked although a request is open. That waits until the ledger has the block,
     /// since a swarm that is slow with the block is as slow with its filter.
     next_try: Option<Duration>,
+    /// How long the last that was asked has.
+    patience: Duration,
     /// Nobody more is asked.
     is_spent: bool,
 }
@@ -113,7 +115,7 @@ impl Relaying {
         let answer = || Some(Answer::Excerpt(excerpt.clone()));
         let callers = std::mem::take(&mut fetch.callers).into_iter();
         self.replies.extend(callers.map(|(call, _)| Action::Reply { call, answer: answer() }));
-        (fetch.asked, fetch.is_spent) = (Vec::new(), true);
+        (fetch.asked, fetch.signers, fetch.is_spent) = (Vec::new(), Vec::new(), true);
         self.digests.insert(annex, excerpt.digest);
         self.keep(hash, excerpt.filter);
     }
@@ -138,8 +140,10 @@ impl Relaying {
         let mut actions = std::mem::take(&mut self.replies);
         self.fetches.retain(|&(annex, depth), fetch| {
             let is_new = annex.block.height.saturating_add(RELAYED_BLOCKS) > situation.target;
-            if fetch.signer.is_none() {
-                fetch.signer = situation.signer_of(annex, self.last_request);
+            for signer in situation.signers_of(annex, self.last_request) {
+                if !fetch.is_spent && !fetch.signers.contains(&signer) {
+                    fetch.signers.push(signer);
+                }
             }
             if let Some(to) = is_new.then(|| fetch.next_recipient(situation)).flatten() {
                 self.last_request += 1;
@@ -150,12 +154,12 @@ impl Relaying {
             let may_hedge = annex.block.height <= situation.shown && fetch.is_asking();
             let next_try = fetch.next_try.filter(|at| *at > situation.now);
             fetch.next_try = (may_hedge && !fetch.is_spent)
-                .then(|| next_try.unwrap_or(situation.now + RELAY_PATIENCE));
+                .then(|| next_try.unwrap_or(situation.now + fetch.patience));
             let is_over = !is_new || fetch.is_spent && !fetch.is_asking();
             let ended =
                 fetch.callers.extract_if(.., |(_, until)| is_over || *until <= situation.now);
             actions.extend(ended.map(|(call, _)| Action::Reply { call, answer: None }));
-            is_new && (fetch.signer.is_some() || !fetch.callers.is_empty())
+            is_new && (fetch.is_spent || !fetch.signers.is_empty() || !fetch.callers.is_empty())
         });
         self.digests.retain(|annex, _| self.fetches.keys().any(|(other, _)| other == annex));
         self.addenda.poll(situation, &mut self.last_request, &mut actions);
@@ -185,11 +189,11 @@ impl Relaying {
 }
 
 impl Situation {
-    /// One of the providers that have signed this annex. `turn` spreads the choice over them.
-    fn signer_of(&self, annex: Annex, turn: u64) -> Option<ProviderKey> {
-        let mut signers = self.annexes.iter().filter(|(_, signed)| *signed == annex);
-        let place = (turn as usize).checked_rem(signers.clone().count())?;
-        signers.nth(place).map(|(key, _)| *key)
+    /// The providers that have signed this annex. `turn` picks the first, which spreads the load.
+    fn signers_of(&self, annex: Annex, turn: u64) -> impl Iterator<Item = ProviderKey> {
+        let signers = self.annexes.iter().filter(move |(_, signed)| *signed == annex);
+        let count = signers.clone().count();
+        signers.cycle().skip(turn as usize % count.max(1)).take(count).map(|(key, _)| *key)
     }
 }
 
@@ -201,16 +205,18 @@ impl Fetch {
     /// Whom to ask now, if all that were asked have failed or the last has had its time.
     fn next_recipient(&mut self, situation: &Situation) -> Option<Recipient> {
         let is_due = self.next_try.is_some_and(|at| situation.now >= at) || !self.is_asking();
-        let signer =
-            self.signer.filter(|_| is_due && !self.is_spent && !self.callers.is_empty())?;
+        self.signers.first().filter(|_| is_due && !self.is_spent && !self.callers.is_empty())?;
         // A provider that refuses has other filters, and then so have the relays round it.
         let is_disowned = self.asked.iter().any(|it| matches!(it, (Recipient::Provider(_), None)));
         let is_unasked = |source: &Recipient| self.asked.iter().all(|(other, _)| other != source);
         let source = situation.sources.iter().copied().find(is_unasked);
         let source = source.filter(|_| !is_disowned && self.asked.len() < RELAY_TRIES as usize);
-        let last_resort = Some(Recipient::Provider(signer)).filter(is_unasked);
-        self.is_spent = source.is_none();
-        source.or(last_resort)
+        // One signer is not enough, since it may be one that answers no wallet.
+        let mut signers = self.signers.iter().copied().map(Recipient::Provider).filter(is_unasked);
+        self.patience = if source.is_some() { RELAY_PATIENCE } else { SIGNER_PATIENCE };
+        let next = source.or_else(|| signers.next());
+        self.is_spent = next.is_none() && !self.is_asking();
+        next
     }
 }
 
@@ -320,6 +326,20 @@ mod tests {
 
     fn served(count: usize) -> Vec<Option<Answer>> {
         vec![Some(Answer::Excerpt(excerpt(FILTER))); count]
+    }
+
+    #[test]
+    fn a_signer_that_stays_silent_gives_way_to_the_next() {
+        let mut node =
+            Node { signed: vec![(SIGNER, annex(TIP)), ([2; 32], annex(TIP))], ..Node::default() };
+        node.ask(annex(TIP), 1);
+        assert_eq!((node.requests.len(), node.relaying.deadline()), (1, Some(SIGNER_PATIENCE)));
+        node.now = SIGNER_PATIENCE;
+        node.poll();
+        assert_eq!(
+            Vec::from_iter(node.requests.iter().map(|it| it.to)),
+            [SIGNER, [2; 32]].map(Recipient::Provider)
+        );
     }
 
     #[test]

@@ -42,8 +42,8 @@ pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
 
 /// How long a provider may trail most others before they are asked to prove what it has committed to.
 pub(crate) const STAND_IN_PATIENCE: Duration = Duration::from_secs(1);
-/// How long it may trail with nothing that others can prove, before the wallet reads whole blocks. One
-/// that is down or late has lapsed by then. Each wallet adds up to as much again, which spreads the fleet.
+/// How long it may trail with nothing that others can prove, before the wallet reads whole blocks.
+/// Each wallet adds up to as much again, which spreads the fleet.
 pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
 /// The most blocks that a wallet reads whole for one provider: 18 hours', or about 300 MB.
 pub(crate) const MAX_WHOLE_BLOCKS: u32 = 1_024;

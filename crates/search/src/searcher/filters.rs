@@ -106,13 +106,11 @@ impl FilterSearch {
     /// Drops an open question for hashes once the swarm has brought them. A slow provider's annex set
     /// out before that question did, and so comes before the answer.
     fn prefer_annex(&mut self, context: &mut Context) {
-        let asked = context.shared.calls.iter().find_map(|(lane, call)| match call {
-            Purpose::Filters(Call::Hashes(blocks)) if *lane == context.provider => {
-                Some(blocks.clone())
-            }
-            _ => None,
+        let is_open = context.shared.calls.iter().any(|(lane, call)| {
+            *lane == context.provider && matches!(call, Purpose::Filters(Call::Hashes(_)))
         });
-        if let Some(blocks) = asked
+        if is_open
+            && let blocks = context.wallet.unsearched(context.ledger, &context.provider)
             && let Some(Progress::Whole(hashes)) = by_annex(&blocks, context)
         {
             self.claims = blocks.into_iter().zip(hashes).collect();

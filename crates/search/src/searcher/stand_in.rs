@@ -169,8 +169,10 @@ impl Job {
         }
         let next = context.cursor() + 1;
         let left = context.ledger.block().height.saturating_sub(context.cursor());
-        let is_last_resort =
-            pace.blocks_due.is_some_and(|due| due <= now) && left <= MAX_WHOLE_BLOCKS;
+        // A provider that is down or late will lapse, which costs the others nothing.
+        let is_last_resort = pace.blocks_due.is_some_and(|due| due <= now)
+            && left <= MAX_WHOLE_BLOCKS
+            && context.listed().presence == Presence::Present;
         // Helpers that fail to open their own commitment are busy, and whole blocks would cost them more.
         let is_hopeless =
             self.failed_openings >= OPENING_TRIES && !is_common(context, |it| it.commitment);
