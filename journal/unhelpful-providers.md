@@ -18,6 +18,7 @@ All waits are single runs of the model with seed 1. They are the median and the 
 | | A reorganisation | 300 | 60 of 200 never | 0.77, 1.28 |
 | A filter is asked of further signers | Naps of 6 blocks, beside the same liar | 500 | 260 of 350 over 60 | 1.6, 2.7 |
 
+With seed 2, `day-ignoring` had a p99 of 3.6 s for a nap, 14.7 s for a night, and 1.25 s for a block, which misses its 1.2 s.
 In `day-good`, none of 300 nodes asked for a proven lookup or a whole block.
 
 ## Two kinds of fallback
@@ -65,7 +66,7 @@ Promise 1 lets liars hide a payment only after 45 s in which no honest provider 
 | Its full node lacks the block | Lacks the block | Nothing |
 
 So a relayed statement does not say all that a visit could. Simply dropping the visit took `late-provider-collapse` to 90 s. Instead the swarm makes the visit: relays merge their callers' questions, and pass on a signed *addendum*.
-For one block the late provider got 122 calls from 500 nodes, and 175 from 2,000. Callers are the nodes that had the header from a provider, and providers' places bound those.
+For one block the late provider got 122 calls from 500 nodes, 175 from 2,000 and 204 from 8,000. Callers are the nodes that had the header from a provider, and providers' places bound those.
 
 **The 1.5 s hold only in the first two rows.** In the third the total stays at the older block until the provider has the new one or lapses, which took 90 s in the model. The same goes for each block of a provider that is always one late, and for a reorganisation.
 Monitors shorten that only for a waking node. "I lack the block" can't end the wait: the only honest provider signs just that while 13 quicker liars hide a deposit.
