@@ -75,9 +75,7 @@ impl LedgerView {
                     found.extend(records.filter(is_asked).map(|record| record.weighed()));
                 }
                 Layer::Table(table) => {
-                    let records =
-                        names.iter().flat_map(|name| table.unchecked_with_name::<R>(*name));
-                    records.for_each(|record| found.push(record.weighed()));
+                    table.find_unchecked(names, |record: &R| found.push(record.weighed()))
                 }
             }
         }

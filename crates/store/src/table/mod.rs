@@ -4,6 +4,7 @@ mod changes;
 mod form;
 mod lookup;
 mod merge;
+mod names;
 mod pages;
 mod record;
 mod sort;
@@ -13,7 +14,7 @@ mod write;
 use std::ops::Range;
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Checkpoint, Header, Name, OutPoint, owner_key};
+use kestrel_chain::{BlockId, Checkpoint, Header, OutPoint, owner_key};
 use kestrel_ledger::{Entry, LedgerHash, Owner, Proven};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
@@ -222,20 +223,6 @@ impl Table {
             matches &= matches - 1;
         }
         Ok(())
-    }
-
-    /// The records that have this name. No page is checked, so damage may give any records, or none.
-    #[inline]
-    pub fn unchecked_with_name<R: Indexed>(&self, name: Name) -> impl Iterator<Item = &R> {
-        let (index, records) =
-            (self.unchecked::<Bucket>(R::INDEX), self.unchecked::<R>(R::SECTION));
-        let [first, last] = name.keys().map(|key| Bucket::number(key, index.len()));
-        let start = |number| {
-            index.get(number).map_or(records.len(), |bucket: &Bucket| bucket.first.get() as usize)
-        };
-        let near = records.get(start(first)..start(last + 1)).unwrap_or_default();
-        let from = near.partition_point(|record| Name::of_key(record.key()) < name);
-        near[from..].iter().take_while(move |record| Name::of_key(record.key()) == name)
     }
 
     /// For an overfull bucket, which anyone who chooses txids or scripts can make as large as they like.
