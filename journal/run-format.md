@@ -8,7 +8,7 @@ in a night's 514, which come as plain bundles. So a run must stay near 27 KB a b
 ## Two kinds of traffic
 
 The lab's usual traffic draws each output's owner from a million, and 15% from a few hundred busy ones. Our wallets never do that. They pay to the next key of a ring of 500, they spend their own
-change, and a swap has four outputs or five. `Traders` in `lab/traffic` imitates them: 200,000 wallets, 256 makers, and 70% swaps. Those shares are assumptions. No scenario uses it.
+change, and a swap has four outputs or five. A generator that has since become `--traffic wallets` imitated them: 200,000 wallets, 256 makers, and 70% swaps. Those shares are assumptions.
 
 ## What each change gains
 
@@ -43,7 +43,9 @@ It costs 7 ms a run, and doubles the time to decode. Removing its branches gaine
 
 Adaptive odds let a few bytes stand for many. By arithmetic, 150 KB could have kept a decoder busy for 1.6 s. So a run may code at most four bytes for each of its own, and a writer pads one that would code more.
 
-## Not built: references into the ledger
+## References into the ledger
+
+This study left them out. They have since been built, as [names](names.md).
 
 A token input's txid could be about 5 bytes that the reader looks up in its ledger. We counted the inputs that would qualify: 191 a block in the usual traffic, and 136 in our wallets'. They would save
 **5.0 KB and 3.5 KB**. References to owners would save nothing on fresh keys. The price is in every other part:

@@ -48,3 +48,15 @@ impl Statement {
         hasher.finalize().into()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_digest_depends_on_the_choices() {
+        let [none, one, other] = [None, Some([0; 32]), Some([1; 32])]
+            .map(|choices| Statement { mark: 0, trees: Vec::new(), choices }.digest());
+        assert!(none != one && one != other);
+    }
+}

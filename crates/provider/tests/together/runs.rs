@@ -87,6 +87,33 @@ fn a_proof_goes_from_the_prover_to_a_new_node_unless_that_takes_none() {
 }
 
 #[test]
+fn a_provider_gives_its_prover_the_names_of_the_span() {
+    let bench = Bench::new(1);
+    let span = Span(Span::of(bench.tip().height).0 + 5);
+    bench.mine(Order::extend(span.first() - 1 - bench.tip().height, Load::EMPTY));
+    bench.mine(Order::extend(50, Load::new(2, 4)));
+
+    // This program keeps its order, and never answers.
+    let order = bench.folder.path().join("order");
+    let arguments = vec!["-c".into(), format!("exec cat 3>&1 >'{}'", order.display())];
+    let prover = ProverCommand { program: "sh".into(), arguments, memory_bytes: 0 };
+    let config = Config { prover: Some(prover), ..with_proofs(&bench, "p0") };
+    let provider = bench.provider_with(0, config, rpc(&bench.base), bench.hooks());
+    eventually(|| {
+        let bundles = provider.handle().reader().and_then(|reader| reader.bundles_of(span));
+        let plain =
+            kestrel_prover::order(bench.network.mark, 0, &bundles.ok_or("it is behind")?, None);
+        let (given, shared) = (std::fs::read(&order).unwrap_or_default(), 8..plain.len() - 1);
+        let has_names = given.len() > plain.len() && given[shared.clone()] == plain[shared];
+        has_names.then_some(()).ok_or(format!(
+            "the order has {} bytes, and a plain one {}",
+            given.len(),
+            plain.len()
+        ))
+    });
+}
+
+#[test]
 fn a_provider_that_disputes_a_true_proof_is_convicted_by_one_bundle() {
     let bench = Bench::new(2);
     let _honest = proving_provider(&bench);

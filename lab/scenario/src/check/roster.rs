@@ -187,6 +187,7 @@ pub(super) fn is_provable(lie: &Lie) -> bool {
             | FalseDispute
             | Invent
             | Reorder
+            | FalseNames
             | Truncate
             | Corrupt
             | WrongLedgerHash
