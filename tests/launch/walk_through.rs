@@ -14,9 +14,15 @@ const PRELUDE: &str = "set -euxo pipefail\ntrap 'kill $(jobs -p) 2>/dev/null || 
 #[test]
 fn the_launch_guide_works() {
     let blocks = PAGE.split("```sh\n").skip(1).map(|block| block.split("```").next().unwrap());
-    let script = ["19443", "7411"].iter().fold(blocks.collect::<String>(), |script, port| {
-        script.replace(port, &free_address().port().to_string())
-    });
+    let script = blocks.collect::<String>();
+    let ports = ["19443", "7411", "7421", "7422"].map(|port| (port, free_address().port()));
+    // One pass, since a free port's number may contain one of the guide's.
+    let script: String = (script.split_inclusive(|c: char| !c.is_ascii_digit()))
+        .map(|word| match ports.iter().find(|(port, _)| word.starts_with(port)) {
+            Some((port, free)) => word.replace(port, &free.to_string()),
+            None => word.to_owned(),
+        })
+        .collect();
     let built = Path::new(env!("CARGO_BIN_EXE_kestrel")).parent().unwrap().display().to_string();
     let folder = tempfile::tempdir().unwrap();
     let output = forget_settings(&mut Command::new("timeout"))

@@ -54,6 +54,27 @@ export function oddReplies(world, browser) {
     }
   });
 
+  it("names the providers that the base coin or a start waits for", async () => {
+    await alter("/v1/wallet/balance", () => ({ waiting_for: [MARKUP] }));
+    await tab.sees(`Waiting for the provider ${MARKUP}.`, tab.region("Balance"));
+    await alter("/v1/status", () => ({
+      state: "unsynced",
+      code: "starting",
+      waiting_for: ["a", "b"],
+    }));
+    await tab.sees("Waiting for 2 providers: a, b.");
+  });
+
+  it("shows a monitor's findings, with a provider's own words as text", async () => {
+    await tab.page.goto(world.told(/A monitor: +(\S+)/));
+    await tab.sees("kestrel roster drop", tab.region("Dropping a provider"));
+    await tab.review("monitor");
+    await alter("/v1/monitor", ({ providers }) => ({
+      providers: [{ ...providers[0], version: MARKUP }],
+    }));
+    await tab.sees(MARKUP, tab.region("Providers"));
+  });
+
   it("shows no balance and allows no trade while catching up or in conflict", async () => {
     let height = 1_000;
     const states = {

@@ -220,3 +220,26 @@ fn an_attestation_survives_mail_and_no_change_of_a_digit() {
         }
     }
 }
+
+#[test]
+fn a_network_file_and_a_signed_roster_from_before_there_were_monitors_still_verify() {
+    let folder = std::path::Path::new("tests/fixtures/a42652a4");
+    let network = Network::read(&folder.join("network.toml")).unwrap();
+    let mut signed = Signed::<Roster>::read(&folder.join("roster.toml")).unwrap();
+    assert!(signed.is_by(&network.maintainer.unwrap(), &network.id()));
+    signed.notice.monitors.push(provider(9));
+    assert!(!signed.is_by(&network.maintainer.unwrap(), &network.id()));
+}
+
+#[test]
+fn a_roster_has_up_to_three_monitors_each_with_a_key_of_its_own() {
+    let with = |seeds: &[u8]| {
+        let mut network = network();
+        let monitor = |(n, &seed)| Provider { name: format!("monitor {n}"), ..provider(seed) };
+        network.roster.monitors = seeds.iter().enumerate().map(monitor).collect();
+        read(network.to_toml()).map(|read| assert_eq!(read, network))
+    };
+    assert_eq!(with(&[3, 4, 5]), Ok(()));
+    assert!(with(&[3, 4, 5, 6]).unwrap_err().contains("up to 3 monitors"));
+    assert!([[3, 3], [3, 1]].iter().all(|it| with(it).unwrap_err().contains("an earlier one")));
+}

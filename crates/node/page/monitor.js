@@ -38,6 +38,7 @@ function row({ name, standing, tip, outage, outage_s, version, delay_ms, uptime 
 function view({ listed, online, target, providers }) {
   const sick = providers.filter((provider) => provider.drop_command);
   return [
+    h("h1", {}, "Kestrel monitor"),
     !listed && note("The roster does not list this monitor, so no node asks it."),
     !online &&
       note("Half of the providers or more do not answer. This monitor’s own line may be down."),
