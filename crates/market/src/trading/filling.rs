@@ -456,7 +456,9 @@ impl Filling {
                 return Ok(false);
             }
             Ok(Made::Halt) => return Ok(false),
-            Err(Failure::Own(Error::Unsynced | Error::Rescanning(_))) => {
+            Err(Failure::Own(Error::Unsynced | Error::Rescanning(_)))
+                if turn.wallet.ready_to_sign(turn.ledger).is_err() =>
+            {
                 self.wish.put_back(fill);
                 self.stage = Stage::Syncing;
             }

@@ -196,3 +196,41 @@ fn a_taker_that_loses_the_last_of_a_quote_trades_with_the_next_row_and_cancels_n
     assert_eq!(floor.results.pop().unwrap().unwrap().price, Some(Units(10_000)));
     assert_eq!(floor.swaps(), [(State::Confirmed, 100)]);
 }
+
+#[test]
+fn a_loser_whose_next_maker_stalls_cancels_both_versions() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+    floor.outrun(hundred_for(10_000), None, &offers[0]);
+    let lost = floor.unsent_swap();
+    (floor.nodes[TAKER].is_sending, floor.nodes[TAKER].delay) = (false, seconds(0.5));
+    floor.turn(TAKER);
+    while floor.nodes[TAKER].trader.items()[0].state != State::Signed {
+        assert!(floor.results.is_empty(), "{:?}", floor.results);
+        floor.run(seconds(0.1));
+    }
+    floor.hosts.iter_mut().for_each(|host| host.1 = Habit::Silent);
+    floor.run(seconds(30.0));
+    assert_eq!(floor.swaps(), [(State::Cancelled, 100)]);
+    assert!(floor.world.base.utxo(&lost.input[1].previous_output, false).is_none());
+}
+
+#[test]
+fn a_seller_that_signs_again_for_more_keeps_its_inputs_and_adds_tokens() {
+    let bid = Terms { side: Side::Buy, tokens: Tokens(1_400), price: 140_000 };
+    let mut floor = Floor::with(1, Posting::new(bid, Tokens(400), 600));
+    floor.world.pay(&floor.nodes[TAKER].trader.wallet.receive(false).token_script, 546, 500);
+    floor.mine();
+    let (shown, mut ties, mut spent) =
+        (floor.world.shown(), kestrel_wallet::Ties::default(), Vec::new());
+    for tokens in [400, 1_400] {
+        let maker = &mut floor.nodes[MAKER].trader.wallet;
+        let part = (maker.open_quotes(0)[0].id, Tokens(tokens));
+        let share = maker.share(&shown, 0, part, &Default::default()).unwrap();
+        let (taker, terms) = (&mut floor.nodes[TAKER].trader.wallet, share.terms.mirrored());
+        let (id, _) = taker.propose_tied(&shown, (0, &ties), terms, &share, None.into()).unwrap();
+        let kept = std::mem::replace(&mut spent, taker.coins_to_keep(id).unwrap());
+        assert!(kept.iter().all(|coin| spent.contains(coin)));
+        assert_eq!(*ties.replaces.get_or_insert(id), id);
+        assert_eq!(taker.activity(id).unwrap().tokens, Some(Units(-i128::from(tokens))));
+    }
+}
