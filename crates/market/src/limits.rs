@@ -199,7 +199,7 @@ pub const REFILL_BLOCKS: u32 = 12;
 /// How long a maker stands by a share, and the part of that in which a taker still signs.
 pub const FIRM_FOR: Duration = ms(10_000);
 pub(crate) const SIGN_WITHIN: Duration = ms(7_000);
-/// How long a taker waits for the block that has brought the maker its tokens.
+/// How long a taker waits to be synced, with the block that has brought the maker its tokens.
 pub(crate) const BLOCK_WAIT: Duration = ms(4_000);
 /// The most slower takers whose swaps a share shuts out. Its taker pays for an input for each.
 pub(crate) const MAX_DISPLACED: usize = 3;

@@ -130,8 +130,10 @@ impl Swap {
                 if verdict == Verdict::Unspent {
                     ready!(has_own)?;
                 }
+                // A firm that the taker dropped would keep the maker's coins from its next request.
                 if verdict == Verdict::Unspent
-                    && !turn.wallet.sees_tokens_of(turn.ledger, &firm.share)
+                    && !(turn.ledger.is_synced()
+                        && turn.wallet.sees_tokens_of(turn.ledger, &firm.share))
                     && !turn.has_reached(firm.asked + BLOCK_WAIT)
                 {
                     return Poll::Pending;

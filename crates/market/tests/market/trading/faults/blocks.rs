@@ -237,7 +237,7 @@ fn a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among
 
 #[test]
 fn an_order_waits_for_a_node_that_has_fallen_behind_since_it_began_but_not_for_ever() {
-    for (is_standing, behind_for) in [(false, 2.0), (true, 2.0), (true, 20.0)] {
+    for (is_standing, behind_for) in [(false, 1.0), (false, 6.0), (true, 2.0), (true, 20.0)] {
         let mut floor = Floor::new();
         if is_standing {
             floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
