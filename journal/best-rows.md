@@ -57,8 +57,4 @@ busiest second, of a line of 100, and 11 copies of the block. 1,097 purchases lo
 With 200,000 nodes, on a build from before the maker's changes, the hour's 57 blocks held 2,949 to 3,178 swaps each, and every promise held. The p99 was 0.82 s from an order to the mempool, and 1.89 s for a block.
 The busiest provider sent 4.2 Mbit/s on average and 44 Mbit in its busiest second, and 16.3 copies. **51,408 of 228,000 purchases lost a race**, and those are outside the p99.
 
-## Left open
-
-- **Races.** Two buyers who choose one row within a round trip both sign, and the loser pays nothing but has bought nothing. Buyers spread over the offers within 0.1% of the best, which in a steady
-  market are about 30. At 63 purchases a second a quarter still lose. A wider band would cost every buyer more. The better cure is for the loser to sign again with the same coins, as a live swap does.
-- **The book that a trader reads** still shows taken offers until the next block, since relays don't know of them.
+[Lost races](lost-races.md) has since cured that, and hides taken offers from the book that a trader reads.

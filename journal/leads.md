@@ -43,6 +43,4 @@ These concern laptops' networks:
 
 These concern bad days and the lab:
 
-- **Refused purchases.** They repeat on a42652a4: one never ends in `day-stopped` (500 nodes, seed 90417), and four in `day-mix` (2,000 nodes, seed 2). All five are on nodes that had just woken. The cause is not known: the report names neither the node nor the order's error, and `--trace` needs the node. `Seen::Purchased` should carry the error.
 - **The false dissenter** of the lab signs the parent of its real tip, and dissents from that tip. Its lead is always 1, so work never overrules it. It also signs no annex, so discounting its dissents would free KST, and base-coin totals would probably still wait for it as for a late provider.
-- **Live swaps have a longer tail than at a42652a4.** In the model's `market`, with 300 nodes and seeds 1 to 3, the p99 went from 0.96, 1.54 and 1.34 s to 1.10, 1.56 and 3.46 s at 533fb373. Medians are within 4%. It has not been traced.

@@ -169,10 +169,11 @@ fn a_loser_replaces_no_payment_that_has_taken_its_coins() {
     let coin = floor.unsent_swap().input[1].previous_output;
     let taker = &mut floor.nodes[TAKER].trader;
     taker.flush(&mut floor.world);
-    taker.place(
-        &mut floor.world,
-        Action::Split { asset: Holding::Coin, output: Some(coin), parts: 2 },
-    );
+    // Providers have yet to hear of the payment, so only the wallet can tell.
+    let split = Action::Split { asset: Holding::Coin, output: Some(coin), parts: 2 };
+    taker.wallet.place(&floor.world.shown(), 0, &split.into()).unwrap();
+    floor.turn(TAKER);
+    floor.run(Duration::ZERO);
     assert_eq!(floor.deliver().price, Some(Units(8_000)));
     assert_eq!(floor.swaps(), [(State::Conflicted, 100), (State::Confirmed, 0)]);
 }
