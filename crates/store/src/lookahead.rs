@@ -11,7 +11,7 @@ use kestrel_ledger::{Entry, LedgerHash};
 use crate::error::Result;
 use crate::layer::Layer;
 use crate::overlay::Overlay;
-use crate::table::{BATCH, Batch, IndexChecks};
+use crate::table::{BATCH, Batch};
 use crate::view::LedgerView;
 
 /// The entries of some outpoints as of one earlier block.
@@ -56,11 +56,9 @@ pub(crate) fn search(
     outpoints: &[OutPoint],
     found: &mut [Option<Entry>],
 ) -> Result<()> {
-    let mut checks = vec![IndexChecks::default(); tables.len()];
     outpoints.chunks(BATCH).zip(found.chunks_mut(BATCH)).try_for_each(|(outpoints, found)| {
         let mut batch = Batch::new(outpoints, found);
         overlay.search(&mut batch)?;
-        let mut newest_first = tables.iter().zip(&mut checks).rev();
-        newest_first.try_for_each(|(layer, checks)| batch.search(layer.sorted()?, checks))
+        tables.iter().rev().try_for_each(|layer| batch.search(layer.sorted()?))
     })
 }

@@ -6,39 +6,14 @@ use std::hint::black_box;
 use kestrel_chain::OutPoint;
 use kestrel_ledger::Entry;
 
+use super::line_sums::LineSums;
 use super::record::{Bucket, Section};
 use super::{Row, Table, entry_key};
 use crate::error::Result;
-use crate::limits::PAGE_BYTES;
 
 /// Few enough that the lines fetched in one step are still in the cache for the next.
 pub const BATCH: usize = 256;
 const WORD_BITS: usize = u64::BITS as usize;
-
-/// The pages of one table's row index that have been checked for the block at hand.
-///
-/// An index that has gone bad makes an entry look absent, which nothing else would show. So each
-/// block checks the pages that it uses again.
-#[derive(Clone, Default)]
-pub struct IndexChecks(Vec<bool>);
-
-impl IndexChecks {
-    fn check<'a>(
-        &mut self,
-        table: &Table,
-        buckets: impl Iterator<Item = &'a Bucket>,
-    ) -> Result<()> {
-        let index = table.section(Section::RowIndex);
-        let first = index.start / PAGE_BYTES;
-        self.0.resize(index.end.div_ceil(PAGE_BYTES) - first, false);
-        for place in buckets.map(|bucket| table.place_of(bucket)) {
-            if !std::mem::replace(&mut self.0[place.start / PAGE_BYTES - first], true) {
-                table.pages.read(place)?;
-            }
-        }
-        Ok(())
-    }
-}
 
 /// Outpoints that no layer has mentioned so far.
 pub struct Batch<'a> {
@@ -76,7 +51,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Settles the outpoints that `table` mentions. Tables must come newest first.
-    pub fn search(&mut self, table: &Table, checks: &mut IndexChecks) -> Result<()> {
+    pub fn search(&mut self, table: &Table) -> Result<()> {
         let index = table.unchecked::<Bucket>(Section::RowIndex);
         if index.is_empty() {
             return Ok(());
@@ -84,7 +59,10 @@ impl<'a> Batch<'a> {
         let bucket = |key| &index[Bucket::number(key, index.len())];
         black_box(self.open.iter().fold(0, |sum, &(key, _)| sum ^ bucket(key).count));
         if table.pages.footer().is_some() {
-            checks.check(table, self.open.iter().map(|&(key, _)| bucket(key)))?;
+            let sums = table.index_sums.get_or_init(|| LineSums::new(table.section(Section::RowIndex)));
+            for &(key, _) in &self.open {
+                sums.check(&table.pages, table.place_of(bucket(key)).start)?;
+            }
         }
 
         // Most keys are absent, and a bit for each passes over those with no branch.

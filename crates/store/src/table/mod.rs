@@ -2,6 +2,7 @@
 
 mod changes;
 mod form;
+mod line_sums;
 mod lookup;
 mod merge;
 mod names;
@@ -12,6 +13,7 @@ mod trail;
 mod write;
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Checkpoint, Header, OutPoint, owner_key};
@@ -20,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 pub use changes::Changes;
-pub use lookup::{BATCH, Batch, IndexChecks};
+pub use lookup::{BATCH, Batch};
 pub use merge::Merge;
 pub use pages::{Footer, Pages, SumKind};
 pub use record::{Balance, Indexed, Posting, Record, Row, entry_key};
@@ -30,6 +32,7 @@ pub use write::{Draft, Source, build_in_memory};
 use crate::error::{Error, Result};
 use crate::limits::{MARK_BLOCKS, MARKS_PER_TABLE};
 use crate::release::Pin;
+use line_sums::LineSums;
 use record::{Bucket, SECTIONS, Section};
 use trail::TrailAnnex;
 
@@ -136,6 +139,8 @@ impl Contents {
 pub struct Table {
     contents: Contents,
     pages: Pages,
+    /// Made when replay first searches the table, if that is a file.
+    index_sums: OnceLock<LineSums>,
 }
 
 impl Table {
@@ -143,7 +148,7 @@ impl Table {
     pub fn open(name: &str, bytes: Bytes) -> Result<Table> {
         let pages = Pages::open(name, bytes)?;
         let contents = Contents::decode(name, pages.footer().expect("a file has a footer"))?;
-        Ok(Table { contents, pages })
+        Ok(Table { contents, pages, index_sums: OnceLock::new() })
     }
 
     pub fn span(&self) -> &Span {

@@ -73,7 +73,8 @@ impl<'a> Draft<'a> {
 pub fn build_in_memory(span: &Span, source: &Source) -> Result<Table> {
     let mut writer = Writer::new(None);
     let contents = writer.write_with_trail(span, source)?;
-    Ok(Table { contents, pages: Pages::in_memory(writer.pending.into_boxed_slice().into()) })
+    let pages = Pages::in_memory(writer.pending.into_boxed_slice().into());
+    Ok(Table { contents, pages, index_sums: Default::default() })
 }
 
 struct FileSink<'a> {
