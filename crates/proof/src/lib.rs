@@ -5,6 +5,8 @@
 //! The prover commits to a *trace* with one row of bits for each node of the blocks' Merkle trees.
 //! [`circuit`] says what holds within a row, and [`wiring`] what holds between rows.
 
+#[cfg(target_arch = "x86_64")]
+mod carryless;
 mod challenges;
 mod circuit;
 mod commitment;

@@ -5,6 +5,8 @@
 
 use p3_field::PrimeCharacteristicRing;
 
+#[cfg(target_arch = "x86_64")]
+use crate::carryless::Carryless;
 use crate::{Element, Packed};
 
 /// A map from so many `WORDS` of 64 bits.
@@ -37,21 +39,37 @@ impl<const WORDS: usize> LinearMap<WORDS> {
 }
 
 /// Multiplies by one element.
-pub struct Factor(LinearMap<3>);
+pub enum Factor {
+    Tables(LinearMap<3>),
+    #[cfg(target_arch = "x86_64")]
+    Carryless(Carryless),
+}
 
 impl Factor {
     pub fn new(factor: Element) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(carryless) = Carryless::new(factor) {
+            return Self::Carryless(carryless);
+        }
+        Self::by_tables(factor)
+    }
+
+    fn by_tables(factor: Element) -> Self {
         let unit = |bit: usize| {
             Element::new(
                 [0, 1, 2].map(|word| Packed::new(u64::from(bit / 64 == word) << (bit % 64))),
             )
         };
-        Self(LinearMap::new(|bit| factor * unit(bit)))
+        Self::Tables(LinearMap::new(|bit| factor * unit(bit)))
     }
 
     #[inline]
     pub fn times(&self, other: Element) -> Element {
-        self.0.apply(other.coefficients().map(Packed::to_bits))
+        match self {
+            Self::Tables(tables) => tables.apply(other.coefficients().map(Packed::to_bits)),
+            #[cfg(target_arch = "x86_64")]
+            Self::Carryless(carryless) => carryless.times(other),
+        }
     }
 }
 
@@ -65,8 +83,9 @@ mod tests {
     fn a_factor_multiplies_as_the_field_does() {
         let elements = || Element::GENERATOR.exp_u64(0x9e37_79b9_7f4a_7c15).powers();
         for factor in elements().take(4).chain([Element::ZERO]) {
-            let tables = Factor::new(factor);
-            assert!(elements().take(3_000).all(|other| tables.times(other) == factor * other));
+            for quick in [Factor::new(factor), Factor::by_tables(factor)] {
+                assert!(elements().take(3_000).all(|other| quick.times(other) == factor * other));
+            }
         }
     }
 }
