@@ -59,7 +59,8 @@ impl<'a> Batch<'a> {
         let bucket = |key| &index[Bucket::number(key, index.len())];
         black_box(self.open.iter().fold(0, |sum, &(key, _)| sum ^ bucket(key).count));
         if table.pages.footer().is_some() {
-            let sums = table.index_sums.get_or_init(|| LineSums::new(table.section(Section::RowIndex)));
+            let sums =
+                table.index_sums.get_or_init(|| LineSums::new(table.section(Section::RowIndex)));
             for &(key, _) in &self.open {
                 sums.check(&table.pages, table.place_of(bucket(key)).start)?;
             }
@@ -87,7 +88,7 @@ impl<'a> Batch<'a> {
 
         // Backwards, so that a removal moves nothing that is still to come.
         for &(place, row) in likely[..count].iter().rev() {
-            let at = self.open[place].1;
+            let (key, at) = self.open[place];
             let outpoint = &self.outpoints[at];
             // A row's own sum leaves out its weight, so only its page tells a creation from a damaged spend.
             let last_change =
@@ -96,7 +97,7 @@ impl<'a> Batch<'a> {
                         table.pages.read(table.place_of(row))?;
                         Some(Some(table.decode(row)?))
                     }
-                    None => table.entry(outpoint)?,
+                    None => table.entry_in(bucket(key), outpoint)?,
                 };
             if let Some(entry) = last_change {
                 self.found[at] = entry;

@@ -178,8 +178,15 @@ impl Table {
     /// `None` if this table does not mention the outpoint, and `Some(None)` if it spends it.
     #[inline]
     pub fn entry(&self, outpoint: &OutPoint) -> Result<Option<Option<Entry>>> {
+        let bucket = self.bucket::<Row>(entry_key(outpoint))?;
+        bucket.map_or(Ok(None), |bucket| self.entry_in(bucket, outpoint))
+    }
+
+    /// The same, given the outpoint's bucket, which has been checked.
+    #[inline]
+    fn entry_in(&self, bucket: &Bucket, outpoint: &OutPoint) -> Result<Option<Option<Entry>>> {
         let mut found: Option<&Row> = None;
-        self.find(entry_key(outpoint), |row: &Row| {
+        self.find_in(bucket, entry_key(outpoint), |row: &Row| {
             if row.outpoint() == *outpoint && found.is_none_or(|other| other.weight < row.weight) {
                 found = Some(row);
             }
@@ -205,12 +212,24 @@ impl Table {
 
     /// Visits every record with this key, and now and then one with another.
     #[inline]
-    pub fn find<'a, R: Indexed>(&'a self, key: u64, mut visit: impl FnMut(&'a R)) -> Result<()> {
+    pub fn find<'a, R: Indexed>(&'a self, key: u64, visit: impl FnMut(&'a R)) -> Result<()> {
+        self.bucket::<R>(key)?.map_or(Ok(()), |bucket| self.find_in(bucket, key, visit))
+    }
+
+    /// `None` if the table has no such records.
+    #[inline]
+    fn bucket<R: Indexed>(&self, key: u64) -> Result<Option<&Bucket>> {
         let buckets = self.count::<Bucket>(R::INDEX);
-        if buckets == 0 {
-            return Ok(());
-        }
-        let bucket: &Bucket = self.item(R::INDEX, Bucket::number(key, buckets))?;
+        (buckets > 0).then(|| self.item(R::INDEX, Bucket::number(key, buckets))).transpose()
+    }
+
+    #[inline]
+    fn find_in<'a, R: Indexed>(
+        &'a self,
+        bucket: &Bucket,
+        key: u64,
+        mut visit: impl FnMut(&'a R),
+    ) -> Result<()> {
         let first = bucket.first.get() as usize;
         if usize::from(bucket.count) > 2 * Bucket::TAGS {
             return self.search(key, first, &mut visit);
