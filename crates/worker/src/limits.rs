@@ -24,3 +24,6 @@ pub const REPLAY_BLOCKS: usize = 2_048;
 
 /// Blocks whose lookups may be done ahead of their turn. Further ahead, a merge too often voids them.
 pub const GLANCE_BLOCKS: u32 = 3;
+/// Small blocks share one glance, until it has so many lookups or reaches so far.
+pub const GLANCE_LOOKUPS: usize = 4_000;
+pub const GLANCE_REACH_BLOCKS: u32 = 12;

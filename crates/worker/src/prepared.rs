@@ -7,6 +7,8 @@ use kestrel_chain::TokenBlock;
 use kestrel_ledger::{Delta, LedgerError, Moves};
 use kestrel_store::{LedgerView, Lookahead, Reader, Result, Store};
 
+use crate::limits::GLANCE_LOOKUPS;
+
 pub struct Prepared {
     pub block: TokenBlock,
     moves: Moves,
@@ -16,15 +18,27 @@ pub struct Prepared {
     ahead: OnceLock<Option<Lookahead>>,
 }
 
-/// The lookups of a block whose turn is near. Running it is optional, and any thread may.
+/// The lookups of some blocks whose turn is near. Running it is optional, and any thread may.
 pub struct Glance {
-    block: Arc<Prepared>,
+    blocks: Vec<Arc<Prepared>>,
     view: LedgerView,
 }
 
 impl Glance {
+    /// Takes the first of `waiting` that no glance has, until they are worth waking a thread for.
+    pub(crate) fn of(waiting: Vec<Arc<Prepared>>, view: &LedgerView) -> Option<Self> {
+        let (mut blocks, mut lookups) = (Vec::new(), 0);
+        for block in waiting {
+            if lookups < GLANCE_LOOKUPS && !block.glanced.swap(true, Relaxed) {
+                lookups += block.moves.outpoints().len();
+                blocks.push(block);
+            }
+        }
+        (!blocks.is_empty()).then(|| Self { blocks, view: view.clone() })
+    }
+
     pub fn run(self) {
-        self.block.look_ahead(&self.view);
+        self.blocks.into_iter().for_each(|block| _ = block.look_ahead(&self.view));
     }
 }
 
@@ -38,9 +52,8 @@ impl Prepared {
         })
     }
 
-    /// None if it was given before.
-    pub fn glance(self: Arc<Self>, view: &LedgerView) -> Option<Glance> {
-        (!self.glanced.swap(true, Relaxed)).then(|| Glance { block: self, view: view.clone() })
+    pub fn is_glanced(&self) -> bool {
+        self.glanced.load(Relaxed)
     }
 
     /// Whoever comes first searches. The other waits for it.

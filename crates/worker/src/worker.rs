@@ -8,7 +8,9 @@ use kestrel_proof::RunVerifier;
 use kestrel_protocol::{Done, Job, Resume, Stall};
 use kestrel_store::{BundleLog, Result, Store, Task};
 
-use crate::limits::{GLANCE_BLOCKS, RELAY_LINGERS, REPLAY_BLOCKS, SHEET_BLOCKS, UNLOGGED_BLOCKS};
+use crate::limits::{
+    GLANCE_BLOCKS, GLANCE_REACH_BLOCKS, RELAY_LINGERS, REPLAY_BLOCKS, SHEET_BLOCKS, UNLOGGED_BLOCKS,
+};
 use crate::pieces::Pieces;
 use crate::{Glance, Observer, Reader, Runs};
 
@@ -114,8 +116,12 @@ impl Worker {
     pub fn glances(&self) -> impl Iterator<Item = Glance> {
         // The very next block would only wait for its own.
         let first = self.store.chain().height().saturating_add(2);
-        let waiting = self.reader.pieces.waiting_at(first..first.saturating_add(GLANCE_BLOCKS));
-        waiting.into_iter().filter_map(|block| block.glance(self.store.view()))
+        let waiting =
+            move |count| self.reader.pieces.waiting_at(first..first.saturating_add(count));
+        std::iter::from_fn(move || {
+            let is_due = waiting(GLANCE_BLOCKS).iter().any(|block| !block.is_glanced());
+            is_due.then(|| Glance::of(waiting(GLANCE_REACH_BLOCKS), self.store.view()))?
+        })
     }
 
     /// Whether it is time to rest: no piece of a block has come since the last ledger job, or since
