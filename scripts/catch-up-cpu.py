@@ -56,7 +56,7 @@ def measure(command: list[str]) -> list[float]:
             for pid in nodes_of(runner.pid):
                 seconds[pid] = max(seconds.get(pid, 0), cpu_seconds(pid))
             time.sleep(0.1)
-    if runner.returncode or len(seconds) != NODES:
+    if runner.returncode or len(seconds) < NODES:
         sys.exit("the run failed")
     return list(seconds.values())
 
