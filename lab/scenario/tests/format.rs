@@ -162,7 +162,7 @@ fn errors_name_the_line_and_the_cause() {
         ("[[step]]\nat_s = -1\ndo = 'mine'", 2, "from 0 to"),
         ("\n[[step]]\nat_s = 1", 2, "no `do`"),
         ("\n[[step]]\ndo = 'mine'", 2, "missing field `at_s`"),
-        ("[[step]]\nat_s = 1\ndo = 'kill'", 3, "need `nodes` or `providers`"),
+        ("[[step]]\nat_s = 1\ndo = 'kill'", 3, "need `nodes`, `providers` or `monitors`"),
         ("[[step]]\nat_s = 1\ndo = 'mine'\nsize = 'huge'", 4, "unknown variant `huge`"),
         ("[[step]]\nat_s = 1\ndo = 'mine'\nblock = 2", 4, "unexpected keys in table: block,"),
         ("[[step]]\nat_s = 1\ndo = 'mine'\nblocks = { full = 1, small = 'x' }", 4, "string"),
