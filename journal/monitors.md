@@ -20,11 +20,14 @@ These are p99 waits in seconds, in the model. Each is one run.
 | Good, before monitors | 500 | 2.3 | 0.7 | 1.3 |
 | Good | 500 | 2.3 | 0.8 | 1.3 |
 | One stopped | 500 | 2.5 | 0.7 | 1.3 |
-| Good | 2,000 | 2.5 | 0.8 | 2.6 |
+| Good, with no monitors | 2,000 | 2.4 | 0.8 | 1.6 |
+| Good, with the same seed | 2,000 | 2.5 | 0.8 | 2.6 |
 | One hung, with the same seed | 2,000 | 2.4 | 0.8 | 2.5 |
 | Six cut off | 2,000 | 2.4 | 0.9 | 1.6 |
 | One hangs for 20 s of every 40 | 500 | 18.8 | 16.4 | 16.4 |
 | Six bad, one of them 2 s slow | 500 | 3.0 | 4.5 | 4.3 |
+
+We did not find why that seed's reorganisation took a second longer with monitors. Only base coin was late. A reorganisation by itself, among 1,400 nodes, took 1.5 s with them and without on each of four seeds.
 
 The last row's block waited twice for the slow provider, which is no matter for monitors. Forty real processes on a saturated machine were ready at most 2.3 s after a lid opened or a restart, with one provider hung or stopped.
 In a run of fifty, the slowest of 20 starts took 3.4 s.

@@ -284,9 +284,7 @@ impl Provider {
 impl Lane {
     /// The wait for a provider that may be dead runs beside the catch-up, and so seldom adds to it.
     fn is_awaited(&self, now: Duration, provider: &Provider) -> bool {
-        (provider.presence != Presence::Lapsed || provider.heard_at.is_some())
-            && self.failure.is_none()
-            && self.silence_ends(provider).is_none_or(|end| now < end)
+        self.failure.is_none() && self.silence_ends(provider).is_none_or(|end| now < end)
     }
 
     fn silence_ends(&self, provider: &Provider) -> Option<Duration> {
