@@ -8,6 +8,7 @@
 //!
 //! The services reach the rest only through a [`Handle`], and every answer comes from one immutable [`View`].
 
+mod alarm;
 pub mod api;
 mod blocking;
 mod clock;

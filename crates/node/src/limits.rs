@@ -6,6 +6,8 @@ use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
 
 /// The driver runs at least this often, to renew the lease.
 pub const PULSE: Duration = Duration::from_secs(1);
+/// Its deadlines are rounded up to whole steps of this, so that close ones share a turn.
+pub const ALARM_STEP: Duration = Duration::from_millis(1);
 /// A node looks this often at its route while it has none, and for so long after a sleep.
 pub const ROUTE_POLL: Duration = Duration::from_millis(50);
 pub const NETWORK_SETTLES: Duration = Duration::from_secs(15);
@@ -77,6 +79,13 @@ pub const QUIC_PAUSE: Duration = Duration::from_secs(10);
 pub const CROWD_ORIGINS: usize = 16;
 /// A QUIC connection sends something after this much silence. Routers forget a UDP flow after 30 s.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(10);
+/// With it go those of all other connections that have been silent for this long.
+pub const EARLIEST_KEEP_ALIVE: Duration = Duration::from_secs(6);
+/// A lone packet after this much silence is acknowledged at once, which spares a wake-up.
+pub const QUIET_CONNECTION: Duration = Duration::from_secs(1);
+/// Otherwise a peer is asked to acknowledge this many packets together, within this time.
+pub const PACKETS_PER_ACK: u32 = 10;
+pub const ACK_DELAY: Duration = Duration::from_millis(25);
 /// A callee waits a little longer, so that the two ends do not both send one.
 pub const CALLEES_KEEP_ALIVE: Duration = Duration::from_secs(12);
 /// It ends when a packet has drawn no answer for this long. This must be longer than those.

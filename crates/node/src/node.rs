@@ -236,7 +236,7 @@ async fn run_services(handle: Handle, tasks: Vec<Task>) -> Result<(), Error> {
     loop {
         tokio::select! {
             () = handle.stopping() => return Ok(()),
-            () = handle.board().watch_lease(handle.clock()) => {}
+            () = handle.board().watch_lease(handle.clock(), crate::alarm::new) => {}
             Some(ended) = running.join_next() => ended.map_err(|_| Error::Crashed("services"))?,
         }
     }

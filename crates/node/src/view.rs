@@ -1,13 +1,16 @@
 //! The one published view, and the lease that keeps it from outliving a sleep.
 
-use std::sync::{Mutex, MutexGuard};
+use std::future::poll_fn;
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Attendance, Now, Reason, State, Status};
 use kestrel_store::LedgerView;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use crate::alarm::Alarm;
 use crate::clock::{Clock, now};
 use crate::limits::LEASE;
 
@@ -52,15 +55,26 @@ impl Lease {
 pub(crate) struct Board {
     latest: watch::Sender<(Status, LedgerView)>,
     lease: Mutex<Lease>,
+    /// Rings by the end of the lease. The driver keeps putting it off, so its thread sleeps on.
+    lapse: OnceLock<Box<dyn Alarm>>,
 }
 
 impl Board {
     pub fn new(ledger: LedgerView) -> Self {
-        Self { latest: watch::Sender::new((starting(&ledger), ledger)), lease: Mutex::default() }
+        Self {
+            latest: watch::Sender::new((starting(&ledger), ledger)),
+            lease: Mutex::default(),
+            lapse: OnceLock::new(),
+        }
     }
 
     /// `view_at` gives the ledger at the status's block, if the store still has it.
-    pub fn publish(&self, mut status: Status, view_at: impl FnOnce(BlockId) -> Option<LedgerView>) {
+    pub fn publish(
+        &self,
+        mut status: Status,
+        clock: &dyn Clock,
+        view_at: impl FnOnce(BlockId) -> Option<LedgerView>,
+    ) {
         let shown = self.latest.borrow().1.clone();
         // A block that is replayed again may come by a run proof, which nobody has confirmed yet.
         let is_verified =
@@ -70,7 +84,14 @@ impl Board {
             // The ledger thread has run on past that block, so another status is on its way.
             status.reason = Reason::CatchingUp;
         }
-        self.latest.send_replace((status, ledger));
+        let mut other = (status, ledger);
+        self.latest.send_if_modified(|latest| {
+            std::mem::swap(latest, &mut other);
+            // A later expiry changes no view, unless the last one has already passed.
+            let only_lasts_longer = Status { valid_until: status.valid_until, ..other.0 } == status
+                && other.0.reason_at(clock.elapsed()) == Reason::Current;
+            !only_lasts_longer
+        });
     }
 
     /// Swaps the shown ledger for the store's present view of the same block, so that the old one's memory is freed.
@@ -93,7 +114,13 @@ impl Board {
     /// Call it only once every status up to `at` is published.
     pub fn renew(&self, at: Now, clock: &dyn Clock) {
         let old = std::mem::replace(&mut *self.lease(), Lease { renewed_at: Some(at) });
-        if old.left(now(clock)).is_zero() {
+        let now = now(clock);
+        if old.renewed_at.is_none_or(|last| last.elapsed.as_secs() != at.elapsed.as_secs())
+            && let Some(lapse) = self.lapse.get()
+        {
+            lapse.set(Instant::now() + Lease { renewed_at: Some(at) }.left(now));
+        }
+        if old.left(now).is_zero() {
             // Someone may have seen the old lease run out, and be waiting for a change.
             self.latest.send_modify(|_| {});
         }
@@ -132,13 +159,15 @@ impl Board {
     }
 
     /// Wakes those who wait whenever the lease has run out, which a stalled driver cannot do itself.
-    pub async fn watch_lease(&self, clock: &dyn Clock) {
+    pub async fn watch_lease(&self, clock: &dyn Clock, alarm: fn() -> Box<dyn Alarm>) {
+        let lapse = self.lapse.get_or_init(alarm);
         loop {
             let left = self.lease().left(now(clock));
             if left.is_zero() {
                 self.latest.send_modify(|_| {});
             }
-            tokio::time::sleep(if left.is_zero() { LEASE } else { left }).await;
+            lapse.set(Instant::now() + if left.is_zero() { LEASE } else { left });
+            poll_fn(|cx| lapse.poll(cx)).await;
         }
     }
 
@@ -177,9 +206,10 @@ mod tests {
     use std::sync::atomic::{AtomicU64, Ordering};
 
     use kestrel_store::{MemoryDisk, Store};
-    use tokio::time::{Instant, sleep, timeout};
+    use tokio::time::{sleep, timeout};
 
     use super::*;
+    use crate::alarm::RuntimeAlarm;
     use crate::limits::PULSE;
     use crate::{fixtures, store_options};
 
@@ -202,7 +232,7 @@ mod tests {
         let status =
             Status { reason: Reason::Current, valid_until: Duration::MAX, ..starting(&ledger) };
         let (board, clock) = (Board::new(ledger), Paused(Instant::now(), AtomicU64::new(0)));
-        board.publish(status, |_| None);
+        board.publish(status, &clock, |_| None);
         board.renew(now(&clock), &clock);
         (board, clock)
     }
@@ -211,7 +241,9 @@ mod tests {
     async fn a_long_poll_ends_when_the_driver_stalls() {
         let node = Arc::new(synced());
         let (watcher, poller, (board, clock)) = (node.clone(), node.clone(), &*node);
-        tokio::spawn(async move { watcher.0.watch_lease(&watcher.1).await });
+        tokio::spawn(async move {
+            watcher.0.watch_lease(&watcher.1, || Box::new(RuntimeAlarm::new())).await
+        });
         let poll = tokio::spawn(async move {
             poller.0.wait(&poller.1, |view| !view.is_synced()).await;
             poller.1.elapsed()
@@ -221,6 +253,18 @@ mod tests {
             board.renew(now(clock), clock);
         }
         assert_eq!(timeout(100 * LEASE, poll).await.unwrap().unwrap(), 10 * PULSE + LEASE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_later_expiry_wakes_those_who_wait_only_if_the_last_one_had_passed() {
+        let (board, clock) = synced();
+        for (now, until, wakes) in [(0, 10, false), (9, 20, false), (20, 30, true)] {
+            let changes = board.latest.subscribe();
+            let status = Status { valid_until: Duration::from_secs(until), ..changes.borrow().0 };
+            clock.1.store(now, Ordering::Relaxed);
+            board.publish(status, &clock, |_| None);
+            assert_eq!(changes.has_changed().unwrap(), wakes, "at {now} s");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -39,6 +39,9 @@ enum Test {
 pub enum Verdict {
     /// Nothing is outstanding.
     Idle,
+    /// Something is, and will have stalled at this time.
+    Expecting(Instant),
+    /// It has stalled, and the test of TCP is running or may not yet begin.
     Waiting,
     /// A TCP handshake is to be tried for at most this long, and [`Delivery::on_tested`] told.
     TestTcp(Duration),
@@ -61,7 +64,7 @@ impl Delivery {
             if let Test::PassedAt(_) = self.test {
                 self.test = Test::AllowedFrom(now + TCP_TEST_INTERVAL);
             }
-            return if since.is_some() { Verdict::Waiting } else { Verdict::Idle };
+            return since.map_or(Verdict::Idle, |since| Verdict::Expecting(since + patience));
         }
         match self.test {
             Test::AllowedFrom(from) if now >= from => {

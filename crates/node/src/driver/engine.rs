@@ -20,6 +20,8 @@ pub struct Engine {
     machine: RefCell<(Machine, Box<dyn Tap>)>,
     /// The latest time that the machine may have been told.
     now: Cell<Now>,
+    /// `None` from an input until the last output that it led to has been taken.
+    deadline: Cell<Option<Duration>>,
     woke: Cell<bool>,
     stir: Waker,
 }
@@ -27,7 +29,14 @@ pub struct Engine {
 impl Engine {
     pub fn new(handle: Handle, machine: Machine, tap: Box<dyn Tap>, now: Now, stir: Waker) -> Self {
         let machine = RefCell::new((machine, tap));
-        Self { handle, machine, now: Cell::new(now), woke: Cell::new(false), stir }
+        Self {
+            handle,
+            machine,
+            now: Cell::new(now),
+            deadline: Cell::new(None),
+            woke: Cell::new(false),
+            stir,
+        }
     }
 
     /// Gives an input from outside the session's loop, and has that loop collect the outputs.
@@ -42,7 +51,7 @@ impl Engine {
         self.give(input);
     }
 
-    /// Reads the clock, tells the machine if the process has slept, and ticks if the deadline has come.
+    /// Reads the clock, tells the machine if the process has slept, and ticks unless it is at rest.
     pub fn keep_time(&self) {
         self.read_clock();
         if self.deadline() <= self.elapsed() {
@@ -63,16 +72,22 @@ impl Engine {
     fn give(&self, input: Input) {
         let (machine, tap) = &mut *self.machine.borrow_mut();
         tap.handle(machine, self.now.get(), input);
+        self.deadline.set(None);
     }
 
+    /// Most turns are QUIC's alone, and then the machine is not run.
     pub fn poll(&self) -> Option<Output> {
+        if self.deadline.get().is_some() {
+            return None;
+        }
         let (machine, tap) = &mut *self.machine.borrow_mut();
-        tap.poll(machine, self.now.get())
+        let output = tap.poll(machine, self.now.get());
+        self.deadline.set(output.is_none().then(|| tap.deadline(machine)));
+        output
     }
 
     pub fn deadline(&self) -> Duration {
-        let (machine, tap) = &*self.machine.borrow();
-        tap.deadline(machine)
+        self.deadline.get().unwrap_or_default()
     }
 
     /// When the clock was last read.

@@ -58,8 +58,8 @@ pub struct Links {
     unflushed: RefCell<Vec<PeerId>>,
     next_stall_check: Cell<Instant>,
     watched: RefCell<BTreeMap<PeerId, Watched>>,
-    /// When those are next reviewed, and whether that is worth a turn of its own.
-    next_review: Cell<(Instant, bool)>,
+    /// From when a turn reviews those again, and when that is worth a turn of its own.
+    next_review: Cell<(Instant, Option<Instant>)>,
     callers: RefCell<Callers>,
     /// How many callers there have been.
     accepted: Cell<u64>,
@@ -92,7 +92,7 @@ impl Links {
             unflushed: RefCell::default(),
             next_stall_check: Cell::new(Instant::now()),
             watched: RefCell::default(),
-            next_review: Cell::new((Instant::now(), false)),
+            next_review: Cell::new((Instant::now(), None)),
             callers,
             accepted: Cell::default(),
             uncounted: RefCell::default(),
@@ -194,8 +194,8 @@ impl Links {
 
     /// When the next turn is due.
     pub fn deadline(&self) -> Option<Instant> {
-        let (review, is_awaited) = self.next_review.get();
-        self.ports.quic.as_ref()?.deadline().into_iter().chain(is_awaited.then_some(review)).min()
+        let (_, review) = self.next_review.get();
+        self.ports.quic.as_ref()?.deadline().into_iter().chain(review).min()
     }
 
     /// Ends the QUIC connections that have stopped delivering where TCP would.
@@ -204,21 +204,26 @@ impl Links {
         if now < self.next_review.get().0 {
             return;
         }
-        let (mut failed, mut is_awaited) = (Vec::new(), false);
+        let (mut failed, mut due) = (Vec::new(), None);
         for (&peer, watched) in self.watched.borrow_mut().iter_mut() {
             let mut all = self.all.borrow_mut();
             let Some(Link::Socket(socket)) = all.get_mut(&peer) else { continue };
             let Some(flow) = socket.stream.flow() else { continue };
             let verdict = watched.delivery.review(now, flow, socket.is_mid_frame());
-            is_awaited |= verdict != Verdict::Idle;
+            let wanted_at = match verdict {
+                Verdict::Idle => continue,
+                Verdict::Expecting(stalled_at) => stalled_at.max(now + DELIVERY_POLL),
+                _ => now + DELIVERY_POLL,
+            };
+            due = Some(wanted_at.min(due.unwrap_or(wanted_at)));
             match verdict {
-                Verdict::Idle | Verdict::Waiting => {}
+                Verdict::Idle | Verdict::Expecting(_) | Verdict::Waiting => {}
                 Verdict::TestTcp(limit) => self.test_tcp(peer, watched, limit),
                 Verdict::Ping => socket.stream.ping(),
                 Verdict::Failed => failed.push((peer, watched.address)),
             }
         }
-        self.next_review.set((now + DELIVERY_POLL, is_awaited));
+        self.next_review.set((now + DELIVERY_POLL, due));
         for (peer, address) in failed {
             self.ports.dialler.note_undelivered(address);
             // The host has just answered over TCP, so it has refused nothing.

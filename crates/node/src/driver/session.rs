@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_network::Roster;
@@ -15,7 +16,7 @@ use kestrel_protocol::{
 };
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::bells::Bells;
 use super::engine::Engine;
@@ -25,7 +26,7 @@ use super::ports::Ports;
 use super::readiness::Readiness;
 use super::{Cause, Driver};
 use crate::handle::Request;
-use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
+use crate::limits::{ALARM_STEP, CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
 use crate::platform::random;
 use crate::services::{blame, recent_block};
 use crate::{Call, Error, Mail, Peer, clock};
@@ -122,13 +123,13 @@ impl Session {
         });
         let (handle, engine) = (self.driver.handle.clone(), self.engine.clone());
         let mut stopping = pin!(handle.stopping());
-        let mut alarm = pin!(sleep_until(Instant::now()));
+        let (alarm, began) = (crate::alarm::new(), Instant::now());
+        let mut alarm_at = None;
         let [alarm_bell, mail_bell] =
             [Cause::Alarm, Cause::Mail].map(|cause| self.bells.add(cause));
         alarm_bell.wake_by_ref();
         mail_bell.wake_by_ref();
         loop {
-            let mut alarm_rang = false;
             for _ in 0..CAUSES_PER_TURN {
                 match self.bells.next() {
                     None => break,
@@ -137,7 +138,10 @@ impl Session {
                     Some(Cause::Callers) => self.links.receive_callers(),
                     Some(Cause::CaughtUp(peer)) => engine.handle(Input::CaughtUp { peer }),
                     Some(Cause::Input) => {}
-                    Some(Cause::Alarm) => alarm_rang = true,
+                    Some(Cause::Alarm) => {
+                        let _ = alarm.poll(&mut Context::from_waker(&alarm_bell));
+                        alarm_at = None;
+                    }
                     Some(Cause::Mail) => {
                         let cx = &mut Context::from_waker(&mail_bell);
                         if stopping.as_mut().poll(cx).is_ready() {
@@ -155,11 +159,11 @@ impl Session {
             let due = engine.deadline().min(self.ports.location.borrow().deadline());
             let due = now + due.saturating_sub(engine.elapsed()).min(PULSE);
             let due = self.links.deadline().map_or(due, |links| links.min(due));
-            // QUIC sets a timer for every packet that it sends, and few of those come due. Tokio's
-            // `reset` would still wake the thread at the old time, so the alarm is made anew.
-            if alarm_rang || due != alarm.deadline() {
-                alarm.set(sleep_until(due));
-                if alarm.as_mut().poll(&mut Context::from_waker(&alarm_bell)).is_ready() {
+            let spare = (due - began).as_nanos() % ALARM_STEP.as_nanos();
+            let due = due + ALARM_STEP - Duration::from_nanos(spare as u64);
+            if alarm_at.replace(due) != Some(due) {
+                alarm.set(due);
+                if alarm.poll(&mut Context::from_waker(&alarm_bell)).is_ready() {
                     alarm_bell.wake_by_ref();
                 }
             }
@@ -190,8 +194,16 @@ impl Session {
     /// Carries out all that this turn's inputs have led to.
     fn finish_turn(&mut self) {
         self.engine.keep_time();
+        // Each provider's statement of a block is a change, and the services need wake only once.
+        let mut providers_changed = false;
         while let Some(output) = self.engine.poll() {
-            self.carry_out(output);
+            match output {
+                Output::Event(Event::ProvidersChanged) => providers_changed = true,
+                output => self.carry_out(output),
+            }
+        }
+        if providers_changed {
+            self.deliver(Event::ProvidersChanged);
         }
         let (handle, elapsed) = (&self.driver.handle, self.engine.elapsed());
         let woke = self.engine.take_woke();
@@ -228,7 +240,7 @@ impl Session {
             }
             Output::Status(status) => {
                 let handle = &self.driver.handle;
-                handle.board().publish(status, |block| self.jobs.view_at(block));
+                handle.board().publish(status, handle.clock(), |block| self.jobs.view_at(block));
                 self.readiness.note(status, self.engine.elapsed(), &handle.0.metrics);
             }
             Output::Event(event) => self.deliver(event),

@@ -6,14 +6,14 @@ use std::time::Duration;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::crypto::{CryptoError, HmacKey};
 use quinn_proto::{
-    ClientConfig, EndpointConfig, NoneTokenStore, RandomConnectionIdGenerator, ServerConfig,
-    TransportConfig,
+    AckFrequencyConfig, ClientConfig, EndpointConfig, NoneTokenStore, RandomConnectionIdGenerator,
+    ServerConfig, TransportConfig,
 };
 
 use super::congestion::LossTolerant;
 use crate::limits::{
-    CALLEES_KEEP_ALIVE, DATAGRAM_BYTES, DIALLED_WINDOW, IDLE_SOCKETS, IDLE_TIMEOUT, INITIAL_RTT,
-    KEEP_ALIVE, RESET_INTERVAL, VISITOR_WINDOW,
+    ACK_DELAY, CALLEES_KEEP_ALIVE, DATAGRAM_BYTES, DIALLED_WINDOW, IDLE_SOCKETS, IDLE_TIMEOUT,
+    INITIAL_RTT, KEEP_ALIVE, PACKETS_PER_ACK, RESET_INTERVAL, VISITOR_WINDOW,
 };
 use crate::net::tls::Identity;
 
@@ -53,8 +53,12 @@ fn transport(
     receive_window: u32,
     keep_alive: Duration,
 ) -> Arc<TransportConfig> {
+    // A gap is still reported at once.
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into()).max_ack_delay(Some(ACK_DELAY));
     let mut config = TransportConfig::default();
     config
+        .ack_frequency_config(Some(acks))
         .max_concurrent_bidi_streams(peers_streams.into())
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)

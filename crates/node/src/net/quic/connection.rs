@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{
@@ -14,7 +14,7 @@ use quinn_proto::{
     TransportErrorCode, WriteError,
 };
 
-use crate::limits::{DOUBT_TIMEOUT, SMALL_FRAME_BYTES, UNSENT_BYTES};
+use crate::limits::{ACK_DELAY, DOUBT_TIMEOUT, QUIET_CONNECTION, SMALL_FRAME_BYTES, UNSENT_BYTES};
 use crate::net::Flow;
 
 /// RFC 9000, section 14.1.
@@ -39,7 +39,9 @@ pub struct Connection {
     waiting: Bytes,
     held: Arc<AtomicUsize>,
     written: u64,
-    pub heard_at: Instant,
+    heard_at: Instant,
+    /// A keep-alive has been sent since then.
+    is_pinged: bool,
     /// The owner was last told that more than a small frame's worth is held.
     owner_saw_much: bool,
     /// How many packets have been lost, and until when the last of them may leave a gap.
@@ -68,6 +70,7 @@ impl Connection {
             held: Arc::default(),
             written: 0,
             heard_at: now,
+            is_pinged: false,
             owner_saw_much: false,
             losses: (0, now),
             doubted_until: None,
@@ -104,6 +107,33 @@ impl Connection {
     pub fn fail(&mut self, kind: io::ErrorKind, cause: impl ToString) {
         self.failure.get_or_insert_with(|| (kind, cause.to_string()));
         self.wake_owner();
+    }
+
+    /// Takes a datagram from the peer.
+    pub fn hear(&mut self, now: Instant, event: quinn_proto::ConnectionEvent) {
+        let was_quiet = now >= self.heard_at + QUIET_CONNECTION;
+        (self.doubted_until, self.heard_at, self.is_pinged) = (None, now, false);
+        self.guarded(|it| {
+            it.quic.handle_event(event);
+            // The library has no other way to acknowledge at once than to end its delay early.
+            if was_quiet && it.quic.poll_timeout() == Some(now + ACK_DELAY) {
+                it.quic.handle_timeout(now + ACK_DELAY);
+            }
+            it.settle(now);
+        });
+    }
+
+    /// Sends a keep-alive if this end dialled, and the peer has been silent for so long. Returns whether it does.
+    pub fn keep_alive(&mut self, now: Instant, silence: Duration) -> bool {
+        let is_due = self.is_established
+            && !self.is_pinged
+            && now >= self.heard_at + silence
+            && self.quic.side().is_client();
+        if is_due {
+            self.is_pinged = true;
+            self.guarded(|it| it.quic.ping());
+        }
+        is_due
     }
 
     /// Something suggests that the peer is gone. Anyone can forge such a sign, so it only makes this

@@ -17,7 +17,7 @@ use super::knocks::{KNOCK, Knocks};
 use super::pauses::Pauses;
 use super::unproven::Unproven;
 use crate::hooks::{Batch, Datagrams};
-use crate::limits::{DATAGRAMS_PER_BATCH, DATAGRAMS_PER_TURN};
+use crate::limits::{DATAGRAMS_PER_BATCH, DATAGRAMS_PER_TURN, EARLIEST_KEEP_ALIVE, KEEP_ALIVE};
 use crate::net::tls::Identity;
 
 pub struct Endpoint {
@@ -128,11 +128,7 @@ impl Endpoint {
     ) {
         let connection = self.connection(handle);
         let was_established = connection.is_established();
-        (connection.doubted_until, connection.heard_at) = (None, now);
-        connection.guarded(|connection| {
-            connection.quic.handle_event(event);
-            connection.settle(now);
-        });
+        connection.hear(now, event);
         if !was_established && connection.is_established() && connection.quic.side().is_server() {
             let from = connection.quic.remote_address();
             self.unproven.note_proven(from);
@@ -202,6 +198,8 @@ impl Endpoint {
             });
             if connection.doubted_until.take_if(|until| *until <= now).is_some() {
                 self.give_up(handle);
+            } else if connection.keep_alive(now, KEEP_ALIVE) {
+                self.keep_others_alive(now);
             }
             self.enqueue(handle);
         }
@@ -222,6 +220,14 @@ impl Endpoint {
                 return self.waker.wake_by_ref();
             }
         }
+    }
+
+    /// Keep-alives that leave together cost one wake-up, and their answers few.
+    fn keep_others_alive(&mut self, now: Instant) {
+        let pinged = self.connections.iter_mut().filter_map(|(handle, connection)| {
+            connection.keep_alive(now, EARLIEST_KEEP_ALIVE).then_some(*handle)
+        });
+        Vec::from_iter(pinged).into_iter().for_each(|handle| _ = self.enqueue(handle));
     }
 
     /// Returns how many datagrams the connection made. If it made any, it goes back in the queue.
