@@ -34,8 +34,8 @@ pub enum Command {
     /// A lite node of a run, which tells it what to do over standard input
     #[command(hide = true)]
     Node(host::Args),
-    /// A provider of a run, likewise
-    #[command(hide = true)]
+    /// A provider or a monitor of a run, likewise
+    #[command(hide = true, alias = "monitor")]
     Provider(host::Args),
     /// Make the files of a run's world, likewise
     #[command(hide = true)]

@@ -232,7 +232,11 @@ impl Actor {
     async fn start(&mut self) -> Result<()> {
         self.absence = None;
         let Role { host, launch, .. } = &self.role;
-        let kind = if launch.provider.is_some() { "provider" } else { "node" };
+        let kind = match host {
+            Host::Node(_) => "node",
+            Host::Provider(_) => "provider",
+            Host::Monitor(_) => "monitor",
+        };
         let process = Process::spawn(&self.stage.binary, ["lab", kind], &self.stage.log(*host))?;
         self.process.insert(process).send(launch).await?;
         if launch.home.is_some() {
