@@ -115,6 +115,7 @@ impl Board {
     pub fn renew(&self, at: Now, clock: &dyn Clock) {
         let old = std::mem::replace(&mut *self.lease(), Lease { renewed_at: Some(at) });
         let now = now(clock);
+        // Putting the alarm off is a system call, so it is done once a second.
         if old.renewed_at.is_none_or(|last| last.elapsed.as_secs() != at.elapsed.as_secs())
             && let Some(lapse) = self.lapse.get()
         {

@@ -13,8 +13,8 @@ use tokio::time::{Sleep, sleep, sleep_until, timeout};
 use super::*;
 use crate::hooks::Batch;
 use crate::limits::{
-    HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, KEEP_ALIVE, SMALL_FRAME_BYTES, UNPROVEN_CALLERS, UNSENT_BYTES,
-    VISITOR_WINDOW,
+    ACK_DELAY, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, KEEP_ALIVE, SMALL_FRAME_BYTES, UNPROVEN_CALLERS,
+    UNSENT_BYTES, VISITOR_WINDOW,
 };
 use crate::net::close;
 use crate::net::tls::tests::{check_keys, identity};
@@ -297,6 +297,23 @@ fn an_idle_connection_keeps_its_routers_open_and_ends_when_the_peer_vanishes() {
         callee.turns.abort();
         let ended = timeout(KEEP_ALIVE + IDLE_TIMEOUT + DELAY, near.read_u8()).await.unwrap();
         assert_eq!(close::of_connection(&ended.unwrap_err()), CloseReason::TimedOut);
+    });
+}
+
+#[test]
+fn keep_alives_leave_together_and_are_acknowledged_at_once() {
+    simulate(async |net| {
+        let (caller, mut first, mut second) = (net.host(1), net.host(2), net.host(3));
+        let _older = caller.call(&mut first).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let _newer = caller.call(&mut second).await;
+        tokio::time::sleep(KEEP_ALIVE).await;
+
+        let last_sent = |line: &mut Line| line.sent.last().unwrap().0;
+        let answered_at = caller.line(last_sent) + DELAY;
+        for callee in [&first, &second] {
+            assert!((answered_at..answered_at + ACK_DELAY / 2).contains(&callee.line(last_sent)));
+        }
     });
 }
 
