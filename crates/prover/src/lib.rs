@@ -7,6 +7,8 @@ mod builds;
 
 use std::io::{self, Read, Write};
 use std::num::NonZero;
+use std::path::Path;
+use std::process::{Command, Stdio};
 
 use bytes::Bytes;
 use kestrel_chain::{Bundle, Choices, Header, Run};
@@ -24,6 +26,14 @@ struct Order {
     memory_bytes: u64,
     bundles: Vec<(Header, Bytes)>,
     choices: Option<Choices>,
+}
+
+/// How to start a program that calls [`run`].
+pub fn command(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    // glibc would keep what each thread has freed, and that counts towards the limit on memory.
+    command.env("MALLOC_ARENA_MAX", "1").stdin(Stdio::piped()).stdout(Stdio::piped());
+    command
 }
 
 /// What the prover must read from its standard input to prove these bundles. The caller keeps that

@@ -1,7 +1,6 @@
 //! Proves the spans that the machine asks for, in a process of its own. If that fails, the provider goes on.
 
 use std::io;
-use std::process::Stdio;
 
 use bytes::Bytes;
 use kestrel_chain::{Run, Span};
@@ -73,8 +72,8 @@ async fn prove(
     let order =
         order.await.ok_or_else(|| io::Error::other("its bundles are not all in the log"))?;
 
-    let mut command = Command::new(&prover.program);
-    command.args(&prover.arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+    let mut command = Command::from(kestrel_prover::command(&prover.program));
+    command.args(&prover.arguments).kill_on_drop(true);
     let mut child = command.spawn()?;
     let pipes = child.stdin.take().zip(child.stdout.take());
     let (mut input, mut output) = pipes.expect("both were asked for");

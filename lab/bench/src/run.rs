@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -88,7 +87,7 @@ impl Verifier for Timed {
 
 /// The front of the run, from one of the provers that a release ships, as a provider would get it.
 fn prove_with(program: &Path, bundles: &[Bundle], choices: Option<Choices>) -> Result<Vec<u8>> {
-    let mut child = Command::new(program).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let mut child = kestrel_prover::command(program).spawn()?;
     let mut input = child.stdin.take().expect("it was asked for");
     input.write_all(&kestrel_prover::order(
         MARK,

@@ -25,7 +25,11 @@ fn every_shipped_scenario_expands_at_every_size() {
         for (mode, nodes) in [(Mode::Model, None), (Mode::Real, None), (Mode::Real, Some(8))] {
             let timeline = shipped(&name, mode, nodes);
             assert!(timeline.steps.is_sorted_by_key(|step| step.at), "{name}");
-            let headline = if name.starts_with("day-") { "wake-10" } else { "main" };
+            let headline = match name.as_str() {
+                "late-provider-collapse" => "block",
+                day if day.starts_with("day-") => "wake-10",
+                _ => "main",
+            };
             assert!(timeline.events.iter().any(|event| event.name == headline), "{name}");
         }
     }
