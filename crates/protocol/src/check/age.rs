@@ -4,7 +4,7 @@
 //! The age comes from the time in the block's header, which no provider can change. Frozen
 //! providers can set their clocks back, though, so their clocks never overrule the node's about a
 //! block that was there before it looked, unless that builds on one which it saw arrive. They then
-//! correct its clock by no more than they did for that one.
+//! correct its clock by no more than they did for that one, and never to before a block was mined.
 
 use std::time::Duration;
 
@@ -39,6 +39,11 @@ struct Followed {
 impl Followed {
     fn has_clock_jumped(&self, now: Now) -> bool {
         (now.unix + self.at.elapsed).abs_diff(self.at.unix + now.elapsed) > MINER_CLOCK_SLACK
+    }
+
+    /// What the corrected clock would read now, had the node's not jumped.
+    fn steady_clock(&self, now: Duration) -> Duration {
+        self.at.unix.saturating_sub(self.ahead) + (now - self.at.elapsed)
     }
 }
 
@@ -99,7 +104,7 @@ impl TipAge {
         if let Some(clock) = providers_clock(now, roster).filter(|_| is_next) {
             let left = self.time_left(block, clock).min(self.quiet);
             self.vouched_until = Some(now + left);
-            self.note_followed(time, block.id(), left, clock);
+            self.note_followed(time, block.id(), left, clock.max(mined_at(block)));
         }
     }
 
@@ -132,10 +137,13 @@ impl TipAge {
         {
             let by_providers = self.time_left(block, clock);
             if has_jumped {
+                let clock = clock.max(followed.steady_clock(now));
                 self.note_followed(time, followed.block, left.min(by_providers), clock);
             }
             let corrected = time.unix.saturating_sub(followed.ahead);
-            if block.id() != followed.block && corrected.abs_diff(clock) <= self.quiet {
+            let is_plausible = corrected.abs_diff(clock) <= self.quiet
+                && mined_at(block) <= corrected + MINER_CLOCK_SLACK;
+            if block.id() != followed.block && is_plausible {
                 left = left.max(self.time_left(block, corrected));
             }
             self.vouched_until.get_or_insert(now + left.min(by_providers));

@@ -290,3 +290,41 @@ fn a_recent_block_of_the_last_run_says_nothing_of_its_parent_or_of_another_branc
         assert_eq!(bench.shows(), Err(Reason::ChainQuiet), "{tip}");
     }
 }
+
+/// Whether a node that starts again and again ever takes the frozen tip `b3` for recent once it is old.
+fn is_ever_deceived(mut bench: Bench, for_s: i64) -> bool {
+    bench.mine("b", "a2");
+    bench.now += Duration::from_secs(QUIET_S);
+    bench.providers.iter_mut().for_each(|script| script.tip = "b3".into());
+    (0..for_s / 300).any(|_| {
+        bench.now += Duration::from_secs(300);
+        bench.restart();
+        bench.wait(5);
+        bench.shows() != Err(Reason::ChainQuiet)
+    })
+}
+
+#[test]
+fn providers_that_set_their_clocks_back_at_a_new_block_pass_off_no_old_tip_later() {
+    for jump_s in [0, 100] {
+        let mut bench = Bench::new(3);
+        set_providers_clocks(&mut bench, -6_000);
+        bench.wait(1);
+        bench.reach(0..3, "a2");
+        bench.clock_error_s = jump_s;
+        bench.give(Input::Woke);
+        bench.wait(5);
+        assert_eq!(bench.shows(), Ok("a2"));
+        assert!(!is_ever_deceived(bench, 6_000), "{jump_s}");
+    }
+}
+
+#[test]
+fn a_tip_that_was_mined_after_the_corrected_time_refutes_the_correction() {
+    let mut bench = Bench::starting_after(3, DAY_S as u64);
+    set_providers_clocks(&mut bench, -DAY_S);
+    bench.wait(1);
+    bench.reach(0..3, "a2");
+    assert_eq!(bench.shows(), Ok("a2"));
+    assert!(!is_ever_deceived(bench, 6_000));
+}
