@@ -43,6 +43,13 @@ impl FalseDissents {
         self.false_ones().filter(|entry| entry.dissent.ground == ground).count() >= enough
     }
 
+    /// Whether it has built on enough blocks that it had rejected. A miner can outweigh true rejections,
+    /// but nobody can make an honest provider retract one.
+    pub fn has_retracted_rejections(&self) -> bool {
+        let rejections = self.0.iter().filter(|entry| entry.dissent.ground == Ground::Rejected);
+        rejections.filter(|entry| entry.fate == Fate::Retracted).count() >= FALSE_REJECTIONS
+    }
+
     pub fn evidence(&self) -> Vec<Arc<Statement>> {
         self.false_ones().map(|entry| entry.statement.clone()).collect()
     }

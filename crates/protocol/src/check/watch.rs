@@ -186,7 +186,7 @@ impl Watch {
             replaying_since: self.replaying_since,
             has_dropped_out: matches!(self.standing, Standing::Silent | Standing::Late)
                 || self.dissents().any(|block| shown.contains(block)),
-            refuses_by_habit: self.false_dissents.discount(Ground::Rejected)
+            refuses_by_habit: self.false_dissents.has_retracted_rejections()
                 && self.grounds_against(shown).any(|ground| ground == Ground::Rejected),
             credit: agreed.and(clock.online_since).and_then(|at| self.credit(at)),
         };

@@ -149,3 +149,17 @@ fn totals_wait_for_a_provider_that_lacks_the_shown_block_and_not_for_one_that_al
         assert_eq!(bench.machine.providers()[0].presence, Presence::Present);
     }
 }
+
+/// A full node runs a block's scripts only once its branch leads, so it may reject `x3` before `x2`.
+#[test]
+fn totals_wait_for_a_provider_whose_two_true_rejections_a_miner_has_outweighed() {
+    let mut bench = Bench::synced(5);
+    bench.fork("x", "a1", 6);
+    bench.change(0..1, |script| script.dissent = Some("x3".into()));
+    bench.reach(1..5, "x3");
+    bench.change(0..1, |script| script.dissent = Some("x2".into()));
+    bench.reach(1..5, "x7");
+    bench.wait(20);
+    assert_eq!(bench.shows(), Ok("x7"));
+    assert_eq!(bench.machine.providers()[0].presence, Presence::Expected);
+}
