@@ -331,3 +331,17 @@ fn a_locked_wallet_ends_an_offer_with_no_reserve_whose_cancellation_has_lost_its
     assert_eq!((seller.wallet.info().locked, seller.state(5)), (true, State::Cancelled));
     assert_ne!(seller.wallet.activity(5).unwrap().txid, lost);
 }
+
+#[test]
+fn a_restore_from_words_knows_the_amounts_of_the_first_releases_transfers() {
+    for name in ["veteran", "heavy"] {
+        let (mut world, _) = replay(name);
+        let mut restored = Trader::with(&world, 1, Origin::Restored);
+        restored.sync(&mut world);
+        let items = restored.items();
+        let moved = items.iter().filter(|item| crate::truth::has_moved(item));
+        let amounts = moved.map(|it| it.tokens.unwrap_or_else(|| panic!("{name}: {it:?}")).0);
+        assert!(amounts.clone().any(|it| it < 0), "{name} has spent no tokens");
+        assert_eq!(amounts.sum::<i128>(), restored.balance(&world).tokens.total.0, "{name}");
+    }
+}
