@@ -23,6 +23,11 @@ impl Task {
         matches!(&self.0, Chore::Merge(work) if work.target == Target::ScratchOrMemory)
     }
 
+    /// Whether a start may resume from what it writes.
+    pub fn is_snapshot(&self) -> bool {
+        matches!(&self.0, Chore::Merge(work) if work.target == Target::Snapshot)
+    }
+
     /// A failure is only worth logging: the store tries again by itself.
     pub fn run(self) -> Result<()> {
         match self.0 {

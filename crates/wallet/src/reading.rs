@@ -101,8 +101,8 @@ impl Wallet {
         }
     }
 
-    /// Adds to the next write how far the wallet has read. A node calls this before it stops, so that
-    /// its next start misses no block. A write for each block would slow every opening of the file.
+    /// Adds to the next write how far the wallet has read. A node calls this before each snapshot and stop,
+    /// so that its next start misses no block. A write for each block would slow every opening of the file.
     pub fn record_reading(&mut self) {
         if self.reading.now != self.reading.saved {
             self.record(Record::Read(self.reading.now.clone()));

@@ -20,7 +20,7 @@ mod worker;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use observer::Observer;
+pub use observer::{Observer, observed_task};
 pub use pieces::verdict;
 pub use prepared::Glance;
 pub use reader::Reader;

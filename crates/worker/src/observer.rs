@@ -2,7 +2,7 @@
 
 use kestrel_chain::TokenBlock;
 use kestrel_ledger::Delta;
-use kestrel_store::LedgerView;
+use kestrel_store::{LedgerView, Result, Task};
 
 /// Hears of each move of the ledger, in order, before the machine does.
 ///
@@ -15,8 +15,22 @@ pub trait Observer {
     /// The ledger has jumped to `view`: back to an ancestor, or on to a release snapshot.
     fn rewound(&mut self, view: &LedgerView);
 
-    /// The node is stopping, and applies no more blocks.
-    fn stopped(&mut self) {}
+    /// Work for any thread, which saves how far the observer has been shown the ledger.
+    fn save_place(&self) -> Box<dyn FnOnce() + Send> {
+        Box::new(|| ())
+    }
+}
+
+/// A start replays only the blocks above its snapshot, so the observer saves its place before each one.
+pub fn observed_task(
+    task: Task,
+    observer: &dyn Observer,
+) -> impl FnOnce() -> Result<()> + Send + use<> {
+    let save_place = task.is_snapshot().then(|| observer.save_place());
+    move || {
+        save_place.into_iter().for_each(|save| save());
+        task.run()
+    }
 }
 
 /// Nobody.

@@ -12,7 +12,7 @@ use crate::limits::{
     GLANCE_BLOCKS, GLANCE_REACH_BLOCKS, RELAY_LINGERS, REPLAY_BLOCKS, SHEET_BLOCKS, UNLOGGED_BLOCKS,
 };
 use crate::pieces::Pieces;
-use crate::{Glance, Observer, Reader, Runs};
+use crate::{Glance, Observer, Reader, Runs, observed_task};
 
 /// The ledger's one writer.
 pub struct Worker {
@@ -191,7 +191,8 @@ impl Worker {
                 Done::Rewound { .. } => headers = Vec::new().into_iter(),
                 _ => break,
             }
-            if let Err(error) = self.store.run_tasks() {
+            let mut tasks = std::iter::from_fn(|| self.store.next_task());
+            if let Err(error) = tasks.try_for_each(|task| observed_task(task, observer)()) {
                 tracing::warn!(%error, "can't write a snapshot");
             }
         }

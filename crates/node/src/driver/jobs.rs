@@ -12,7 +12,7 @@ use kestrel_network::Network;
 use kestrel_proof::RunVerifier;
 use kestrel_protocol::{Done, Job, Piece, Resume};
 use kestrel_store::{BundleLog, Disk, Folder, LedgerView, Limits, Options, Pin, RunLog, Store};
-use kestrel_worker::{Observer, Reader, Runs, Worker};
+use kestrel_worker::{Observer, Reader, Runs, Worker, observed_task};
 use tokio::sync::mpsc;
 
 use crate::api::{Block, Resumed};
@@ -32,8 +32,9 @@ impl Observer for Observers {
         self.0.iter_mut().for_each(|observer| observer.applied(view, bundle, delta));
     }
 
-    fn stopped(&mut self) {
-        self.0.iter_mut().for_each(|observer| observer.stopped());
+    fn save_place(&self) -> Box<dyn FnOnce() + Send> {
+        let saves = Vec::from_iter(self.0.iter().map(|observer| observer.save_place()));
+        Box::new(|| saves.into_iter().for_each(|save| save()))
     }
 
     fn rewound(&mut self, view: &LedgerView) {
@@ -272,9 +273,10 @@ impl Keeper {
     fn start_upkeep(&self, task: kestrel_store::Task) -> Option<JoinHandle<()>> {
         let (handle, ledger, reporter) =
             (self.handle.clone(), self.own.clone(), self.reporter.clone());
+        let task = observed_task(task, &self.observers);
         let thread = thread::Builder::new().name("snapshot".into()).spawn(move || {
             let _reports_a_panic = reporter;
-            if let Err(error) = timed(&handle, "snapshot", || task.run()) {
+            if let Err(error) = timed(&handle, "snapshot", task) {
                 tracing::warn!(%error, "cannot write a snapshot; it will be tried again");
             }
             let _ = ledger.send(Work::Upkeep);

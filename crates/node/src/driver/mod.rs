@@ -77,11 +77,11 @@ impl Driver {
             driver.handle.board().withdraw();
             driver.handle.0.peers.send_replace(BTreeMap::new());
             drop(tasks);
-            let mut observers;
+            let observers;
             (observers, tap) = session.close()?;
             match end? {
                 End::Stop => {
-                    observers.stopped();
+                    observers.save_place()();
                     return Ok(());
                 }
                 End::Reload => ledger = Ledger::open(&driver.handle, &driver.disk, observers)?,

@@ -482,9 +482,15 @@ impl Observer for Purse {
 
     fn rewound(&mut self, _: &LedgerView) {}
 
-    fn stopped(&mut self) {
-        let mut file = self.file();
-        self.catch_up(&mut file);
-        file.close();
+    fn save_place(&self) -> Box<dyn FnOnce() + Send> {
+        let purse = self.exists().then(|| self.clone());
+        Box::new(move || {
+            let Some(purse) = purse else { return };
+            let mut file = purse.file();
+            if file.wallet().is_ok() {
+                purse.catch_up(&mut file);
+                file.save_reading();
+            }
+        })
     }
 }

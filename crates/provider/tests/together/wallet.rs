@@ -412,3 +412,30 @@ fn a_long_restore_ends_with_what_a_liar_hides_and_what_came_before_the_height_th
         figures.not_counted.take().is_some() && figures == whole
     });
 }
+
+#[test]
+fn tokens_wait_for_no_search_after_a_crash() {
+    let (bench, disk) = (Bench::new(1), MemoryDisk::new());
+    let provider = bench.provider(0);
+    let trader = Trader::funded(&bench, "trader", &disk, "");
+    // The wallet writes for the last time when its deposits become final.
+    bench.mine(Order::extend(10, LOAD));
+    trader.balance();
+    bench.stop(provider);
+    let _useless = liar(&bench, 0, Lie::IgnoreWallets);
+    let written_at = bench.tip().height;
+    bench.mine(Order::extend(120, LOAD));
+    bench.expect_current(&trader.node);
+    eventually(|| {
+        let snapshot = crate::bench::status(&trader.node).storage.snapshot;
+        snapshot.filter(|it| it.height > written_at).ok_or("no new snapshot".into())
+    });
+    disk.fail_after(0);
+    drop(trader);
+    disk.lose_power(1);
+
+    let trader = Trader::start(&bench, "trader", &disk);
+    let balance = trader.get("/balance");
+    assert_eq!(balance["tokens"]["total"], "1000", "{balance}");
+    assert_ne!(balance["coin"]["block"], balance["block"], "the search has ended");
+}

@@ -361,6 +361,6 @@ fn the_balance_waits_for_a_search_after_a_crash_but_not_after_a_failed_save_or_a
     assert!(running.save().is_err());
     disk.fail_calls(0..0, 0);
     balance(&mut running).unwrap();
-    running.close();
+    running.save_reading();
     balance(&mut file(&disk, &world)).unwrap();
 }

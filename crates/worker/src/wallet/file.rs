@@ -183,8 +183,8 @@ impl WalletFile {
         self.wallet()
     }
 
-    /// Saves how far the wallet has read, as its node stops. If that fails, the next start searches.
-    pub fn close(&mut self) {
+    /// Saves how far the wallet has read. If that fails, the next start may have to search.
+    pub fn save_reading(&mut self) {
         self.wallet.iter_mut().for_each(Wallet::record_reading);
         let _ = self.save();
     }
