@@ -36,6 +36,8 @@ pub enum Presence {
     Present,
     /// It is unheard or stuck, and may be back at any moment.
     Expected,
+    /// It is heard, and monitors say that it has long been behind. It is expected only for the blocks that it has.
+    Stuck,
     /// It has been so for too long while the node was online. Nothing waits for it until it returns.
     Lapsed,
 }

@@ -82,6 +82,8 @@ pub struct Witnesses {
     pub present: Vec<ProviderKey>,
     /// These may be back at any moment. They hold up only blocks that are not whole yet.
     pub expected: Vec<ProviderKey>,
+    /// The same, until each has been searched up to this height.
+    pub stuck: BTreeMap<ProviderKey, u32>,
 }
 
 impl Witnesses {
@@ -573,10 +575,11 @@ impl Search {
     /// Moves the whole height, up or down, to where all `witnesses` have been searched.
     pub fn complete(&mut self, witnesses: &Witnesses) {
         let present = witnesses.present.iter().map(|key| self.cursor(key));
-        let expected =
-            witnesses.expected.iter().map(|key| self.cursor(key).max(self.completeness.whole));
+        let unfinished = witnesses.stuck.iter().filter(|(key, last)| self.cursor(key) < **last);
+        let others = Vec::from_iter(witnesses.expected.iter().chain(unfinished.map(|it| it.0)));
+        let expected = others.iter().map(|key| self.cursor(key).max(self.completeness.whole));
         self.completeness.whole = present.chain(expected).fold(self.searched(), u32::min);
-        let all = witnesses.present.iter().chain(&witnesses.expected).copied();
+        let all = witnesses.present.iter().chain(others).copied();
         self.hindmost = all.filter(|key| self.cursor(key) <= self.completeness.whole).collect();
     }
 

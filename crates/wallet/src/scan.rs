@@ -126,7 +126,7 @@ impl Wallet {
         overdue: u32,
     ) -> Option<u32> {
         let present = awaited.iter().filter(|key| !blamed.contains(key)).copied().collect();
-        let witnesses = Witnesses { present, expected: Vec::new() };
+        let witnesses = Witnesses { present, ..Witnesses::default() };
         self.conclude_with(providers, blamed, awaited, overdue, &witnesses)
     }
 

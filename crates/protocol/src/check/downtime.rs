@@ -32,6 +32,8 @@ impl OnlineClock<'_> {
 #[derive(Clone, Copy)]
 pub(super) struct Credit {
     pub at: Duration,
+    /// When the oldest of their reports was asked for. That one can't speak of a lag that began later.
+    pub asked_at: Duration,
     lasted: [Option<Duration>; 4],
     /// As in [`Outage`].
     pub silent_from_ms: u64,
@@ -41,14 +43,21 @@ pub(super) struct Credit {
 
 impl Credit {
     /// The node has itself been watching since `reported_at`.
-    pub fn new(outage: &Outage, reported_at: Duration, now: Duration) -> Self {
+    pub fn new(outage: &Outage, asked_at: Duration, reported_at: Duration, now: Duration) -> Self {
         let lasted = Symptom::ALL.map(|it| Some(outage.lasted(it)? + (now - reported_at)));
-        Self { at: now, lasted, silent_from_ms: outage.silent_from_ms, block: outage.block }
+        Self {
+            at: now,
+            asked_at,
+            lasted,
+            silent_from_ms: outage.silent_from_ms,
+            block: outage.block,
+        }
     }
 
     pub fn least(self, other: Self) -> Self {
         Self {
             at: self.at.max(other.at),
+            asked_at: self.asked_at.min(other.asked_at),
             lasted: std::array::from_fn(|index| self.lasted[index].min(other.lasted[index])),
             silent_from_ms: self.silent_from_ms.min(other.silent_from_ms),
             block: self.block.filter(|_| self.block == other.block),
@@ -94,7 +103,7 @@ pub(super) struct Symptoms {
 
 #[derive(Default)]
 pub(super) struct Downtime {
-    /// Since when it has been unheard or stuck.
+    /// Since when the node itself has found it unheard or stuck.
     since: Option<Duration>,
     /// It has been heard, and has since fallen silent or failed to keep up. Unlike its standing, this
     /// gives a provider that was far behind no new grace when the target changes branch.
@@ -133,22 +142,25 @@ impl Downtime {
         } = symptoms;
         let (now, before) = (clock.now, (self.is_stuck, self.presence));
         let mut lags = far_since.into_iter().chain(replaying_since);
-        self.is_stuck = heard_at.is_some()
-            && (has_dropped_out
-                || lags.any(|since| clock.alarm.reached(now, since + FAR_GRACE))
-                || credit.is_some_and(|it| it.has_been_stuck(Duration::ZERO, clock)));
+        let is_seen_stuck = heard_at.is_some()
+            && (has_dropped_out || lags.any(|since| clock.alarm.reached(now, since + FAR_GRACE)));
+        self.is_stuck = is_seen_stuck
+            || heard_at.is_some()
+                && credit.is_some_and(|it| it.has_been_stuck(Duration::ZERO, clock));
         let last_word = heard_at.filter(|at| clock.alarm.reached(now, *at + SILENCE));
-        let is_down = self.is_stuck || heard_at.is_none() || last_word.is_some();
+        let is_down = is_seen_stuck || heard_at.is_none() || last_word.is_some();
         let earliest = self.since.into_iter().chain(last_word).min();
         self.since = is_down.then(|| earliest.unwrap_or(now));
         let has_lapsed_earlier = credit.is_some_and(|it| {
-            it.has_lasted(Symptom::Unheard, SILENCE, clock) || it.has_been_stuck(SILENCE, clock)
+            it.has_lasted(Symptom::Unheard, SILENCE, clock)
+                || it.has_lasted(Symptom::Replaying, Symptom::Replaying.grace() + SILENCE, clock)
         });
         self.presence = match self.since {
-            None => Presence::Present,
-            Some(_) if refuses_by_habit || has_lapsed_earlier => Presence::Lapsed,
+            None if !self.is_stuck => Presence::Present,
+            _ if refuses_by_habit || has_lapsed_earlier => Presence::Lapsed,
             Some(since) if clock.has_lasted(since, SILENCE) => Presence::Lapsed,
-            Some(_) => Presence::Expected,
+            _ if credit.is_some_and(|it| it.has_been_stuck(SILENCE, clock)) => Presence::Stuck,
+            _ => Presence::Expected,
         };
         before != (self.is_stuck, self.presence)
     }

@@ -13,6 +13,7 @@ use crate::{MonitorId, Outage, ProviderId, Symptom};
 
 struct Report {
     monitor: MonitorId,
+    asked_at: Duration,
     came_at: Duration,
     outages: Vec<Outage>,
 }
@@ -80,13 +81,12 @@ impl Reports {
         if asked_at < self.online_since {
             return;
         }
-        // A monitor that misses half of the roster is more likely cut off than right.
-        let unheard = outages.iter().filter(|it| it.lasted(Symptom::Unheard).is_some()).count();
-        if !roster.is_majority(roster.ids().len() - unheard) {
+        // A minority may all be wrong, and a monitor that misses the rest may be the one that is cut off.
+        if !roster.is_majority(roster.ids().len() - outages.len()) {
             outages.clear();
         }
         self.held.retain(|report| report.monitor != monitor);
-        self.held.push(Report { monitor, came_at: now, outages });
+        self.held.push(Report { monitor, asked_at, came_at: now, outages });
         for provider in roster.ids() {
             roster[provider].downtime.credit = self.credit(now, provider).map(Box::new);
         }
@@ -96,7 +96,7 @@ impl Reports {
     fn credit(&self, now: Duration, provider: ProviderId) -> Option<Credit> {
         let credits = self.held.iter().map(|report| {
             let outage = report.outages.iter().find(|outage| outage.provider == provider)?;
-            Some(Credit::new(outage, report.came_at, now))
+            Some(Credit::new(outage, report.asked_at, report.came_at, now))
         });
         let credits: Vec<_> = credits.collect::<Option<_>>()?;
         credits.into_iter().reduce(Credit::least).filter(|_| self.held.len() >= MONITORS_NEEDED)

@@ -156,7 +156,7 @@ impl Watch {
             (_, None) => false,
             (Symptom::Unheard, _) => claim.is_none_or(|it| it.time_ms <= credit.silent_from_ms),
             _ if claim.map(|it| it.block) == credit.block => true,
-            (_, Some(since)) => since <= credit.at && self.unresolved_since.is_none(),
+            (_, Some(since)) => since <= credit.asked_at && self.unresolved_since.is_none(),
         }))
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::Presence::{Expected, Lapsed, Present};
+use kestrel_protocol::Presence::{Expected, Lapsed, Present, Stuck};
 use kestrel_protocol::Symptom::{Behind, Late, Replaying, Unheard};
 use kestrel_protocol::*;
 
@@ -65,12 +65,12 @@ impl Bench {
         self.machine.providers()[0].presence
     }
 
-    /// The seconds until the node is synced, and until totals no longer wait for the first provider.
+    /// The seconds until the node is synced, and until new blocks' totals no longer wait for the first provider.
     fn waits(mut self) -> (u64, u64) {
         let (mut synced, mut lapsed) = (0, 0);
-        while self.presence() != Lapsed || self.shows().is_err() {
+        while !matches!(self.presence(), Stuck | Lapsed) || self.shows().is_err() {
             synced += u64::from(self.shows().is_err());
-            lapsed += u64::from(self.presence() != Lapsed);
+            lapsed += u64::from(!matches!(self.presence(), Stuck | Lapsed));
             assert!(synced.max(lapsed) < 100);
             self.wait(1);
         }
@@ -355,5 +355,41 @@ fn any_sign_of_the_provider_and_any_fault_of_the_monitor_start_the_time_afresh()
         assert_eq!(bench.reported_after(60).len(), 1);
         doubt(&mut bench);
         assert_eq!([0, 9, 6].map(|wait| bench.reported_after(wait).len()), [0, 0, 1], "{index}");
+    }
+}
+
+#[test]
+fn a_late_report_revives_no_time_for_a_lag_that_the_node_has_seen_end() {
+    let mut bench = Bench::arriving(0..1, |script| script.tip = "a5".into());
+    let late = [outage(0, Late, 600)];
+    bench.report(0..2, &late);
+    bench.wait(1);
+    bench.reach(1..ROSTER, "a7");
+    bench.reach(0..1, "a6");
+    assert_eq!(bench.presence(), Present);
+    bench.wait(1);
+    bench.report(2..3, &late);
+    assert_eq!(bench.presence(), Present);
+}
+
+#[test]
+fn a_report_that_calls_half_of_the_roster_stuck_counts_for_nothing() {
+    for (stuck, presence) in [(6, Lapsed), (7, Present), (13, Present)] {
+        let mut bench = Bench::arriving(0..stuck.into(), |script| script.replaying = true);
+        bench.report(0..3, &Vec::from_iter((0..stuck).map(|it| outage(it, Replaying, 600))));
+        assert_eq!(bench.presence(), presence, "{stuck}");
+    }
+}
+
+#[test]
+fn a_provider_that_is_reported_behind_keeps_its_time_for_the_blocks_that_it_has() {
+    for (symptom, tip, unaided) in [(Behind, "a1", 59), (Late, "a5", 89)] {
+        let mut bench = Bench::arriving(0..1, |script| script.tip = tip.into());
+        bench.report(0..3, &[outage(0, symptom, 600)]);
+        assert!(bench.stuck_at()[0].is_some());
+        bench.wait(unaided - 1);
+        assert_eq!(bench.presence(), Stuck, "{symptom:?}");
+        bench.wait(1);
+        assert_eq!(bench.presence(), Lapsed, "{symptom:?}");
     }
 }

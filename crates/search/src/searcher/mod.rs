@@ -263,14 +263,17 @@ impl Situation {
             let found = unblamed.filter(|provider| provider.presence == presence);
             found.map(|provider| provider.key).collect()
         };
-        Witnesses { present: keys(Presence::Present), expected: keys(Presence::Expected) }
+        let stuck =
+            self.providers.iter().filter(|it| !it.is_blamed && it.presence == Presence::Stuck);
+        let stuck = stuck.filter_map(|it| Some((it.key, it.stuck_at?))).collect();
+        Witnesses { present: keys(Presence::Present), expected: keys(Presence::Expected), stuck }
     }
 }
 
 impl Provider {
-    /// Whether it has lapsed and has nothing more to show, so that it is not asked.
+    /// Whether it has long been of no use and has nothing more to show, so that it is not asked.
     pub fn is_given_up(&self, wallet: &dyn Subject) -> bool {
-        self.presence == Presence::Lapsed && self.is_exhausted(wallet)
+        matches!(self.presence, Presence::Stuck | Presence::Lapsed) && self.is_exhausted(wallet)
     }
 
     /// Whether it has nothing more to show, and the front has taken in what it had. Orders don't wait

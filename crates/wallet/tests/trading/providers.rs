@@ -64,6 +64,8 @@ pub struct Provider {
     pub annex: Option<Annex>,
     pub commitment: Option<Commitment>,
     pub stuck_at: Option<u32>,
+    /// Monitors say that it has long been stuck there.
+    pub is_reported: bool,
 }
 
 impl Provider {
@@ -77,6 +79,7 @@ impl Provider {
             annex: None,
             commitment: None,
             stuck_at: None,
+            is_reported: false,
         }
     }
 
@@ -199,8 +202,9 @@ impl Line {
             is_blamed: false,
             presence: match self.down_since[usize::from(n) - 1] {
                 None => Presence::Present,
-                Some(since) if now < since + SILENCE => Presence::Expected,
-                Some(_) => Presence::Lapsed,
+                Some(since) if now >= since + SILENCE => Presence::Lapsed,
+                Some(_) if it.is_reported => Presence::Stuck,
+                Some(_) => Presence::Expected,
             },
             heard_at: heard_at(it),
             annex: it.annex,

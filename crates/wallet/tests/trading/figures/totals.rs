@@ -1,7 +1,7 @@
 //! A total claims no more than was searched, whichever providers are slow, failing or away.
 
 use kestrel_wallet::api::{Outputs, Units};
-use kestrel_wallet::query::Answer;
+use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Annex, Archive, Ledger, Origin, backup};
 
 use super::{SECOND, failing, is_current, missed, pass};
@@ -301,4 +301,30 @@ fn the_list_of_outputs_names_no_block_that_the_search_has_yet_to_make_whole() {
     line.providers[2] = Provider::honest();
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 5);
     assert_eq!(listed(&mut trader), (world.shown().block(), vec![(Units(5_000), true)]));
+}
+
+#[test]
+fn a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others() {
+    for others_lie in [true, false] {
+        let other = if others_lie { Provider::hiding } else { Provider::honest };
+        let (mut world, mut trader) = missed(false, 20);
+        let stuck_at = Some(world.shown().block().height);
+        world.mine(5);
+        trader.observe(&world, &world.shown());
+        let behind = Provider::new(move |world, query| match query {
+            Query::Lookup(lookup) => {
+                let mut own = lookup.clone();
+                own.last = own.last.min(stuck_at?);
+                (own.first <= own.last).then(|| world.answer(&Query::Lookup(own)))?
+            }
+            Query::Hashes(_) => None,
+            _ => world.answer(query),
+        });
+        let honest = Provider { delay: 3 * SECOND, stuck_at, is_reported: true, ..behind };
+        let mut line = Line::to([other(), other(), honest]);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 20);
+        assert!(Some(trader.balance(&world).coin.block.height) >= stuck_at);
+        // Those that were caught hiding the deposit vouch for no later block.
+        assert_eq!(is_current(&world, &mut trader), !others_lie);
+    }
 }
