@@ -69,6 +69,8 @@ struct Agreement {
 }
 
 struct Floor {
+    /// Whether other software has moved each trader's tokens.
+    has_foreign_transfer: [bool; TRADERS],
     world: World,
     traders: [Trader; TRADERS],
     agreements: BTreeMap<Txid, Agreement>,
@@ -195,7 +197,10 @@ impl Floor {
         outputs.last_mut()?.value =
             bitcoin::Amount::from_sat(value.checked_sub(25_000).filter(|&it| it > 1_000)?);
         let rival = self.cheat(who).sign(world, build(&inputs, outputs));
-        self.world.send(rival).ok()
+        let is_transfer = rival.output.len() > 1;
+        self.world.send(rival).ok()?;
+        self.has_foreign_transfer[who] |= is_transfer;
+        Some(())
     }
 
     fn revive(&mut self, size: u64) -> Option<()> {
@@ -299,7 +304,12 @@ fn trade(moves: &[(Move, usize, u64)]) {
     let mut world = World::new();
     let traders = std::array::from_fn(|index| Trader::funded(&mut world, 1 + index as u8));
     world.mine(10);
-    let mut floor = Floor { world, traders, agreements: BTreeMap::new() };
+    let mut floor = Floor {
+        world,
+        traders,
+        agreements: BTreeMap::new(),
+        has_foreign_transfer: [false; TRADERS],
+    };
     for &(what, who, size) in moves {
         let outcome = floor.play(what, who, size);
         assert!(!matches!(outcome, Err(Error::Unsafe(_))), "honest wallets agree: {outcome:?}");
@@ -316,7 +326,7 @@ fn trade(moves: &[(Move, usize, u64)]) {
     }
     floor.world.mine(7);
     floor.check_chain();
-    let Floor { world, traders, agreements } = &mut floor;
+    let Floor { world, traders, agreements, has_foreign_transfer } = &mut floor;
     let signers = agreements.iter().flat_map(|(txid, it)| {
         [Some(it.taker), it.quote.map(|_| it.maker)].into_iter().flatten().map(|who| (who, *txid))
     });
@@ -334,8 +344,7 @@ fn trade(moves: &[(Move, usize, u64)]) {
         trader.restart(world);
         assert_eq!((trader.audit(world), trader.items()), (holdings, items));
         // Only a transfer by other software may leave a restore without an amount.
-        let has_backed_out = moves.iter().any(|(it, ..)| matches!(it, Move::BackOut));
-        let original = if has_backed_out { trader.items() } else { Vec::new() };
+        let original = if has_foreign_transfer[who] { trader.items() } else { Vec::new() };
         assert_eq!(trader.restored(world, 0).audit_with(world, &original), holdings);
         total += holdings.0;
     }
