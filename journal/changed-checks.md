@@ -185,3 +185,25 @@ A model that wrote none of these changes read each against the one that it repla
 | `hosts_that_let_every_test_of_the_line_hang_…` | It replaces nothing. Its limit went from 55 to 65 s after it failed. The round takes 57 s by its author's measure, so the test catches a second stop of 30 s, but not a delay of up to 8 s |
 | `a_purchase_that_loses_a_race_or_is_replaced_never_ends` | Stricter: a lost or replaced purchase now counts against the percentiles |
 | `a_crowd_of_buyers_…` | **It was weaker at 8e682ac7, and 3caf6b53 mends it.** Four signed swaps could vanish and pass for lost races. It is now stricter than at first: all 40 purchases are counted, each failure needs a rival's swap for its row, and the block must hold as many swaps as won |
+
+## Copies, missed blocks, ancestors and false dissents
+
+A model that wrote none of these changes read each against the one that it replaced, at 48b70eb7.
+
+| Check | Verdict |
+|---|---|
+| `nothing_is_built_on_a_swap_whose_cancellation_is_lost` | As strict. The assertions are the same, and one of them shows that the cancellation is still lost |
+| `a_cancellation_that_no_full_node_would_take_…`, `tokens_that_came_in_pruned_blocks_…` and `an_unheard_book_…` | Stricter. They require the refusal, the line and its wording, and `--allow-crossing` |
+| `a_key_does_not_pass_a_payment_…` | Stricter. It again has a key for the same coin and another payee |
+| `World::pay` lists a repeated payment once | As strict. The harness mined an invalid block, and would have counted that coin twice |
+| `Trader::balance` reads `balance_of_known_keys` | **Was weaker without need,** since few tests could see a needless refusal. It now requires the real balance whenever base coin is current |
+| The closures that run during a search, and one line of `crashes.rs` | As strict. They judge base coin at moments when the real balance would refuse |
+| `a_search_under_way_…`, `an_old_folder_that_skips_…` and `a_provider_that_stalls_for_ever_…` | **Weaker on progress, as the product now is:** a restore's KST waits for its search, which [one liar can hold](bugs/false-commitment-holds-long-search.md). Stricter on safety, since no copy may give an early total that differs |
+| `MissedBlocks` for `Rescanning` | As strict. Both are refusals with one code |
+| `random_market.rs` fills in a restore's unknown amounts | **Was weaker without need.** One `BackOut` that was drawn excused every trader. Now only a trader is excused whose tokens other software has sent |
+| The audit's `token_balances_need_no_search` | **Weaker, and left so.** It excuses 120 s after any start, although a plain kill now needs none. The record does not say which starts jump to a release. `tokens_wait_for_no_search_after_a_crash` covers the kill |
+| Four expected failures that became plain tests | Stricter. The snapshot's test needs its whole seed to pass, and the fork's has two more cases |
+| `dissent` and `false-dissent` have the ground `rejected` | As strict for KST, since `false-lack` is tried too. **Kinder for base coin:** only a rejecting liar lapses at once, so `day-dissent` says nothing of one that claims to lack each block |
+| `broad` gains false dissenters, and the babbler two messages | As strict. The other seeds keep their scenarios. A kept seed with a babbler plays differently, and may no longer reach the bug that it once found |
+| The checker counts three new lies as `false-dissent` | As strict. No older lie gains an excuse |
+| Promise 1's sentence on rejections | **Was weaker:** [a miner could frame an honest provider](bugs/miner-frames-honest-objector.md). The rule now needs the provider's own contradiction, and the sentence is gone |

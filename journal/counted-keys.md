@@ -68,16 +68,16 @@ The last is the cheapest that closes the gap. The wallet keeps the highest block
 
 | The wallet | Its KST |
 |---|---|
-| Gets a new block or a fork, wakes, or starts after a clean stop | Needs no search |
+| Gets a new block or a fork, wakes, or starts after a stop or a crash | Needs no search |
 | Catches up by proven runs | Needs no search. Their transactions lead it to further keys, although it can't yet place them. Tokens that they put outside the rings wait for their Merkle branches, as before |
 | Rescans, or a provider returns or joins | Needs no search, because a block that was once whole stays read |
 | Is restored or put back, or jumps to a release | Waits until the missed blocks are whole |
-| Starts after a crash, or first opens an earlier release's file | The same, for the blocks since its last write |
+| First opens an earlier release's file | The same, for the blocks since its last write |
 
 Base coin waits for the same blocks and for later ones, so the wait for both balances never grows. Orders don't wait for this either.
 
-A crash costs a search because the wallet saves its place only with other writes and at a stop. A write for each block would spare that, but adds 500,000 synced writes a year to a file that every start reads.
-Trusting the blocks below the resumed ledger would be free, and wrong if the crash had lost the very payment that led further. The model's nodes have no clean stop, so it overstates the wait for KST after a restart.
+A crash [at first cost a search](bugs/crash-holds-tokens.md), so the wallet also saves its place before each snapshot. A write for each block would add 500,000 synced writes a year to a file that every start reads.
+Trusting the blocks below the resumed ledger would be free, and wrong if the crash had lost the very payment that led further. The model's wallets save no place at a snapshot or a stop, so it overstates the wait for KST after a restart.
 
 Release 5b2e521 used token keys only in marked transactions, so its wallets keep their totals. The exception is tokens outside the ring to which only plain payments lead, such as a stranger's on a far base-coin key. They are shown apart, and can be moved in.
 

@@ -22,7 +22,7 @@ One false rejection is forgiven, because an operator may have used `invalidatebl
 ## Base-coin totals
 
 A total waits 45 s for a provider that lacks its block, since that one may be the only honest one. A provider that rejects the shown block will not have it in 45 s either. So it lapses at once, but only
-if its rejections are discounted, and only while it rejects that block. A repaired provider counts again with its next statement.
+if it has built on two blocks that it had rejected, since [a miner can outweigh true rejections](bugs/miner-frames-honest-objector.md), and only while it rejects that block. A repaired provider counts again with its next statement.
 
 The same would be wrong for `lacking`. An honest provider whose full node is always 20 s late has just such a record, and it does get the block. So `false-lack` holds no KST, and holds totals as any late provider does.
 The lab's `false-dissent` had no ground. It now says `rejected`, which is what a dissent meant in the manual, and `false-lack` is the other half.
