@@ -23,13 +23,13 @@ npm run --silent lint
 # The page's tests drive the binary that this builds.
 cargo test --workspace --locked --no-run
 if [ "$(nproc 2>/dev/null || echo 1)" -lt 8 ]; then
-  cargo test --workspace --locked
+  cargo test --workspace --locked --no-fail-fast
   npm test --silent
 else
   # Both mostly wait for networks of their own, so with cores to spare they run side by side.
   # The page's results wait in the pipe.
   npm test --silent 2>&1 | {
-    cargo test --workspace --locked </dev/null || status=$?
+    cargo test --workspace --locked --no-fail-fast </dev/null || status=$?
     cat
     exit "${status:-0}"
   }
