@@ -6,7 +6,7 @@ A following laptop moved 190 to 530 MB a day. It showed that nowhere, and the ma
 
 ## Where the bytes go
 
-These are means over 60 real nodes of the home world, each with a wallet in use, counted from the packets on the interface. A day is 1,440 idle minutes and 1,371 mean blocks.
+These are means over 60 real nodes of the home world, each with a wallet in use, counted from the packets on the interface. The metered row is from a separate run. A day is 1,440 idle minutes and 1,371 mean blocks.
 
 | MB a day | In | Out |
 |---|---|---|
@@ -30,6 +30,9 @@ and those prove that nothing was left out. So the setting gains most by not rela
 | Stop following while nobody looks, and catch up by proven runs | It would take 25 to 50 MB a day, by the catch-up's figures. But the node would be unsynced at each first call, and its quotes and cancellations would stop. Whoever can accept that can stop the node, and the manual says so |
 
 With the nodes that nobody can call metered, the model's `home-block` at 500 nodes has a p99 of 0.70 to 0.73 s for mean blocks and 1.37 to 1.45 s for full ones, over three seeds. Without, it has 0.72 to 0.80 s and 1.27 to 1.31 s.
+
+With six bad providers, three seeds had a p99 of 2.29 to 2.45 s for a block, against 2.26 to 2.27, and every purchase went through. Two figures were worse in one seed each, and we have not found why:
+the slowest purchase took 1.48 s against 0.60, and the whole fleet's median for a reorganisation was 4.13 s against 2.14.
 
 ## The count
 

@@ -68,7 +68,7 @@ All of these were switches or throwaway patches.
 | `SCHED_BATCH` for every node | No change in CPU beyond the noise, and waits moved both ways |
 
 Tokio's timer wheel wakes once more for a deadline beyond its current 64 ms, which nearly doubles an idle node's wake-ups. A
-`timerfd` would avoid that, on Linux alone. An idle node costs 0.37 ms a second, so it was not built.
+`timerfd` would avoid that, on Linux alone. An idle node cost 0.37 ms a second, so it was [built only later](wake-ups.md).
 
 ## Everything together
 
