@@ -44,3 +44,4 @@ These concern laptops' networks:
 These concern bad days and the lab:
 
 - **The false dissenter** of the lab signs the parent of its real tip, and dissents from that tip. Its lead is always 1, so work never overrules it. It also signs no annex, so discounting its dissents would free KST, and base-coin totals would probably still wait for it as for a late provider.
+- **A bare past flatters [names](names.md#other-catch-ups).** Bare ids spend no plain coins, so `home-weeks-away` counts about a fifth too few bytes.

@@ -90,8 +90,24 @@ These are mean KB for one node, from `kestrel lab model scenarios/home-wake.toml
 **So a night misses 18 KB, and its two ends bound it.** About 50 blocks come without proofs, and take 4.4 MB where proven runs would take 0.8 MB. Without that waste a night would cost 18.2 KB a block.
 From reading the code, there are two causes. A node takes no proof within 16 blocks of the tip, and relays that started from the release have no run of its span. A node that starts inside a proven span also fetches that glossary.
 
+## Other catch-ups
+
+These are single modelled runs with names, at full size. In the smaller fleets, p99 is the slowest of 1 to 25 nodes.
+
+| Scenario | Nodes, seed | KB a block | p99 on cable, DSL and mobile | Target |
+|---|---|---|---|---|
+| `home-wake` | 2,000, 7 | 27.1 | 2.4, 5.1, 12.6 s | 1.8, 3.6, 10 s |
+| `home-trade` | 500, 1 | | 2.3, 4.8, 13.1 s, and 2.7, 6.2, 17.1 s before | 2.3, 4.2, 11 s |
+| `home-weekend` | 300, 1 | 17.7 | 9.3, 18.3, 53.9 s | 7, 19, 58 s |
+| `home-weeks-away` | 300, 1 | 13.6 | 34, 106, 321 s | 45, 145, 420 s |
+
+The first row is of a later build, and its nodes took 3.6 MB of bundles in place of 1.9 MB. That has not been traced. The weekend's slowest cable node had no UDP, and cable's median was 6.0 s.
+
+**The last row flatters names.** The model leaves the unmarked transactions out of all but the last 4,096 blocks. Every coin in the older ones therefore comes from a token transaction, whose txid has a name.
+At the weekend's bytes for a run, that row would be about 17 KB, and 42, 133 and 400 s.
+
 On real processes with real proofs, four of 20 nodes returned after 360 blocks, and received 23.0 KB a block before and 14.5 KB after. That world had 200,000 entries, and only 100 other transactions
-in a block, to shorten the proving. The machine was saturated, so its waits say nothing.
+in a block, to shorten the proving. The machine was saturated, so its waits say nothing. On the folders that the build without names had made, the build with names served and took their runs, at 22.7 KB a block.
 
 ## What it costs the processor
 
