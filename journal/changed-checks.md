@@ -207,3 +207,6 @@ A model that wrote none of these changes read each against the one that it repla
 | `broad` gains false dissenters, and the babbler two messages | As strict. The other seeds keep their scenarios. A kept seed with a babbler plays differently, and may no longer reach the bug that it once found |
 | The checker counts three new lies as `false-dissent` | As strict. No older lie gains an excuse |
 | Promise 1's sentence on rejections | **Was weaker:** [a miner could frame an honest provider](bugs/miner-frames-honest-objector.md). The rule now needs the provider's own contradiction, and the sentence is gone |
+| `a_provider_that_has_long_been_down_…` | The same limit. Its world now has three monitors, and another test requires the old wait without them |
+| `walk_through.rs` replaces two more ports | Set-up only, by its author's description. The change was not read |
+| `waits` in the rules' `monitors.rs` also ends at `Stuck` | This model's own change, which nobody else has read. The times are the same, and a new test requires the lapse after it |

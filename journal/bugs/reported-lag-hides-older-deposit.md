@@ -8,3 +8,6 @@ The only honest provider has lacked the newest block for minutes, and honest mon
 A node without monitors gives it 60 to 90 s.
 
 **Fix.** The monitors' time excuses such a provider only from the blocks that it lacks. For the others it keeps all the time that the node would have given it.
+
+That alone let a frozen provider that ignores wallets hold each wake for a minute, which a model test showed. An honest provider signs an annex whenever it can read its tip, so one that signs none has only the search's 5 s.
+A liar that stays behind, signs an annex and answers nothing can still hold a total for that minute, as it does without monitors.

@@ -265,7 +265,11 @@ impl Situation {
         };
         let stuck =
             self.providers.iter().filter(|it| !it.is_blamed && it.presence == Presence::Stuck);
-        let stuck = stuck.filter_map(|it| Some((it.key, it.stuck_at?))).collect();
+        // One that signs no annex offers wallets no data, so it has only the search's own grace.
+        let stuck = stuck
+            .filter(|it| it.annex.is_some())
+            .filter_map(|it| Some((it.key, it.stuck_at?)))
+            .collect();
         Witnesses { present: keys(Presence::Present), expected: keys(Presence::Expected), stuck }
     }
 }

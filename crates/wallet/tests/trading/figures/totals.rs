@@ -308,7 +308,9 @@ fn a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_other
     for others_lie in [true, false] {
         let other = if others_lie { Provider::hiding } else { Provider::honest };
         let (mut world, mut trader) = missed(false, 20);
-        let stuck_at = Some(world.shown().block().height);
+        let block = world.shown().block();
+        let annex = Some(Annex { block, digest: world.digest(block.hash).hash() });
+        let stuck_at = Some(block.height);
         world.mine(5);
         trader.observe(&world, &world.shown());
         let behind = Provider::new(move |world, query| match query {
@@ -320,9 +322,9 @@ fn a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_other
             Query::Hashes(_) => None,
             _ => world.answer(query),
         });
-        let honest = Provider { delay: 3 * SECOND, stuck_at, is_reported: true, ..behind };
+        let honest = Provider { delay: 8 * SECOND, annex, stuck_at, is_reported: true, ..behind };
         let mut line = Line::to([other(), other(), honest]);
-        pass(&mut line, &world, &mut trader, &[0, 1, 2], 20);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 35);
         assert!(Some(trader.balance(&world).coin.block.height) >= stuck_at);
         // Those that were caught hiding the deposit vouch for no later block.
         assert_eq!(is_current(&world, &mut trader), !others_lie);
