@@ -1,4 +1,5 @@
 //! A provider that comes back calls the monitors, so that they need not wait for their next turn.
+//! So does one that is swamped, since their calls may get no reply while some nodes' do.
 
 use std::time::Duration;
 
@@ -24,9 +25,12 @@ impl Machine {
     pub(crate) fn announce_comeback(&mut self) {
         let (Some(signer), roster) = (&self.signer, &self.check.roster) else { return };
         let own = &roster[signer.id];
+        let was_swamped = (self.comeback.signed_at)
+            .is_some_and(|last| own.news_at > last && self.door.was_swamped_after(last));
         if own.latest.is_some()
             && ends_gap(&mut self.comeback.signed_at, Some(own.news_at))
                 | ends_gap(&mut self.comeback.heard_at, roster.last_signed())
+                | was_swamped
         {
             self.call_monitors();
         }

@@ -101,6 +101,10 @@ impl Door {
         self.refusals.take_swamped(now)
     }
 
+    pub fn was_swamped_after(&self, time: Duration) -> bool {
+        self.refusals.swamped_until > time
+    }
+
     pub fn poll(&mut self, now: Duration) -> Option<Reception> {
         let &Caller { id: oldest, gives_up_at, .. } = self.waiting.values().next()?;
         if now >= gives_up_at {

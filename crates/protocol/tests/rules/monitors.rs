@@ -393,3 +393,20 @@ fn a_provider_that_is_reported_behind_keeps_its_time_for_the_blocks_that_it_has(
         assert_eq!(bench.presence(), Lapsed, "{symptom:?}");
     }
 }
+
+#[test]
+fn a_provider_calls_the_monitors_with_each_heartbeat_while_it_is_swamped() {
+    let mut blocks = crate::world::Blocks::new();
+    blocks.monitors = 3;
+    let mut provider = crate::provider::Provider::in_world(blocks, 1);
+    let mut ids = 100u32..;
+    for (callers, calls) in [(0, 0), (3_000, 3), (3_000, 3), (0, 0)] {
+        provider.monitor_calls = 0;
+        for id in ids.by_ref().take(callers) {
+            let from = (std::net::Ipv4Addr::from_bits(11 << 24 | id << 8), 1).into();
+            provider.give(Input::Accepted { peer: PeerId::accepted(id.into()), from });
+        }
+        provider.wait(limits::HEARTBEAT.as_secs());
+        assert_eq!(provider.monitor_calls, calls, "{callers} callers");
+    }
+}

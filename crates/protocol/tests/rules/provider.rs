@@ -51,6 +51,7 @@ pub struct Provider {
     pub reads: usize,
     /// How often it has asked for a heavier branch to be shown to its full node.
     pub doubts: usize,
+    pub monitor_calls: usize,
     /// The heights of the blocks that it last asked to have shown.
     pub doubted: Vec<u32>,
     /// The length of each.
@@ -73,7 +74,10 @@ impl Provider {
 
     /// The same, in a roster of this size. It hears none of the others.
     pub fn one_of(providers: u8) -> Self {
-        let blocks = Blocks::new();
+        Self::in_world(Blocks::new(), providers)
+    }
+
+    pub fn in_world(blocks: Blocks, providers: u8) -> Self {
         let mut provider = Self {
             machine: blocks.machine(Role::Provider { id: 0, key: Box::new(key(0)) }, providers),
             blocks,
@@ -97,6 +101,7 @@ impl Provider {
             closed: Vec::new(),
             reads: 0,
             doubts: 0,
+            monitor_calls: 0,
             doubted: Vec::new(),
             slice_bytes: 4,
             logged: Arc::default(),
@@ -217,6 +222,7 @@ impl Provider {
                 self.source = Some(peer);
                 self.inputs.push_back(Input::Connected { peer });
             }
+            Output::Dial { target: Target::Monitor(_), .. } => self.monitor_calls += 1,
             Output::Dial { peer, .. } => self.inputs.push_back(Input::Connected { peer }),
             Output::Event(Event::Doubt { blocks, .. }) => {
                 self.doubts += 1;
