@@ -623,3 +623,6 @@ pub(crate) const URGENT_INTERVAL: Duration = ms(100);
 pub(crate) const SLICE_CACHE_TIME: Duration = secs(5);
 /// One in this many bundles goes to the next peer in turn, not to the one that has waited longest.
 pub(crate) const ROUND_ROBIN_TURNS: u32 = 8;
+/// Loss slows each TCP flow, so such a peer needs more of a storm's hosts at once. It counts as having
+/// waited this much longer.
+pub(crate) const TCP_HEAD_START: Duration = secs(5);

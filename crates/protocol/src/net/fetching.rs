@@ -9,7 +9,7 @@ use super::peer::Kind;
 use super::upload::Uploader;
 use crate::limits::{FAR_BEHIND_BLOCKS, STARVED_AFTER};
 use crate::outbox::Outbox;
-use crate::{Evidence, Job, Machine, PeerId, SliceSet};
+use crate::{Evidence, Job, Machine, PeerId, Reach, SliceSet};
 
 impl Machine {
     /// Gives the scheduler an input, and carries out what follows from it.
@@ -80,6 +80,8 @@ impl Machine {
         if self.peers.get(&id).is_some_and(|peer| peer.is_member()) {
             self.enlist(id);
         }
+        let is_punched = self.peers.get(&id).is_some_and(|peer| peer.reach == Reach::Punched);
+        self.downloads.supplier_mut(id).into_iter().for_each(|it| it.is_punched = is_punched);
         self.fetch(|it, view, _| it.on_holds(view, id, from, to));
         self.serve(Uploader::offer_history);
     }

@@ -312,6 +312,30 @@ fn an_address_that_claims_the_longest_wait_in_every_place_gets_only_half_of_the_
 }
 
 #[test]
+fn a_peer_on_tcp_gets_history_before_those_on_quic_that_have_waited_a_little_longer() {
+    let blocks = Blocks::new();
+    let bundles_over_tcp = |others_waited_ms| {
+        let mut provider = Host::provider(&blocks);
+        let [.., on_tcp] = [Transport::Quic, Transport::Quic, Transport::Tcp].map(|transport| {
+            let ip = [15 + provider.callers as u8, 0, 0, 1];
+            let peer = provider.visitors(ip, 1)[0];
+            let link = Link { transport, address: (ip, 1).into(), key: None };
+            provider.give(Input::Secured { peer, link });
+            let waited_ms = if transport == Transport::Quic { others_waited_ms } else { 0 };
+            for block in (1..=20).map(|height| blocks[&format!("a{height}")].id()) {
+                provider.hear(peer, Message::GetBundle { block, waited_ms });
+            }
+            peer
+        });
+        // Time for 30 bundles.
+        (0..150).for_each(|_| provider.pass(10_000));
+        provider.sent_to(on_tcp, |message| matches!(message, Message::Bundle { .. }))
+    };
+    let [ahead, behind] = [2_000, 20_000].map(bundles_over_tcp);
+    assert!(ahead >= 12 && behind <= 5, "{ahead} and {behind}");
+}
+
+#[test]
 fn history_leaves_a_providers_line_to_a_crowd_but_for_a_tenth() {
     let blocks = Blocks::new();
     let bundles_in_two_seconds = |callers_a_tick| {

@@ -66,6 +66,8 @@ impl Scheduler {
             .map(|(id, it)| (it.time_to_deliver(now, bytes), id))
             .collect();
         offers.sort_by_key(|(time, _)| *time);
+        // Some nodes can reach only providers and dialable relays, and go first there if this one has a choice.
+        let has_choice = self.suppliers.values().any(|it| it.is_punched && it.offers(row, proven));
         let attempt = row.attempt_mut(proven);
         let before = attempt.requests.len();
         for (time, id) in offers {
@@ -86,10 +88,8 @@ impl Scheduler {
             };
             let parts: SliceSet = (missing - coming.slices).iter().take(room).collect();
             if !parts.is_empty() {
-                out.send(
-                    id,
-                    Message::GetRun { run, parts, waited_ms: waited_ms(now, self.behind_since) },
-                );
+                let since = self.behind_since.filter(|_| supplier.is_punched || !has_choice);
+                out.send(id, Message::GetRun { run, parts, waited_ms: waited_ms(now, since) });
                 attempt.requests.push(Request::pulled(
                     now,
                     (id, supplier),

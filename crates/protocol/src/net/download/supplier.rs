@@ -20,6 +20,8 @@ use crate::{HeldRuns, SliceSet};
 pub(crate) struct Supplier {
     pub kind: Kind,
     pub is_member: bool,
+    /// It is a relay behind a router.
+    pub is_punched: bool,
     /// This node is a provider, and takes blocks only from its full node.
     pub gives_only_runs: bool,
     pub holds: Option<(u32, BlockId)>,

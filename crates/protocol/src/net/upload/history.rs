@@ -8,7 +8,7 @@ use kestrel_chain::BlockId;
 
 use super::{Context, Duty, UploadEvent, Uploader};
 use crate::limits::{
-    FETCHING_VISITORS, MAX_PARTS, QUEUED_BUNDLES, ROUND_ROBIN_TURNS, UPLOAD_BURST,
+    FETCHING_VISITORS, MAX_PARTS, QUEUED_BUNDLES, ROUND_ROBIN_TURNS, TCP_HEAD_START, UPLOAD_BURST,
 };
 use crate::net::history_item::HistoryItem;
 use crate::net::peer::Kind;
@@ -33,7 +33,7 @@ impl ClientHistory {
 struct Waiter {
     id: PeerId,
     origin: Origin,
-    /// When it says that it began to wait, in this node's elapsed milliseconds.
+    /// When it counts as having begun to wait, in this node's elapsed milliseconds.
     since_ms: i64,
 }
 
@@ -129,6 +129,7 @@ impl Uploader {
             return self.events.push_back(UploadEvent::Flooded(id));
         }
         let (origin, visitors) = (peer.origin, &self.history.visitors);
+        let head_start_ms = if peer.is_quic() { 0 } else { TCP_HEAD_START.as_millis() as i64 };
         let needs_place = !peer.is_member() && visitors.get(id.0).is_none();
         let is_full = needs_place && visitors.len() >= FETCHING_VISITORS;
         let is_crowded = is_full && visitors.rival(origin, 1).is_none();
@@ -145,7 +146,7 @@ impl Uploader {
         if needs_place {
             history.visitors.insert(id.0, origin, 1, id);
         }
-        let since_ms = cx.out.now.as_millis() as i64 - i64::from(waited_ms);
+        let since_ms = cx.out.now.as_millis() as i64 - i64::from(waited_ms) - head_start_ms;
         match history.keys.get(&id).and_then(|key| history.waiting.get_mut(*key)) {
             Some(waiter) => waiter.since_ms = since_ms,
             None => history.enqueue(Waiter { id, origin, since_ms }),

@@ -502,3 +502,30 @@ fn a_relay_names_its_address_in_the_other_ip_version_once_it_has_been_called_the
     assert_eq!(also_at(&mut relay, host_v6(2)), Some((seen().ip(), PORT).into()));
     assert_eq!(also_at(&mut relay, host(3)), None);
 }
+
+#[test]
+fn a_node_claims_no_wait_at_a_dialable_relay_for_a_run_that_a_punched_one_offers() {
+    let mut blocks = Blocks::new();
+    blocks.fork("a", "a20", 100);
+    let claims = |punched_offers: bool| {
+        let (mut node, relays) = Rig::behind_router(&[host(1)]);
+        let peers = [node.call_from_behind_router(host(2), true), relays[0]];
+        for block in (1..=120).map(|height| &blocks[&format!("a{height}")]) {
+            node.hear(relays[0], Message::Tip { tip: block.id(), headers: vec![*block.header()] });
+        }
+        node.now += Duration::from_millis(300);
+        let bare = (0..3).map(kestrel_chain::Span).collect();
+        let runs = std::sync::Arc::new(HeldRuns { bare, ..HeldRuns::default() });
+        for &peer in &peers[usize::from(!punched_offers)..] {
+            node.hear(peer, Message::HoldsRuns(runs.clone()));
+            node.hear(peer, Message::Holds { from: 0, to: blocks["a120"].id() });
+        }
+        peers.map(|peer| {
+            node.sent.iter().find_map(|(to, message)| match message {
+                Message::GetRun { waited_ms, .. } if *to == peer => Some(*waited_ms),
+                _ => None,
+            })
+        })
+    };
+    assert_eq!([false, true].map(claims), [[None, Some(300)], [Some(300), Some(0)]]);
+}
