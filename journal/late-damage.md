@@ -36,6 +36,8 @@ for 2,000,000 outputs, and later reads compare that.
 Not built: a sum in each bucket, which needs a new format and new release pins; and checking only before a snapshot or a reply, which
 would have to track the pages that every thread has used.
 
+Sums in memory [came back later](catch-up-cpu.md), for 64 bytes each, once a profile showed what the pages cost among many tables.
+
 ## Damage under a new snapshot
 
 A random fault flipped bytes in pages that the next start never read. The node went on, called a new snapshot complete, and was killed. The start after that did read

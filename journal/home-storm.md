@@ -1,0 +1,56 @@
+# A release storm and a full night in the home world
+
+Both were 3 to 10 times over the time of the node's own line. **Both still miss their targets.** All figures are modelled, with one run each.
+
+## The storm is bound by uplinks
+
+We printed what each kind of host sent in each second. The node's own line is the wrong floor. Arrivals demand *D*, providers give *S* = 1.3 Gbit/s, and new relays add *k* each second.
+Served in order, the longest wait is (*D* − *S*)² / 2*kD*. At 18.6 KB a block, *D* is 11.4 Gbit/s. With every relay's whole line *k* is 1.1 Gbit/s, which gives 4 s.
+But relays sent only about 45% of their lines, which gives 9 s, and the median is 13 s. A mobile line needs 20 s by itself.
+
+The tail has a second cause. Leaves are 30% of the fleet, and reach only providers and the dialable tenth. They queued there with nodes that punched relays could have served.
+Leaves without UDP came last, and they are 5% of the fleet, so they set p99.
+
+| `home-release-storm`, 1,500 nodes, p99 in seconds | Cable | DSL | Mobile | On cable: punchable, random ports, no UDP |
+|---|---|---|---|---|
+| Before names, at the small size, 29.5 KB a block | 38.4 | 39.2 | 60.7 | 26, 33, 42 |
+| With names, at full size, 18.6 KB | 25.3 | 25.2 | 35.1 | 17, 22, 28 |
+| A node claims no wait at other hosts for a run that a punched relay offers | 22.1 | 22.8 | 33.5 | 18, 19, 24 |
+| **That, and 5 s of head start for peers on TCP** | 19.3 | 20.5 | 34.2 | 18, 20, 19 |
+| The target | 12 | 15 | 30 | |
+
+The median stayed at 13.5 s. All kinds now wait alike, so no order of service can gain much more. The standard world has no punched relays and only TCP, so neither rule changes its order.
+
+[Other options](attempts/storm-options.patch) ran at a quarter of the rate and of the providers' uplinks, with 400 nodes and 22.6 KB a block.
+
+| Option | Cable's median and p99 |
+|---|---|
+| No change | 14.7, 24.8 |
+| Claiming no wait once two punched relays offer the run | 15.4, 23.7 |
+| That, and 3 s for TCP | 15.0, 22.1 |
+| That, and twice the lookahead | 15.1, 21.0 |
+| The same with three times the lookahead, which takes 20 MB more | 14.1, 20.5 |
+| Claiming no wait, and 12 punched relays in place of 6 | 15.0, 24.2 |
+| Claiming no wait, and a pace that never backs off and grows five times as fast | 14.3, 25.9 |
+
+We had suspected the pace, and the last row clears it. Hosts that made all punched callers wait 20 s longer did harm: before names, cable went from 17.8 and 32.0 s to 24.8 and 36.9 s.
+No punched relay then got ahead of the others, so none had anything to give. Only the asker knows whether it has another source.
+
+In a storm of 150 nodes with 5 providers, rules like the chosen ones took cable's p99 from 19.8 to 18.2 s, but its median from 8.6 to 10.9 s. A head start for dialable relays gained nothing there.
+
+What is left is the half of the relays' uplinks that stands idle. A relay's estimate is 70 to 80% of its line, and it can serve only those few neighbours that are behind it.
+
+## With one provider stopped
+
+The same storm took 37.6, 37.6 and 44.3 s, on a ledger of 50,000 entries at 22.7 KB a block. Each wallet's lookups then take 1,065 KB in place of 35 KB.
+Providers sent only 665 Mbit/s of history, against 1,185, and the median wallet was ready 7 s after its tokens. That has not been mended.
+
+## A full night is bound by its bytes
+
+`full-night` at 200 nodes takes 37.6, 38.4 and 111 s, against a target of 10, 26 and 75 s. A node receives 139 MB, which takes the three lines 11, 37 and 111 s.
+Cable's median is 13 s. Its p99 is the one node without UDP: a TCP flow carries about 1.8 Mbit/s at that loss, and the fleet has only 20 dialable relays.
+
+Of the 139 MB, runs are 85 MB, bundles 39 MB, and 15 MB are never used. Names gain nothing, since full blocks replace a ledger of 50,000 entries within a run. The bundles and the unused bytes are the next step, and we have not traced them.
+
+With 80 dialable relays and 250 blocks, cable without UDP took up to 16.7 s, where the median was 6.4 s. About half of that went on the bundles at the two ends, since each comes whole over one flow.
+Four times the lookahead, with all 48 further hosts in use, gave 13.8 s. It was not kept, for its memory.
