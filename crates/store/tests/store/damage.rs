@@ -406,3 +406,35 @@ fn a_snapshot_that_the_store_goes_back_to_has_no_unread_damage() {
     }
     assert!(repairs > 0 && rewinds > 0, "{repairs} repairs and {rewinds} rewinds");
 }
+
+#[test]
+fn replay_never_trusts_an_index_that_went_bad_after_it_was_searched() {
+    let (mut world, whole) = (World::new(4, SMALL), MemoryDisk::new());
+    // The index must have pages of its own, since those of rows are checked at every read.
+    world.load = 1500;
+    let main = world.grow(&world.genesis(), 40);
+    let name = world.ship(&main, &whole).file_name();
+    let release = whole.map(&name).unwrap();
+    let (outpoints, entries): (Vec<_>, Vec<_>) =
+        world.block(main.id()).ledger.iter().map(|(at, entry)| (*at, Some(*entry))).unzip();
+    let is_right = |store: &Store| {
+        let mut found = Vec::new();
+        store.read(|view| view.entries(&outpoints, &mut found)).map(|()| found == entries)
+    };
+
+    let root = tempfile::tempdir().unwrap();
+    let (folder, path) = (Arc::new(Folder::open(root.path()).unwrap()), root.path().join(&name));
+    let (index_bytes, mut refused) = (entries.len() / 5 * 16, 0);
+    for at in (release.len() - 2 * index_bytes..release.len() - 4096).step_by(4096) {
+        std::fs::write(&path, &release).unwrap();
+        let store = Store::open(folder.clone(), world.options.clone()).unwrap();
+        assert!(is_right(&store).unwrap());
+        let mut file = std::fs::File::options().write(true).open(&path).unwrap();
+        file.seek(SeekFrom::Start(at as u64)).and_then(|_| file.write_all(&[0; 64])).unwrap();
+        match is_right(&store) {
+            Ok(is_right) => assert!(is_right, "byte {at}"),
+            Err(_) => refused += 1,
+        }
+    }
+    assert!(refused > 0, "no read met the damage");
+}
