@@ -1,5 +1,7 @@
 //! The `kestrel` binary. Each command has a file of its own, and `cli` holds what they share.
 
+mod autostart;
+mod background;
 mod cli;
 mod completions;
 #[cfg(feature = "lab")]
@@ -15,6 +17,7 @@ mod provider;
 mod providers;
 mod roster;
 mod server;
+mod shipped;
 mod snapshot;
 mod status;
 mod trade;
@@ -37,7 +40,17 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a lite node
+    /// Start the node in the background, unless it is running, and open its web page
+    Open(background::Args),
+    /// Start the node in the background, unless it is running
+    Start(background::Args),
+    /// Stop the node
+    Stop,
+    /// Show where the background node's log is, and its last lines
+    Log,
+    /// Show or set whether the node starts when you log in
+    Autostart(autostart::Args),
+    /// Run a lite node in this terminal
     Node(Box<cli::Settings>),
     /// Show whether the node is synced, and at which block
     Status(status::Args),
@@ -106,6 +119,11 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { command, context } = Cli::parse();
     let result = match command {
+        Command::Open(args) => page::open(&args, &context),
+        Command::Start(args) => background::start(&args, &context),
+        Command::Stop => background::stop(&context),
+        Command::Log => background::show_log(&context),
+        Command::Autostart(args) => autostart::run(args, &context),
         Command::Node(settings) => node::run(*settings, &context),
         Command::Status(args) => status::run(args, &context),
         Command::Roster(command) => roster::run(command, &context),

@@ -2,12 +2,24 @@
 
 use std::sync::Arc;
 
+use axum::extract::State;
+use axum::http::StatusCode;
 use kestrel_node::{Config, Hooks, Node, Proxy};
+use tokio::sync::Notify;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
 use crate::cli::{Context, Settings, log};
 
 pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
-    let settings = prepare(settings, context)?;
+    let mut settings = prepare(settings, context)?;
+    if settings.network.is_none() {
+        settings.network =
+            crate::shipped::network_file_for(&context.folder()?).unwrap_or_else(|cause| {
+                tracing::warn!("{cause:#}");
+                None
+            });
+    }
     let mut hooks = Hooks::default();
     if let Some(proxy) = settings.proxy()? {
         tracing::info!(%proxy, "every connection goes through the proxy");
@@ -21,7 +33,31 @@ pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
     } else if config.listen.is_none() {
         config.listen_as_usual();
     }
-    serve(Node::start(config, hooks)?)
+    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+    let stop_order = Arc::new(Notify::new());
+    let node = Node::start_with(config, hooks, |setup| {
+        let routes = OpenApiRouter::new().routes(routes!(stop));
+        setup.private_routes(routes.with_state(stop_order.clone()));
+        Ok(())
+    })?;
+    log_start(&node);
+    let node = node.stop_on_signal();
+    let is_ordered = runtime.block_on(async {
+        tokio::select! {
+            () = stop_order.notified() => true,
+            () = node.handle().stopping() => false,
+        }
+    });
+    Ok(if is_ordered { node.stop() } else { node.wait() }?)
+}
+
+/// Stops a lite node, as Ctrl-C does.
+///
+/// The node first waits for swaps under way, for 15 s at most. It may close the connection before it replies.
+#[utoipa::path(post, path = "/v1/stop", security(("token" = [])), responses((status = ACCEPTED)))]
+async fn stop(State(stop_order): State<Arc<Notify>>) -> StatusCode {
+    stop_order.notify_one();
+    StatusCode::ACCEPTED
 }
 
 /// Reads the settings file, starts the log, and guards against bad sectors.
@@ -38,6 +74,11 @@ pub fn prepare(settings: Settings, context: &Context) -> anyhow::Result<Settings
 }
 
 pub fn serve(node: Node) -> anyhow::Result<()> {
+    log_start(&node);
+    Ok(node.stop_on_signal().wait()?)
+}
+
+fn log_start(node: &Node) {
     let config = node.handle().config();
     tracing::info!(
         network = config.network.name,
@@ -46,5 +87,4 @@ pub fn serve(node: Node) -> anyhow::Result<()> {
         listen = node.listen_address().map(tracing::field::display),
         "started"
     );
-    Ok(node.stop_on_signal().wait()?)
 }

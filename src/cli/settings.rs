@@ -48,7 +48,7 @@ settings! {
         #[arg(long, env = "KESTREL_CONFIG", value_name = "FILE", value_parser = parse::path())]
         #[serde(skip)]
         config: PathBuf,
-        /// The network file. The data folder keeps a copy, so later starts need none
+        /// The network file. The data folder keeps a copy, so later starts need none [default for a lite node: network.toml beside this program]
         #[arg(long, env = "KESTREL_NETWORK", value_name = "FILE", value_parser = parse::path())]
         network: PathBuf,
         /// The release snapshot [default: release.snapshot beside the network file]

@@ -5,6 +5,8 @@ mod archives;
 mod bad_pages;
 mod full_disk;
 mod init;
+#[cfg(target_os = "linux")]
+mod installed;
 mod monitors;
 mod open_files;
 #[path = "../programs/mod.rs"]

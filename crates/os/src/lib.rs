@@ -5,6 +5,9 @@
 
 pub mod beacon;
 pub mod file;
+#[cfg_attr(unix, path = "login/unix.rs")]
+#[cfg_attr(windows, path = "login/windows.rs")]
+pub mod login;
 pub mod text;
 mod whole;
 #[cfg(windows)]
@@ -16,7 +19,9 @@ mod system;
 
 #[cfg(unix)]
 pub use system::stop_signals;
-pub use system::{Awake, become_background_process, is_pasting, is_stderr_a_file, machine_memory};
+pub use system::{
+    Awake, become_background_process, is_pasting, is_stderr_a_file, machine_memory, spawn_detached,
+};
 
 /// The lines of a paste follow each other sooner than this, and typed ones don't.
 const PASTE_GAP: std::time::Duration = std::time::Duration::from_millis(300);

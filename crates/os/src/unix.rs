@@ -4,6 +4,7 @@ use std::ffi::c_int;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -111,6 +112,11 @@ pub fn become_background_process(memory_bytes: u64) -> io::Result<()> {
         let _ = fs::write("/proc/self/oom_score_adj", "1000");
     }
     Ok(())
+}
+
+/// Starts a program that outlives this one and its terminal. `command` must name all three standard streams.
+pub fn spawn_detached(command: &mut Command) -> io::Result<Child> {
+    command.process_group(0).spawn()
 }
 
 /// Whether more has come from the terminal already, or comes faster than anyone types.

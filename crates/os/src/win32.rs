@@ -181,6 +181,13 @@ pub fn limit_memory(bytes: usize) -> io::Result<()> {
     }
 }
 
+/// It passes over any that this process lacks.
+pub fn stop_inheritance_of_standard_handles() {
+    for stream in [STD_INPUT_HANDLE, STD_OUTPUT_HANDLE, STD_ERROR_HANDLE] {
+        unsafe { SetHandleInformation(GetStdHandle(stream), HANDLE_FLAG_INHERIT, 0) };
+    }
+}
+
 /// Whether a character waits in the console's queue, which also holds released keys and the mouse's moves.
 pub fn console_has_text() -> io::Result<bool> {
     const EVENTS: u32 = 64;

@@ -4,13 +4,16 @@ use std::fs::{self, File};
 use std::io;
 use std::os::windows::fs::OpenOptionsExt;
 use std::os::windows::io::OwnedHandle;
+use std::os::windows::process::CommandExt;
 use std::path::{Component, Path, PathBuf, Prefix};
+use std::process::{Child, Command};
 
 use windows_sys::Win32::Foundation::{
     ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_INVALID_HANDLE, ERROR_INVALID_PARAMETER,
     ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION,
 };
 use windows_sys::Win32::Storage::FileSystem::{FILE_APPEND_DATA, FILE_FLAG_BACKUP_SEMANTICS};
+use windows_sys::Win32::System::Threading::CREATE_NO_WINDOW;
 
 use crate::file::Readers;
 use crate::win32::{self, Security, Wide};
@@ -94,6 +97,12 @@ pub fn machine_memory() -> u64 {
 pub fn become_background_process(memory_bytes: u64) -> io::Result<()> {
     win32::take_idle_priority()?;
     win32::limit_memory(memory_bytes.try_into().unwrap_or(usize::MAX))
+}
+
+pub fn spawn_detached(command: &mut Command) -> io::Result<Child> {
+    // A child would otherwise hold this process's pipes open, and their reader would wait for its end.
+    win32::stop_inheritance_of_standard_handles();
+    command.creation_flags(CREATE_NO_WINDOW).spawn()
 }
 
 pub fn is_pasting() -> bool {

@@ -1,0 +1,59 @@
+//! The command that a Linux desktop runs at login: an entry of the XDG autostart folder, under `config`.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+fn entry_file(config: &Path) -> io::Result<PathBuf> {
+    if cfg!(target_os = "macos") {
+        return Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            "Kestrel has no login item for macOS",
+        ));
+    }
+    Ok(config.join("autostart/kestrel.desktop"))
+}
+
+pub fn enable(config: &Path, program: &str, arguments: &[&str]) -> io::Result<()> {
+    let file = entry_file(config)?;
+    fs::create_dir_all(crate::file::folder_of(&file))?;
+    fs::write(file, entry(program, arguments))
+}
+
+pub fn disable(config: &Path) -> io::Result<()> {
+    match fs::remove_file(entry_file(config)?) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// False also if the user has turned the entry off in the system's own settings.
+pub fn is_enabled(config: &Path) -> io::Result<bool> {
+    const OFF: [&str; 2] = ["Hidden=true", "X-GNOME-Autostart-enabled=false"];
+    match fs::read_to_string(entry_file(config)?) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        entry => Ok(!entry?.lines().any(|line| OFF.contains(&line))),
+    }
+}
+
+/// With `TryExec`, a desktop passes over the entry once the program has been removed.
+fn entry(program: &str, arguments: &[&str]) -> String {
+    let words = Vec::from_iter([program].iter().chain(arguments).map(|word| quote(word)));
+    let [program, command] =
+        [program, &words.join(" ")].map(|value| value.replace('\\', r"\\").replace('\n', r"\n"));
+    format!("[Desktop Entry]\nType=Application\nName=Kestrel\nTryExec={program}\nExec={command}\n")
+}
+
+fn quote(word: &str) -> String {
+    let escape = |word: String, special| word.replace(special, &format!(r"\{special}"));
+    format!("\"{}\"", ['\\', '"', '`', '$'].into_iter().fold(word.replace('%', "%%"), escape))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_entry_has_the_escapes_of_the_desktop_entry_specification() {
+        let entry = super::entry("/my apps/kestrel", &["5% \"$a\\b\"\n"]);
+        let command = r#"Exec="/my apps/kestrel" "5%% \\"\\$a\\\\b\\"\n""#;
+        assert_eq!(entry.lines().last(), Some(command));
+    }
+}

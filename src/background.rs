@@ -1,0 +1,161 @@
+//! `kestrel start`, `stop` and `log`: a lite node that needs no terminal.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, bail, ensure};
+use kestrel_network::Network;
+use kestrel_node::folder::{NETWORK_FILE, is_in_use, read_address};
+use kestrel_os::file::{self, Readers};
+use serde_json::json;
+
+use crate::cli::{ApiError, Context, parse};
+
+const LOG_FILE: &str = "node.log";
+const OLD_LOG_FILE: &str = "node.old.log";
+/// A start sets aside a log that is longer than this.
+const LOG_BYTES: u64 = 10_000_000;
+const SHOWN_LINES: usize = 20;
+/// Held during a start, so that two clicks on a shortcut start one node.
+const START_LOCK: &str = "start.lock";
+/// A first start checks and copies the whole snapshot, perhaps on a slow disk.
+const PATIENCE: Duration = Duration::from_secs(300);
+const POLL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network file, if none came with this program. Other settings go in kestrel.toml in the data folder
+    #[arg(long, value_name = "FILE", value_parser = parse::path())]
+    network: Option<PathBuf>,
+}
+
+pub fn start(args: &Args, context: &Context) -> anyhow::Result<()> {
+    let folder = context.folder()?;
+    if let (None, Err(cause)) = (&args.network, crate::shipped::network_file_for(&folder)) {
+        eprintln!("warning: {cause:#}");
+    }
+    let _turn = take_turn(&folder)
+        .with_context(|| format!("cannot use the data folder {}", folder.display()))?;
+    let started = !is_running(&folder)?;
+    if started {
+        launch(args, context, &folder)?;
+    } else if let Some(file) = &args.network {
+        ensure!(
+            Network::read(file)? == Network::read(&folder.join(NETWORK_FILE))?,
+            "the node is running with another network file; run `kestrel stop` first"
+        );
+    }
+    context.show(&json!({ "started": started }), |_| {
+        let state = if started { "now runs in the background" } else { "is running already" };
+        format!("The node {state}. `kestrel stop` stops it.")
+    })
+}
+
+pub fn stop(context: &Context) -> anyhow::Result<()> {
+    let folder = context.folder()?;
+    let stopped = is_running(&folder)? || context.api.is_some();
+    if stopped {
+        let client = context.client()?;
+        client.get_text("/v1/status")?;
+        // Only a refusal counts, since a node may end before it has replied.
+        let reply = client.post::<()>("/v1/stop", &json!({}));
+        if let Some(refusal) = reply.err().and_then(|error| error.downcast::<ApiError>().ok()) {
+            ensure!(
+                !refusal.has_code("not_found"),
+                "this is a provider, a monitor or an older node; stop it with Ctrl-C or its service manager"
+            );
+            bail!(refusal);
+        }
+        wait_until("stopped", || Ok(!is_in_use(&folder)))?;
+    }
+    context.show(&json!({ "stopped": stopped }), |_| match stopped {
+        true => "The node has stopped.".into(),
+        false => format!("No node is running in {}.", folder.display()),
+    })
+}
+
+pub fn show_log(context: &Context) -> anyhow::Result<()> {
+    let log = context.folder()?.join(LOG_FILE);
+    let file = log.display().to_string();
+    let lines = last_lines(&log, 0).with_context(|| {
+        format!("cannot read {file}, the log of a node that `kestrel open` or `kestrel start` has started")
+    })?;
+    context.show(&json!({ "file": file, "lines": lines }), |_| {
+        format!("{}\n\nThe whole log is in {file}", lines.join("\n"))
+    })
+}
+
+fn take_turn(folder: &Path) -> io::Result<File> {
+    kestrel_store::Folder::open(folder)?;
+    let lock = open_private(&folder.join(START_LOCK))?;
+    lock.lock().map(|()| lock)
+}
+
+/// Waits for a node that is starting.
+fn is_running(folder: &Path) -> anyhow::Result<bool> {
+    wait_until("started", || Ok(!is_in_use(folder) || read_address(folder).is_some()))?;
+    Ok(is_in_use(folder))
+}
+
+/// Returns once the node serves its API.
+fn launch(args: &Args, context: &Context, folder: &Path) -> anyhow::Result<()> {
+    let log = folder.join(LOG_FILE);
+    if fs::metadata(&log).is_ok_and(|log| log.len() > LOG_BYTES) {
+        let _open_elsewhere = file::rename(&log, &folder.join(OLD_LOG_FILE));
+    }
+    let output = open_private(&log).with_context(|| format!("cannot write {}", log.display()))?;
+    let earlier_bytes = output.metadata()?.len() as usize;
+
+    let mut command =
+        Command::new(std::env::current_exe().context("cannot find this program's file")?);
+    command.args(["node", "--data-dir"]).arg(std::path::absolute(folder)?);
+    if let Some(network) = &args.network {
+        command.arg("--network").arg(std::path::absolute(network)?);
+    }
+    if let Some(api) = context.api {
+        command.args(["--api", &api.to_string()]);
+    }
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(output);
+    let mut node = kestrel_os::spawn_detached(&mut command).context("cannot start the node")?;
+    wait_until("started", || match node.try_wait()? {
+        Some(end) => bail!(
+            "the node did not start ({end}):\n{}",
+            last_lines(&log, earlier_bytes)?.join("\n")
+        ),
+        None => Ok(read_address(folder).is_some()),
+    })
+}
+
+fn wait_until(
+    state: &str,
+    mut is_reached: impl FnMut() -> anyhow::Result<bool>,
+) -> anyhow::Result<()> {
+    let start = Instant::now();
+    while !is_reached()? {
+        ensure!(
+            start.elapsed() < PATIENCE,
+            "the node has not {state} after {PATIENCE:?}; see `kestrel log`"
+        );
+        std::thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+/// Opens a file for appending, and makes it if need be.
+fn open_private(path: &Path) -> io::Result<File> {
+    match file::create_new(path, Readers::Owner) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        // Windows locks no file that is open only for appending.
+        _ => File::options().read(true).append(true).open(path),
+    }
+}
+
+fn last_lines(log: &Path, skipped_bytes: usize) -> io::Result<Vec<String>> {
+    let bytes = fs::read(log)?;
+    let text = String::from_utf8_lossy(bytes.get(skipped_bytes..).unwrap_or_default());
+    let earlier = text.lines().count().saturating_sub(SHOWN_LINES);
+    Ok(text.lines().skip(earlier).map(String::from).collect())
+}

@@ -1,0 +1,58 @@
+//! The network file that a package puts beside the program, and whether a data folder takes it up.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, ensure};
+use kestrel_network::{Network, Revoked};
+use kestrel_node::folder::NETWORK_FILE;
+
+/// The shipped file, if the folder is new or its own copy is older. An error says why the shipped file is
+/// left aside, and need not stop a node that has a copy.
+pub fn network_file_for(folder: &Path) -> anyhow::Result<Option<PathBuf>> {
+    // The program may have been started through a link, as the Debian package's is.
+    let program = std::env::current_exe().map(|path| path.canonicalize().unwrap_or(path));
+    let file = program.ok().map(|program| program.with_file_name(NETWORK_FILE));
+    let Some(file) = file.filter(|file| file.exists()) else { return Ok(None) };
+    let is_taken =
+        is_taken_up(&file, folder).with_context(|| format!("not using {}", file.display()))?;
+    Ok(is_taken.then_some(file))
+}
+
+fn is_taken_up(file: &Path, folder: &Path) -> anyhow::Result<bool> {
+    let shipped = Network::read(file)?;
+    let kept = match Network::read(&folder.join(NETWORK_FILE)) {
+        Err(error) if error.is_missing() => {
+            ensure!(!holds_data(folder), "{} holds data of an unknown network", folder.display());
+            return Ok(true);
+        }
+        kept => kept?,
+    };
+    ensure!(
+        kept.id() == shipped.id(),
+        "{} stays with another network, {:?}; to join {:?}, name a new folder with --data-dir",
+        folder.display(),
+        kept.name,
+        shipped.name
+    );
+    // An equal file is taken for the snapshot that lies beside it.
+    Ok(shipped == kept || (has_news(&shipped, &kept) && !has_news(&kept, &shipped)))
+}
+
+fn holds_data(folder: &Path) -> bool {
+    let files = folder.read_dir().into_iter().flatten().flatten();
+    let mut names = files.filter_map(|file| file.file_name().into_string().ok());
+    names.any(|name| name.starts_with("wallet") || kestrel_store::is_ledger_file(&name))
+}
+
+/// Whether `file` has a later roster than `other`, a further revocation, or a later release that neither revokes.
+fn has_news(file: &Network, other: &Network) -> bool {
+    let is_revoked =
+        |hash| [file, other].iter().any(|network| network.revoked.contains(&Revoked(hash)));
+    let release = |network: &Network| {
+        let release = network.release.filter(|release| !is_revoked(release.hash))?;
+        Some((release.block.height, network.signed_release().is_some()))
+    };
+    file.roster.number > other.roster.number
+        || file.revoked.iter().any(|pin| !other.revoked.contains(pin))
+        || release(file) > release(other)
+}

@@ -1,0 +1,163 @@
+//! A trader whose program came in a package, with the network file beside it.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use kestrel_network::{Network, Release, Revoked};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::programs::forget_settings;
+use crate::{Site, eventually, json, refuses};
+
+/// A home folder, which also holds the package. Its browser notes what it is asked to open.
+struct Laptop(TempDir);
+
+impl Laptop {
+    fn new(network: &Network) -> Self {
+        let laptop = Self(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        fs::create_dir(laptop.path("my package")).unwrap();
+        fs::hard_link(env!("CARGO_BIN_EXE_kestrel"), laptop.path("my package/kestrel")).unwrap();
+        symlink("my package/kestrel", laptop.path("kestrel")).unwrap();
+        fs::write(
+            laptop.path("xdg-open"),
+            "#!/bin/sh\n/bin/ln -s \"$1\" \"$HOME/opened\" || true\n",
+        )
+        .unwrap();
+        fs::set_permissions(laptop.path("xdg-open"), fs::Permissions::from_mode(0o755)).unwrap();
+        laptop.install(network);
+        laptop
+    }
+
+    fn install(&self, network: &Network) {
+        fs::write(self.path("my package/network.toml"), network.to_toml()).unwrap();
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn data(&self, name: &str) -> PathBuf {
+        self.path(".local/share/kestrel").join(name)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(self.path("kestrel"));
+        forget_settings(&mut command).args(line.split_whitespace()).arg("--json");
+        command.envs(["HOME", "PATH"].map(|name| (name, self.0.path())));
+        command.env_remove("XDG_DATA_HOME").env_remove("XDG_CONFIG_HOME");
+        command
+    }
+
+    #[track_caller]
+    fn json(&self, line: &str) -> Value {
+        json(self.command(line).output().unwrap()).unwrap()
+    }
+
+    /// The data folder's network, after a run with a package that holds `shipped`.
+    fn network_after(&self, shipped: &Network) -> Network {
+        self.install(shipped);
+        assert_eq!(self.json("start")["started"], true);
+        assert_eq!(self.json("stop")["stopped"], true);
+        Network::read(&self.data("network.toml")).unwrap()
+    }
+
+    fn opened_page(&self) -> String {
+        eventually(|| fs::read_to_string(self.path("opened")))
+    }
+}
+
+impl Drop for Laptop {
+    fn drop(&mut self) {
+        let _ = self.command("stop").output();
+    }
+}
+
+#[test]
+fn two_clicks_start_one_node_and_open_its_page_through_a_private_file() {
+    let site = Site::new();
+    let _provider = site.start("provider run --data-dir p", "provider.log");
+    let laptop = Laptop::new(&site.network);
+    let clicks = [(); 2].map(|()| laptop.command("open").stdout(Stdio::piped()).spawn());
+    let replies = clicks.map(|click| json(click.unwrap().wait_with_output().unwrap()).unwrap());
+    assert_ne!(replies[0]["started"], replies[1]["started"]);
+    let link = laptop.json("page")["link"].as_str().unwrap().to_owned();
+    assert!(laptop.opened_page().contains(&link));
+    assert_eq!(fs::metadata(laptop.path("opened")).unwrap().permissions().mode() & 0o077, 0);
+
+    let stranger: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let reply = stranger.post(format!("{}v1/stop", link.split_once('#').unwrap().0)).send_json(());
+    assert!(matches!(reply, Err(ureq::Error::StatusCode(401))), "{reply:?}");
+    laptop.json("status --wait --timeout 90");
+    refuses(&mut site.command("stop --data-dir p"), "this is a provider");
+
+    assert_eq!([(); 2].map(|()| laptop.json("stop")["stopped"] == true), [true, false]);
+    refuses(&mut laptop.command("status"), "no node is running");
+    assert!(laptop.json("log")["lines"].to_string().contains("synced"));
+}
+
+#[test]
+fn the_browser_shows_as_text_why_a_node_did_not_start() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::create_dir_all(laptop.data("")).unwrap();
+    fs::write(laptop.data("kestrel.toml"), "log = '<b>'").unwrap();
+    refuses(&mut laptop.command("open"), "\"<b>\" is not a log level");
+    assert!(laptop.opened_page().contains("\"&lt;b>\" is not a log level"));
+}
+
+#[test]
+fn a_folder_takes_up_a_packages_network_file_only_if_that_is_newer() {
+    let site = Site::new();
+    let pinning = |height: u8| {
+        let mut block = site.base.client().tip().unwrap();
+        block.height += u32::from(height);
+        let release = Some(Release { hash: [height; 32], bytes: 1000, block });
+        Network { release, ..site.network.clone() }
+    };
+    let (first, second) = (pinning(1), pinning(2));
+    let correction = Network { revoked: vec![Revoked([2; 32])], ..pinning(1) };
+    let mut new_roster = correction.clone();
+    new_roster.roster.number += 1;
+    let laptop = Laptop::new(&first);
+    for (shipped, kept) in [
+        (&first, &first),
+        (&second, &second),
+        (&first, &second),
+        (&correction, &correction),
+        (&pinning(3), &correction),
+        (&new_roster, &new_roster),
+        (&correction, &new_roster),
+    ] {
+        assert_eq!(&laptop.network_after(shipped), kept);
+    }
+}
+
+#[test]
+fn a_package_of_another_network_never_gets_a_folder_that_is_in_use() {
+    let (own, mut other) = (Site::new().network, Site::new().network);
+    other.roster.number += 1;
+    let laptop = Laptop::new(&own);
+    laptop.json("start");
+    laptop.json("wallet create --no-passphrase");
+    laptop.json("stop");
+    assert_eq!(laptop.network_after(&other), own);
+    assert!(laptop.json("log")["lines"].to_string().contains("stays with another network"));
+    fs::remove_file(laptop.data("network.toml")).unwrap();
+    refuses(&mut laptop.command("start"), "holds data of an unknown network");
+}
+
+#[test]
+fn the_command_that_runs_at_login_starts_the_node_until_it_is_turned_off() {
+    let laptop = Laptop::new(&Site::new().network);
+    let entry = laptop.path(".config/autostart/kestrel.desktop");
+    assert_eq!(laptop.json("autostart")["autostart"], false);
+    assert_eq!(laptop.json("autostart on")["autostart"], true);
+    let text = fs::read_to_string(&entry).unwrap();
+    let line = text.lines().find_map(|line| line.strip_prefix("Exec=")).unwrap();
+    assert!(Command::new("/bin/sh").env_clear().args(["-c", line]).status().unwrap().success());
+    assert_eq!(laptop.json("start")["started"], false);
+    assert_eq!(laptop.json("autostart off")["autostart"], false);
+    assert!(!entry.exists());
+}
