@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 5 open, 21 no fix possible, 14 not a bug, 522 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -8,20 +8,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N18 | open | [N18.md](bugs/N18.md) | `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
-| N29 | open | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited` |
-| absent-majority-delays-every-block | open | [absent-majority-delays-every-block.md](bugs/absent-majority-delays-every-block.md) | `lab/model/tests/bad_days.rs::only_the_first_block_waits_for_providers_that_have_gone` |
-| cancel-adds-unconfirmed-coin | open | [cancel-adds-unconfirmed-coin.md](bugs/cancel-adds-unconfirmed-coin.md) | `crates/wallet/tests/trading/cancelling.rs::a_cancellation_that_no_full_node_would_take_is_refused` |
-| down-provider-delays-every-wake | open | [down-provider-delays-every-wake.md](bugs/down-provider-delays-every-wake.md) | `lab/model/tests/bad_days.rs::a_provider_that_has_long_been_down_holds_no_balance_for_long` |
-| false-dissenter-holds-every-block | open | [false-dissenter-holds-every-block.md](bugs/false-dissenter-holds-every-block.md) | `lab/model/tests/bad_days.rs::a_provider_that_dissents_from_every_block_soon_delays_none` |
-| fast-clock-waits-after-an-absence | open | [fast-clock-waits-after-an-absence.md](bugs/fast-clock-waits-after-an-absence.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_at_a_new_tip_after_a_long_absence` |
-| full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
-| gap-tokens-wait-for-a-block | open | [gap-tokens-wait-for-a-block.md](bugs/gap-tokens-wait-for-a-block.md) | `crates/wallet/tests/trading/figures/pruned.rs::tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block` |
-| held-history-closes-open-offer | open | [held-history-closes-open-offer.md](bugs/held-history-closes-open-offer.md) | `crates/wallet/tests/trading/random.rs::a_copy_calls_an_offer_open_that_the_ledger_holds` |
-| snapshot-after-damage-is-lost | open | [snapshot-after-damage-is-lost.md](bugs/snapshot-after-damage-is-lost.md) | `lab/model/tests/model.rs::a_snapshot_that_a_node_calls_complete_after_damage_outlasts_a_crash` |
-| total-before-search-misses-far-tokens | open | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring` |
-| unhelpful-provider-holds-totals | open | [unhelpful-provider-holds-totals.md](bugs/unhelpful-provider-holds-totals.md) | `lab/model/tests/bad_days.rs::a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long` |
-| unseen-fork-hides-dead-ancestor | open | [unseen-fork-hides-dead-ancestor.md](bugs/unseen-fork-hides-dead-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::such_a_swap_also_ends_for_a_maker_that_slept_through_the_fork` |
-| void-output-passed-on-reads-as-receipt | open | [void-output-passed-on-reads-as-receipt.md](bugs/void-output-passed-on-reads-as-receipt.md) | `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens` |
+| false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks` |
 | K7 | no fix possible | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
 | K8 | no fix possible | [K8.md](bugs/K8.md) | `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
@@ -36,6 +23,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | N26 | no fix possible | [N26.md](bugs/N26.md) | None, since the two cases are the same transactions |
 | N30 | no fix possible | [N30.md](bugs/N30.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed`, `lab/model/tests/model.rs::liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most`, `crates/protocol/tests/rules/disputes.rs::one_liar_cannot_turn_proofs_off` |
 | N32 | no fix possible | [N32.md](bugs/N32.md) | `crates/market/tests/market/trading/faults/races.rs::a_maker_with_one_output_serves_every_slow_taker` |
+| absent-majority-delays-every-block | no fix possible | [absent-majority-delays-every-block.md](bugs/absent-majority-delays-every-block.md) | `lab/model/tests/bad_days.rs::only_the_first_block_waits_for_providers_that_have_gone` |
 | disk-image-forgets-unsent-orders | no fix possible | [disk-image-forgets-unsent-orders.md](bugs/disk-image-forgets-unsent-orders.md) | None, since the two worlds give the node the same bytes |
 | failed-orders-key-outlives-it | no fix possible | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
 | fast-blocks-outrun-rounds | no fix possible | [fast-blocks-outrun-rounds.md](bugs/fast-blocks-outrun-rounds.md) | `crates/protocol/tests/rules/rounds.rs::a_block_that_comes_during_a_round_waits_for_one_deadline_only`, `crates/protocol/tests/rules/rounds.rs::a_node_stays_synced_under_fast_blocks_while_half_of_the_providers_hang` |
@@ -111,11 +99,13 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | N22 | fixed | [N22.md](bugs/N22.md) | `crates/node/src/net/quic/tests.rs::one_address_that_is_shed_keeps_only_itself_off_quic` |
 | N23 | fixed | [N23.md](bugs/N23.md) | `crates/protocol/src/net/directory/listings.rs::a_network_group_is_drawn_no_more_often_for_having_many_addresses` |
 | N28 | fixed | [N28.md](bugs/N28.md) | `crates/node/src/net/mapping/tests.rs::no_port_is_taken_that_would_outlive_a_crash_for_good` |
+| N29 | fixed | [N29.md](bugs/N29.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_a_block_late_is_not_visited`, `crates/provider/tests/together/filters.rs::wallets_behind_a_relay_cost_a_provider_without_an_annex_one_question_for_a_block` |
 | N31 | fixed | [N31.md](bugs/N31.md) | `crates/protocol/tests/rules/reach/punching.rs::a_maker_whose_peers_are_all_behind_routers_joins_a_dialable_one_and_keeps_it`, `crates/market/tests/market/trading/faults/hosts.rs::a_maker_asks_its_node_for_a_dialable_peer_for_as_long_as_it_has_quotes` |
 | N33 | fixed | [N33.md](bugs/N33.md) | `crates/wallet/tests/trading/claims.rs::no_reorganisation_however_deep_overfills_a_quote`, `crates/wallet/tests/trading/making.rs::a_quote_sells_out_although_the_output_of_its_failed_fill_is_gone` |
 | N34 | fixed | [N34.md](bugs/N34.md) | `crates/wallet/tests/trading/disk_faults.rs::the_seed_a_backup_and_the_history_need_no_write` |
 | absorbed-release-is-vouched-unseen | fixed | [absorbed-release-is-vouched-unseen.md](bugs/absorbed-release-is-vouched-unseen.md) | `crates/store/tests/store/format.rs::a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | adopted-offer-loses-its-price | fixed | [adopted-offer-loses-its-price.md](bugs/adopted-offer-loses-its-price.md) | `crates/wallet/tests/trading/preview_keys.rs::an_offer_keeps_its_price_when_another_copys_opening_is_mined` |
+| adopted-swap-loses-fee-in-fork | fixed | [adopted-swap-loses-fee-in-fork.md](bugs/adopted-swap-loses-fee-in-fork.md) | `crates/wallet/tests/trading/preview_keys.rs::a_purchase_keeps_its_price_when_another_copys_version_is_mined` |
 | adopted-version-adds-its-fee-to-the-price | fixed | [adopted-version-adds-its-fee-to-the-price.md](bugs/adopted-version-adds-its-fee-to-the-price.md) | `crates/wallet/tests/trading/preview_keys.rs::a_purchase_keeps_its_price_when_another_copys_version_is_mined` |
 | archive-builds-on-false-release | fixed | [archive-builds-on-false-release.md](bugs/archive-builds-on-false-release.md) | `tests/snapshot.rs::a_node_builds_on_no_release_that_it_only_holds` |
 | archive-falls-back-on-release | fixed | [archive-falls-back-on-release.md](bugs/archive-falls-back-on-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_that_loses_its_tables_starts_from_the_genesis_again`, `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that` |
@@ -124,6 +114,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
 | awake-node-keeps-old-fee-rate | fixed | [awake-node-keeps-old-fee-rate.md](bugs/awake-node-keeps-old-fee-rate.md) | `crates/protocol/tests/rules/annexes.rs::a_node_follows_a_fee_rate_that_changes_between_blocks` |
 | backup-called-unwritten-is-there | fixed | [backup-called-unwritten-is-there.md](bugs/backup-called-unwritten-is-there.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
+| backup-calls-cancelled-order-conflicted | fixed | [backup-calls-cancelled-order-conflicted.md](bugs/backup-calls-cancelled-order-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_backup_calls_an_order_cancelled_once_another_copys_cancellation_is_mined` |
 | backup-to-latin1-folder-panics | fixed | [backup-to-latin1-folder-panics.md](bugs/backup-to-latin1-folder-panics.md) | `tests/market/seeds.rs::a_backup_is_written_under_a_name_that_is_not_utf8` |
 | barred-majority-stays-barred | fixed | [barred-majority-stays-barred.md](bugs/barred-majority-stays-barred.md) | `crates/protocol/tests/rules/votes.rs::a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up` |
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
@@ -141,10 +132,12 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | call-limit-refuses-settle | fixed | [call-limit-refuses-settle.md](bugs/call-limit-refuses-settle.md) | `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
 | callers-claim-providers-places | fixed | [callers-claim-providers-places.md](bugs/callers-claim-providers-places.md) | `crates/protocol/tests/rules/shares.rs::a_caller_that_only_names_a_provider_gets_no_place_over_the_cap` |
 | callers-use-up-open-files | fixed | [callers-use-up-open-files.md](bugs/callers-use-up-open-files.md) | `tests/operator/open_files.rs::callers_leave_a_provider_the_files_that_it_needs` |
+| cancel-adds-unconfirmed-coin | fixed | [cancel-adds-unconfirmed-coin.md](bugs/cancel-adds-unconfirmed-coin.md) | `crates/wallet/tests/trading/cancelling.rs::a_cancellation_that_no_full_node_would_take_is_refused` |
 | cancel-ends-reopened-quote | fixed | [cancel-ends-reopened-quote.md](bugs/cancel-ends-reopened-quote.md) | `crates/wallet/tests/trading/cancelling.rs::cancelling_a_fill_leaves_alone_a_quote_that_has_been_opened_again` |
 | cancel-kills-unrelated-payment | fixed | [cancel-kills-unrelated-payment.md](bugs/cancel-kills-unrelated-payment.md) | `crates/wallet/tests/trading/refused_swaps.rs::cancelling_a_lost_purchase_does_not_evict_the_payment_that_has_its_coin` |
 | cancel-overpays-for-parents | fixed | [cancel-overpays-for-parents.md](bugs/cancel-overpays-for-parents.md) | `crates/wallet/tests/trading/fees.rs::a_replacement_pays_for_its_cheap_parent_only_once` |
 | cancel-pays-for-every-version | fixed | [cancel-pays-for-every-version.md](bugs/cancel-pays-for-every-version.md) | `crates/wallet/tests/trading/fees.rs::a_cancellation_pays_for_only_one_version_of_a_later_item` |
+| cancel-preview-omits-removed-opening | fixed | [cancel-preview-omits-removed-opening.md](bugs/cancel-preview-omits-removed-opening.md) | `crates/wallet/tests/trading/versions.rs::the_preview_of_a_cancellation_counts_the_fee_of_an_opening_that_a_fork_has_removed` |
 | cancel-without-key-coin-pays-in-a-copy | fixed | [cancel-without-key-coin-pays-in-a-copy.md](bugs/cancel-without-key-coin-pays-in-a-copy.md) | `crates/wallet/tests/trading/preview_keys.rs::a_cancellation_that_leaves_out_the_keys_coin_still_ends_the_key` |
 | cancellation-takes-back-passed-coin | fixed | [cancellation-takes-back-passed-coin.md](bugs/cancellation-takes-back-passed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_cancellation_does_not_take_back_a_coin_that_has_passed_to_a_later_item` |
 | cancelled-offer-sells-on-default-litecoind | fixed | [cancelled-offer-sells-on-default-litecoind.md](bugs/cancelled-offer-sells-on-default-litecoind.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_fee` |
@@ -173,6 +166,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | copy-calls-own-purchase-unknown | fixed | [copy-calls-own-purchase-unknown.md](bugs/copy-calls-own-purchase-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_for_the_purchase_of_an_offer` |
 | copy-calls-replaced-order-placed | fixed | [copy-calls-replaced-order-placed.md](bugs/copy-calls-replaced-order-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | copy-cancel-takes-held-coin | fixed | [copy-cancel-takes-held-coin.md](bugs/copy-cancel-takes-held-coin.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
+| copy-cancels-swap-of-same-key | fixed | [copy-cancels-swap-of-same-key.md](bugs/copy-cancels-swap-of-same-key.md) | `crates/market/tests/market/trading/keys.rs::a_running_copy_does_not_cancel_the_swap_that_another_has_made_with_the_same_key` |
 | copy-from-before-upgrade-skips-events | fixed | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | copy-keeps-time-of-birth | fixed | [copy-keeps-time-of-birth.md](bugs/copy-keeps-time-of-birth.md) | `crates/store/src/journal/marker.rs::a_marker_with_no_id_stays_an_original_and_gains_one_that_tells_its_copies` |
 | copy-replaces-order-it-calls-placed | fixed | [copy-replaces-order-it-calls-placed.md](bugs/copy-replaces-order-it-calls-placed.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_replace_the_unmined_order_of_a_later_one`, `crates/wallet/tests/trading/repeats.rs::a_key_is_free_again_once_a_block_has_shut_its_listed_order_out` |
@@ -182,6 +176,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | copys-repeat-misstates-price | fixed | [copys-repeat-misstates-price.md](bugs/copys-repeat-misstates-price.md) | `crates/market/tests/market/trading/keys.rs::a_copy_gives_no_figure_for_a_swap_that_it_does_not_know` |
 | copys-version-misstates-price | fixed | [copys-version-misstates-price.md](bugs/copys-version-misstates-price.md) | `crates/wallet/tests/trading/copies.rs::a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid` |
 | corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
+| crash-holds-tokens | fixed | [crash-holds-tokens.md](bugs/crash-holds-tokens.md) | `crates/provider/tests/together/wallet.rs::tokens_wait_for_no_search_after_a_crash` |
 | crashed-takers-test-fails-by-chance | fixed | [crashed-takers-test-fails-by-chance.md](bugs/crashed-takers-test-fails-by-chance.md) | `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | create-leaves-wallet-unlocked | fixed | [create-leaves-wallet-unlocked.md](bugs/create-leaves-wallet-unlocked.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | crossed-offer-has-no-warning | fixed | [crossed-offer-has-no-warning.md](bugs/crossed-offer-has-no-warning.md) | `tests/market/crossing.rs::a_listing_that_crosses_the_book_is_refused_unless_its_trader_allows_that` |
@@ -199,6 +194,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | disk-image-repeats-event-numbers | fixed | [disk-image-repeats-event-numbers.md](bugs/disk-image-repeats-event-numbers.md) | `crates/wallet/tests/trading/images.rs::a_disk_image_refuses_an_event_number_from_the_state_that_it_has_lost` |
 | disputed-node-waits-for-dead-release | fixed | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | doubted-ledger-gives-last-verified | fixed | [doubted-ledger-gives-last-verified.md](bugs/doubted-ledger-gives-last-verified.md) | `crates/provider/tests/together/release/corrections.rs::a_ledger_from_an_unsigned_or_revoked_release_is_rebuilt_from_the_genesis` |
+| down-provider-delays-every-wake | fixed | [down-provider-delays-every-wake.md](bugs/down-provider-delays-every-wake.md) | `lab/model/tests/bad_days.rs::a_provider_that_has_long_been_down_holds_no_balance_for_long` |
 | downloading-full-node-refuses-swaps | fixed | [downloading-full-node-refuses-swaps.md](bugs/downloading-full-node-refuses-swaps.md) | `crates/provider/tests/together/refusals.rs::providers_that_lack_the_newest_blocks_do_not_outvote_a_sound_one` |
 | draw-buys-a-short-lot | fixed | [draw-buys-a-short-lot.md](bugs/draw-buys-a-short-lot.md) | `crates/market/tests/market/shortlists.rs::the_draw_takes_no_smaller_lot_that_would_leave_the_order_short` |
 | dropped-calls-are-not-repeated | fixed | [dropped-calls-are-not-repeated.md](bugs/dropped-calls-are-not-repeated.md) | `crates/protocol/tests/rules/outages.rs::a_slow_provider_has_a_whole_round_after_the_line_drops_or_the_node_moves`, `lab/model/tests/model.rs::a_node_whose_own_line_drops_its_calls_makes_them_again` |
@@ -213,12 +209,14 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | export-on-failing-disk-omits-payments | fixed | [export-on-failing-disk-omits-payments.md](bugs/export-on-failing-disk-omits-payments.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
 | extension-replaces-wallet-in-use | fixed | [extension-replaces-wallet-in-use.md](bugs/extension-replaces-wallet-in-use.md) | `crates/provider/tests/together/keys.rs::a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty` |
 | failed-orders-coin-spoils-a-split | fixed | [failed-orders-coin-spoils-a-split.md](bugs/failed-orders-coin-spoils-a-split.md) | `crates/wallet/tests/trading/preview_keys.rs::a_split_leaves_the_coin_of_a_failed_order_alone` |
+| false-dissenter-holds-every-block | fixed | [false-dissenter-holds-every-block.md](bugs/false-dissenter-holds-every-block.md) | `lab/model/tests/bad_days.rs::a_provider_that_dissents_from_every_block_soon_delays_none` |
 | false-index-passes-every-check | fixed | [false-index-passes-every-check.md](bugs/false-index-passes-every-check.md) | `tests/snapshot.rs::verify_refuses_a_snapshot_that_matches_its_pin_and_contradicts_itself`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
 | false-release-own-hash | fixed | [false-release-own-hash.md](bugs/false-release-own-hash.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | far-behind-provider-freezes-totals | fixed | [far-behind-provider-freezes-totals.md](bugs/far-behind-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | fast-clock-ignores-returning-providers | fixed | [fast-clock-ignores-returning-providers.md](bugs/fast-clock-ignores-returning-providers.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_once_most_providers_return_after_its_restart` |
 | fast-clock-invalid-block | fixed | [fast-clock-invalid-block.md](bugs/fast-clock-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_provider_dissents_when_it_is_asked_about_a_block_that_its_tip_lacks` |
+| fast-clock-waits-after-an-absence | fixed | [fast-clock-waits-after-an-absence.md](bugs/fast-clock-waits-after-an-absence.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_at_a_new_tip_after_a_long_absence` |
 | fast-clock-waits-for-a-block | fixed | [fast-clock-waits-for-a-block.md](bugs/fast-clock-waits-for-a-block.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_stays_synced_across_a_restart`, `crates/provider/tests/together/following.rs::a_node_whose_clock_is_fast_needs_no_new_block_after_a_restart` |
 | faulty-provider-freezes-totals | fixed | [faulty-provider-freezes-totals.md](bugs/faulty-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | fifth-invalid-block | fixed | [fifth-invalid-block.md](bugs/fifth-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
@@ -243,12 +241,15 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | full-book-quote-reads-open | fixed | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults/listings.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::an_offer_that_the_book_has_no_room_for_reads_paused` |
 | full-disk-journal-eats-freed-room | fixed | [full-disk-journal-eats-freed-room.md](bugs/full-disk-journal-eats-freed-room.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
 | full-disk-skips-key-check | fixed | [full-disk-skips-key-check.md](bugs/full-disk-skips-key-check.md) | `crates/provider/tests/together/keys.rs::a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers` |
+| full-disk-start-hides-node | fixed | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address`, `crates/os/src/beacon/locks.rs::another_process_reads_the_line_until_the_beacon_is_dropped` |
 | full-disk-upgrade-spins | fixed | [full-disk-upgrade-spins.md](bugs/full-disk-upgrade-spins.md) | `crates/wallet/tests/trading/upgrading.rs::an_upgrade_that_was_not_saved_hands_its_keys_to_the_next_try` |
 | full-provider-disk-freezes-totals | fixed | [full-provider-disk-freezes-totals.md](bugs/full-provider-disk-freezes-totals.md) | `crates/provider/src/index/tests.rs::on_a_full_disk_the_newest_blocks_are_served_from_memory_and_the_rest_count_as_pruned` |
 | full-rpc-queue-drops-provider | fixed | [full-rpc-queue-drops-provider.md](bugs/full-rpc-queue-drops-provider.md) | `crates/provider/tests/rpc.rs::a_call_that_a_full_queue_turned_away_is_made_again` |
+| gap-tokens-wait-for-a-block | fixed | [gap-tokens-wait-for-a-block.md](bugs/gap-tokens-wait-for-a-block.md) | `crates/wallet/tests/trading/figures/pruned.rs::tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block` |
 | genesis-block-spend-sells-phantom-tokens | fixed | [genesis-block-spend-sells-phantom-tokens.md](bugs/genesis-block-spend-sells-phantom-tokens.md) | `crates/wallet/tests/trading/claims.rs::a_buyer_counts_no_tokens_from_a_parent_that_the_genesis_block_could_hold` |
 | hard-link-clone-corrupts-wallet | fixed | [hard-link-clone-corrupts-wallet.md](bugs/hard-link-clone-corrupts-wallet.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files`, `crates/wallet/tests/old_folders.rs::a_hard_linked_clone_opens_whole` |
 | held-history-calls-sold-offer-open | fixed | [held-history-calls-sold-offer-open.md](bugs/held-history-calls-sold-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::an_offer_that_the_ledger_lacks_is_not_open_in_a_history_that_is_held_at_the_tip` |
+| held-history-closes-open-offer | fixed | [held-history-closes-open-offer.md](bugs/held-history-closes-open-offer.md) | `crates/wallet/tests/trading/random.rs::a_copy_calls_an_offer_open_that_the_ledger_holds` |
 | held-history-lowers-state-with-no-event | fixed | [held-history-lowers-state-with-no-event.md](bugs/held-history-lowers-state-with-no-event.md) | `crates/wallet/tests/trading/random.rs::an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held` |
 | held-history-sells-offer-early | fixed | [held-history-sells-offer-early.md](bugs/held-history-sells-offer-early.md) | `crates/wallet/tests/trading/figures/forks.rs::an_offer_that_is_found_in_a_held_history_is_not_sold_there_by_a_later_block` |
 | hidden-batch-reads-as-receipt | fixed | [hidden-batch-reads-as-receipt.md](bugs/hidden-batch-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
@@ -283,6 +284,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | late-first-key-gets-short-wait | fixed | [late-first-key-gets-short-wait.md](bugs/late-first-key-gets-short-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | late-objection-undoes-shown-blocks | fixed | [late-objection-undoes-shown-blocks.md](bugs/late-objection-undoes-shown-blocks.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_by_naming_it_just_before_the_deadline` |
 | late-remined-payment-announced-reorged | fixed | [late-remined-payment-announced-reorged.md](bugs/late-remined-payment-announced-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_far_above_the_old_tip_is_not_announced_as_removed` |
+| late-report-revives-lag | fixed | [late-report-revives-lag.md](bugs/late-report-revives-lag.md) | `crates/protocol/tests/rules/monitors.rs::a_late_report_revives_no_time_for_a_lag_that_the_node_has_seen_end` |
 | late-restore-gives-a-sale-no-tokens | fixed | [late-restore-gives-a-sale-no-tokens.md](bugs/late-restore-gives-a-sale-no-tokens.md) | `crates/wallet/tests/trading/random.rs::a_restore_does_not_say_that_a_sale_which_a_fork_has_removed_moved_no_tokens` |
 | later-release-leaves-providers-false | fixed | [later-release-leaves-providers-false.md](bugs/later-release-leaves-providers-false.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
@@ -294,6 +296,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | long-outage-restarts-a-round-too-soon | fixed | [long-outage-restarts-a-round-too-soon.md](bugs/long-outage-restarts-a-round-too-soon.md) | `crates/protocol/tests/rules/outages.rs::an_outage_in_which_nobody_is_heard_may_last_longer_than_a_firewall_is_believed` |
+| loser-buys-nothing | fixed | [loser-buys-nothing.md](bugs/loser-buys-nothing.md) | `crates/market/tests/market/trading/losers.rs::a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that`, `crates/market/tests/market/trading/losers.rs::a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost` |
 | lost-backers-outvote-the-one-heard | fixed | [lost-backers-outvote-the-one-heard.md](bugs/lost-backers-outvote-the-one-heard.md) | `lab/model/tests/model.rs::backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hears` |
 | lost-cancellation-kills-later-payment | fixed | [lost-cancellation-kills-later-payment.md](bugs/lost-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork` |
 | lost-cancellation-waits-after-a-search | fixed | [lost-cancellation-waits-after-a-search.md](bugs/lost-cancellation-waits-after-a-search.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends` |
@@ -308,9 +311,11 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | many-unmined-keys-pay-twice | fixed | [many-unmined-keys-pay-twice.md](bugs/many-unmined-keys-pay-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | mapped-files-pile-up-on-fat | fixed | [mapped-files-pile-up-on-fat.md](bugs/mapped-files-pile-up-on-fat.md) | `crates/os/src/file.rs::a_file_in_use_loses_its_name_at_once_and_its_room_at_a_later_removal` |
 | max-peers-exceeded | fixed | [max-peers-exceeded.md](bugs/max-peers-exceeded.md) | `crates/protocol/src/net/admission.rs::a_relay_keeps_to_the_cap_that_its_operator_has_set` |
+| miner-frames-honest-objector | fixed | [miner-frames-honest-objector.md](bugs/miner-frames-honest-objector.md) | `crates/protocol/tests/rules/false_dissents.rs::totals_wait_for_a_provider_whose_two_true_rejections_a_miner_has_outweighed` |
 | missed-rival-leaves-deposit-open | fixed | [missed-rival-leaves-deposit-open.md](bugs/missed-rival-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit`, `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit` |
 | mistyped-revocation-succeeds | fixed | [mistyped-revocation-succeeds.md](bugs/mistyped-revocation-succeeds.md) | `tests/snapshot.rs::revoke_refuses_a_mistyped_pin_and_says_which_release_stays_pinned` |
 | mixed-rosters-hide-maker | fixed | [mixed-rosters-hide-maker.md](bugs/mixed-rosters-hide-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider` |
+| most-providers-reported-stuck | fixed | [most-providers-reported-stuck.md](bugs/most-providers-reported-stuck.md) | `crates/protocol/tests/rules/monitors.rs::a_report_that_calls_half_of_the_roster_stuck_counts_for_nothing` |
 | moves-within-wallet-look-alike | fixed | [moves-within-wallet-look-alike.md](bugs/moves-within-wallet-look-alike.md) | `crates/wallet/tests/trading/telling.rs::splits_merges_and_children_say_what_they_are_for` |
 | new-provider-goes-unasked | fixed | [new-provider-goes-unasked.md](bugs/new-provider-goes-unasked.md) | `crates/provider/tests/together/release/signatures.rs::a_node_starts_from_a_signed_release_with_no_word_from_any_provider` |
 | new-provider-is-never-searched | fixed | [new-provider-is-never-searched.md](bugs/new-provider-is-never-searched.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid` |
@@ -401,6 +406,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | quote-row-changes-its-id | fixed | [quote-row-changes-its-id.md](bugs/quote-row-changes-its-id.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_found_by_its_old_id_after_a_block_has_spent_its_stake` |
 | quote-stays-unlisted-after-an-absence | fixed | [quote-stays-unlisted-after-an-absence.md](bugs/quote-stays-unlisted-after-an-absence.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_listed_once_the_search_has_caught_up_after_an_absence` |
 | reconnecting-liar-completes-book | fixed | [reconnecting-liar-completes-book.md](bugs/reconnecting-liar-completes-book.md) | `crates/market/tests/market/best.rs::a_liar_that_connects_again_and_again_counts_once` |
+| refusals-fill-the-uplink | fixed | [refusals-fill-the-uplink.md](bugs/refusals-fill-the-uplink.md) | `crates/protocol/tests/rules/crowds.rs::ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them` |
 | refused-cancellation-hides-deposit | fixed | [refused-cancellation-hides-deposit.md](bugs/refused-cancellation-hides-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_stays_pending_while_a_mempool_that_holds_it_refuses_its_cancellation`, `crates/wallet/tests/trading/ancestors.rs::a_deposit_is_missing_once_the_mempool_that_refused_a_cancellation_has_dropped_it`, `crates/messages/src/submitter.rs::most_providers_choose_the_cause_though_their_words_differ` |
 | refused-dials-use-up-a-round | fixed | [refused-dials-use-up-a-round.md](bugs/refused-dials-use-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials`, `crates/protocol/tests/rules/outages.rs::a_liar_that_hangs_does_not_hide_a_firewall_that_refuses_dials`, `crates/protocol/tests/rules/outages.rs::no_short_outage_in_a_round_lets_a_minority_carry_a_block` |
 | refused-last-fill-keeps-quote-away | fixed | [refused-last-fill-keeps-quote-away.md](bugs/refused-last-fill-keeps-quote-away.md) | `crates/wallet/tests/trading/making.rs::a_quote_comes_back_when_a_fill_fails_and_no_fork_can_overfill_it` |
@@ -413,11 +419,15 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | relays-wait-for-each-others-book | fixed | [relays-wait-for-each-others-book.md](bugs/relays-wait-for-each-others-book.md) | `crates/market/tests/market/spreading.rs::relays_that_look_together_know_an_empty_book_at_once` |
 | remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | remade-cancellation-overtakes-its-evictor | fixed | [remade-cancellation-overtakes-its-evictor.md](bugs/remade-cancellation-overtakes-its-evictor.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first` |
+| remembered-lead-passes-off-frozen-tip | fixed | [remembered-lead-passes-off-frozen-tip.md](bugs/remembered-lead-passes-off-frozen-tip.md) | `crates/protocol/tests/rules/age.rs::providers_that_set_their_clocks_back_at_a_new_block_pass_off_no_old_tip_later`, `crates/protocol/tests/rules/age.rs::a_tip_that_was_mined_after_the_corrected_time_refutes_the_correction` |
 | renewed-cancellation-has-no-fee-limit | fixed | [renewed-cancellation-has-no-fee-limit.md](bugs/renewed-cancellation-has-no-fee-limit.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_does_not_pay_for_all_that_rested_on_the_lost_one` |
+| reorganisation-ends-order | fixed | [reorganisation-ends-order.md](bugs/reorganisation-ends-order.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_a_node_that_has_fallen_behind_since_it_began_but_not_for_ever`, `crates/market/tests/market/shortlists.rs::a_buyer_that_knows_no_row_asks_again_while_providers_change_branch` |
+| reorganisation-stalls-live-swap | fixed | [reorganisation-stalls-live-swap.md](bugs/reorganisation-stalls-live-swap.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_provider_that_only_seemed_behind_is_asked_again_and_one_that_is_behind_gets_no_say` |
 | repeat-at-another-rate-hides-swaps | fixed | [repeat-at-another-rate-hides-swaps.md](bugs/repeat-at-another-rate-hides-swaps.md) | `crates/market/tests/market/trading/keys.rs::a_repeat_at_another_fee_rate_or_limit_gives_every_swap` |
 | repeat-on-full-disk-says-never-sent | fixed | [repeat-on-full-disk-says-never-sent.md](bugs/repeat-on-full-disk-says-never-sent.md) | `crates/provider/tests/together/keys.rs::a_repeated_order_gets_its_item_on_a_full_disk` |
 | repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy`, `crates/wallet/tests/trading/repeats.rs::both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled` |
 | replaying-provider-freezes-totals | fixed | [replaying-provider-freezes-totals.md](bugs/replaying-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
+| reported-lag-hides-older-deposit | fixed | [reported-lag-hides-older-deposit.md](bugs/reported-lag-hides-older-deposit.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_that_is_reported_behind_keeps_its_time_for_the_blocks_that_it_has`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
 | reserve-cancel-refuses-its-own-preview | fixed | [reserve-cancel-refuses-its-own-preview.md](bugs/reserve-cancel-refuses-its-own-preview.md) | `crates/wallet/tests/trading/reserves.rs::a_cancellation_from_the_reserve_is_placed_on_the_terms_of_its_preview` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
 | restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults/listings.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |
@@ -469,6 +479,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | slow-full-node-unsyncs-nodes | fixed | [slow-full-node-unsyncs-nodes.md](bugs/slow-full-node-unsyncs-nodes.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced`, `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
 | slow-resolver-keeps-node-unsynced | fixed | [slow-resolver-keeps-node-unsynced.md](bugs/slow-resolver-keeps-node-unsynced.md) | `crates/node/src/net/dial/resolver.rs::a_late_answer_serves_later_dials_until_a_newer_one_comes` |
 | slow-search-announces-kept-deposit-reorged | fixed | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept` |
+| snapshot-after-damage-is-lost | fixed | [snapshot-after-damage-is-lost.md](bugs/snapshot-after-damage-is-lost.md) | `lab/model/tests/model.rs::a_snapshot_that_a_node_calls_complete_after_damage_outlasts_a_crash`, `crates/store/tests/store/damage.rs::a_snapshot_that_the_store_goes_back_to_has_no_unread_damage` |
 | sold-offer-keeps-its-old-place | fixed | [sold-offer-keeps-its-old-place.md](bugs/sold-offer-keeps-its-old-place.md) | `crates/wallet/tests/trading/telling.rs::an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_split_or_a_merge_spares_the_coin_of_another_copys_order` |
@@ -487,6 +498,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | stranded-coin-cannot-be-spent | fixed | [stranded-coin-cannot-be-spent.md](bugs/stranded-coin-cannot-be-spent.md) | `crates/wallet/tests/trading/outputs.rs::base_coin_that_was_sent_to_a_token_key_is_freed_by_a_merge` |
 | strangers-make-backup-impossible | fixed | [strangers-make-backup-impossible.md](bugs/strangers-make-backup-impossible.md) | `tests/market/limits.rs::a_restore_takes_the_backup_of_a_swollen_wallet`, `src/trade/secret.rs::a_backup_of_any_size_is_read` |
 | survey-ends-while-offline | fixed | [survey-ends-while-offline.md](bugs/survey-ends-while-offline.md) | `crates/wallet/tests/trading/repeats.rs::a_key_does_not_count_as_unused_while_the_node_hears_nobody` |
+| swamped-provider-is-reported-down | fixed | [swamped-provider-is-reported-down.md](bugs/swamped-provider-is-reported-down.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_calls_the_monitors_with_each_heartbeat_while_it_is_swamped` |
 | swap-after-fork-misses-dead-ancestor | fixed | [swap-after-fork-misses-dead-ancestor.md](bugs/swap-after-fork-misses-dead-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_replaced` |
 | swap-with-removed-version-is-never-sent | fixed | [swap-with-removed-version-is-never-sent.md](bugs/swap-with-removed-version-is-never-sent.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_ends_although_a_fork_has_removed_its_unsigned_version` |
 | sweeps-key-stays-undecided | fixed | [sweeps-key-stays-undecided.md](bugs/sweeps-key-stays-undecided.md) | `crates/wallet/tests/trading/preview_keys.rs::a_sweep_and_a_merge_spend_their_keys_coin_at_any_fee_rate` |
@@ -501,6 +513,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | timed-unlock-never-ends | fixed | [timed-unlock-never-ends.md](bugs/timed-unlock-never-ends.md) | `crates/provider/tests/together/keys.rs::nothing_is_signed_once_an_unlocking_has_run_out_although_no_timer_has_fired` |
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
+| total-before-search-misses-far-tokens | fixed | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_copy_with_no_far_keys_gives_no_total_before_its_search_has_led_it_past_the_ring`, `crates/wallet/tests/trading/reach.rs::a_restart_does_not_end_the_wait_of_a_restore_or_of_a_copy_that_has_skipped_blocks`, `crates/wallet/tests/trading/reach.rs::copies_agree_after_random_payments_to_any_index_and_forks` |
 | trailing-mark-changes-amount | fixed | [trailing-mark-changes-amount.md](bugs/trailing-mark-changes-amount.md) | `crates/wallet/src/typed.rs::a_mark_at_the_end_does_not_settle_what_the_other_one_means` |
 | trims-stall-nodes-of-one-process | fixed | [trims-stall-nodes-of-one-process.md](bugs/trims-stall-nodes-of-one-process.md) | `crates/node/src/tuning.rs::no_trim_begins_during_another_or_soon_after_a_slow_one` |
 | true-release-clears-false-ledger | fixed | [true-release-clears-false-ledger.md](bugs/true-release-clears-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
@@ -512,12 +525,14 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | undone-sale-reads-closed-for-good | fixed | [undone-sale-reads-closed-for-good.md](bugs/undone-sale-reads-closed-for-good.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed` |
 | unheard-book-lets-listing-cross | fixed | [unheard-book-lets-listing-cross.md](bugs/unheard-book-lets-listing-cross.md) | `tests/market/crossing.rs::an_unheard_book_stops_a_quote_and_delays_an_offer` |
 | unheard-providers-read-current | fixed | [unheard-providers-read-current.md](bugs/unheard-providers-read-current.md) | `tests/market/providers.rs::no_provider_reads_current_while_the_node_hears_none` |
+| unhelpful-provider-holds-totals | fixed | [unhelpful-provider-holds-totals.md](bugs/unhelpful-provider-holds-totals.md) | `lab/model/tests/bad_days.rs::a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long`, `crates/provider/tests/together/unhelpful.rs::a_provider_that_ignores_wallets_holds_no_deposit_restore_or_export` |
 | unkeyed-order-uses-up-survey | fixed | [unkeyed-order-uses-up-survey.md](bugs/unkeyed-order-uses-up-survey.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | unkeyed-payment-replaces-lost-order | fixed | [unkeyed-payment-replaces-lost-order.md](bugs/unkeyed-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
 | unopenable-index-file-freezes-totals | fixed | [unopenable-index-file-freezes-totals.md](bugs/unopenable-index-file-freezes-totals.md) | `crates/provider/src/index/tests.rs::a_file_that_cannot_be_opened_or_removed_is_made_again` |
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |
 | unpinned-release-is-confirmed | fixed | [unpinned-release-is-confirmed.md](bugs/unpinned-release-is-confirmed.md) | `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
 | unreadable-block-stalls-restore | fixed | [unreadable-block-stalls-restore.md](bugs/unreadable-block-stalls-restore.md) | `crates/provider/src/index/tests.rs::a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes` |
+| unseen-fork-hides-dead-ancestor | fixed | [unseen-fork-hides-dead-ancestor.md](bugs/unseen-fork-hides-dead-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::such_a_swap_also_ends_for_a_maker_that_slept_through_the_fork` |
 | unsent-payment-reads-pending | fixed | [unsent-payment-reads-pending.md](bugs/unsent-payment-reads-pending.md) | `crates/wallet/tests/trading/replacing.rs::a_payment_that_no_provider_has_answered_for_says_so_and_is_sent_again_while_it_is_wanted`, `crates/messages/src/submitter.rs::silence_and_a_stale_providers_refusals_leave_a_transaction_unanswered` |
 | unsent-rival-hides-a-refused-payment | fixed | [unsent-rival-hides-a-refused-payment.md](bugs/unsent-rival-hides-a-refused-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up` |
 | unshown-order-is-repeated | fixed | [unshown-order-is-repeated.md](bugs/unshown-order-is-repeated.md) | `crates/wallet/tests/trading/preview_keys.rs::a_repeat_shuts_out_an_order_that_no_provider_shows`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
@@ -532,6 +547,7 @@ The index of every known bug: 18 open, 20 no fix possible, 14 not a bug, 494 fix
 | verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release/audits.rs::a_damaged_verdict_is_reached_anew` |
 | verify-release-ignores-newer-roster | fixed | [verify-release-ignores-newer-roster.md](bugs/verify-release-ignores-newer-roster.md) | `crates/provider/tests/together/release/audits.rs::an_audit_goes_to_the_providers_of_the_newest_roster` |
 | version-3-parent-reads-as-missing | fixed | [version-3-parent-reads-as-missing.md](bugs/version-3-parent-reads-as-missing.md) | `crates/wallet/tests/trading/ancestors.rs::a_refusal_that_shows_a_removed_deposit_to_be_in_the_mempool_does_not_make_it_missing`, `crates/wallet/tests/trading/ancestors.rs::no_swap_is_signed_on_an_unconfirmed_parent_of_version_3` |
+| void-output-passed-on-reads-as-receipt | fixed | [void-output-passed-on-reads-as-receipt.md](bugs/void-output-passed-on-reads-as-receipt.md) | `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens`, `crates/wallet/tests/trading/guesses.rs::a_restore_states_no_wrong_amount_after_random_void_payments_and_other_softwares_transfers` |
 | void-recovery-reads-as-reattach | fixed | [void-recovery-reads-as-reattach.md](bugs/void-recovery-reads-as-reattach.md) | `crates/wallet/tests/trading/guesses.rs::a_payment_with_a_void_recovery_is_a_receipt` |
 | void-transfer-reads-as-receipt | fixed | [void-transfer-reads-as-receipt.md](bugs/void-transfer-reads-as-receipt.md) | `crates/wallet/tests/trading/guesses.rs::void_recoveries_do_not_make_a_void_transfer_a_receipt_of_tokens`, `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_put_into_a_transfer_is_not_restored_as_a_receipt_of_tokens` |
 | vouched-node-falls-back-on-false-release | fixed | [vouched-node-falls-back-on-false-release.md](bugs/vouched-node-falls-back-on-false-release.md) | `crates/provider/tests/together/release/corrections.rs::a_node_that_loses_its_tables_falls_back_on_no_unsigned_release` |

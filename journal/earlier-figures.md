@@ -496,3 +496,40 @@ bound of 120 s**. Most of their hosts were saturated throughout, and a third of 
 provider that ran throughout sent 143-194 MB. The most copies of one block were 35, **over the limit of 20**.
 
 That commit lacks the [cure for slow catch-up](#catching-up-on-a-slow-machine), which has not been run on many machines.
+
+## What the fixes of a42652a4 cost
+
+`7457b59` and `63d4670` took turns three times on a 32-core AMD EPYC. Each turn ran the three scenarios side by side, with `--nodes 100 --size small`, and then
+`kestrel lab bench replay --outputs 200000 --blocks 60 --rounds 2`.
+
+| | `7457b59` | `63d4670` |
+|---|---|---|
+| `mean-block`, p99 | 0.42, 0.42, 0.43 | 0.41, 0.43, 0.42 |
+| `reorg-storm`, p99 | 1.03, 1.02, 1.02 | **1.18, 1.15, 1.18** |
+| `reorg-storm`, availability in % | 97.4, 97.7, 97.4 | 97.2, 97.2, 97.5 |
+| `wake`, p99 | 4.40, 4.50, 4.31 | **4.66, 4.65, 4.74** |
+| `wake`, KB a block | 85.5, 85.6, 85.5 | 85.5, 85.8, 85.6 |
+| `mean-block`, private memory in MB | 7.3, 7.1, 7.1 | **8.8, 8.7, 8.6** |
+| CPU time of the whole turn, s | 270, 258, 246 | **325, 316, 326** |
+
+Replay took **2.2 to 2.6 µs** a transaction on one core against 1.9 to 2.2, since it checks a page for each row that it finds. A live swap now takes one more round trip from its maker to a provider, which was not timed.
+One provider that hangs delays each start and wake by **8 to 10 s**, where `7457b59` waited 1.5 s. The model gives 8.0 s.
+It also delays an order with [a new bare key](../docs/idempotency.md#keys-of-your-own) by up to 5 s.
+
+## Catching up before runs had names
+
+Each cell gives cable, DSL and mobile lines. Nodes use [run proofs](../docs/run-proofs.md), as they do by default. The floors are for 30 KB a block.
+
+| Scenario | Target | Floor | Modelled, 2,000 nodes | Release |
+|---|---|---|---|---|
+| `home-wake`: 514 blocks | 2.5, 6.5, 18 | 1.4, 4.5, 14 | **2.8**, 5.5, 13.8 (`c62c0f2`) | 81, 80, 177 |
+| `home-trade`: that and a purchase | 3.5, 8, 20 | As above | 3.2, 6.2, 14.4 (`c62c0f2`) | Not run |
+| `home-weekend`: 3,600 blocks | 15, 40, 120 | 9, 29, 88 | 11.1, 30.5, 86.8 (`5457129`) | 880 to 1,060, over all lines |
+| `home-weeks-away`: 28,800 blocks | 120, 330, 950 | 69, 230, 690 | 77, 250, 677 (`e565436`) | Median over 600 |
+| `home-release-storm`: a cold network | 45, 50, 70 | 3.3, 11, 33 for one node | 35, 35, 56 (`5457129`) | 920 to 960, over all lines |
+
+**`home-wake` misses its target on cable.** [Measured](run-transfer.md#what-each-change-gains) with 80 nodes and real proofs at `f080c90`, the slowest cable node took **2.4 to 2.6 s**, with a tenth or a fifth of the nodes returning.
+With a tenth, DSL took 5.2 to 5.5 s, and mobile 14.8 to 15.8 s. The ledger is ready in time, and the wallet's last lookup is not.
+
+Those catch-ups received 30.8 KB a block, against a target of 33 KB and the release's 95 KB. Modelled ones receive about 29 KB, which is why some beat their floor.
+**On [traffic shaped like Kestrel's own wallets'](run-format.md), the run alone is 35.3 KB a block, and misses the target.**

@@ -9,6 +9,6 @@ A row's weight was changed on disk from -1 to 1 under a running provider. A repe
 Replay checked a page of rows once in a process, and after that trusted the row's own sum, which leaves out the weight. It now checks the page whenever it finds a row.
 The earlier guess was that this needed a new format with the weight in the sum. That would have left old tables open to the fault.
 
-It costs one XXH3 of 4 KiB for each entry that a block spends from a table on disk, which made replay [about a quarter slower](../../docs/performance.md#what-the-latest-fixes-cost).
+It costs one XXH3 of 4 KiB for each entry that a block spends from a table on disk, which made replay [about a quarter slower](../earlier-figures.md#what-the-fixes-of-a42652a4-cost).
 
 The case that first showed it passes, with its trigger and without.
