@@ -36,5 +36,6 @@ Six cores would take 9 s if the work divided perfectly. A fifth or more of it is
 
 - **Threads changed the proof's bytes.** The library's grinding returns whichever nonce a thread finds first, and nodes fetch the parts of one run from several provers' copies. Our transcript takes the lowest nonce, so the published vector is unchanged.
 - **Threads broke the limit on memory.** The first timed runs aborted at the last allocation of 1.6 GB, and no test made a proof of full size. glibc keeps an arena for each thread, and `RLIMIT_DATA` counts what those hold.
-  Raising the limit would have refused every provider that is set to 7,100 MB. The prover now has one arena, and a test makes the largest proof under the limit.
+  Raising the limit would have refused every provider that is set to 7,100 MB. A new test makes the largest proof under the limit. With one arena it passed and then failed, probably because a small allocation can pin the freed tables below it.
+  So each table is now mapped by itself, and the zerocheck reuses its buffers to avoid the faults. Two runs then both peaked 74 MB under the limit. The times above are from before that last change.
 - **The verifier got threads too,** since cargo unifies features. It would have started a thread for each core in every laptop's node, so each check has a pool of one thread.

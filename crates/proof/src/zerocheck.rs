@@ -66,10 +66,14 @@ pub fn prove(
     for (done, &now) in tau.iter().enumerate().skip(bit_rounds) {
         let (low, high) = rows.split_at(rows.len() / 2);
         let pairs = low.par_chunks(COLUMNS).zip(high.par_chunks(COLUMNS));
-        let errors = pairs.zip(eq_table(&tau[done + 1..])).map(|((low, high), weight)| {
-            let slopes = Vec::from_iter(low.iter().zip(high).map(|(&x, &y)| x + y));
-            (weight * row_error(low, &alpha, true), weight * row_error(&slopes, &alpha, false))
-        });
+        let errors = pairs.zip(eq_table(&tau[done + 1..])).map_init(
+            Vec::new,
+            |slopes, ((low, high), weight)| {
+                slopes.clear();
+                slopes.extend(low.iter().zip(high).map(|(&x, &y)| x + y));
+                (weight * row_error(low, &alpha, true), weight * row_error(slopes, &alpha, false))
+            },
+        );
         let (zero, infinity) =
             errors.reduce(|| (Element::ZERO, Element::ZERO), |x, y| (x.0 + y.0, x.1 + y.1));
         // The round before has fixed `zero + now·(zero + one)`.
@@ -89,8 +93,8 @@ fn grid(trace: &Trace, alpha: Element, later: &[Element]) -> Vec<Element> {
     let powers = alpha.powers().collect_n(GATES);
     let grids = words.par_iter().enumerate().map(|(word, &weight)| {
         let corners = Vec::from_iter(trace.words.chunks(COLUMNS).skip(word).step_by(words.len()));
-        let mut grid = Vec::new();
-        visit(&corners, true, &mut |columns, is_finite| {
+        let (mut grid, mut scratch) = (Vec::new(), vec![0; corners.len() * COLUMNS]);
+        visit(&corners, true, &mut scratch, &mut |columns, is_finite| {
             grid.push(weight * LaneErrors::of(columns, &powers, is_finite, &lanes));
         });
         grid
@@ -100,16 +104,24 @@ fn grid(trace: &Trace, alpha: Element, later: &[Element]) -> Vec<Element> {
 }
 
 /// Gives `read` the columns at each point of the grid in order, and whether no variable is infinite.
-fn visit(corners: &[&[u64]], is_finite: bool, read: &mut dyn FnMut(&[u64], bool)) {
+/// `scratch` has room for as many columns as the corners hold.
+fn visit(
+    corners: &[&[u64]],
+    is_finite: bool,
+    scratch: &mut [u64],
+    read: &mut dyn FnMut(&[u64], bool),
+) {
     if let [columns] = corners {
         return read(columns, is_finite);
     }
     let (low, high) = corners.split_at(corners.len() / 2);
-    visit(low, is_finite, read);
-    visit(high, is_finite, read);
-    let xor = |(x, y): (&&[u64], &&[u64])| Vec::from_iter(x.iter().zip(*y).map(|(x, y)| x ^ y));
-    let slopes = Vec::from_iter(low.iter().zip(high).map(xor));
-    visit(&Vec::from_iter(slopes.iter().map(Vec::as_slice)), false, read);
+    visit(low, is_finite, scratch, read);
+    visit(high, is_finite, scratch, read);
+    let (slopes, scratch) = scratch.split_at_mut(low.len() * COLUMNS);
+    for (slope, (low, high)) in slopes.chunks_mut(COLUMNS).zip(low.iter().zip(high)) {
+        slope.iter_mut().zip(low.iter().zip(*high)).for_each(|(slope, (x, y))| *slope = x ^ y);
+    }
+    visit(&Vec::from_iter(slopes.chunks(COLUMNS)), false, scratch, read);
 }
 
 /// The rows, one after another, with their first variables set to `point`.

@@ -31,8 +31,10 @@ struct Order {
 /// How to start a program that calls [`run`].
 pub fn command(program: &Path) -> Command {
     let mut command = Command::new(program);
-    // glibc would keep what each thread has freed, and that counts towards the limit on memory.
-    command.env("MALLOC_ARENA_MAX", "1").stdin(Stdio::piped()).stdout(Stdio::piped());
+    // glibc would keep freed tables in a heap for each thread, where they count towards the limit on
+    // memory. With these it has one heap, and maps each table by itself.
+    command.env("MALLOC_ARENA_MAX", "1").env("MALLOC_MMAP_THRESHOLD_", "131072");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
     command
 }
 
