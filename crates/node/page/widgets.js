@@ -202,7 +202,7 @@ export function note(text, attributes = {}) {
 /** @param {string[]} providers The names of those that a figure waits for. */
 export function waitingFor(providers = []) {
   const whom = providers.length === 1 ? "the provider" : `${providers.length} providers:`;
-  return providers.length > 0 && h("p.hint", {}, `Waiting for ${whom} ${providers.join(", ")}.`);
+  return providers.length > 0 && h("p", {}, `Waiting for ${whom} ${providers.join(", ")}.`);
 }
 
 /** Where a search of the chain begins. `readNumber` reads it. */
