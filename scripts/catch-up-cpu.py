@@ -19,7 +19,8 @@ run = {{ linger_s = 8, give_up_s = 600 }}
 world = {{ live_outputs = 2_000_000, snapshot_age_blocks = {blocks} }}
 providers.count = 3
 providers.line = {{ down_mbit = 1000, up_mbit = 1000, round_trip_ms = 10 }}
-homes.lines.fast = {{ share = 1, line = {{ down_mbit = 1000, up_mbit = 1000, round_trip_ms = 10 }} }}
+homes.lines.fast.share = 1
+homes.lines.fast.line = {{ down_mbit = 1000, up_mbit = 1000, round_trip_ms = 10 }}
 homes.routers = {{ open = 1 }}
 fleet = [
   {{ name = "laptops" }},
@@ -35,7 +36,9 @@ def nodes_of(runner: int) -> set[int]:
     try:
         lists = Path(f"/proc/{runner}/task").glob("*/children")
         children = [int(pid) for it in lists for pid in it.read_text().split()]
-        return {it for it in children if Path(f"/proc/{it}/cmdline").read_text().endswith("\0node\0")}
+        return {
+            it for it in children if Path(f"/proc/{it}/cmdline").read_text().endswith("\0node\0")
+        }
     except OSError:  # A thread or a process has just ended.
         return set()
 
