@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from math import inf
 
 from ...address import script_of
-from ...record import PASSING_CODES, UNSURE_CODES, Call
+from ...record import PASSING_CODES, UNSURE_CODES, Call, Json
 from ..case import MINED, SIGNING, Case, placed_items
 from ..rule import Check
 from ..terms import quote_of
@@ -26,14 +26,24 @@ def acknowledged_orders_survive(case: Case) -> Iterator[Check]:
 
 
 def offer_texts_survive(case: Case) -> Iterator[Check]:
-    """An acknowledged offer keeps a text for as long as it is signed."""
+    """An acknowledged offer keeps a text for as long as it is signed.
+
+    If another copy's version of it is mined instead, only a book can give that version's text.
+    """
     for purse in case.purses:
         for call in purse.acknowledged():
             if call.route == "/v1/wallet/sell":
+                twins = (it for it in case.attempts.get(call.key or "", ()) if it.host != call.host)
+                others = {_outpoint(it.reply) for it in twins if it.ok}
+                others -= {_outpoint(call.reply), None}
                 for view in purse.views_after(call):
                     now = view.items.get(call.reply["id"])
-                    if now and now["state"] == "signed":
+                    if now and now["state"] == "signed" and _outpoint(now) not in others:
                         yield Check(bool(now["offer"] and now["offer"]["text"]), view.call, now)
+
+
+def _outpoint(item: Json) -> str | None:
+    return str(item["offer"]["outpoint"]) if item.get("offer") else None
 
 
 def cancellations_survive(case: Case) -> Iterator[Check]:

@@ -29,5 +29,6 @@ RUNS = [
     wallets.TWINS,
     wallets.RING,
     money.MONEY,
+    makers.RACES,
     makers.BOOK,
 ]

@@ -26,6 +26,7 @@ _BOOK = "/v1/market/book?limit=500"
 # More than the 64 that come in the first round trip.
 _OFFERS = 90
 _BATCH = 15
+_RUSHES = 10
 
 _Step = Callable[[], Awaitable[object]]
 
@@ -67,6 +68,23 @@ class _Market:
         body = {"tokens": str(tokens), "limit": str(tokens * self._dice.choice(limits))}
         call = await taker.place(Order(f"/v1/market/{verb}", body))
         return sum(f["item"]["state"] == "pending" for f in call.reply["fills"]) if call.ok else 0
+
+    async def list_lots(self) -> None:
+        """Another seller undercuts the quote with lots of three sizes, for takers to race for."""
+        seller = await self._stage.guest_wallet(f"{self._name}-seller", tokens=[_STOCK])
+        for _ in range(_OFFERS // _BATCH):
+            async with self._stage.chain.turn:
+                for _ in range(_BATCH):
+                    tokens = self._dice.choice([20, 40, 60])
+                    price = tokens * self._dice.randint(900, 990)
+                    terms = {"tokens": str(tokens), "price": str(price)}
+                    await seller.order("/v1/wallet/sell", terms)
+                await self._stage.mine_for(seller)
+
+    async def rush(self) -> None:
+        """All takers order the same amount at the same moment."""
+        body = {"tokens": "60", "limit": str(60 * self._dice.choice([960, 1000]))}
+        await asyncio.gather(*(t.place(Order("/v1/market/buy", body)) for t in self.takers))
 
     async def reprice(self) -> None:
         body = {"price": str(self._dice.randint(*_RATES)), "per": "1"}
@@ -161,6 +179,17 @@ async def maker_bids(stage: Stage) -> None:
     await market.withdraw()
 
 
+async def buyers_race_for_lots(stage: Stage) -> None:
+    """Eight buyers order at once, again and again, under kills and reorganisations."""
+    market = _Market(stage, "raced", "sell")
+    await market.open(_STOCK)
+    await market.list_lots()
+    async with stage.chain.turn:
+        for _ in range(_RUSHES):
+            await asyncio.gather(market.rush(), market.mine(), market.kill_someone())
+    await market.withdraw()
+
+
 async def straggler_must_upgrade(stage: Stage) -> None:
     """A seller stays on the older build, if there is one. It confirms nothing until it upgrades."""
     owner = await stage.guest_wallet("straggler", tokens=[1000])
@@ -232,6 +261,13 @@ MAKER = Run(
     "maker",
     Setting(nodes=9, traders=0, copyists=0, guests=3 * (_TAKERS + 1), rough_mining=False),
     [maker_serves_a_crowd, maker_and_takers_are_killed, maker_bids],
+)
+RACES = Run(
+    "races",
+    Setting(
+        nodes=9, traders=0, copyists=0, guests=_TAKERS + 2, providers_fail=True, rough_mining=False
+    ),
+    [buyers_race_for_lots],
 )
 BOOK = Run(
     "book",
