@@ -210,3 +210,16 @@ A model that wrote none of these changes read each against the one that it repla
 | `a_provider_that_has_long_been_down_…` | The same limit. Its world now has three monitors, and another test requires the old wait without them |
 | `walk_through.rs` replaces two more ports | Set-up only, by its author's description. The change was not read |
 | `waits` in the rules' `monitors.rs` also ends at `Stuck` | This model's own change, which nobody else has read. The times are the same, and a new test requires the lapse after it |
+
+
+## Lost races
+
+A model that wrote none of these changes read each against the one that it replaced, in 19eed6a1 and 2e1ac129.
+
+| Check | Verdict |
+|---|---|
+| The model's `purchase` orders once its wallet would sign | **Kinder, and right.** It asks the product's own `ready_to_sign` at the shown block, and the wait still begins at the step. Purchase times from before and after don't compare. `lab run` still waited for both balances, and now orders as soon as the node accepts that |
+| `a_crowd_of_buyers_…` | Stricter. All 40 must buy, and the block must hold 40 swaps |
+| The two tests of vetting in `listing.rs` | As strict. They have the same cases and the same heights between questions, and now go through the calls that a node makes |
+| `Floor` gives a turn after a verdict | As strict. No assertion changed. It can't show that the node gives that turn |
+| `shortlists.rs` accepts the swap once it is signed | As strict up to the signature, before which an order still may not wait. Stricter in that none of the offers that it asks about may be taken |

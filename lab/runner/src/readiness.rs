@@ -46,7 +46,12 @@ pub async fn follow(
     }
 }
 
-fn confirmed(reply: &Option<Reply>) -> Ready {
+/// The pause before a wallet is asked again.
+pub fn gap_after(waited: Duration) -> Duration {
+    (waited / GAP_DIVISOR).clamp(SHORTEST_GAP, LONGEST_GAP)
+}
+
+pub fn confirmed(reply: &Option<Reply>) -> Ready {
     reply.as_ref().filter(|reply| reply.confirmed)?.figures.clone()
 }
 
@@ -82,6 +87,6 @@ async fn await_wallet(
             }
         }
         shown?;
-        sleep((began.elapsed() / GAP_DIVISOR).clamp(SHORTEST_GAP, LONGEST_GAP)).await;
+        sleep(gap_after(began.elapsed())).await;
     }
 }

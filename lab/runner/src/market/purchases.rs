@@ -10,12 +10,13 @@ use kestrel_scenario::{Hash, Seen};
 use kestrel_traders::{Stock, pay_out, purchased};
 use kestrel_wallet::Offer;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::chain::BaseChain;
 use crate::desk::Desk;
 use crate::holders;
 use crate::member::{Cue, Member};
+use crate::readiness::{confirmed, gap_after};
 use crate::stage::Stage;
 
 /// The reference knows the sellers' wallet by a number that no node has.
@@ -52,17 +53,24 @@ pub async fn let_book_spread(stage: &Stage) {
     sleep(SPREADING + SPREADING_PER_NODE * stage.layout.my_nodes().len() as u32).await;
 }
 
-/// Buys one lot as soon as the node is ready.
+/// Buys one lot as soon as the node will sign.
 pub async fn buy(stage: Arc<Stage>, node: u32, mut member: Member, step: usize) {
     let bought = async {
         // The node's earlier steps, such as its start, come first.
         let _ = member.cue(Cue::Nothing).await;
-        member.ready.wait_for(Option::is_some).await?;
+        member.latest.wait_for(|reply| confirmed(reply).is_some()).await?;
         let (desk, order) = (Desk::at(&stage, node)?, serde_json::to_string(&Stock::order())?);
         let key = format!("step-{step}");
-        let reply =
-            desk.persist::<Traded>("POST", "/v1/market/buy", Some(&key), &order).await?.reply;
-        reply.map_err(|refusal| anyhow::anyhow!(refusal.message))
+        let began = Instant::now();
+        loop {
+            match desk.persist::<Traded>("POST", "/v1/market/buy", Some(&key), &order).await?.reply
+            {
+                Err(refusal) if matches!(refusal.code.as_str(), "unsynced" | "rescanning") => {
+                    sleep(gap_after(began.elapsed())).await
+                }
+                reply => break reply.map_err(|refusal| anyhow::anyhow!(refusal.message)),
+            }
+        }
     };
     stage.observe(purchased(step, bought.await.as_ref().map_err(|error| format!("{error:#}"))));
 }
