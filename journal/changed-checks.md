@@ -211,7 +211,6 @@ A model that wrote none of these changes read each against the one that it repla
 | `walk_through.rs` replaces two more ports | Set-up only, by its author's description. The change was not read |
 | `waits` in the rules' `monitors.rs` also ends at `Stuck` | This model's own change, which nobody else has read. The times are the same, and a new test requires the lapse after it |
 
-
 ## Lost races
 
 A model that wrote none of these changes read each against the one that it replaced, in 19eed6a1 and 2e1ac129.

@@ -87,8 +87,17 @@ The p99 of `market` is its third slowest swap, and varied too much to compare. T
 The first guess for what remained after the first change was that 1.5 s was too short a wait for statements. Twice that changed nothing. The cause was new: an order now [outlasts a reorganisation](bugs/reorganisation-ends-order.md),
 and began again with a new request, which waited 2.5 s behind the share that it had dropped.
 
+## A review
+
+A model that wrote none of this found that [a tie could be dropped](bugs/untied-swap-overfills-order.md) and that [one liar could keep an order signing](bugs/liar-keeps-order-signing.md).
+It also kept [a second order](bugs/second-order-takes-losers-coins.md) from a loser's coins. Holding them outright would have refused that order in a wallet with one coin, so it waits for the change instead.
+
+It then switched off 14 of the first design's guards, one at a time, under the tests of losers, shortlists and listings. Those noticed 8. New tests cover a replacement's fee, a refusal for a low fee, the question about
+the order's own coins, and a loser that is mined. The check for a cancellation is hidden by the check for a later spender, and no test reaches 64 losses.
+
+The audit's traders met at one standing offer only by chance, so its run `races` now makes them.
+
 ## Left open
 
-- A rival with a higher fee can replace a swap after its order has ended. So can a miner that holds the other side of a race from most providers.
-- A restart ends an order. It is safe, but the order does not go on.
-- An order whose maker falls silent after the taker has signed still cancels and stops.
+- An order does not go on if it is [outbid after its reply](bugs/outbid-order-stops.md), if [the node restarts](bugs/restart-ends-order.md), or if [its maker stalls](bugs/stalled-order-stops.md).
+- A provider that falsely says that it is busy keeps a node from asking for taken rows until the next block. The book then shows too many rows, and orders don't go by it.

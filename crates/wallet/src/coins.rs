@@ -27,7 +27,7 @@ pub(crate) struct Spendable {
     /// How many unconfirmed transactions are joined to its own by spending.
     pub chain: usize,
     /// It is in a share that a taker may still sign, in what some provider lists as another copy's
-    /// order or, for a payment, in a refused swap.
+    /// order, in a swap that its order is about to replace or, for a payment, in a refused swap.
     pub is_promised: bool,
     /// It is older than some blocks that could not be searched.
     pub may_be_spent: bool,
@@ -141,8 +141,9 @@ impl Coins {
             _ if is_searching && line <= Line::Contested => Line::Waiting,
             _ => line,
         };
-        let listed = BTreeSet::from_iter(wallet.listed_inputs().map(|it| it.from));
-        let is_promised = |at: &OutPoint| wallet.postings.is_promised(at) || listed.contains(at);
+        let listed = wallet.listed_inputs().map(|it| it.from);
+        let wanted = BTreeSet::from_iter(listed.chain(wallet.racing_inputs()));
+        let is_promised = |at: &OutPoint| wallet.postings.is_promised(at) || wanted.contains(at);
 
         let height = wallet.entries.block().map_or(0, |block| block.height);
         for (&outpoint, coin, entry) in joined(&wallet.graph.coins, &wallet.entries) {

@@ -250,6 +250,7 @@ impl Wallet {
         let (fee, item) = (self.tied_fee(ties, fees)?, self.tied_item(ties, terms.kind()));
         let (draft, coin) = self.draft_proposal(ledger, ties.replaces, terms, theirs, fee)?;
         let mut funded = self.fund(draft, coin, fee)?;
+        ties.check(&funded.psbt.unsigned_tx)?;
         self.tag(&mut funded.psbt, ties.new_key(), fee.key_coin)?;
         check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;
         fees.check(funded.fee)?;

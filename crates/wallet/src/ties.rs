@@ -4,14 +4,14 @@
 //! one spends all of the wallet's inputs of the loser, and at most one of the two is ever mined. They may
 //! be for different amounts, so every later swap of the order spends the change of the one before.
 
-use bitcoin::{OutPoint, TxOut, Txid};
+use bitcoin::{OutPoint, Transaction, TxOut, Txid};
 use kestrel_messages::Cause;
 
 use crate::activity::Role;
 use crate::api::{Kind, State};
 use crate::coins::{Coins, Spendable};
 use crate::draft::Fee;
-use crate::graph::Known;
+use crate::graph::{Known, spends};
 use crate::order::Item;
 use crate::plan::Plan;
 use crate::{Error, FeeLimit, Ledger, Offer, Wallet};
@@ -23,8 +23,8 @@ pub struct Ties {
     pub key: Option<String>,
     /// The item whose swap this one takes the place of.
     pub replaces: Option<u64>,
-    /// The item whose change it must spend, unless it replaces one that does.
-    pub follows: Option<u64>,
+    /// The swap whose change it must spend, unless it replaces one that does.
+    pub follows: Option<Txid>,
 }
 
 /// How the newest version of a taker's swap has fared.
@@ -54,6 +54,22 @@ impl Wallet {
         })
     }
 
+    /// Names all the items whose swaps an order at work would replace if they lost.
+    pub fn set_racing(&mut self, items: Vec<u64>) {
+        self.racing = items;
+    }
+
+    /// Whether one of those has lost, and has yet to be replaced.
+    pub fn has_racing_loser(&self) -> bool {
+        self.racing.iter().any(|id| self.fate(*id) == Ok(Fate::Lost))
+    }
+
+    /// What their replacements would have to spend.
+    pub(crate) fn racing_inputs(&self) -> impl Iterator<Item = OutPoint> {
+        let swaps = self.racing.iter().filter_map(|id| self.newest_version(*id).ok());
+        swaps.flat_map(|(_, swap)| swap.spends())
+    }
+
     /// Buys a standing offer for a market order, and gives the swap's item.
     pub fn take(
         &mut self,
@@ -72,6 +88,7 @@ impl Wallet {
             self.keep_tag(&mut draft, id)?;
         }
         let mut funded = self.fund(draft, Coins::of(self).for_trade().coin, fee)?;
+        ties.check(&funded.psbt.unsigned_tx)?;
         self.tag(&mut funded.psbt, ties.new_key(), fee.key_coin)?;
         fees.check(funded.fee)?;
         let (tokens, coin) = (offer.tokens.0.into(), -i128::from(offer.price));
@@ -118,8 +135,8 @@ impl Wallet {
 
     /// A replacement has the coin that it is tied to among the inputs that it keeps.
     pub(crate) fn tied_fee(&self, ties: &Ties, fees: FeeLimit) -> Result<Fee, Error> {
-        let key_coin = match (self.key_coin(ties.new_key())?, ties.follows) {
-            (_, Some(id)) if ties.replaces.is_none() => Some(self.change_of(id)?),
+        let key_coin = match (self.key_coin(ties.new_key())?, ties.parent()) {
+            (_, Some(txid)) => Some(self.change_of(txid)?),
             (coin, _) => coin,
         };
         Ok(Fee { key_coin, ..Fee::at(self.fee_rate(fees.rate)?) })
@@ -131,12 +148,14 @@ impl Wallet {
         ties.replaces.filter(is_open).map_or(Item::New { kind, to: None }, Item::Old)
     }
 
-    fn change_of(&self, id: u64) -> Result<OutPoint, Error> {
-        let (txid, _) = self.newest_version(id)?;
+    /// The swap that was last signed in an item.
+    pub fn newest_swap(&self, id: u64) -> Result<Txid, Error> {
+        Ok(self.newest_version(id)?.0)
+    }
+
+    fn change_of(&self, txid: Txid) -> Result<OutPoint, Error> {
         let mut free = Coins::of(self).for_trade().coin.into_iter().map(|coin| coin.outpoint);
-        free.find(|coin| coin.txid == txid).ok_or_else(|| {
-            Error::WrongState(format!("the change of item {id} can't be spent before a block"))
-        })
+        free.find(|coin| coin.txid == txid).ok_or_else(no_change)
     }
 
     fn newest_version(&self, id: u64) -> Result<(Txid, &Known), Error> {
@@ -150,4 +169,18 @@ impl Ties {
     pub(crate) fn new_key(&self) -> Option<&str> {
         self.key.as_deref().filter(|_| self.replaces.is_none())
     }
+
+    fn parent(&self) -> Option<Txid> {
+        self.follows.filter(|_| self.replaces.is_none())
+    }
+
+    /// Refuses a swap that lacks its parent's change. Funding passes over a coin that it may not use.
+    pub(crate) fn check(&self, swap: &Transaction) -> Result<(), Error> {
+        let is_tied = self.parent().is_none_or(|txid| spends(swap).any(|from| from.txid == txid));
+        is_tied.then_some(()).ok_or_else(no_change)
+    }
+}
+
+fn no_change() -> Error {
+    Error::WrongState("the change of the order's last swap can't be spent before a block".into())
 }

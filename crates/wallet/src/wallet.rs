@@ -46,6 +46,8 @@ pub struct Wallet {
     pub(crate) copies: Copies,
     pub(crate) verdicts: Verdicts,
     pub(crate) outbox: Outbox,
+    /// See [`Wallet::set_racing`]. It is not saved, since a restart ends every order.
+    pub(crate) racing: Vec<u64>,
     /// Worked out when it is first read, and dropped whenever a fact or an intent changes.
     pub(crate) view: OnceLock<View>,
     pub(crate) search: Search,
@@ -171,6 +173,7 @@ impl Wallet {
             reading: Reading::default(),
             fee_rates: BTreeMap::new(),
             verdicts: Verdicts::default(),
+            racing: Vec::new(),
             outbox: Outbox::default(),
             unsaved: Vec::new(),
         }

@@ -155,10 +155,20 @@ impl Filling {
         &self.done
     }
 
+    /// The item whose swap the order is replacing, or would replace if providers refused it.
+    pub fn racing_item(&self) -> Option<u64> {
+        match self.stage {
+            Stage::Sending(_, id, _) => Some(id),
+            _ => self.races.ties().replaces,
+        }
+    }
+
     /// The progress of an order that has stopped, with what kept it from more.
     pub fn summary(&mut self, turn: &Turn) -> Progress {
         self.refresh(turn);
-        if let Some(id) = self.races.ties().replaces {
+        if let Some(id) = self.races.ties().replaces
+            && turn.wallet.fate(id) != Ok(Fate::Won)
+        {
             self.done.skipped.push(format!("item {id} is signed, but has lost a race"));
         }
         let mut done = self.done.clone();
@@ -402,7 +412,7 @@ impl Filling {
             true => drop(self.done.fills.pop()),
             false => ticket.remember(turn.wallet, self.done.fills.len(), id),
         }
-        self.races.note_signed(id);
+        self.races.note_signed(turn.wallet.newest_swap(id)?);
         self.done.fills.push(api::Fill::made(turn.wallet.activity(id)?, Some(fill))?);
         Ok(())
     }

@@ -158,6 +158,8 @@ impl Orders {
             }
         }
         let at_work = self.open.values().filter(|entry| entry.result.is_none());
+        let racing = at_work.clone().filter_map(|entry| entry.filling.as_ref()?.racing_item());
+        turn.wallet.set_racing(racing.collect());
         let keyed = at_work.filter_map(|Entry { ticket, .. }| {
             Some((ticket.signing_key()?.clone(), ticket.identity()))
         });

@@ -3,18 +3,20 @@
 use std::task::{Poll, ready};
 use std::time::Duration;
 
+use bitcoin::Txid;
 use kestrel_wallet::{Error, Ties};
 
 use super::Turn;
-use super::unspent::{UnspentCheck, Verdict};
-use crate::limits::{MAX_LOSSES, ORDER_TIME, RACING_TIME};
+use super::unspent::UnspentCheck;
+use crate::limits::{MAX_LOSSES, ORDER_TIME, RACING_TIME, SEARCH_POLL};
 
 pub(super) struct Races {
     /// For the next swap.
     ties: Ties,
     losses: u8,
     /// Asks whether the swap to replace has lost by the wallet's own coins. Another copy of the wallet
-    /// may have carried out the order, or a maker may have sent the swap after all.
+    /// may have carried out the order, or a maker may have sent the swap after all. It goes by most
+    /// providers, since one quick liar can be behind the verdict too.
     own_coins: Option<UnspentCheck>,
     is_chained: bool,
     began: Duration,
@@ -55,16 +57,23 @@ impl Races {
         Ok(())
     }
 
-    pub fn note_signed(&mut self, id: u64) {
-        (self.ties.replaces, self.ties.follows) = (None, self.is_chained.then_some(id));
+    pub fn note_signed(&mut self, swap: Txid) {
+        (self.ties.replaces, self.ties.follows) = (None, self.is_chained.then_some(swap));
     }
 
     /// It is ready once the next swap may be signed. Poll it in every turn.
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<Result<(), Error>> {
-        let Some(id) = self.ties.replaces else { return Poll::Ready(Ok(())) };
+        let Some(id) = self.ties.replaces else {
+            // Another order's lost swap has freed its coins, and that order can go on with no others.
+            if turn.wallet.has_racing_loser() && !self.is_over(turn.now()) {
+                turn.has_reached(turn.now() + SEARCH_POLL);
+                return Poll::Pending;
+            }
+            return Poll::Ready(Ok(()));
+        };
         turn.wallet.coins_to_keep(id)?;
         if let Some(check) = &mut self.own_coins
-            && ready!(check.poll(turn)) == Verdict::Spent
+            && ready!(check.poll_majority(turn))
         {
             let why = format!("providers say that the coins of item {id} are spent");
             return Poll::Ready(Err(Error::WrongState(why)));

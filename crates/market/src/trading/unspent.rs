@@ -123,7 +123,7 @@ impl UnspentCheck {
     }
 
     /// Whether most of the providers that answer call the outputs spent.
-    fn poll_majority(&mut self, turn: &mut Turn) -> Poll<bool> {
+    pub fn poll_majority(&mut self, turn: &mut Turn) -> Poll<bool> {
         self.collect(turn);
         if self.providers.is_over(turn) {
             self.providers.close();

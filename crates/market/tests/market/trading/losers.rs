@@ -235,3 +235,211 @@ fn a_seller_that_signs_again_for_more_keeps_its_inputs_and_adds_tokens() {
         assert_eq!(taker.activity(id).unwrap().tokens, Some(Units(-i128::from(tokens))));
     }
 }
+
+#[test]
+fn a_second_order_leaves_a_loser_its_coins() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 8_001), (50, 8_002)]);
+    floor.outrun(hundred_for(9_000), None, &offers[0]);
+    // An order for one row needs no shortlist, so it is ready to sign before the loser.
+    let row = Some(kestrel_market::RowId { outpoint: offers[2].outpoint, quote: None }.to_string());
+    let taker = &mut floor.nodes[TAKER];
+    taker.trading.order(Side::Buy, Order { tokens: Units(50), row, ..hundred_for(9_000) }, None);
+    floor.deliver();
+    let mut swaps = floor.swaps();
+    swaps.sort_by_key(|(_, tokens)| *tokens);
+    assert_eq!(swaps, [(State::Confirmed, 50), (State::Confirmed, 100)]);
+}
+
+#[test]
+fn a_second_order_waits_for_the_change_of_a_loser_that_has_the_only_large_coin() {
+    let (mut floor, offers) = floor_with(&[(100, 300_000), (100, 300_001), (50, 300_002)]);
+    floor.reprice(9_000);
+    floor.run(seconds(5.0));
+    floor.outrun(hundred_for(400_000), None, &offers[0]);
+    let row = Some(kestrel_market::RowId { outpoint: offers[2].outpoint, quote: None }.to_string());
+    let second = Order { tokens: Units(50), row, ..hundred_for(400_000) };
+    floor.nodes[TAKER].trading.order(Side::Buy, second, None);
+    floor.deliver();
+    assert_eq!(floor.swaps(), [(State::Confirmed, 100), (State::Confirmed, 50)]);
+}
+
+#[test]
+fn every_kind_of_replacement_spends_the_losers_coin_within_the_agreed_fee() {
+    for (second, is_capped) in [(9_500, false), (20_000, false), (9_500, true)] {
+        let (mut floor, offers) = floor_with(&[(100, 8_000), (100, second)]);
+        let max_fee = floor.preview(&hundred_for(10_000)).0.max_fee.filter(|_| is_capped);
+        floor.outrun(Order { max_fee, ..hundred_for(10_000) }, None, &offers[0]);
+        let coin = floor.unsent_swap().input[1].previous_output;
+        floor.deliver();
+        floor.mine();
+        assert_eq!(floor.world.base.utxo(&coin, false).is_some(), is_capped);
+    }
+}
+
+#[test]
+fn a_swap_that_is_refused_for_its_fee_is_not_replaced() {
+    let (mut floor, _) = floor_with(&[(100, 8_000), (100, 9_500)]);
+    floor.nodes[TAKER].is_sending = true;
+    assert!(floor.buy(Duration::ZERO).is_none());
+    let txid = floor.unsent_swap().compute_txid();
+    floor.nodes[TAKER].trader.wallet.submitted(txid, Some("mempool min fee not met"));
+    floor.turn(TAKER);
+    floor.run(seconds(30.0));
+    assert_eq!(floor.results.pop().unwrap().unwrap().price, Some(Units(8_000)));
+}
+
+#[test]
+fn one_provider_that_calls_a_winner_lost_gets_no_second_signature() {
+    let (mut floor, _) = floor_with(&[(100, 8_000), (100, 9_000), (100, 9_500)]);
+    floor.nodes[TAKER].providers = vec![Habit::Garbling, Habit::Honest, Habit::Honest];
+    floor.nodes[TAKER].is_sending = true;
+    assert!(floor.buy(Duration::ZERO).is_none());
+    let txid = floor.unsent_swap().compute_txid();
+    let taker = &mut floor.nodes[TAKER].trader;
+    taker.flush(&mut floor.world);
+    // The honest providers have the swap, but only the liar has answered in time.
+    taker.wallet.submitted(txid, Some("txn-mempool-conflict"));
+    let sent = floor.world.offered.len();
+    let traded = floor.deliver();
+    assert_eq!((floor.world.offered.len(), traded.price), (sent, Some(Units(8_000))));
+    assert_eq!(floor.swaps(), [(State::Confirmed, 100)]);
+}
+
+#[test]
+fn no_live_swap_follows_a_replacement_without_spending_its_change() {
+    // Paying for this lot takes so many coins that no maker would look at the swap as a parent.
+    let (mut floor, offers) = floor_with(&[(60, crate::trader::COIN + 3_200_000)]);
+    let script = floor.nodes[TAKER].trader.wallet.receive(false).coin_script;
+    for _ in 0..22 {
+        (0..15).for_each(|nth| _ = floor.world.pay(&script, 10_000 + nth, 0));
+        floor.mine();
+    }
+    let (shown, mut ties) = (floor.world.shown(), kestrel_wallet::Ties::default());
+    let maker = &mut floor.nodes[MAKER].trader.wallet;
+    let part = (maker.open_quotes(0)[0].id, Tokens(40));
+    let share = maker.share(&shown, 0, part, &Default::default()).unwrap();
+    let taker = &mut floor.nodes[TAKER].trader.wallet;
+    let id = taker.take(&shown, (0, &ties), &offers[0], None.into()).unwrap();
+    ties.follows = Some(taker.newest_swap(id).unwrap());
+    let next = taker.propose_tied(&shown, (0, &ties), share.terms.mirrored(), &share, None.into());
+    assert!(next.map(drop).unwrap_err().to_string().contains("change of the order's last swap"));
+}
+
+#[test]
+fn a_bump_in_mid_race_does_not_revive_the_lost_version_whatever_providers_say() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (60, 5_200)]);
+    floor.outrun(hundred_for(10_000), None, &offers[0]);
+    let lost = floor.unsent_swap().compute_txid();
+    floor.nodes[TAKER].trader.flush(&mut floor.world);
+    floor.turn(TAKER);
+    floor.run(Duration::ZERO);
+    let taker = &mut floor.nodes[TAKER].trader;
+    let item = taker.items().remove(0);
+    assert_eq!(item.tokens, Some(Units(60)));
+    taker.wallet.submitted(lost, None);
+    taker.wallet.submitted(item.txid.unwrap(), Some("txn-mempool-conflict"));
+    let bump = kestrel_wallet::Order { fee_rate: Some(50.0), ..Action::Bump(item.id).into() };
+    taker.wallet.place(&floor.world.shown(), 0, &bump).unwrap();
+    assert_eq!(floor.deliver().tokens, Units(60));
+    assert_eq!(floor.tokens()[1], 1_060);
+}
+
+#[test]
+fn an_item_has_the_figures_of_the_version_that_is_mined() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+    floor.outrun(hundred_for(10_000), None, &offers[0]);
+    let figures = |floor: &Floor| {
+        let item = floor.nodes[TAKER].trader.items().remove(0);
+        (item.id, item.txid, item.tokens, item.coin, item.fee)
+    };
+    let (lost, first) = (floor.unsent_swap(), figures(&floor));
+    assert_eq!(floor.deliver().price, Some(Units(10_000)));
+    floor.mine();
+    floor.world.reorganise(1, vec![lost]);
+    assert_eq!((floor.swaps(), figures(&floor)), (vec![(State::Confirmed, 100)], first));
+}
+
+#[test]
+fn a_loser_that_is_mined_in_mid_race_is_not_replaced_whatever_providers_say() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
+    floor.outrun(hundred_for(10_000), None, &offers[0]);
+    let lost = floor.unsent_swap();
+    floor.nodes[TAKER].providers = vec![Habit::Garbling];
+    floor.nodes[TAKER].trader.flush(&mut floor.world);
+    floor.turn(TAKER);
+    floor.world.mine_only(vec![lost]);
+    floor.settle();
+    let traded = floor.deliver();
+    assert!(traded.skipped.iter().all(|why| !why.contains("lost a race")), "{traded:?}");
+    assert!(traded.skipped.iter().any(|why| why.contains("has spent the coins")), "{traded:?}");
+    assert_eq!(floor.swaps(), [(State::Confirmed, 100)]);
+}
+
+#[test]
+fn an_offer_that_is_taken_by_its_text_in_mid_race_is_paid_with_other_coins() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500), (50, 8_002)]);
+    floor.outrun(hundred_for(10_000), None, &offers[0]);
+    let taker = &mut floor.nodes[TAKER].trader;
+    taker.flush(&mut floor.world);
+    taker.place(&mut floor.world, Action::Take(offers[2].clone()));
+    floor.deliver();
+    assert_eq!(floor.swaps(), [(State::Confirmed, 100), (State::Confirmed, 50)]);
+}
+
+#[test]
+fn a_cancellation_in_mid_race_ends_the_order() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
+    floor.outrun(hundred_for(10_000), None, &offers[0]);
+    floor.nodes[TAKER].trader.flush(&mut floor.world);
+    floor.turn(TAKER);
+    let taker = &mut floor.nodes[TAKER].trader;
+    let cancel = Action::Cancel(taker.items()[0].id);
+    taker.wallet.place(&floor.world.shown(), 0, &cancel.into()).unwrap();
+    floor.run(Duration::ZERO);
+    assert_eq!(floor.deliver().fills[0].price, Some(Units(8_000)));
+    assert_eq!(floor.tokens()[1], 1_000);
+}
+
+#[test]
+#[should_panic(expected = "open bug stalled-order-stops")]
+fn an_order_whose_maker_stalls_takes_the_next_row() {
+    let (mut floor, _) = floor_with(&[(100, 15_000)]);
+    floor.nodes[TAKER].delay = seconds(0.5);
+    floor.nodes[TAKER].trading.order(Side::Buy, hundred_for(15_000), None);
+    while floor.nodes[TAKER].trader.items()[0].state != State::Signed {
+        assert!(floor.results.is_empty(), "{:?}", floor.results);
+        floor.run(seconds(0.1));
+    }
+    floor.hosts.iter_mut().for_each(|host| host.1 = Habit::Silent);
+    floor.run(seconds(30.0));
+    assert_eq!(floor.tokens()[1], 1_100, "open bug stalled-order-stops");
+}
+
+#[test]
+#[should_panic(expected = "open bug outbid-order-stops")]
+fn an_order_that_is_outbid_after_its_reply_takes_the_next_row() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
+    let rival = &mut floor.nodes[RIVAL].trader;
+    rival.wallet.place(&floor.world.shown(), 0, &Action::Take(offers[0].clone()).into()).unwrap();
+    rival.save();
+    let outbidding = rival.wallet.poll_send().unwrap().transactions;
+    assert_eq!(floor.buy(seconds(5.0)).unwrap().unwrap().undecided, Units(0));
+    floor.world.mine_only(outbidding);
+    floor.settle();
+    floor.run(seconds(5.0));
+    assert_eq!(floor.tokens()[1], 1_100, "open bug outbid-order-stops");
+}
+
+#[test]
+#[should_panic(expected = "open bug restart-ends-order")]
+fn a_loser_takes_the_next_row_after_a_restart() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
+    floor.outrun(hundred_for(10_000), Some("key".into()), &offers[0]);
+    let taker = &mut floor.nodes[TAKER];
+    taker.trader.save();
+    taker.trader.restart(&floor.world);
+    (taker.trading, taker.is_sending) = (Trading::new([9; 32]), false);
+    floor.turn(TAKER);
+    floor.buy(seconds(5.0)).unwrap().unwrap();
+    assert_eq!(floor.tokens()[1], 1_100, "open bug restart-ends-order");
+}
