@@ -181,7 +181,7 @@ impl<'a> Judge<'a> {
     pub fn begin_wait(&mut self, node: &mut Node, event: EventId) {
         if node.is_measured() {
             let (since, work) = (self.meter.now, self.tree.best_work());
-            node.waits.push(Wait { event, since, work, has_tokens: false });
+            node.waits.push(Wait { event, since, work, times_tokens: !node.is_waking() });
             node.confirmed().into_iter().for_each(|shown| self.end_waits(node, shown));
         }
     }

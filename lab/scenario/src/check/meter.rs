@@ -70,7 +70,7 @@ impl Meter {
             _ => return,
         };
         for wait in node.waits.iter_mut().filter(|wait| Some(wait.work) <= tokens) {
-            if !std::mem::replace(&mut wait.has_tokens, true) {
+            if std::mem::take(&mut wait.times_tokens) {
                 self.usage(Some(wait.event), |usage| usage.token_waits.record(now - wait.since));
             }
         }
@@ -92,7 +92,7 @@ impl Meter {
     pub fn abandon(&mut self, node: &mut Node, count: fn(&mut Waits)) {
         for wait in node.waits.drain(..) {
             self.waits(wait.event, node.metered.home, count);
-            if !wait.has_tokens {
+            if wait.times_tokens {
                 self.usage(Some(wait.event), |usage| count(&mut usage.token_waits));
             }
         }

@@ -16,8 +16,8 @@ pub(super) struct Wait {
     pub event: EventId,
     pub since: Millis,
     pub work: u128,
-    /// Whether the node has given its tokens at such a block, and only base coin is missing.
-    pub has_tokens: bool,
+    /// Whether the wait for the tokens alone is still being timed.
+    pub times_tokens: bool,
 }
 
 pub(super) struct Node {
@@ -115,6 +115,12 @@ impl Node {
     /// Whether its speed is measured. A lying peer's is not: its peers may rightly shun it.
     pub fn is_measured(&self) -> bool {
         self.condition.power == Power::On && self.condition.lying.is_none()
+    }
+
+    /// Whether it has confirmed nothing since a start or a wake whose own event is timing it.
+    pub fn is_waking(&self) -> bool {
+        let is_for_return = |wait: &Wait| Some(wait.event) == self.metered.returned_for;
+        !self.caught_up && self.waits.iter().any(is_for_return)
     }
 
     /// The block that it confirms now.

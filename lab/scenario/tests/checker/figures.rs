@@ -158,6 +158,21 @@ fn the_wait_for_tokens_alone_is_reported_and_limited() {
 }
 
 #[test]
+fn a_node_that_is_still_waking_has_its_tokens_timed_once() {
+    let counts = |event, is_awake| {
+        let start = Action::Host(Host::Node(0), Start {});
+        let stage = Stage::new().at(1.0).node(Kill {}).at(2.0).step(start, event);
+        let stage = if is_awake { stage.shows(TIP) } else { stage };
+        let report = stage.at(3.0).mine(TIP, NEXT).measure().at(4.0).shows(NEXT).report();
+        let tokens = report.waits["main"].tokens.as_ref().unwrap();
+        (report.waits["main"].count, tokens.count, tokens.max_s)
+    };
+    assert_eq!(counts(Some(0), false), (2, 1, 2.0));
+    assert_eq!(counts(Some(0), true), (2, 2, 1.0));
+    assert_eq!(counts(None, false), (1, 1, 1.0));
+}
+
+#[test]
 fn catch_up_bytes_count_only_the_nodes_of_main() {
     let to = |node, event| Action::Host(Host::Node(node), event);
     let stage = Stage::of(2, Mode::Real).at(1.0).step(to(0, Kill {}), None);
