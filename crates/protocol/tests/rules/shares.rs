@@ -336,6 +336,29 @@ fn a_peer_on_tcp_gets_history_before_those_on_quic_that_have_waited_a_little_lon
 }
 
 #[test]
+fn a_peer_that_lacks_only_the_newest_blocks_goes_before_those_that_have_waited_longer() {
+    let mut blocks = Blocks::new();
+    blocks.fork("a", "a20", 80);
+    let bundles_from = |first: u32| {
+        let mut provider = Host::provider(&blocks);
+        let role = Role::Provider { id: 0, key: Box::new(key(0)) };
+        provider.machine = blocks.resumed(role, 2, START, provider.checks.clone(), &blocks["a100"]);
+        let [.., newcomer] = [(1, 9_000), (1, 9_000), (first, 0)].map(|(first, waited_ms)| {
+            let peer = provider.visitors([15 + provider.callers as u8, 0, 0, 1], 1)[0];
+            for block in (first..first + 20).map(|height| blocks[&format!("a{height}")].id()) {
+                provider.hear(peer, Message::GetBundle { block, waited_ms });
+            }
+            peer
+        });
+        // Time for 30 bundles.
+        (0..150).for_each(|_| provider.pass(10_000));
+        provider.sent_to(newcomer, |message| matches!(message, Message::Bundle { .. }))
+    };
+    let [near, far] = [80, 40].map(bundles_from);
+    assert!((12..=16).contains(&near) && far <= 5, "{near} and {far}");
+}
+
+#[test]
 fn history_leaves_a_providers_line_to_a_crowd_but_for_a_tenth() {
     let blocks = Blocks::new();
     let bundles_in_two_seconds = |callers_a_tick| {

@@ -1,4 +1,4 @@
-//! Serves whole bundles and parts of runs, one at a time, to the peer that has waited longest.
+//! Serves whole bundles and parts of runs, one at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -8,7 +8,8 @@ use kestrel_chain::BlockId;
 
 use super::{Context, Duty, UploadEvent, Uploader};
 use crate::limits::{
-    FETCHING_VISITORS, MAX_PARTS, QUEUED_BUNDLES, ROUND_ROBIN_TURNS, TCP_HEAD_START, UPLOAD_BURST,
+    FAR_BEHIND_BLOCKS, FETCHING_VISITORS, MAX_PARTS, QUEUED_BUNDLES, ROUND_ROBIN_TURNS,
+    TCP_HEAD_START, UPLOAD_BURST,
 };
 use crate::net::history_item::HistoryItem;
 use crate::net::peer::Kind;
@@ -75,16 +76,22 @@ impl History {
         self.keys.insert(id, key).and_then(|old| self.waiting.remove(old));
     }
 
-    /// The peer to serve next, of those for which `is_ready` holds.
+    /// The peer to serve next, of those that are ready for some `wanted` item.
     ///
-    /// That is the one that has waited longest, so a storm drains in order of arrival. A wait is only
-    /// a claim, so no address is served twice in a row while another waits, and some turns go round
-    /// the queue whatever is claimed.
-    fn next(&mut self, is_ready: impl Fn(PeerId) -> bool) -> Option<PeerId> {
-        let ready = || self.waiting.in_turn().map(|(_, it)| *it).filter(|it| is_ready(it.id));
+    /// Peers near the `tip` go first, since they need little and so delay the others little. Then comes the
+    /// one that has waited longest, so a storm drains in order of arrival. Both are only claims, so no address
+    /// is served twice in a row while another waits, and some turns go round the queue whatever is claimed.
+    fn next(&mut self, tip: u32, wanted: impl Fn(PeerId) -> Option<HistoryItem>) -> Option<PeerId> {
+        let ready =
+            || self.waiting.in_turn().map(|(_, it)| *it).filter(|it| wanted(it.id).is_some());
+        let is_far =
+            |item: HistoryItem| item.block().height < tip.saturating_sub(FAR_BEHIND_BLOCKS);
+        let rank = |it: &Waiter| {
+            (Some(it.origin) == self.last_served, wanted(it.id).map(is_far), it.since_ms)
+        };
         let next = match self.turns % ROUND_ROBIN_TURNS {
             0 => ready().next(),
-            _ => ready().min_by_key(|it| (Some(it.origin) == self.last_served, it.since_ms)),
+            _ => ready().min_by_key(rank),
         }?;
         (self.turns, self.last_served) = (self.turns.wrapping_add(1), Some(next.origin));
         self.waiting.end_turn(next.origin);
@@ -247,7 +254,7 @@ impl Uploader {
     }
 
     /// The peer that has a part ready to send. If there is none, it reads the next item.
-    pub(super) fn prepare_history(&mut self, out: &mut Outbox) -> Option<PeerId> {
+    pub(super) fn prepare_history(&mut self, out: &mut Outbox, tip: u32) -> Option<PeerId> {
         let (clients, history) = (&self.clients, &mut self.history);
         let open = |id: &PeerId| clients.0.get(id).filter(|_| clients.is_open(*id));
         let has_parts =
@@ -258,7 +265,7 @@ impl Uploader {
             return ready;
         }
         let wanted = |id| open(&id)?.history.asked.front().copied();
-        let id = history.next(|id| wanted(id).is_some())?;
+        let id = history.next(tip, wanted)?;
         let item = wanted(id)?;
         history.reading = Some((id, item));
         out.job(match item {

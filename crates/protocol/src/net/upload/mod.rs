@@ -257,7 +257,7 @@ impl Uploader {
         self.announce(cx);
         loop {
             // The next bundle is read while the uplink is still busy with the last.
-            let history = self.prepare_history(cx.out).filter(|_| {
+            let history = self.prepare_history(cx.out, cx.target.height()).filter(|_| {
                 let yields_until = self.history.busy_until(cx.out);
                 yields_until.inspect(|at| self.alarm.set(*at)).is_none()
             });
