@@ -101,6 +101,16 @@ fn a_provider_opens_a_pruned_ones_commitment_and_no_false_one() {
 }
 
 #[test]
+fn a_provider_opens_neither_too_many_prefixes_nor_too_many_hits() {
+    let commitment = Commitment::at(1, TIP, trie).unwrap();
+    assert!(commitment.open(&lookup(1, 0..4_000), trie, source).is_some());
+    assert!(commitment.open(&lookup(1, 0..4_200), trie, source).is_none());
+    let hit = Hit { height: 1, fingerprint: fingerprint(0), count: 1 };
+    let busy = |_| Some(|_| Some(vec![hit; MAX_OPENED_ENTRIES + 1]));
+    assert!(commitment.open(&lookup(1, [0]), trie, busy).is_none());
+}
+
+#[test]
 fn a_saved_trie_opens_only_whole() {
     let saved = trie(1..=7).unwrap();
     let read = |bytes: &[u8]| Trie::from_bytes(1, block(7), bytes).map(|trie| trie.part);

@@ -1,6 +1,10 @@
 //! A provider that signs and does not answer is searched with others' data, if that proves.
 
-use kestrel_wallet::commitment::{Commitment, Node};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use kestrel_chain::BlockId;
+use kestrel_wallet::commitment::{Commitment, Node, Trie};
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Annex, Archive, Ledger};
 
@@ -215,8 +219,70 @@ fn whole_blocks_end_the_wait_for_a_commitment_that_is_missing_false_or_changing(
 }
 
 #[test]
-#[should_panic(expected = "open bug false-commitment-holds-long-search")]
 fn a_false_commitment_holds_no_search_of_over_1_024_blocks() {
     let ends = outlasts(1_030, |honest, _| Some(Commitment { hash: [7; 16], ..honest }));
-    assert!(ends, "open bug false-commitment-holds-long-search");
+    assert!(ends);
+}
+
+#[test]
+fn a_restore_ends_though_a_silent_provider_commits_to_nothing() {
+    let (world, lost) = missed(false, 1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let mut line = signing(&world, [Provider::honest(), Provider::honest(), hanging()]);
+    line.providers[2].commitment = None;
+    pass(&mut line, &world, &mut trader, ALL, 170);
+    assert_eq!(whole_blocks(&line), 0);
+    pass(&mut line, &world, &mut trader, ALL, 200);
+    assert!(is_current(&world, &mut trader) && trader.wallet.csv().is_ok());
+}
+
+#[test]
+#[should_panic(expected = "open bug common-false-commitment-holds-search")]
+fn a_false_commitment_that_most_providers_sign_holds_no_search() {
+    let (world, mut trader) = missed(false, 40);
+    let mut line = signing(&world, [Provider::honest(), hanging(), hanging()]);
+    for liar in &mut line.providers[1..] {
+        liar.commitment = liar.commitment.map(|honest| Commitment { hash: [7; 16], ..honest });
+    }
+    pass(&mut line, &world, &mut trader, ALL, 1_800);
+    assert!(is_current(&world, &mut trader), "open bug common-false-commitment-holds-search");
+}
+
+/// A trie with no hits. With a `shift`, its last block is not the chain's at that height.
+fn empty_trie(world: &World, heights: RangeInclusive<u32>, shift: u32) -> Option<Arc<Trie>> {
+    let (first, height) = heights.into_inner();
+    let last = BlockId { height, hash: world.block_at(height + shift)?.hash };
+    Trie::build(first, last, |_| Some(Vec::new())).map(Arc::new)
+}
+
+/// Two liars give sound openings of an empty index, to which `signers` of two slow providers have committed.
+fn outlives_an_empty_index(signers: usize, shift: u32) {
+    let (world, mut trader) = missed(false, 40);
+    let opener = || {
+        let mut hide = hider().behaviour;
+        Provider::new(move |world, query| {
+            let Query::Opening(commitment, lookup) = query else { return hide(world, query) };
+            let trie = |heights| empty_trie(world, heights, shift);
+            commitment.open(lookup, trie, |_| Some(|_| Some(Vec::new()))).map(Answer::Opening)
+        })
+    };
+    let slow = || Provider { delay: 19 * SECOND, ..Provider::honest() };
+    let mut line = signing(&world, [slow(), slow(), opener(), opener()]);
+    let trie = |heights| empty_trie(&world, heights, shift);
+    let empty = Commitment::at(world.genesis_height(), world.height(), trie);
+    line.providers[..signers].iter_mut().for_each(|provider| provider.commitment = empty);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 18);
+    assert!(!is_current(&world, &mut trader) && line.count(Query::is_for_stand_in) > 0);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 120);
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
+fn an_opening_counts_only_for_the_providers_that_signed_its_commitment() {
+    outlives_an_empty_index(1, 0);
+}
+
+#[test]
+fn a_commitment_to_a_replaced_chain_hides_nothing() {
+    outlives_an_empty_index(2, 1);
 }
