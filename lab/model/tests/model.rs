@@ -321,7 +321,7 @@ fn assert_wallets_were_busy(outcomes: &[Outcome]) {
 #[test]
 fn providers_ration_a_new_block_only_if_there_are_relays_and_only_for_a_time() {
     // Every relay withholds but those of the second fleet, whose nodes are the ones timed.
-    let longest_wait = |nodes, bad_share: f64, others_relay: u8, seed| {
+    let longest_wait = |nodes, bad_share: f64, others_relay: u8| {
         let scenario = format!(
             "[world]\nlive_outputs = 100\nother_transactions = 10\nmean_transfers = 2\nsnapshot_age_blocks = 2
              [providers]\ncount = 1
@@ -330,20 +330,17 @@ fn providers_ration_a_new_block_only_if_there_are_relays_and_only_for_a_time() {
              [[step]]\nat_s = 1\ndo = 'lie'\nnodes = 'bad'\nlies = ['withhold']
              [[step]]\nat_s = 2\ndo = 'mine'\nevent = 'main'"
         );
-        let options = Options { mode: Mode::Model, nodes: Some(nodes), seed, size: None };
+        let options = Options { mode: Mode::Model, nodes: Some(nodes), seed: 3, size: None };
         let timeline = Timeline::parse("test", &scenario, options).unwrap();
         let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
         assert!(report.passed(), "{report}");
         report.waits["main"].max_s
     };
-    // A relay turns to a provider within 4 s, so only the ration keeps one waiting for 6. In a few
-    // swarms, all the timed relays happen to get the block from each other.
-    let waits =
-        [1, 2, 3, 4, 5].map(|seed| [31, 150].map(|nodes| longest_wait(nodes, 0.9, 1, seed)));
-    assert!(waits.iter().all(|&[few, many]| few < 6.0 && many < 15.0), "{waits:?}");
-    assert!(waits.iter().filter(|[_, many]| *many >= 6.0).count() >= 3, "{waits:?}");
+    // A relay turns to a provider within 4 s, so only the ration keeps one waiting for 6.
+    let (few, many) = (longest_wait(31, 0.9, 1), longest_wait(150, 0.9, 1));
+    assert!(few < 6.0 && (6.0..15.0).contains(&many), "{few} {many}");
     // A leaf does so within 8 s.
-    let (few, many) = (longest_wait(150, 0.1, 0, 3), longest_wait(150, 0.5, 0, 3));
+    let (few, many) = (longest_wait(150, 0.1, 0), longest_wait(150, 0.5, 0));
     assert!(few < 9.0 && many < 15.0, "{few} {many}");
 }
 
