@@ -222,3 +222,15 @@ A model that wrote none of these changes read each against the one that it repla
 | The two tests of vetting in `listing.rs` | As strict. They have the same cases and the same heights between questions, and now go through the calls that a node makes |
 | `Floor` gives a turn after a verdict | As strict. No assertion changed. It can't show that the node gives that turn |
 | `shortlists.rs` accepts the swap once it is signed | As strict up to the signature, before which an order still may not wait. Stricter in that none of the offers that it asks about may be taken |
+
+## Unhelpful providers and overload
+
+A model that wrote none of these changes read each against the one that it replaced.
+
+| Check | Verdict |
+|---|---|
+| `Provider::hiding` withholds whole blocks and openings | As strict. The liar hides in the two new kinds of answer too, and no assertion changed. `liars_give_away_what_they_hid_…` covers liars that hand them over |
+| `a_provider_that_is_a_block_late_is_not_visited` | Stricter: it also requires a current total. The harness plays the relay, so only `relay.rs` and `late-provider-collapse` show that relays spare the provider |
+| `greetings_take_two_thirds_…` | As strict on the shares: the range is a quarter as wide, though its ceiling rose by 10 in 2,050. **Weaker on the outcome, and left so:** it counts handshakes that begin, and no longer sees the modest caller welcomed |
+| `Rig::call` lets 2 ms pass | As strict on its assertions, which are the same. Those tests no longer have all their callers come at one instant |
+| `providers_ration_a_new_block_…` with five seeds | **Was weaker, and the original is back.** After seed 3 failed, the test excused any two of five seeds. The original passes again with seed 3, and nobody has traced why. By the author's count 2 seeds of 12 miss its lower bound although the provider rations, so an unrelated change may fail it again. Its set-up should then keep the timed relays from feeding each other |

@@ -45,3 +45,7 @@ These concern bad days and the lab:
 
 - **The false dissenter** of the lab signs the parent of its real tip, and dissents from that tip. Its lead is always 1, so work never overrules it. It also signs no annex, so discounting its dissents would free KST, and base-coin totals would probably still wait for it as for a late provider.
 - **A bare past flatters [names](names.md#other-catch-ups).** Bare ids spend no plain coins, so `home-weeks-away` counts about a fifth too few bytes.
+
+This concerns the wallet's search:
+
+- **Helpers also stand in for a provider that is simply down.** In a [release storm](home-storm.md) with one down, a wallet's lookups take 1,065 KB in place of 35 KB. Waiting for it to lapse would save that, and cost totals up to 45 s.

@@ -81,10 +81,18 @@ Such a provider is no trouble while it answers. If it does not, the wallet reads
 The wait is long and random because one liar can start this in every wallet at once. At full size the ration would serve only a twentieth of the fleet for each block.
 
 Evidence from one whole block was planned and not built. It needs the liar's signed data for that block, and a liar that signs a bare hash and answers nothing gives none. So it would convict only providers that already answer.
-[A search of over 1,024 blocks](bugs/false-commitment-holds-long-search.md) therefore still waits. These ways out remain:
+Nor does a hash say in which block two indexes differ. So a silent liar looks like the only honest provider on a failing line, until the wallet has read every block.
+[A search of over 1,024 blocks](bugs/false-commitment-holds-long-search.md) at first waited for ever. These were the ways out:
 
 | Option | What it gives up |
 |---|---|
 | A provider forfeits if it does not open its commitment in time | An honest one on a bad line loses its say to 13 liars |
-| Read every block whole | About 300 GB for a restore |
+| **Read every block whole** | Chosen, since it alone weakens no promise. By arithmetic a restore of two years takes about 300 GB, and 29 hours at one block for each 100 ms. The wallet keeps its place across restarts |
+| Also give KST after one to two minutes, as when blocks are pruned, if most providers were searched and every entry on the far keys counts | It [was built](attempts/early-tokens.patch), and passed its test. Liars could then hide tokens that lie over 10,000 keys out from a wallet whose honest provider is slow. The balance would say so |
 | Chain each block's root to the last commitment, so that two statements and one block convict | It misses a liar that signs nothing, skips blocks, or lied before the wallet's first block |
+
+## A second model's check
+
+A model that had not written the code removed 12 guards in turn. Older tests noticed seven: the commitment's hash, the root, a closed subtree, the count of 15, a whole block's hash, and an addendum's signature and block.
+The tests of the messages and of unhelpful providers missed five, which now have their own: a commitment to a replaced chain, an opening that counts only for its signers, the second reading of a whole block, and an opening's two limits.
+It found [one wrong total](bugs/helper-takes-back-whole-block.md) and [one endless wait](bugs/common-false-commitment-holds-search.md). It only read the code for pruning, repairs and restarts, and saw no fault there.

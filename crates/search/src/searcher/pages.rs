@@ -182,6 +182,10 @@ impl Pages {
                 self.add(lookup.first, listing.ok_or(Setback::Failed)?, asked, context);
                 Ok(())
             }
+            // The ledger has gone back. The pool may drop what it can't verify, and the hit would stay proven.
+            (Call::Block { block, .. }, _) if context.ledger.contains(block) != Some(true) => {
+                Ok(())
+            }
             (Call::Block { block, fingerprints }, Some(Answer::Block(raw))) => {
                 let whole = Indexed::fetched(&raw, block.hash).ok_or(Setback::Failed)?;
                 let (height, proofs) = (block.height, whole.all_proofs(&fingerprints));

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use kestrel_chain::BlockId;
 use kestrel_wallet::commitment::{Commitment, Node, Trie};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Annex, Archive, Ledger};
+use kestrel_wallet::{Action, Annex, Archive, Ledger};
 
 use super::{SECOND, failing, is_current, missed, pass};
 use crate::providers::{Line, Provider};
-use crate::trader::market;
-use crate::world::World;
+use crate::reach::script_at;
+use crate::trader::{Trader, market};
+use crate::world::{Shown, World};
 
 type Forgery = fn(&World, &Query, &mut Answer);
 
@@ -132,21 +133,45 @@ fn forgeries_hide_nothing_and_cost_a_slow_honest_provider_no_time() {
     }
 }
 
-#[test]
-fn a_helper_hides_none_of_more_payments_than_a_hit_can_count() {
-    let (mut world, mut trader, _) = market();
+/// One block pays a key 17 times. The liars prove 15 of those, and fail each call for hashes.
+fn paid_many_times(world: &mut World, trader: &mut Trader) -> Line {
     let script = trader.wallet.receive(false).coin_script;
     (0..17).for_each(|_| _ = world.pay(&script, 5_000, 0));
     world.mine(40);
-    trader.skip(&world);
+    trader.skip(world);
     let short = || {
-        liar(|_, _, answer| {
-            if let Answer::Proofs { proofs, .. } = answer {
-                proofs.transactions.truncate(15)
+        Provider::new(|world, query| match world.answer(query)? {
+            Answer::Hashes { .. } => None,
+            Answer::Proofs { header, mut proofs, next } => {
+                proofs.transactions.truncate(15);
+                Some(Answer::Proofs { header, proofs, next })
             }
+            other => Some(other),
         })
     };
-    let mut line = signing(&world, [short(), short(), hanging()]);
+    signing(world, [short(), short(), hanging()])
+}
+
+#[test]
+fn a_helper_cannot_take_back_a_whole_block_that_came_while_the_ledger_had_gone_back() {
+    let (mut world, mut trader, _) = market();
+    let gone_back = Shown { synced: false, ..world.shown() };
+    let mut line = paid_many_times(&mut world, &mut trader);
+    pass(&mut line, &world, &mut trader, ALL, 1);
+    // The new block gives each liar a call of its own, which fails just after the whole block has come.
+    world.mine(1);
+    line.providers[..2].iter_mut().for_each(|liar| liar.delay = 5 * SECOND);
+    pass(&mut line, &world, &mut trader, ALL, 8);
+    assert_eq!(whole_blocks(&line), 1);
+    line.run((&world, &gone_back), &mut trader.wallet, 5 * SECOND, |_| {});
+    pass(&mut line, &world, &mut trader, ALL, 30);
+    assert_eq!(whole_blocks(&line), 2);
+}
+
+#[test]
+fn a_helper_hides_none_of_more_payments_than_a_hit_can_count() {
+    let (mut world, mut trader, _) = market();
+    let mut line = paid_many_times(&mut world, &mut trader);
     pass(&mut line, &world, &mut trader, ALL, 3);
     assert!(is_current(&world, &mut trader) && whole_blocks(&line) == 1);
 }
@@ -270,7 +295,8 @@ fn outlives_an_empty_index(signers: usize, shift: u32) {
     let mut line = signing(&world, [slow(), slow(), opener(), opener()]);
     let trie = |heights| empty_trie(&world, heights, shift);
     let empty = Commitment::at(world.genesis_height(), world.height(), trie);
-    line.providers[..signers].iter_mut().for_each(|provider| provider.commitment = empty);
+    // The second is new to the wallet, and so is furthest behind and is helped first.
+    line.providers[2 - signers..2].iter_mut().for_each(|provider| provider.commitment = empty);
     pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 18);
     assert!(!is_current(&world, &mut trader) && line.count(Query::is_for_stand_in) > 0);
     pass(&mut line, &world, &mut trader, &[0, 1, 2, 3], 120);
@@ -285,4 +311,35 @@ fn an_opening_counts_only_for_the_providers_that_signed_its_commitment() {
 #[test]
 fn a_commitment_to_a_replaced_chain_hides_nothing() {
     outlives_an_empty_index(2, 1);
+}
+
+#[test]
+fn a_whole_block_is_read_again_for_what_it_makes_the_wallet_watch() {
+    let (mut world, mut trader, mut other) = market();
+    let mut copy = trader.copied(&world);
+    copy.sync(&mut world);
+    // Only its input, which the first pays, ties the second to the wallet.
+    for to in [copy.wallet.receive(false).coin_address, other.wallet.receive(false).coin_address] {
+        copy.place(&mut world, Action::Send { to, amount: None });
+    }
+    for index in [40, 80, 120] {
+        world.pay(&script_at(&trader, 0, index), 1_000, 0);
+    }
+    world.mine(2);
+    trader.skip(&world);
+    let only_blocks = || {
+        let mut hide = Provider::hiding().behaviour;
+        Provider::new(move |world, query| match query {
+            Query::Block(_) => world.answer(query),
+            _ => hide(world, query),
+        })
+    };
+    let mut line = Line::to([only_blocks(), only_blocks(), hanging()]);
+    for _ in 0..130 {
+        line.providers.iter_mut().for_each(|provider| provider.heard_at = Some(line.now));
+        line.run((&world, &world.shown()), &mut trader.wallet, SECOND, |_| {});
+    }
+    copy.sync(&mut world);
+    assert!(is_current(&world, &mut trader));
+    assert_eq!(trader.balance(&world).coin.total, copy.balance(&world).coin.total);
 }
