@@ -76,6 +76,11 @@ impl Reading {
 }
 
 impl Wallet {
+    /// For a new wallet whose seed nobody has seen yet: the blocks that came while it was made can't have paid it.
+    pub fn begin_reading_after(&mut self, height: u32) {
+        self.reading.now = Heights { passed: self.reading.now.passed.max(height), unread: None };
+    }
+
     /// Stands in for [`Wallet::observe`] in a simulation, which knows that a block has nothing for this wallet.
     pub fn observe_unrelated(&mut self, height: u32) {
         self.reading.note_replayed(height);

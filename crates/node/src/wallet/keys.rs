@@ -222,7 +222,12 @@ async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<C
             wallet.made_on(ledger);
             Ok::<_, Error>((wallet, height))
         })?;
-        purse.install(wallet, Vec::new(), false, unlock_seconds).map(|_| height)
+        purse.install(wallet, Vec::new(), false, unlock_seconds)?;
+        purse.use_file(|file| {
+            let applied = purse.0.applied.load(Ordering::SeqCst);
+            file.loaded().into_iter().for_each(|wallet| wallet.begin_reading_after(applied));
+        });
+        Ok::<_, Error>(height)
     });
     let from_height = Some(made.await?.saturating_sub(FINAL_DEPTH));
     Ok(Json(Created { words, has_extension: false, from_height }))

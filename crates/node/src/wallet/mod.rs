@@ -11,7 +11,7 @@ mod search;
 mod submit;
 mod unlocking;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -48,6 +48,8 @@ struct Shared {
     run: RunId,
     file: Mutex<WalletFile>,
     exists: AtomicBool,
+    /// The height of the block that was applied last, also while there is no wallet to read it.
+    applied: AtomicU32,
     unread: Mutex<Unread>,
     /// Takes the search's questions to the service that fetches filters from the swarm. The search
     /// has only a few open for each provider.
@@ -102,6 +104,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         run: crate::platform::random().expect("the system gives random bytes"),
         file: Mutex::new(file),
         exists: exists.into(),
+        applied: AtomicU32::default(),
         unread: Mutex::default(),
         swarm,
         progress: watch::Sender::new(None),
@@ -460,6 +463,7 @@ fn keys_of(roster: &Roster) -> Vec<ProviderKey> {
 /// What a crash loses, the search finds again.
 impl Observer for Purse {
     fn applied(&mut self, view: &LedgerView, bundle: &TokenBlock, delta: &Delta) {
+        self.0.applied.store(view.block().height, Ordering::SeqCst);
         if !self.exists() {
             return;
         }

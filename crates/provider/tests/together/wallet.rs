@@ -439,3 +439,19 @@ fn tokens_wait_for_no_search_after_a_crash() {
     assert_eq!(balance["tokens"]["total"], "1000", "{balance}");
     assert_ne!(balance["coin"]["block"], balance["block"], "the search has ended");
 }
+
+#[test]
+fn a_wallet_that_is_made_while_blocks_arrive_waits_for_no_search() {
+    let bench = Bench::new(1);
+    let _useless = liar(&bench, 0, Lie::IgnoreWallets);
+    let trader = Trader::start(&bench, "trader", &MemoryDisk::new());
+    std::thread::scope(|scope| {
+        let slow = json!({ "passphrase": "secret", "kdf_memory_mib": 256 });
+        let making = scope.spawn(|| trader.ok("", slow));
+        while !making.is_finished() {
+            bench.mine(Order::extend(1, LOAD));
+            bench.expect_current(&trader.node);
+        }
+    });
+    assert_eq!(trader.get("/balance")["tokens"]["total"], "0");
+}
