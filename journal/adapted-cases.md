@@ -16,6 +16,7 @@ Each of the ten has an adapted copy, which passes. No copy has a looser verdict 
 | old-verdict-blocks-upgraded-node | It needs a build of 5b2e521, which was not at hand, and which can't read a signed network file | It writes that release's verdict by hand: the pin without undo steps. The node must also use the release. So the case now trusts our account of what 5b2e521 wrote | With another pin in the verdict |
 
 The mocks in `rig_review.py` now greet with version 6, name a provider by the first 8 bytes of its key, end a firm with an empty tag, and answer `Ping` with `Pong`. A ping does not count as being asked.
+The mock taker's call for a shortlist also ends in a draw, with a seed of 0 and no losses. Without that, the first three cases above timed out while they looked for the quote. Their verdicts and waits are unchanged.
 
 ## The record under faults
 

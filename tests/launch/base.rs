@@ -9,6 +9,7 @@ use bitcoin::bech32::{Hrp, segwit};
 use bitcoin::{BlockHash, Script, Txid};
 use kestrel_basechain::{Client, Config, Credentials, Order, Process};
 use kestrel_chain::Params;
+use kestrel_provider::{BaseNode, Login, Rpc};
 use kestrel_traffic::{History, Load, Payment};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -122,6 +123,12 @@ impl Base {
     /// The options with which `kestrel` reaches it.
     pub fn login(&self) -> String {
         format!("--rpc-url {} --rpc-user lab --rpc-password lab", self.address)
+    }
+
+    /// The full node as a provider sees it.
+    pub fn node(&self) -> BaseNode {
+        let login = Login::Password { user: "lab".into(), password: "lab".into() };
+        BaseNode::new(Rpc::new(&self.address.to_string(), login).unwrap())
     }
 
     #[track_caller]

@@ -242,3 +242,16 @@ fn the_simulated_chain_answers_as_litecoind_does() {
     }
     assert!(differences.is_empty(), "simulated, then real:\n{}", differences.join("\n"));
 }
+
+#[test]
+fn a_branch_that_an_operator_has_invalidated_is_named_and_read_like_any_abandoned_one() {
+    let base = Base::litecoind();
+    let (node, left) = (base.node(), base.client.tip().unwrap());
+    let block = node.raw_block(left.hash).unwrap();
+    for command in ["invalidateblock", "reconsiderblock"] {
+        base.call::<()>(command, json!([left.hash]));
+        base.mine(2);
+        assert_eq!(node.stale_tips().unwrap(), [left], "{command}");
+        assert_eq!(node.raw_block(left.hash).unwrap(), block, "{command}");
+    }
+}

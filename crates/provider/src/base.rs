@@ -277,7 +277,8 @@ impl BaseNode {
         Ok(base_units(mempoolminfee))
     }
 
-    /// The tips of the branches beside the chain, of which the full node has received every block.
+    /// The tips of the branches beside the chain, except those of which the full node has only headers.
+    /// Invalid ones count, since a branch that an operator has invalidated was the chain until then.
     pub fn stale_tips(&self) -> Result<Vec<BlockId>, RpcError> {
         #[derive(Deserialize)]
         struct Tip {
@@ -286,7 +287,9 @@ impl BaseNode {
             status: String,
         }
         let mut tips: Vec<Tip> = self.rpc.call("getchaintips", json!([]))?;
-        tips.retain(|tip| ["valid-fork", "valid-headers"].contains(&tip.status.as_str()));
+        tips.retain(|tip| {
+            ["valid-fork", "valid-headers", "invalid"].contains(&tip.status.as_str())
+        });
         Ok(tips.into_iter().map(|Tip { height, hash, .. }| BlockId { height, hash }).collect())
     }
 
