@@ -82,13 +82,13 @@ The wait is long and random because one liar can start this in every wallet at o
 
 Evidence from one whole block was planned and not built. It needs the liar's signed data for that block, and a liar that signs a bare hash and answers nothing gives none. So it would convict only providers that already answer.
 Nor does a hash say in which block two indexes differ. So a silent liar looks like the only honest provider on a failing line, until the wallet has read every block.
-[A search of over 1,024 blocks](bugs/false-commitment-holds-long-search.md) at first waited for ever. These were the ways out:
+[A search of over 1,024 blocks](bugs/false-commitment-holds-long-search.md) still waits. None of these ways out was taken:
 
 | Option | What it gives up |
 |---|---|
 | A provider forfeits if it does not open its commitment in time | An honest one on a bad line loses its say to 13 liars |
-| **Read every block whole** | Chosen, since it alone weakens no promise. By arithmetic a restore of two years takes about 300 GB, and 29 hours at one block for each 100 ms. The wallet keeps its place across restarts |
-| Also give KST after one to two minutes, as when blocks are pruned, if most providers were searched and every entry on the far keys counts | It [was built](attempts/early-tokens.patch), and passed its test. Liars could then hide tokens that lie over 10,000 keys out from a wallet whose honest provider is slow. The balance would say so |
+| Read every block whole | It [was built](attempts/unlimited-whole-blocks.patch), and taken out again. One liar could make a laptop download the whole chain unasked, also on a metered line, and honest providers would have to send it. By arithmetic a restore of two years takes about 300 GB, and 29 hours at one block for each 100 ms. The wallet keeps its place across restarts |
+| Also give KST after one to two minutes, as when blocks are pruned, if most providers were searched and every entry on the far keys counts | It [was built](attempts/early-tokens.patch) on top of that, and passed its test. Liars could then hide tokens that lie over 10,000 keys out from a wallet whose honest provider is slow. The balance would say so |
 | Chain each block's root to the last commitment, so that two statements and one block convict | It misses a liar that signs nothing, skips blocks, or lied before the wallet's first block |
 
 ## A second model's check

@@ -45,9 +45,8 @@ pub(crate) const STAND_IN_PATIENCE: Duration = Duration::from_secs(1);
 /// How long it may trail with nothing that others can prove, before the wallet reads whole blocks.
 /// Each wallet adds up to as much again, which spreads the fleet.
 pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
-/// The further wait before a wallet reads more blocks whole than 18 hours', which take about 300 MB.
-pub(crate) const MANY_WHOLE_BLOCKS: u32 = 1_024;
-pub(crate) const MANY_BLOCKS_PATIENCE: Duration = Duration::from_secs(120);
+/// The most blocks that a wallet reads whole for one provider: 18 hours', or about 300 MB.
+pub(crate) const MAX_WHOLE_BLOCKS: u32 = 1_024;
 /// Tries after which a commitment that few providers share counts as one that nobody can open.
 pub(crate) const OPENING_TRIES: u32 = 3;
 

@@ -17,8 +17,7 @@ use crate::ProviderKey;
 use crate::commitment::Commitment;
 use crate::filter::Indexed;
 use crate::limits::{
-    MANY_BLOCKS_PATIENCE, MANY_WHOLE_BLOCKS, OPENING_TRIES, SEARCH_BACKOFF, STAND_IN_PATIENCE,
-    WHOLE_BLOCK_PATIENCE,
+    MAX_WHOLE_BLOCKS, OPENING_TRIES, SEARCH_BACKOFF, STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
 };
 use crate::query::{Answer, Query};
 
@@ -170,13 +169,9 @@ impl Job {
         }
         let next = context.cursor() + 1;
         let left = context.ledger.block().height.saturating_sub(context.cursor());
-        let further = if left > MANY_WHOLE_BLOCKS { MANY_BLOCKS_PATIENCE } else { Duration::ZERO };
-        let blocks_due = pace.blocks_due.map(|due| due + further);
-        if let Some(due) = blocks_due.filter(|due| *due > now) {
-            context.shared.calls.wake_at(due);
-        }
         // A provider that is down or late will lapse, which costs the others nothing.
-        let is_last_resort = blocks_due.is_some_and(|due| due <= now)
+        let is_last_resort = pace.blocks_due.is_some_and(|due| due <= now)
+            && left <= MAX_WHOLE_BLOCKS
             && context.listed().presence == Presence::Present;
         // Helpers that fail to open their own commitment are busy, and whole blocks would cost them more.
         let is_hopeless =
