@@ -9,7 +9,7 @@ Two of five providers backed an invalid branch. A node started, and heard both o
 **Cause, from the trace and the code.** The two honest ones missed a round and so [lost their votes](../votes.md). The backers were as far out of reach, but still counted as heard, and won by two to one.
 So this is not [K11](K11.md), in which the backers do answer.
 
-**Fix.** A round about a block took any earlier signature of it for an answer. It now takes only one from the last 3 s before it opened, so backers that were lost earlier miss the round too. Ones that are lost later still count, as in K11.
+**Fix.** A round about a block took any earlier signature of it for an answer. It now takes only one from the last 3 s before it opened, so backers that were lost earlier miss the round too. Ones that were lost later still counted, which was [a further bug](backers-lost-in-a-round-keep-their-votes.md).
 
 Taking no earlier signature at all also passed the seed. It lost because the signature that opens a round would never answer it, so every node could end up calling that provider.
 

@@ -240,6 +240,11 @@ fn backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hea
 }
 
 #[test]
+fn backers_that_are_lost_early_in_a_round_do_not_outvote_the_provider_in_reach() {
+    family("contested", [841_000_123].into_iter());
+}
+
+#[test]
 fn a_node_whose_own_line_drops_its_calls_still_waits_for_providers_that_were_absent() {
     family("silenced", [9_601_125].into_iter());
 }

@@ -86,7 +86,7 @@ pub(super) struct Tally {
     pub relays_suffice: bool,
     /// Those that answered are a minority, and would not be with those that have signed higher blocks.
     pub looks_stale: bool,
-    /// When the newest statement of any provider was signed.
+    /// When the providers whose word starts the deadline last signed.
     pub last_signed: Option<Duration>,
 }
 

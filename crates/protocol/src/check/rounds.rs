@@ -79,6 +79,22 @@ impl Open {
         self.round.is_listening() || self.covers.as_ref().is_some_and(|it| it.contains(block))
     }
 
+    /// The latest time since which enough of the block's backers have signed to outvote the other
+    /// voters that answered. `None` if the backers are too few to carry the block without the missing.
+    ///
+    /// Only their word starts the deadline. A split that leaves the node with a few other providers
+    /// would otherwise cost the missing their votes, while backers that are just as far away kept theirs.
+    fn backed_at(&self, now: Duration, roster: &Roster) -> Option<Duration> {
+        let Question::Block(block) = self.question else { return None };
+        let (backers, others): (Vec<&Watch>, Vec<&Watch>) = (voters(roster).iter())
+            .map(|provider| &roster[provider])
+            .filter(|watch| self.has_answered(now, watch))
+            .partition(|watch| watch.has_signed(block));
+        let mut heard = Vec::from_iter(backers.iter().filter_map(|watch| watch.heard));
+        heard.sort_unstable();
+        heard.into_iter().nth_back(others.len())
+    }
+
     fn decide(
         &mut self,
         now: Duration,
@@ -113,7 +129,7 @@ impl Open {
             // The other questions lapse by themselves once enough providers have spoken.
             most_agree: self.question == Question::Tip
                 && roster.is_majority(answered().filter(agrees).count()),
-            last_signed: roster.last_signed(),
+            last_signed: self.backed_at(now, roster).or(roster.last_signed()),
         };
         self.round.decide(now, tally)
     }
