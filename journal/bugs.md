@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 528 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -117,6 +117,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 528 fixe
 | archive-never-mends-its-log | fixed | [archive-never-mends-its-log.md](bugs/archive-never-mends-its-log.md) | `crates/provider/tests/together/history.rs::an_archive_gets_back_the_blocks_that_its_log_has_lost`, `crates/store/tests/store/bundle_log.rs::a_gap_that_is_mended_later_joins_the_blocks_around_it` |
 | archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
 | awake-node-keeps-old-fee-rate | fixed | [awake-node-keeps-old-fee-rate.md](bugs/awake-node-keeps-old-fee-rate.md) | `crates/protocol/tests/rules/annexes.rs::a_node_follows_a_fee_rate_that_changes_between_blocks` |
+| backers-lost-in-a-round-keep-their-votes | fixed | [backers-lost-in-a-round-keep-their-votes.md](bugs/backers-lost-in-a-round-keep-their-votes.md) | `crates/protocol/tests/rules/outages.rs::backers_that_are_lost_before_a_round_calls_do_not_outvote_the_provider_in_reach`, `lab/model/tests/model.rs::backers_that_are_lost_early_in_a_round_do_not_outvote_the_provider_in_reach` |
 | backup-called-unwritten-is-there | fixed | [backup-called-unwritten-is-there.md](bugs/backup-called-unwritten-is-there.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | backup-calls-cancelled-order-conflicted | fixed | [backup-calls-cancelled-order-conflicted.md](bugs/backup-calls-cancelled-order-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_backup_calls_an_order_cancelled_once_another_copys_cancellation_is_mined` |
 | backup-to-latin1-folder-panics | fixed | [backup-to-latin1-folder-panics.md](bugs/backup-to-latin1-folder-panics.md) | `tests/market/seeds.rs::a_backup_is_written_under_a_name_that_is_not_utf8` |

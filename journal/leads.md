@@ -43,7 +43,10 @@ These concern laptops' networks:
 
 These concern bad days and the lab:
 
-- **The false dissenter** of the lab signs the parent of its real tip, and dissents from that tip. Its lead is always 1, so work never overrules it. It also signs no annex, so discounting its dissents would free KST, and base-coin totals would probably still wait for it as for a late provider.
+- **Evidence of a false proof may spread poorly in a small swarm.** With [another order of dials](bad-days.md), 15 of the 20 nodes of `forged-proof` rolled back. None showed a wrong balance.
+- **A block is slower among 20,000 nodes with one provider stopped:** its p99 is 1.29 s, against about 0.8 s in small runs. It has not been traced.
+- With metered nodes in `day-mix`, one seed of three had a median of 4.1 s after the reorganisation, against 2.1 s without them.
+- A provider that falsely says that it is busy keeps a book from hiding taken rows until the next block.
 - **A bare past flatters [names](names.md#other-catch-ups).** Bare ids spend no plain coins, so `home-weeks-away` counts about a fifth too few bytes.
 
 This concerns the wallet's search:
