@@ -36,6 +36,8 @@ pub(crate) const BYTES_PER_HEADER_BYTE: usize = 26;
 pub(crate) const MESSAGE_BURST: u32 = 4_000;
 /// ...and one more in each of these.
 pub(crate) const MESSAGE_INTERVAL: Duration = Duration::from_micros(500);
+/// Unknown messages that are skipped on a connection which asks one question, and so has no rate.
+pub(crate) const QUERY_SKIPS: u8 = 16;
 /// A `Profile` counts as this many messages.
 pub(crate) const PROFILE_COST: u32 = 200;
 /// The same for a `Ping`.

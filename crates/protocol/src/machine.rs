@@ -423,6 +423,7 @@ impl Machine {
             Message::NoRun { run } => self.downloads.on_no_run(id, run),
             Message::CancelRun { run, parts } => self.uploads.cancel_run(id, run, parts),
             Message::Monitor(message) => self.on_monitor_message(id, &message),
+            Message::Unknown => {}
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Header, Span};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
 };
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
+/// New messages, services and final fields need no new version, because older nodes skip them.
 pub const VERSION: u16 = 6;
 /// The number of [`Message::Hello`] on the wire.
 const HELLO: u8 = 0;
@@ -209,6 +210,10 @@ pub enum Message {
     /// The reply, if the sender has any.
     FalseDissents(#[serde(with = "crate::statement::runs")] Vec<Arc<Statement>>),
     Monitor(MonitorMessage),
+
+    /// A message of a later release, which is skipped. New messages go just above this one.
+    #[serde(other)]
+    Unknown,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -344,6 +349,18 @@ pub enum Service {
     Roster,
     /// Whole base blocks, between providers.
     Blocks,
+    /// A service of a later release. Its calls are refused, and its notes are dropped.
+    #[serde(other)]
+    Unknown,
+}
+
+/// Reads a field that a release has added at the end of a message, with `#[serde(deserialize_with)]`.
+/// An older sender's message ends before the field, which then has its default. So has a malformed
+/// field, since an older receiver would have skipped those bytes.
+pub fn added_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -352,8 +369,6 @@ pub enum DecodeError {
     TooLong(usize),
     #[error("malformed message: {0}")]
     Malformed(#[from] postcard::Error),
-    #[error("{0} bytes follow the end of the message")]
-    Trailing(usize),
 }
 
 impl Message {
@@ -362,13 +377,13 @@ impl Message {
         postcard::to_io(self, buffer).expect("a vector takes any message");
     }
 
+    /// Skips the bytes after the last field that this release knows.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Err(DecodeError::TooLong(bytes.len()));
         }
-        let error = match postcard::take_from_bytes(bytes) {
-            Ok((message, [])) => return Ok(message),
-            Ok((_, rest)) => DecodeError::Trailing(rest.len()),
+        let error = match postcard::from_bytes(bytes) {
+            Ok(message) => return Ok(message),
             Err(error) => error.into(),
         };
         // Only the start of a `Hello` is the same in every version, and its sender must be told so.

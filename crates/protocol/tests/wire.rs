@@ -7,7 +7,8 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::{MAX_HEADERS, MAX_MESSAGE_BYTES};
 use kestrel_protocol::{
-    Annex, Claim, DecodeError, Dissent, Form, Ground, Message, SliceSet, VERSION,
+    Annex, Claim, DecodeError, Dissent, Form, Ground, Hello, Message, Service, SliceSet, VERSION,
+    added_field,
 };
 use proptest::prelude::*;
 
@@ -131,10 +132,37 @@ fn a_header_that_follows_the_one_before_it_takes_49_bytes_and_any_other_still_ar
 }
 
 #[test]
-fn long_and_padded_messages_are_refused() {
+fn long_and_cut_messages_are_refused() {
     let long = vec![0; MAX_MESSAGE_BYTES + 1];
     assert_eq!(Message::decode(&long), Err(DecodeError::TooLong(long.len())));
-    assert_eq!(Message::decode(&[1, 9, 0]), Err(DecodeError::Trailing(1)));
+    let unknown = vec![127; MAX_MESSAGE_BYTES + 1];
+    assert_eq!(Message::decode(&unknown), Err(DecodeError::TooLong(long.len())));
+    let whole = encoded(&statements());
+    assert!((0..whole.len()).all(|cut| Message::decode(&whole[..cut]).is_err()));
+}
+
+#[test]
+fn a_later_releases_messages_and_services_are_read_as_unknown() {
+    for number in [127, 128, u32::MAX] {
+        let bytes = postcard::to_stdvec(&(number, "any fields")).unwrap();
+        assert_eq!(Message::decode(&bytes), Ok(Message::Unknown));
+    }
+    let ask = Message::Ask { call: 7, service: Service::Unknown, body: vec![5].into() };
+    assert_eq!(Message::decode(&[encoded(&ask)[0], 7, 99, 1, 5]), Ok(ask));
+}
+
+#[test]
+fn releases_with_and_without_a_final_field_read_each_other() {
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    enum Later {
+        Hello(Hello, #[serde(deserialize_with = "added_field")] Option<String>),
+    }
+    let hello = Hello { version: VERSION, join: true, ..Hello::default() };
+    let (old, new) = (Message::Hello(hello.clone().into()), |it| Later::Hello(hello.clone(), it));
+    let bytes = postcard::to_stdvec(&new(Some("more".into()))).unwrap();
+    assert_eq!(postcard::from_bytes(&bytes), Ok(new(Some("more".into()))));
+    assert_eq!(postcard::from_bytes(&encoded(&old)), Ok(new(None)));
+    assert_eq!(Message::decode(&bytes), Ok(old));
 }
 
 proptest! {

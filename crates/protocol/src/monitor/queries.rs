@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::{MonitorId, MonitorMessage};
-use crate::limits::QUERY_TIMEOUT;
+use crate::limits::{QUERY_SKIPS, QUERY_TIMEOUT};
 use crate::{Input, Machine, Message, Nonce, Output, PeerId, Target};
 
 #[derive(Clone, Copy)]
@@ -16,6 +16,8 @@ pub(super) struct Query {
     dialled_at: Duration,
     /// When the connection was made, and the nonce went.
     pub asked_at: Option<Duration>,
+    /// How many unknown messages have come.
+    skipped: u8,
 }
 
 /// Ids grow with time, so the first is the oldest.
@@ -41,7 +43,13 @@ impl Queries {
 impl Machine {
     pub(super) fn query(&mut self, target: Target) {
         let (peer, now) = (self.peers.next_dial(), self.out.now);
-        let query = Query { target, nonce: self.out.rng.random(), dialled_at: now, asked_at: None };
+        let query = Query {
+            target,
+            nonce: self.out.rng.random(),
+            dialled_at: now,
+            asked_at: None,
+            skipped: 0,
+        };
         self.queries.0.insert(peer, query);
         self.out.queue.push_back(Output::Dial { peer, target, sparing: false });
     }
@@ -69,6 +77,10 @@ impl Machine {
         }
         let is_closed = matches!(input, Input::Closed { .. });
         let goes_on = match query.target {
+            _ if matches!(input, Input::Received { message: Message::Unknown, .. }) => {
+                query.skipped += 1;
+                query.skipped <= QUERY_SKIPS
+            }
             Target::Sounding { provider, .. } => self.on_sounding_input(provider, query, input),
             Target::Monitor(monitor) => self.on_monitors_input(monitor, query, input),
             _ => false,

@@ -19,3 +19,13 @@ fn calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn() {
     bench.relay(0, Message::Answer { call: 3, body: None });
     assert_eq!(asked(&bench), most + 1);
 }
+
+#[test]
+fn unknown_messages_are_skipped_within_the_rate() {
+    let mut bench = Bench::synced(1);
+    let mut expelled_after = |count| {
+        (0..count).for_each(|_| bench.relay(0, Message::Unknown));
+        bench.machine.stats().peers_expelled
+    };
+    assert_eq!([expelled_after(3_000), expelled_after(1_001)], [0, 1]);
+}

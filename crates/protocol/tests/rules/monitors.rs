@@ -410,3 +410,14 @@ fn a_provider_calls_the_monitors_with_each_heartbeat_while_it_is_swamped() {
         assert_eq!(provider.monitor_calls, calls, "{callers} callers");
     }
 }
+
+#[test]
+fn a_report_may_follow_a_few_unknown_messages() {
+    for (unknown, reports) in [(16, 1), (17, 0)] {
+        let mut bench = Bench::arriving(0..1, hang);
+        let (peer, _) = bench.question(0);
+        (0..unknown).for_each(|_| bench.give(Input::Received { peer, message: Message::Unknown }));
+        bench.report(0..1, &down(0..1));
+        assert_eq!(bench.machine.stats().monitor_reports, reports);
+    }
+}

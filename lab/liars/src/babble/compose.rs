@@ -118,6 +118,7 @@ impl Composer<'_> {
             Kind::HasFalseProof => {
                 Message::HasFalseProof { version: self.pick(&[Run::VERSION, 0]) }
             }
+            Kind::Unknown => Message::Unknown,
             Kind::GetFalseProof => Message::GetFalseProof,
             Kind::FalseProof => Message::FalseProof(self.piece()),
             Kind::HoldsRuns => Message::HoldsRuns(self.runs()),

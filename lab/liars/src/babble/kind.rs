@@ -81,4 +81,5 @@ kinds! {
     GetFalseDissents: 1,
     FalseDissents: 2,
     Monitor: 1,
+    Unknown: 1,
 }
