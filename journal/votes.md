@@ -24,6 +24,28 @@ Three more rules follow from the same idea:
 - A blamed provider can hold a block back.
 - Dissenters are weighed against the voters, and not against the whole roster. A tie refuses.
 
+## Only witnesses outvote the absent
+
+**Problem.** A round took the votes of the providers that it could not reach, and left the earlier signatures of others that were just as far away. Random faults found that
+[twice](bugs/lost-backers-outvote-the-one-heard.md), and each fix covered its own seed. A sweep then tried 690 splits in each of three places, with three backers among seven providers.
+Each split lasts from 1 to 69 s and leaves one honest provider in reach, with or without one backer. These are the splits after which the node showed the backers' block.
+
+| Rule | Early in a block round | Early in a dissent round | After a block round that all answered |
+|---|---|---|---|
+| Only the backers' word starts a block round's deadline | 85 | 353 | 310 |
+| **The vote counts only the witnesses of each absence** | 0 | 0 | 0 |
+
+The first rule was in the wrong place. A deadline that has started does not stop, and every kind of round makes providers absent, so the question belongs to the vote.
+
+| Other option, not built | Why it lost |
+|---|---|
+| Call the backers too | Every node would visit them in every slow round |
+| Make a provider absent if it is unheard late in the round | Its next heartbeat would end everyone's absence, and a slow honest one would lose its say |
+| Hold the round open until those that answered are heard again | Liars could take turns to keep it open |
+| Count any signature made after the calls | When a split heals, the backers may be heard first |
+
+A provider that signs every 10 s can miss the 5.5 s between the two calls. If the block needs its vote, that costs a second round. Providers sign every 5 s while they lack a majority, so it happens only when the node reaches fewer of them than they do.
+
 ## The price
 
 | Case | Before | Now |

@@ -28,6 +28,7 @@ mod showing;
 pub(crate) mod table;
 mod vote;
 pub(crate) mod watch;
+mod witnesses;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -52,7 +53,7 @@ use self::roster::Roster;
 pub(crate) use self::round::LineTest;
 use self::rounds::Rounds;
 use self::showing::{Showing, Shown};
-use self::vote::Vote;
+use self::vote::{Outcome, Vote};
 use crate::limits::{MAX_LAG, OUT_OF_TOUCH, QUIET_INTERVALS};
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
@@ -444,8 +445,12 @@ impl CrossCheck {
         let (choice, wanted) = loop {
             let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
             self.roster.assess(now, &mut self.alarm, &choice, applied);
-            let wanted = self.vote(now, &choice).winner(self.rounds.asked());
-            let (wanted, alarm) = (wanted.cloned(), &mut self.alarm);
+            let (vote, asked) = (self.vote(now, &choice), self.rounds.asked());
+            let Outcome { winner: wanted, lacks_witnesses } = vote.count(asked);
+            if lacks_witnesses {
+                self.rounds.ask_again_above(wanted.clone());
+            }
+            let alarm = &mut self.alarm;
             let progress =
                 self.rounds.advance(now, alarm, &mut self.roster, &choice, wanted.as_ref());
             self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));

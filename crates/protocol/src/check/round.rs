@@ -14,6 +14,8 @@ use kestrel_poll::{Poll, ProviderSet, Rule, Timer};
 
 use super::blockage::{Blockage, Step};
 use super::last_test::{self, LastTest};
+use super::roster::Roster;
+use super::witnesses::Witnesses;
 use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE, SLOW_DIAL};
 use crate::{CloseReason, ProviderId};
 
@@ -43,6 +45,7 @@ pub(super) struct Round {
     retry: Option<Retry>,
     blockage: Blockage,
     last_test: LastTest,
+    witnesses: Witnesses,
 }
 
 /// A second call to the providers whose visits failed, with a test of the node's own line beside it.
@@ -86,7 +89,7 @@ pub(super) struct Tally {
     pub relays_suffice: bool,
     /// Those that answered are a minority, and would not be with those that have signed higher blocks.
     pub looks_stale: bool,
-    /// When the providers whose word starts the deadline last signed.
+    /// When the newest statement of any provider was signed.
     pub last_signed: Option<Duration>,
 }
 
@@ -94,8 +97,8 @@ pub(super) struct Tally {
 pub(super) enum Decision {
     /// The round goes on. The node makes the calls, and looks again by `until`.
     Continue { calls: Calls, until: Duration },
-    /// The round is over, and these providers missed its deadline.
-    End { absent: ProviderSet },
+    /// The round is over, and `absent` missed its deadline while `witnesses` were in reach.
+    End { absent: ProviderSet, witnesses: ProviderSet },
 }
 
 impl Round {
@@ -113,6 +116,7 @@ impl Round {
             retry,
             blockage,
             last_test: LastTest::default(),
+            witnesses: Witnesses::since(now),
         }
     }
 
@@ -197,6 +201,7 @@ impl Round {
         self.retry.iter_mut().for_each(|retry| retry.line_works = false);
         if self.poll.timer.on_cut_off(now) {
             (self.stage, self.last_test) = (Stage::Calling, LastTest::default());
+            self.witnesses = Witnesses::since(now);
         }
     }
 
@@ -271,12 +276,20 @@ impl Round {
         self.poll.awaited().without(self.timed_out).without(self.refused())
     }
 
+    /// This is late enough for an outage to have ended, and early enough for an answer to count.
+    fn last_call_at(&self) -> Duration {
+        self.timer().deadline().map_or(Duration::MAX, |deadline| deadline - ANSWER_TAKES)
+    }
+
+    pub fn review_witnesses(&mut self, now: Duration, roster: &Roster) {
+        self.witnesses.review(now, self.last_call_at(), roster);
+    }
+
     fn stage_ends(&self, tally: Tally) -> Duration {
         match (self.stage, self.timer().deadline()) {
             (Stage::Listening, _) => self.timer().began() + LATE_AFTER,
             (_, None) => Duration::MAX,
-            // This is late enough for an outage to have ended, and early enough for an answer to count.
-            (Stage::Calling, Some(deadline)) => deadline - ANSWER_TAKES,
+            (Stage::Calling, _) => self.last_call_at(),
             (Stage::LastCall, Some(deadline)) if tally.looks_stale => deadline + ROUND_DEADLINE,
             (Stage::LastCall, Some(deadline)) => deadline,
         }
@@ -296,6 +309,7 @@ impl Round {
         if self.is_listening() {
             if is_due || !tally.relays_suffice {
                 self.poll.timer.on_asked(now);
+                self.witnesses = Witnesses::since(now);
                 (self.stage, ask) = (Stage::Calling, self.call(now));
             } else if self.called_at.is_none() && present.without(tally.blamed).is_empty() {
                 // Relays are unlikely to bring these answers, and a call costs the sound providers nothing.
@@ -318,13 +332,18 @@ impl Round {
             (true, false) => missing.without(self.refused()),
             (false, _) => missing,
         };
+        // Providers that were absent already cannot have been lost along with one that has answered.
+        if present.is_empty() && now < self.last_call_at() {
+            self.witnesses.add(tally.answered);
+        }
+        let witnesses = self.witnesses.seen();
         let has_run_out = trusts_silence && self.stage == Stage::LastCall && now >= stage_ends;
         if has_run_out && !in_reach.is_empty()
             || present.is_empty() && missing.without(self.refused()).is_empty()
         {
-            Decision::End { absent: missing }
+            Decision::End { absent: missing, witnesses }
         } else if self.poll.meets(Rule::AllHeard(needed)) {
-            Decision::End { absent: ProviderSet::default() }
+            Decision::End { absent: ProviderSet::default(), witnesses }
         } else {
             let calls = self.examine_failures(now, tally);
             let retest = (blockage == Some(Step::TestLine)).then_some(self.line_test());

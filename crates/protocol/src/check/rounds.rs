@@ -10,7 +10,7 @@ use super::downtime::OnlineClock;
 use super::roster::Roster;
 use super::round::{Calls, Decision, Round, Tally};
 use super::vote::voters;
-use super::watch::Watch;
+use super::watch::{Absence, Watch};
 use crate::limits::{ANSWER_TAKES, ASK_DIRECTLY, HEARTBEAT, LATE_AFTER, MAX_LAG};
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
@@ -79,22 +79,6 @@ impl Open {
         self.round.is_listening() || self.covers.as_ref().is_some_and(|it| it.contains(block))
     }
 
-    /// The latest time since which enough of the block's backers have signed to outvote the other
-    /// voters that answered. `None` if the backers are too few to carry the block without the missing.
-    ///
-    /// Only their word starts the deadline. A split that leaves the node with a few other providers
-    /// would otherwise cost the missing their votes, while backers that are just as far away kept theirs.
-    fn backed_at(&self, now: Duration, roster: &Roster) -> Option<Duration> {
-        let Question::Block(block) = self.question else { return None };
-        let (backers, others): (Vec<&Watch>, Vec<&Watch>) = (voters(roster).iter())
-            .map(|provider| &roster[provider])
-            .filter(|watch| self.has_answered(now, watch))
-            .partition(|watch| watch.has_signed(block));
-        let mut heard = Vec::from_iter(backers.iter().filter_map(|watch| watch.heard));
-        heard.sort_unstable();
-        heard.into_iter().nth_back(others.len())
-    }
-
     fn decide(
         &mut self,
         now: Duration,
@@ -129,8 +113,9 @@ impl Open {
             // The other questions lapse by themselves once enough providers have spoken.
             most_agree: self.question == Question::Tip
                 && roster.is_majority(answered().filter(agrees).count()),
-            last_signed: self.backed_at(now, roster).or(roster.last_signed()),
+            last_signed: roster.last_signed(),
         };
+        self.round.review_witnesses(now, roster);
         self.round.decide(now, tally)
     }
 }
@@ -171,6 +156,11 @@ impl Rounds {
     /// The absent providers have had their chance to speak against this block and its ancestors.
     pub fn asked(&self) -> Option<&Chain> {
         self.asked.as_ref()
+    }
+
+    /// Higher blocks need another round before they can win without the absent providers.
+    pub fn ask_again_above(&mut self, block: Option<Chain>) {
+        self.asked = block;
     }
 
     /// Every provider has had its chance to dissent from this branch.
@@ -241,8 +231,8 @@ impl Rounds {
                     progress.calls.ask = progress.calls.ask.with(calls.ask);
                     progress.calls.line_test = progress.calls.line_test.or(calls.line_test);
                 }
-                Decision::End { absent } => {
-                    self.end(place, roster, absent);
+                Decision::End { absent, witnesses } => {
+                    self.end(place, roster, absent, witnesses);
                     return Progress { has_ended: true, ..progress };
                 }
             }
@@ -251,10 +241,18 @@ impl Rounds {
     }
 
     /// Ends a round, and with it those about earlier blocks.
-    fn end(&mut self, place: usize, roster: &mut Roster, absent: ProviderSet) {
+    fn end(
+        &mut self,
+        place: usize,
+        roster: &mut Roster,
+        absent: ProviderSet,
+        witnesses: ProviderSet,
+    ) {
         let Open { question, since, covers, .. } = self.open.remove(place);
         self.open.drain(..place);
-        absent.iter().for_each(|provider| roster[provider].miss_deadline(since));
+        absent
+            .iter()
+            .for_each(|provider| roster[provider].miss_deadline(Absence { since, witnesses }));
         match question {
             Question::Tip => {
                 (self.knows_tip, self.asked) = (true, covers.filter(|_| !absent.is_empty()));

@@ -1,7 +1,8 @@
 //! Who has a vote, and which block of the target has most of the votes.
 //!
 //! Time alone takes nobody's vote. A provider loses it by giving it up when it is asked, by being
-//! barred, or by missing a round about the very block in question.
+//! barred, or by missing a round about the very block in question. In that last case it is outvoted only
+//! by the round's [witnesses](super::witnesses).
 
 use std::time::Duration;
 
@@ -70,6 +71,11 @@ impl Ballot {
             _ => Stance::Withheld,
         }
     }
+
+    /// It abstains on what it has signed, and still withholds the rest.
+    fn without_signature(self) -> Self {
+        Self { abstains: self.abstains.max(self.signed), ..self }
+    }
 }
 
 /// The highest block that more providers have signed than withhold, in both [`counts`].
@@ -97,12 +103,32 @@ pub(super) struct Vote<'a> {
     pub shown: Option<&'a Chain>,
 }
 
-impl<'a> Vote<'a> {
-    /// The highest block that most voters have reached. Absent providers may have come back
-    /// unnoticed, so they count against every block beyond `asked`, which they were asked about.
-    pub fn winner(&self, asked: Option<&Chain>) -> Option<&'a Chain> {
-        let ballots = self.ballots(voters(self.roster), self.height_of(asked));
-        self.target.ancestor(highest_winner(&ballots)?)
+pub(super) struct Outcome {
+    /// The highest block that most voters have reached.
+    pub winner: Option<Chain>,
+    /// A higher block would win, had its backers been in reach when the absent providers were called.
+    pub lacks_witnesses: bool,
+}
+
+impl Vote<'_> {
+    /// Absent providers may have come back unnoticed, so they count against every block beyond `asked`,
+    /// which they were asked about. A block wins either in spite of them, or among their witnesses.
+    pub fn count(&self, asked: Option<&Chain>) -> Outcome {
+        let voters = voters(self.roster);
+        let mut ballots = self.ballots(voters, self.height_of(asked));
+        let among_all = highest_winner(&ballots);
+        let mut winner = among_all;
+        let unwitnessed = self.roster.unwitnessed(self.now);
+        if !unwitnessed.is_empty() {
+            for provider in unwitnessed.iter().map(usize::from) {
+                ballots[provider] = ballots[provider].without_signature();
+            }
+            winner = highest_winner(&ballots).max(highest_winner(&self.ballots(voters, None)));
+        }
+        Outcome {
+            winner: winner.and_then(|height| self.target.ancestor(height)).cloned(),
+            lacks_witnesses: winner < among_all,
+        }
     }
 
     /// The voters that are late or behind without a signed dissent, if a higher block would win

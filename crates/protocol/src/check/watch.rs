@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
+use kestrel_poll::ProviderSet;
 
 use super::choice::Choice;
 use super::dissent::Record;
@@ -30,6 +31,15 @@ impl Anchor {
     }
 }
 
+/// A provider has missed the deadline of a round.
+#[derive(Clone, Copy)]
+pub(super) struct Absence {
+    /// It has proved no statement signed since this time.
+    pub since: Duration,
+    /// The providers that were in reach while it was called.
+    pub witnesses: ProviderSet,
+}
+
 pub(crate) struct Watch {
     pub latest: Option<Arc<Statement>>,
     /// The newest of its signed blocks whose header is known.
@@ -54,8 +64,7 @@ pub(crate) struct Watch {
     /// How it keeps up, going by `tip`: current, late or behind.
     pub(super) pace: Standing,
     pub inquiry: Inquiry,
-    /// It missed the deadline of a round, and has proved no statement signed since this time.
-    absent_since: Option<Duration>,
+    absence: Option<Absence>,
     pub(super) downtime: Downtime,
     pub(super) record: Record,
     pub false_dissents: FalseDissents,
@@ -81,7 +90,7 @@ impl Watch {
             lacking: None,
             pace: Standing::Current,
             inquiry: Inquiry::default(),
-            absent_since: None,
+            absence: None,
             downtime: Downtime::default(),
             record: Record::default(),
             false_dissents: FalseDissents::default(),
@@ -95,7 +104,7 @@ impl Watch {
     pub(super) fn on_wake(&mut self) {
         (self.anchor, self.heard, self.far_since, self.lacking) = (None, None, None, None);
         (self.unresolved_since, self.failed_to_prove) = (None, false);
-        (self.absent_since, self.inquiry) = (None, Inquiry::default());
+        (self.absence, self.inquiry) = (None, Inquiry::default());
         self.replaying_since = None;
     }
 
@@ -194,7 +203,7 @@ impl Watch {
     }
 
     pub fn is_absent(&self) -> bool {
-        self.absent_since.is_some()
+        self.absence.is_some()
     }
 
     /// Whether it is heard, and has yet to give the header of the block that it signs.
@@ -207,19 +216,28 @@ impl Watch {
         self.is_absent() && !self.owes_header(now)
     }
 
-    /// It is absent until it proves a statement signed from `since` on.
-    pub(super) fn miss_deadline(&mut self, since: Duration) {
-        self.absent_since = Some(since);
+    pub(super) fn miss_deadline(&mut self, absence: Absence) {
+        self.absence = Some(absence);
+    }
+
+    /// `None` unless it is absent.
+    pub(super) fn witnesses(&self) -> Option<ProviderSet> {
+        self.absence.map(|absence| absence.witnesses)
+    }
+
+    /// When the node made the last call that it has answered.
+    pub(super) fn answered_call_of(&self) -> Option<Duration> {
+        self.anchor.map(|anchor| anchor.asked_at)
     }
 
     /// Whether it missed a deadline and has been heard since.
     pub(super) fn has_returned(&self) -> bool {
-        self.absent_since.is_some_and(|at| self.heard >= Some(at))
+        self.absence.is_some_and(|absence| self.heard >= Some(absence.since))
             && self.unresolved_since.is_none()
     }
 
     pub(super) fn await_again(&mut self) {
-        self.absent_since = None;
+        self.absence = None;
     }
 
     /// Whether it has named its full node's tip, and has yet to give the ledger hash there.

@@ -21,6 +21,7 @@ mod rounds;
 mod serving;
 mod shares;
 mod signing;
+mod splits;
 mod stocking;
 mod swarm;
 mod votes;

@@ -12,7 +12,7 @@ use crate::bench::Bench;
 const OUTAGES: [CloseReason; 3] = [Local, Refused, Reset];
 
 #[track_caller]
-fn assert_never_shows(bench: &mut Bench, block: &str, seconds: u64) {
+pub fn assert_never_shows(bench: &mut Bench, block: &str, seconds: u64) {
     for second in 0..seconds {
         assert_ne!(bench.shows(), Ok(block), "after {second} s");
         bench.wait(1);
@@ -263,39 +263,5 @@ fn hosts_that_let_every_test_of_the_line_hang_hold_a_round_for_a_bounded_time() 
     bench.reach(0..1, "a2");
     // A heartbeat, 14.5 s until the test has failed, 30 s with the clock stopped, and one more round.
     bench.wait(65);
-    assert_eq!(bench.shows(), Ok("a2"));
-}
-
-#[test]
-fn backers_that_are_lost_before_a_round_calls_do_not_outvote_the_provider_in_reach() {
-    // The test of the line dials one of the first four at random, so each takes a turn in reach.
-    for in_reach in 0..4 {
-        let mut bench = Bench::synced(7);
-        bench.heartbeat = HEARTBEAT / 2;
-        bench.change(0..7, |script| script.stands_firm = true);
-        bench.wait(1);
-        for backer in (0..4).filter(|provider| *provider != in_reach) {
-            bench.reach(backer..backer + 1, "a2");
-        }
-        bench.wait(1);
-        bench.change(0..7, |script| script.mute = true);
-        bench.change(in_reach..in_reach + 1, |script| script.mute = false);
-        assert_never_shows(&mut bench, "a2", 90);
-        bench.change(0..7, |script| script.mute = false);
-        assert_never_shows(&mut bench, "a2", 30);
-    }
-}
-
-#[test]
-fn lost_backers_do_not_hold_back_a_block_that_the_provider_in_reach_signs() {
-    let mut bench = Bench::synced(7);
-    bench.heartbeat = HEARTBEAT / 2;
-    bench.change(2..6, |script| script.mute = true);
-    bench.reach(0..2, "a2");
-    bench.wait(1);
-    bench.change(0..2, |script| script.mute = true);
-    bench.wait(3);
-    bench.reach(6..7, "a2");
-    bench.wait(7);
     assert_eq!(bench.shows(), Ok("a2"));
 }

@@ -1,0 +1,114 @@
+//! A split that hides a block's backers along with the honest majority gets that block no win.
+
+use std::ops::Range;
+
+use kestrel_protocol::limits::HEARTBEAT;
+
+use crate::bench::Bench;
+use crate::outages::assert_never_shows;
+
+const BACKERS: [u8; 3] = [0, 2, 3];
+const HONEST: [u8; 4] = [1, 4, 5, 6];
+/// Who stays in reach: an honest provider, with or without a backer.
+const SIDES: [Range<u8>; 2] = [0..2, 1..2];
+
+/// Seven providers, `phase` seconds after a heartbeat. Honest ones are heard only when they are called.
+fn before_the_block(phase: u64) -> Bench {
+    let mut bench = Bench::synced(7);
+    bench.heartbeat = HEARTBEAT / 2;
+    bench.change(0..7, |script| script.stands_firm = true);
+    bench.wait(4 + phase);
+    for provider in HONEST {
+        bench.providers[usize::from(provider)].is_unrelayed = true;
+    }
+    bench
+}
+
+fn back(bench: &mut Bench, tip: &str) {
+    BACKERS.into_iter().for_each(|backer| bench.reach(backer..backer + 1, tip));
+}
+
+/// Tries splits of every length after `begin`. The backers are the first to be heard after each.
+#[track_caller]
+fn assert_no_split_shows(block: &str, begin: impl Fn(&mut Bench)) {
+    let mut shown = Vec::new();
+    for (side, phase) in SIDES.iter().flat_map(|side| (0..5).map(move |phase| (side, phase))) {
+        for lasts in 1..70 {
+            let mut bench = before_the_block(phase);
+            begin(&mut bench);
+            for second in 0..lasts + 25 {
+                for (script, provider) in bench.providers.iter_mut().zip(0..) {
+                    script.mute = second < lasts && !side.contains(&provider);
+                }
+                bench.wait(1);
+                if bench.shows() == Ok(block) {
+                    shown.push((side, phase, lasts, second));
+                    break;
+                }
+            }
+        }
+    }
+    assert!(shown.is_empty(), "{} splits, such as {:?}", shown.len(), shown[0]);
+}
+
+#[test]
+fn no_split_early_in_a_block_round_lets_lost_backers_win() {
+    assert_no_split_shows("a2", |bench| {
+        bench.providers[1].answer_takes = HEARTBEAT / 5;
+        back(bench, "a2");
+        bench.wait(1);
+    });
+}
+
+#[test]
+fn no_split_early_in_a_dissent_round_lets_lost_backers_win() {
+    assert_no_split_shows("a4", |bench| {
+        bench.change(4..7, |script| script.mute = true);
+        bench.wait(20);
+        bench.change(1..2, |it| (it.dissent, it.is_unrelayed) = (Some("a2".into()), false));
+        back(bench, "a4");
+        bench.wait(2);
+    });
+}
+
+#[test]
+fn no_split_after_a_block_round_lets_lost_backers_win() {
+    assert_no_split_shows("a2", |bench| {
+        back(bench, "a2");
+        bench.wait(15);
+    });
+}
+
+#[test]
+fn backers_that_are_lost_before_a_round_calls_do_not_outvote_the_provider_in_reach() {
+    // The test of the line dials one of the first four at random, so each takes a turn in reach.
+    for in_reach in 0..4 {
+        let mut bench = Bench::synced(7);
+        bench.heartbeat = HEARTBEAT / 2;
+        bench.change(0..7, |script| script.stands_firm = true);
+        bench.wait(1);
+        for backer in (0..4).filter(|provider| *provider != in_reach) {
+            bench.reach(backer..backer + 1, "a2");
+        }
+        bench.wait(1);
+        bench.change(0..7, |script| script.mute = true);
+        bench.change(in_reach..in_reach + 1, |script| script.mute = false);
+        assert_never_shows(&mut bench, "a2", 90);
+        bench.change(0..7, |script| script.mute = false);
+        assert_never_shows(&mut bench, "a2", 30);
+    }
+}
+
+#[test]
+fn lost_backers_do_not_hold_back_a_block_that_the_provider_in_reach_signs() {
+    let mut bench = Bench::synced(7);
+    bench.heartbeat = HEARTBEAT / 2;
+    bench.change(2..6, |script| script.mute = true);
+    bench.reach(0..2, "a2");
+    bench.wait(1);
+    bench.change(0..2, |script| script.mute = true);
+    bench.wait(3);
+    bench.reach(6..7, "a2");
+    bench.wait(7);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
