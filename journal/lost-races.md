@@ -99,5 +99,5 @@ The audit's traders met at one standing offer only by chance, so its run `races`
 
 ## Left open
 
-- An order does not go on if it is [outbid after its reply](bugs/outbid-order-stops.md), if [the node restarts](bugs/restart-ends-order.md), or if [its maker stalls](bugs/stalled-order-stops.md).
+- An order does not go on if it is [outbid after its reply](bugs/outbid-order-stops.md) or if [the node restarts](bugs/restart-ends-order.md).
 - A provider that falsely says that it is busy keeps a node from asking for taken rows until the next block. The book then shows too many rows, and orders don't go by it.

@@ -150,8 +150,12 @@ pub const MAX_LOSSES: u8 = 64;
 /// How long an order waits for the providers' verdict on a swap, before it takes the swap as made.
 pub(crate) const VERDICT_TIME: Duration = ms(8_000);
 /// An order whose maker has been silent for this long pings up to this many of the next best.
-pub(crate) const ROLL_CALL_AFTER: Duration = ms(1_000);
+pub(crate) const ROLL_CALL_AFTER: Duration = ms(400);
 pub(crate) const ROLL_CALL_MAKERS: usize = 12;
+/// An order that has another row leaves a maker that has been silent for this long, and for this many
+/// times as long as a provider takes to answer.
+pub(crate) const OVERDUE_AFTER: Duration = ms(1_000);
+pub(crate) const OVERDUE_ROUND_TRIPS: u32 = 4;
 /// The rows in a provider's shortlist, and how long most providers have to give one.
 pub const SHORTLIST_ROWS: usize = 32;
 pub(crate) const SHORTLIST_TIMEOUT: Duration = ms(1_500);

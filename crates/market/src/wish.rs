@@ -35,7 +35,7 @@ pub struct Wish {
     /// The worst rate of those, as its maker sees it.
     worst: Option<Terms>,
     tried: BTreeSet<RowId>,
-    /// The sheets whose makers have named a quote that does not fit.
+    /// The sheets whose makers are silent, or have named a quote that does not fit.
     passed: BTreeSet<OutPoint>,
     /// The quotes that makers have named in place of listed ones, each alone in its stall.
     changed: Vec<(RowId, Stall)>,
@@ -166,6 +166,13 @@ impl Wish {
     /// Lets the order try a row again.
     pub(crate) fn put_back(&mut self, fill: &Fill) {
         self.tried.remove(&fill.row);
+        self.passed.remove(&fill.row.outpoint);
+    }
+
+    /// Leaves out every row of a fill's listing.
+    pub(crate) fn pass_over(&mut self, fill: &Fill) {
+        self.passed.insert(fill.row.outpoint);
+        self.changed.retain(|(id, _)| id.outpoint != fill.row.outpoint);
     }
 
     /// Keeps an order for one row on that row, whose id changes when its maker lists on another stake.

@@ -13,9 +13,7 @@ use super::races::Races;
 use super::roll_call::RollCall;
 use super::swap::{Milestone, Swap};
 use super::unspent::{UnspentCheck, Verdict};
-use crate::limits::{
-    MAX_FILLS, MAX_SKIPPED, ROLL_CALL_AFTER, ROLL_CALL_MAKERS, SEARCH_POLL, VERDICT_TIME,
-};
+use crate::limits::{MAX_FILLS, MAX_SKIPPED, SEARCH_POLL, VERDICT_TIME};
 use crate::{Fill, Source, Wish, api};
 
 const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
@@ -99,8 +97,6 @@ pub(super) struct Filling {
     /// When it began on the present row.
     began: Duration,
     roll_call: RollCall,
-    /// Whether it has pinged the next makers while waiting for the present one.
-    has_called_ahead: bool,
     stage: Stage,
 }
 
@@ -123,8 +119,10 @@ enum Made {
     Swap,
     /// Another taker has got the row, and the swap in this item is to be replaced.
     Loss(u64),
-    /// The maker has not completed the swap, for this cause.
-    Stall(String),
+    /// The maker has not completed the swap in this item, for this cause, and still could.
+    Stall(u64, String),
+    /// The same, but one of the swap's coins is spent, so the maker may have sent it after all.
+    Doubt(String),
     /// The swap may or may not go through, and its item says why.
     Halt,
 }
@@ -145,8 +143,7 @@ impl Filling {
             chooser: Chooser::new(turn, ticket.side, ticket.order.dry_run),
             races: Races::new(ticket.key.clone(), turn.now()),
             began: turn.now(),
-            roll_call: RollCall::default(),
-            has_called_ahead: false,
+            roll_call: RollCall::inherit(turn),
             stage: Stage::Choosing,
         })
     }
@@ -168,6 +165,7 @@ impl Filling {
         self.refresh(turn);
         if let Some(id) = self.races.ties().replaces
             && turn.wallet.fate(id) != Ok(Fate::Won)
+            && !self.races.has_stalled(id)
         {
             self.done.skipped.push(format!("item {id} is signed, but has lost a race"));
         }
@@ -183,32 +181,36 @@ impl Filling {
     }
 
     pub fn poll(&mut self, turn: &mut Turn, ticket: &Ticket) -> Poll<Result<(), Error>> {
-        let outcome = self.advance(turn, ticket);
-        let is_unanswered = match &self.stage {
-            Stage::Calling(_) => true,
-            Stage::Swapping(_, swap) => swap.is_unanswered(),
-            Stage::Syncing | Stage::Choosing | Stage::Taking(..) | Stage::Sending(..) => false,
-        };
-        if is_unanswered && !self.has_called_ahead && turn.has_reached(self.began + ROLL_CALL_AFTER)
-        {
-            self.call_ahead(turn);
+        let mut outcome = self.advance(turn, ticket);
+        while outcome.is_pending() && self.leave_silent_maker(turn) {
+            outcome = self.advance(turn, ticket);
         }
         if outcome.is_pending() {
             self.roll_call.poll(turn);
+        } else {
+            self.races.end(turn);
+            std::mem::take(&mut self.roll_call).bequeath(turn);
         }
         outcome
     }
 
-    /// Pings the makers that the order would try next, so that their time-outs run together.
-    fn call_ahead(&mut self, turn: &mut Turn) {
-        let mut wish = self.wish.clone();
-        let next = std::iter::from_fn(|| wish.next(turn.gossip.book(), turn.now()));
-        let next: Vec<_> = next.take(MAX_SKIPPED).collect();
-        next.iter()
-            .filter(|fill| self.roll_call.call(turn, fill))
-            .take(ROLL_CALL_MAKERS)
-            .for_each(drop);
-        self.has_called_ahead = true;
+    /// Leaves a maker that is overdue, if the order has another row to go to, and says whether it has.
+    fn leave_silent_maker(&mut self, turn: &mut Turn) -> bool {
+        let fill = match &self.stage {
+            Stage::Calling(fill) => fill,
+            Stage::Swapping(fill, swap) if swap.is_unanswered() => fill,
+            _ => return false,
+        };
+        let Poll::Ready(silent) = self.roll_call.pass_silent(turn, &mut self.wish, fill) else {
+            return false;
+        };
+        if let Stage::Swapping(..) = self.stage {
+            self.roll_call.note_unanswered(fill);
+        }
+        let note = |fill: &Fill| format!("{}: {}", priced(fill.terms), Failure::Absent);
+        self.done.skipped.extend(silent.iter().map(note));
+        self.stage = Stage::Choosing;
+        true
     }
 
     fn advance(&mut self, turn: &mut Turn, ticket: &Ticket) -> Poll<Result<(), Error>> {
@@ -290,8 +292,9 @@ impl Filling {
                             self.refresh(turn);
                             let stall =
                                 stall.map(|cause| format!("item {id} is signed, but {cause}"));
-                            (fill, Ok(stall.map_or(Made::Swap, Made::Stall)))
+                            (fill, Ok(stall.map_or(Made::Swap, Made::Doubt)))
                         }
+                        Ok(Milestone::Stalled(id, cause)) => (fill, Ok(Made::Stall(id, cause))),
                         Ok(Milestone::Lost(id)) => (fill, Ok(Made::Loss(id))),
                         Err(failure) => (fill, Err(failure)),
                     }
@@ -305,6 +308,7 @@ impl Filling {
     }
 
     fn choose(&mut self, turn: &mut Turn) -> Poll<Option<Choice>> {
+        self.roll_call.restore_latecomers(turn, &mut self.wish);
         let choice = ready!(self.chooser.poll(turn, &mut self.wish, self.races.losses()));
         // A repeat finds only so many items, and a replacement may need one of its own.
         let is_spent = self.done.skipped.len() >= MAX_SKIPPED || self.done.fills.len() >= MAX_FILLS;
@@ -321,7 +325,7 @@ impl Filling {
     /// Starts on a live row, or on the offers of which it is to take one.
     fn begin(&mut self, turn: &mut Turn, ticket: &Ticket, choice: Choice) {
         let Choice { mut fills, is_checked, .. } = choice;
-        (self.began, self.has_called_ahead) = (turn.now(), false);
+        self.began = turn.now();
         let lots = Vec::from_iter(fills.iter().filter_map(|fill| match &fill.source {
             Source::Standing(offer) => Some((offer.outpoint, offer.prevout())),
             Source::Live(_) => None,
@@ -346,6 +350,7 @@ impl Filling {
         if self.races.ties().replaces.is_none() && self.rehearse(turn, ticket, fill)? {
             return Ok(false);
         }
+        self.roll_call.call(turn, fill);
         let (worst, ties) = (self.wish.worst_for(fill), self.races.ties().clone());
         let swap = Swap::new(stall.clone(), quote, fill.terms, worst, self.fees(ticket), ties);
         self.stage = Stage::Swapping(fill.clone(), swap.into());
@@ -441,7 +446,7 @@ impl Filling {
         fill: &Fill,
         made: Result<Made, Failure>,
     ) -> Result<bool, Error> {
-        let has_stalled = matches!(made, Ok(Made::Stall(_)));
+        let has_stalled = matches!(made, Ok(Made::Stall(..) | Made::Doubt(_)));
         let is_taken = made.is_ok() && fill.row.quote.is_none() && !ticket.order.dry_run;
         // A node that was paused meanwhile has let its own time-outs pass.
         let can_judge = !turn.was_paused_since(self.began);
@@ -460,8 +465,15 @@ impl Filling {
                     self.fees_paid.saturating_add(fee.0.try_into().unwrap_or(u64::MAX));
             }
             Ok(Made::Loss(id)) => self.races.note_lost(turn, id)?,
+            Ok(Made::Stall(id, cause)) => {
+                self.done
+                    .skipped
+                    .push(format!("{}: after item {id} was signed, {cause}", priced(fill.terms)));
+                self.wish.pass_over(fill);
+                self.races.note_stalled(turn, id)?;
+            }
             // Such a swap may yet be mined, so the same tokens must not be traded twice.
-            Ok(Made::Stall(cause)) => {
+            Ok(Made::Doubt(cause)) => {
                 self.done.skipped.push(cause);
                 return Ok(false);
             }
@@ -485,7 +497,8 @@ impl Filling {
                 }
                 match failure {
                     Failure::Short(error) => _ = self.done.shortfall.get_or_insert(error),
-                    Failure::Absent | Failure::Unchecked | Failure::FeeRate(_) => {}
+                    Failure::Absent => self.wish.pass_over(fill),
+                    Failure::Unchecked | Failure::FeeRate(_) => {}
                     Failure::Changed(quote) => {
                         turn.gossip.book_mut().amend(fill, quote, turn.situation.now.elapsed)
                     }

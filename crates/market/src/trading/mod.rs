@@ -39,6 +39,7 @@ pub use self::order::OrderError;
 use self::order::Orders;
 pub use self::own::find_own;
 use self::publisher::Publisher;
+use self::roll_call::RollCall;
 use self::turn::{Agenda, Turn};
 use crate::api::{Order, Traded};
 use crate::limits::AWAY_BLOCKS;
@@ -181,6 +182,7 @@ impl Trading {
         }
         self.counter.poll(turn);
         self.orders.poll(turn);
+        RollCall::inherit(turn).bequeath(turn);
         self.canceller.poll(turn);
         self.publisher.poll(turn, &self.counter);
     }

@@ -7,6 +7,7 @@ use bitcoin::Txid;
 use kestrel_wallet::{Error, Ties};
 
 use super::Turn;
+use super::canceller::cancel;
 use super::unspent::UnspentCheck;
 use crate::limits::{MAX_LOSSES, ORDER_TIME, RACING_TIME, SEARCH_POLL};
 
@@ -19,6 +20,8 @@ pub(super) struct Races {
     /// providers, since one quick liar can be behind the verdict too.
     own_coins: Option<UnspentCheck>,
     is_chained: bool,
+    /// The last item with a version that its maker has not completed, and still could.
+    stalled: Option<u64>,
     began: Duration,
     /// No further swap starts after this.
     deadline: Duration,
@@ -27,7 +30,15 @@ pub(super) struct Races {
 impl Races {
     pub fn new(key: Option<String>, now: Duration) -> Self {
         let (ties, deadline) = (Ties { key, ..Ties::default() }, now + ORDER_TIME);
-        Self { ties, losses: 0, own_coins: None, is_chained: false, began: now, deadline }
+        Self {
+            ties,
+            losses: 0,
+            own_coins: None,
+            is_chained: false,
+            stalled: None,
+            began: now,
+            deadline,
+        }
     }
 
     pub fn ties(&self) -> &Ties {
@@ -55,6 +66,24 @@ impl Races {
         self.deadline = (turn.now() + ORDER_TIME).min(self.began + RACING_TIME);
         self.note_late();
         Ok(())
+    }
+
+    /// The maker has not completed the swap in this item. Replacing the swap ends that maker's option as
+    /// a cancellation would, and costs no second fee.
+    pub fn note_stalled(&mut self, turn: &mut Turn, id: u64) -> Result<(), Error> {
+        self.stalled = Some(id);
+        self.note_lost(turn, id)
+    }
+
+    pub fn has_stalled(&self, id: u64) -> bool {
+        self.stalled == Some(id)
+    }
+
+    /// Cancels a stalled swap that the order has found nothing to replace with.
+    pub fn end(&self, turn: &mut Turn) {
+        if let Some(id) = self.ties.replaces.filter(|&id| self.has_stalled(id)) {
+            cancel(turn, id, "the maker did not complete the swap");
+        }
     }
 
     pub fn note_signed(&mut self, swap: Txid) {

@@ -8,7 +8,6 @@ use kestrel_wallet::limits::MAX_QUERY_OUTPUTS;
 use kestrel_wallet::{Error, FeeLimit, Share, Terms, Ties};
 
 use super::Turn;
-use super::canceller::cancel;
 use super::filling::Failure;
 use super::line::MakerCall;
 use super::unspent::{SpendWatch, UnspentCheck, Verdict, connect};
@@ -72,9 +71,10 @@ struct Firm {
 pub(super) enum Milestone {
     /// The wallet has signed the swap, as this item.
     Signed(u64),
-    /// The maker has completed that item, or else this says why not. It is then being cancelled,
-    /// unless another transaction has already shut it out.
+    /// The maker has completed that item, or else this says why not. One of its coins is then spent.
     Ended(u64, Option<String>),
+    /// The maker has not completed that item, for this cause, and can until its coins are spent.
+    Stalled(u64, String),
     /// The maker has given its coins to another taker, as providers bear out.
     Lost(u64),
 }
@@ -148,21 +148,21 @@ impl Swap {
                 let &Signed { id, has_lapsed, .. } =
                     self.signed.as_ref().expect("only a signed swap ends so");
                 // If one of its coins is spent, the next block ends the swap one way or the other.
-                if !ready!(watch.poll(turn)) {
-                    cancel(turn, id, "the maker did not complete the swap");
-                } else if has_lapsed {
-                    return Poll::Ready(Ok(Some(Milestone::Lost(id))));
-                }
-                Ok(Some(Milestone::Ended(id, Some(std::mem::take(cause)))))
+                Ok(Some(match ready!(watch.poll(turn)) {
+                    false => Milestone::Stalled(id, std::mem::take(cause)),
+                    true if has_lapsed => Milestone::Lost(id),
+                    true => Milestone::Ended(id, Some(std::mem::take(cause))),
+                }))
             }
         })
     }
 
     fn ask_for_share(&mut self, turn: &mut Turn) -> Result<(), Failure> {
         let ticket = Ticket(turn.secret());
-        let bond = turn
-            .wallet
-            .bond(&ticket.bond_text(&self.stall.key), self.signed.as_ref().map(|it| it.id))?;
+        let bond = turn.wallet.bond(
+            &ticket.bond_text(&self.stall.key),
+            self.signed.as_ref().map(|it| it.id).or(self.ties.replaces),
+        )?;
         let (quote, terms) = (self.quote, self.terms.mirrored());
         let request = Request::Share { ticket, quote, terms, bond: bond.into() };
         connect(turn);

@@ -9,6 +9,7 @@ use kestrel_wallet::{Ledger, Wallet};
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 
+use super::roll_call::RollCall;
 use super::{Effect, Situation};
 use crate::Gossip;
 use crate::limits::{PAUSED_AFTER, SWAP_TIME};
@@ -27,6 +28,8 @@ pub(super) struct Agenda {
     /// When a turn last came long after its deadline.
     resumed: Option<Duration>,
     pub awaits_book: bool,
+    /// The pings that the last order has left open.
+    pub roll_call: RollCall,
     pub effects: Vec<Effect>,
 }
 
@@ -43,6 +46,7 @@ impl Agenda {
             deadline,
             resumed,
             awaits_book,
+            roll_call: RollCall::default(),
             effects,
         }
     }

@@ -400,19 +400,44 @@ fn a_cancellation_in_mid_race_ends_the_order() {
     assert_eq!(floor.tokens()[1], 1_000);
 }
 
-#[test]
-#[should_panic(expected = "open bug stalled-order-stops")]
-fn an_order_whose_maker_stalls_takes_the_next_row() {
-    let (mut floor, _) = floor_with(&[(100, 15_000)]);
+/// The taker signs for the live quote, whose maker then hears nothing more.
+fn stall(floor: &mut Floor, limit: u64) {
     floor.nodes[TAKER].delay = seconds(0.5);
-    floor.nodes[TAKER].trading.order(Side::Buy, hundred_for(15_000), None);
+    floor.nodes[TAKER].trading.order(Side::Buy, hundred_for(limit), None);
     while floor.nodes[TAKER].trader.items()[0].state != State::Signed {
         assert!(floor.results.is_empty(), "{:?}", floor.results);
         floor.run(seconds(0.1));
     }
     floor.hosts.iter_mut().for_each(|host| host.1 = Habit::Silent);
-    floor.run(seconds(30.0));
-    assert_eq!(floor.tokens()[1], 1_100, "open bug stalled-order-stops");
+}
+
+#[test]
+fn an_order_whose_maker_stalls_takes_the_next_row() {
+    for (limit, state, tokens) in
+        [(15_000, State::Confirmed, 1_100), (14_999, State::Cancelled, 1_000)]
+    {
+        let (mut floor, _) = floor_with(&[(100, 15_000)]);
+        stall(&mut floor, limit);
+        floor.run(seconds(30.0));
+        assert_eq!((floor.swaps(), floor.tokens()[1]), (vec![(state, 100)], tokens));
+        assert_eq!(floor.nodes[TAKER].trader.wallet.stalled_swaps(), []);
+    }
+}
+
+#[test]
+fn a_stalled_swap_is_cancelled_if_its_replacement_loses_too() {
+    let (mut floor, offers) = floor_with(&[(100, 15_000)]);
+    stall(&mut floor, 15_000);
+    floor.nodes[TAKER].is_sending = true;
+    let id = floor.nodes[TAKER].trader.items()[0].id;
+    let stalled = floor.nodes[TAKER].trader.wallet.newest_swap(id);
+    while floor.nodes[TAKER].trader.wallet.newest_swap(id) == stalled {
+        assert!(floor.results.is_empty(), "{:?}", floor.results);
+        floor.run(seconds(0.1));
+    }
+    floor.nodes[RIVAL].trader.place(&mut floor.world, Action::Take(offers[0].clone()));
+    floor.deliver();
+    assert_eq!(floor.swaps(), [(State::Cancelled, 100)]);
 }
 
 #[test]

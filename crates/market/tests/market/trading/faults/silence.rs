@@ -23,7 +23,7 @@ impl Floor {
     /// The taker's node stands still for all of the order's time, while it waits for the first maker.
     fn order_with_a_pause(&mut self, order: Order) -> Result<Box<Traded>, OrderError> {
         self.nodes[TAKER].trading.order(Side::Buy, order, None);
-        self.run(seconds(2.0));
+        self.run(seconds(1.0));
         self.now += seconds(15.0);
         self.run(seconds(30.0));
         self.results.pop().unwrap()
@@ -129,4 +129,31 @@ fn a_maker_trades_as_soon_as_one_of_its_providers_is_back() {
     floor.nodes[MAKER].providers[2] = Habit::Honest;
     floor.run(seconds(2.0));
     assert_eq!(state_of(&floor.results.pop().unwrap().unwrap()), State::Pending);
+}
+
+#[test]
+fn three_sleeping_makers_cost_a_preview_and_its_order_one_short_wait() {
+    for dry_runs in [&[false][..], &[true, false]] {
+        let mut floor = Floor::with_sleepers(&[10_500]);
+        for (&dry_run, wait) in dry_runs.iter().zip([1.4, 0.0]) {
+            let order = Order { dry_run, ..purchase(100, 11_000) };
+            floor.nodes[TAKER].trading.order(Side::Buy, order, None);
+            floor.run(seconds(wait));
+            assert_eq!(floor.results.pop().unwrap().unwrap().price, Some(Units(10_500)));
+        }
+    }
+}
+
+#[test]
+fn a_slow_maker_is_waited_for_if_the_takers_own_line_is_slow_or_no_other_row_will_do() {
+    for (slow, limit, price) in
+        [(TAKER, 11_000, 10_000), (MAKER, 10_000, 10_000), (MAKER, 11_000, 10_500)]
+    {
+        let mut floor = Floor::new();
+        floor.nodes[MAKER].trader.list(&mut floor.world, 100, 10_500);
+        floor.mine();
+        floor.run(seconds(5.0));
+        floor.nodes[slow].delay = seconds(1.8);
+        assert_eq!(floor.order(purchase(100, limit)).unwrap().price, Some(Units(price)));
+    }
 }
