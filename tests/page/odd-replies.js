@@ -325,8 +325,16 @@ export function oddReplies(world, browser) {
       return { ask_count: offers, bid_count: 0, bids: [], asks };
     });
     await tab.sees("20 offers");
+    // Both presses count, though the node answers neither until the second is made.
+    let answer = () => {};
+    const pressed = new Promise((resolve) => (answer = () => resolve(true)));
+    await tab.page.route(
+      ({ pathname }) => pathname === "/v1/market/book",
+      (route) => pressed.then(() => route.fallback()),
+    );
     await tab.press("Worse");
     await tab.press("Worse");
+    answer();
     await tab.button(/^Buy 17 KST/).waitFor();
     offers = 10;
     await tab.button(/^Buy 9 KST/).waitFor();

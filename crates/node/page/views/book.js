@@ -24,14 +24,15 @@ export function book() {
   const shown = feeds.book.value;
   if (!shown) return card("Order book", null, unknown(feeds.book));
   const [page, pages] = [state.bookPage, pagesOf(shown)];
-  const turn = (/** @type {number} */ to) => () => {
-    state.bookPage = to;
+  // A second press can come before the first one's page is drawn.
+  const turn = (/** @type {number} */ by) => () => {
+    state.bookPage = Math.max(0, state.bookPage + by);
     return feeds.book.refresh();
   };
   const pager = pages > 1 && [
     `Page ${grouped(page + 1)} of ${grouped(pages)}`,
-    button("Better", turn(page - 1), { class: "small", disabled: page === 0 }),
-    button("Worse", turn(page + 1), { class: "small", disabled: page + 1 >= pages }),
+    button("Better", turn(-1), { class: "small", disabled: page === 0 }),
+    button("Worse", turn(1), { class: "small", disabled: page + 1 >= pages }),
   ];
   return card(
     "Order book",
