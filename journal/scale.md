@@ -147,3 +147,23 @@ fixes. The fix was measured on one machine only.
   received, and the bytes ratio came out at 0.3.
 - One of 30,000 random seeds, 8012899, seemed to break promise 3. The checker measured an invalid branch's lead by height, against a taller
   chain that only tied in work. It now counts work, as the specification does, and the same 30,000 pass.
+
+## The home world on a bad day
+
+One machine holds about 3,000 nodes, and the model has no kernel, no QUIC and no disk. So these questions need many machines:
+
+1. Do real providers, monitors and relays keep the promises when 200,000 real nodes with wallets start from a release, follow blocks and go through a
+   6-block reorganisation, while four providers are down or lying?
+2. Is a provider's load flat? Between arrivals, its bytes and CPU for each block should be the same at 20,000 nodes and at 200,000.
+3. Does anything collapse that the model does not know of, such as a provider's socket, its door or its lookups at 1,000 arrivals a second?
+4. With packets of 1,500 bytes, do traders keep every acknowledged order when machines are cut off or lose power at a full block or a reorganisation?
+5. How far are the waits of nodes with cores to spare from the model's?
+
+`home-fleet` asks all but the fourth, which is for `home-fleet-outage`. The lab needed four changes first:
+
+| Problem | Change |
+|---|---|
+| Each process was given the line of every host that takes TCP: megabytes each at full size | On many machines it reads one machine's list when it dials |
+| Paying every wallet takes 250 blocks, which every node would then fetch | At most 4,000 wallets and the buyers are paid |
+| Providers shared machines with the base chain and the monitors | Each can have its own |
+| Saturated hosts hid the product's waits | A sample of machines with a twentieth of the nodes, and each machine's waits beside its load |

@@ -332,10 +332,16 @@ fn machines_play_their_shares_and_only_all_their_records_make_a_report() {
     assert!(!rest.status.success() && said(&rest).contains("covers 4 of 8"), "{}", said(&rest));
     let doubled = said(&machines.merge(". part1"));
     assert!(doubled.contains("machine 1 is there twice"), "{doubled}");
-    let report = report(machines.folder.path(), machines.merge("."));
+    let report = report(machines.folder.path(), machines.merge(". --sample 1"));
     assert_eq!(report["nodes"], 8);
     assert_eq!(report["waits"]["main"]["count"], 8);
     assert_eq!(report["waits"]["main"]["never"], 0);
+
+    let figures = std::fs::read(machines.folder.path().join("out/machines.json")).unwrap();
+    let figures: Value = serde_json::from_slice(&figures).unwrap();
+    let waits_on = |machine: usize| figures["machines"][machine]["waits"]["main"]["count"].as_u64();
+    assert_eq!([0, 1, 2].map(waits_on), [None, Some(4), Some(4)]);
+    assert_eq!(figures["sample"]["main"]["count"], 4);
 }
 
 #[test]

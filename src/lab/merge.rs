@@ -25,6 +25,9 @@ pub struct Args {
     /// Check the other nodes although some machines left no record; the run still fails
     #[arg(long)]
     partial: bool,
+    /// Also give the waits of the nodes on the last this many machines
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    sample: u32,
 }
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
@@ -33,5 +36,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         partitions: args.partition,
         partial: args.partial,
     };
-    super::run::conclude(&merge(&args.scenario, &args.records, &outside, &args.out)?, context)
+    let merged = merge(&args.scenario, &args.records, &outside, args.sample, &args.out)?;
+    merged.sample.iter().for_each(|(event, waits)| eprintln!("the sample's wait {event}: {waits}"));
+    super::run::conclude(&merged.report, context)
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
+use kestrel_runner::Machines;
 use kestrel_runner::play::{Plan, Spread};
 use kestrel_scenario::{Report, Size};
 
@@ -68,9 +69,12 @@ struct SpreadArgs {
     /// Time zero, the same for all
     #[arg(long, requires = "hosts", value_name = "UNIX_SECONDS", value_parser = clap::value_parser!(u32))]
     start_at: Option<u32>,
-    /// The first this many machines play the providers; machine 0 has the base chain too
+    /// The first this many machines share the base chain, the providers and the monitors
     #[arg(long, requires = "hosts", default_value_t = 1, value_name = "N")]
     servers: usize,
+    /// The last this many machines each play a twentieth of another's nodes, as a timed sample
+    #[arg(long, requires = "hosts", default_value_t = 0, value_name = "N")]
+    sample: usize,
     /// How long to go on after the timeline's end [default: the scenario's give_up_s]
     #[arg(long, requires = "hosts", value_name = "SECONDS")]
     wait: Option<u32>,
@@ -88,10 +92,11 @@ fn size(text: &str) -> Result<Size, &'static str> {
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let own = std::env::current_exe().context("cannot find this program's file")?;
-    let SpreadArgs { hosts, index, start_at, servers, wait, rejoin, remote_traders } = args.spread;
+    let SpreadArgs { hosts, index, start_at, servers, sample, wait, rejoin, remote_traders } =
+        args.spread;
+    let hosts = hosts.iter().map(|host| host.trim().to_owned()).collect();
     let spread = index.zip(start_at).map(|(index, start_at)| Spread {
-        hosts: hosts.iter().map(|host| host.trim().to_owned()).collect(),
-        servers,
+        machines: Machines { hosts, servers, sample },
         index,
         start_at: start_at.into(),
         wait_s: wait.map(f64::from),

@@ -122,7 +122,7 @@ impl Company {
 
     /// Installs every host, and starts those that run at time zero.
     pub async fn assemble(stage: Arc<Stage>, timeline: Arc<Timeline>) -> Result<Self> {
-        let roles = Role::all(&stage, &timeline);
+        let roles = Role::all(&stage, &timeline)?;
         roles.iter().try_for_each(|role| role.install(&stage))?;
         holders::install(&stage, &timeline)?;
         Self::new(stage, timeline, roles).await

@@ -2,14 +2,15 @@
 //!
 //! A node that is off at time zero can't be asked to make one, and no machine can reach another's
 //! wallets. So the seeds follow from the run's seed. Each machine writes its nodes' wallets into
-//! their folders, and machine 0 pays them all before time zero. A node that is away must find that
+//! their folders, and machine 0 pays them before time zero. A node that is away must find that
 //! payment as it catches up.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use kestrel_basechain::Order;
-use kestrel_scenario::{Host, Start, Timeline};
+use kestrel_scenario::{Action, Host, HostEvent, Start, Timeline};
 use kestrel_store::Folder;
 use kestrel_traffic::Payment;
 use kestrel_wallet::{Network, Origin, Seed, Signer, Vault, Wallet};
@@ -26,11 +27,24 @@ const COIN_SATS: u64 = 10_000_000;
 /// The amounts of this many fit one payload, and so many fit the room that a block has for them.
 const WALLETS_PER_TRANSACTION: usize = 16;
 const WALLETS_PER_BLOCK: usize = 50 * WALLETS_PER_TRANSACTION;
+/// Paying a whole fleet would take 250 large blocks, which every node would have to catch up.
+const MOST_PAID: usize = 5 * WALLETS_PER_BLOCK;
 
 /// The nodes that get such a wallet.
 fn holders(timeline: &Timeline) -> Vec<u32> {
     let own = timeline.wallets().into_iter().filter(|(node, maker)| node == maker);
     own.map(|(node, _)| node).filter(|&node| node >= timeline.world.traders).collect()
+}
+
+/// Every buyer, and an even draw of all holders. The others' wallets must show nothing.
+fn paid(timeline: &Timeline) -> Vec<u32> {
+    let holders = holders(timeline);
+    let buyers = timeline.steps.iter().filter_map(|step| match step.action {
+        Action::Host(Host::Node(node), HostEvent::Purchase {}) => Some(node),
+        _ => None,
+    });
+    let drawn = holders.iter().copied().step_by(holders.len().div_ceil(MOST_PAID).max(1));
+    Vec::from_iter(BTreeSet::from_iter(buyers.chain(drawn)))
 }
 
 pub fn network(stage: &Stage) -> Result<Network> {
@@ -67,9 +81,9 @@ pub fn install(stage: &Stage, timeline: &Timeline) -> Result<()> {
     block_in_place(|| nodes.par_iter().try_for_each(install))
 }
 
-/// Has the reference follow every machine's wallets, and pays each some tokens and base coin.
+/// Pays wallets of every machine some tokens and base coin, and has the reference follow them.
 pub async fn fund(stage: &Stage, timeline: &Timeline, chain: &BaseChain) -> Result<()> {
-    for nodes in holders(timeline).chunks(WALLETS_PER_BLOCK) {
+    for nodes in paid(timeline).chunks(WALLETS_PER_BLOCK) {
         let mut network = network(stage)?;
         // Only the first addresses are wanted, and a whole ring takes long to derive.
         network.ring_keys = 1;

@@ -16,6 +16,9 @@ const BLOCK_PORTS: u16 = 128;
 /// Ports set aside for the base chain's full nodes.
 pub const MAX_FULL_NODES: u32 = 16;
 
+/// A machine of the timed sample plays this many times fewer nodes than another.
+const SAMPLE_DIVISOR: u64 = 20;
+
 const TURN_TRIES: u32 = 500;
 const TURN_RETRY: Duration = Duration::from_millis(10);
 
@@ -24,11 +27,39 @@ const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 pub struct Layout {
     /// Each machine's address and first port.
     machines: Vec<SocketAddr>,
-    /// The first this many machines play the providers. The very first has the base chain too.
+    /// The first this many machines share the base chain, the providers and the monitors.
     servers: usize,
+    /// Each machine's first lite node, and last the number of nodes.
+    first_nodes: Vec<u32>,
     pub me: usize,
     cast: Cast,
     _claims: Vec<TcpListener>,
+}
+
+/// The machines of a run on many.
+pub struct Machines {
+    /// Each is `NAME` or `NAME:FIRST_PORT`.
+    pub hosts: Vec<String>,
+    /// The first this many play no lite nodes, but for traders on the very first.
+    pub servers: usize,
+    /// The last this many have cores to spare, so that their nodes can be timed.
+    pub sample: usize,
+}
+
+impl Machines {
+    fn first_nodes(&self, Cast { nodes, at_home, .. }: Cast) -> Vec<u32> {
+        let count = self.hosts.len();
+        let shares_before = |machine: usize| {
+            let sampled = machine.saturating_sub(count - self.sample);
+            let crowded = (machine - sampled).saturating_sub(self.servers);
+            crowded as u64 * SAMPLE_DIVISOR + sampled as u64
+        };
+        let first = |machine| {
+            let scaled = u64::from(nodes - at_home) * shares_before(machine);
+            at_home + scaled.div_ceil(shares_before(count)) as u32
+        };
+        [0].into_iter().chain((1..=count).map(first)).collect()
+    }
 }
 
 /// How many hosts there are to place.
@@ -74,20 +105,24 @@ impl Layout {
             }
             if claims.len() == blocks {
                 let machines = vec![claims[0].local_addr()?];
-                return Ok(Self { machines, servers: 1, me: 0, cast, _claims: claims });
+                let (first_nodes, _claims) = (vec![0, nodes], claims);
+                return Ok(Self { machines, servers: 1, first_nodes, me: 0, cast, _claims });
             }
         }
         anyhow::bail!("{nodes} nodes need {ports} free ports in a row within {LOCAL_PORTS:?}")
     }
 
-    /// Machine `me` of `hosts`, each `NAME` or `NAME:FIRST_PORT`.
-    pub fn spread(hosts: &[String], servers: usize, me: usize, cast: Cast) -> Result<Self> {
+    /// Machine `me` of many.
+    pub fn spread(all: &Machines, me: usize, cast: Cast) -> Result<Self> {
+        let &Machines { ref hosts, servers, sample } = all;
         let count = hosts.len();
         ensure!(me < count, "machine {me} is not among the {count} hosts, which count from 0");
         ensure!(
             (1..count).contains(&servers),
             "{servers} servers among {count} hosts: servers and lite nodes each need at least one"
         );
+        let others = count - servers;
+        ensure!(sample <= others, "the sample has {sample} machines, but {others} play lite nodes");
         let machines = hosts.iter().map(|host| resolve(host)).collect::<Result<Vec<_>>>()?;
         // Debian gives a machine's own name a loopback address, where no other would reach it.
         if machines.iter().any(|machine| !machine.ip().is_loopback())
@@ -98,13 +133,14 @@ impl Layout {
                 "the host {host:?} is on loopback here, but others are not; give its address"
             );
         }
-        let most = cast.nodes.div_ceil((count - servers) as u32).max(cast.at_home);
+        let first_nodes = all.first_nodes(cast);
+        let most = first_nodes.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
         let ports = offset(MAX_FULL_NODES + 2 * (cast.listed() + most) + cast.traders.min(most));
         for machine in &machines {
             let last = u32::from(machine.port()) + ports;
             ensure!(last <= u16::MAX.into(), "{machine} has no room for {ports} ports");
         }
-        Ok(Self { machines, servers, me, cast, _claims: Vec::new() })
+        Ok(Self { machines, servers, first_nodes, me, cast, _claims: Vec::new() })
     }
 
     pub fn machines(&self) -> usize {
@@ -165,40 +201,30 @@ impl Layout {
     }
 
     fn nodes_of(&self, machine: usize) -> Range<u32> {
-        let Cast { nodes, at_home, .. } = self.cast;
-        let Some(rank) = machine.checked_sub(self.servers) else {
-            return if machine == 0 { 0..at_home } else { 0..0 };
-        };
-        let others = u64::from(nodes - at_home);
-        let edge = |rank| at_home + (rank as u64 * others).div_ceil(self.node_machines()) as u32;
-        edge(rank)..edge(rank + 1)
+        self.first_nodes[machine]..self.first_nodes[machine + 1]
     }
 
     fn machine_of(&self, host: Host) -> usize {
-        let Cast { nodes, at_home, .. } = self.cast;
         match host {
-            Host::Provider(index) | Host::Monitor(index) => index as usize % self.servers,
-            Host::Node(index) if index < at_home => 0,
-            Host::Node(index) => {
-                let scaled = u64::from(index - at_home) * self.node_machines();
-                self.servers + (scaled / u64::from(nodes - at_home)) as usize
-            }
+            // The base chain has the first place, so with enough servers it has a machine alone.
+            Host::Provider(_) | Host::Monitor(_) => (1 + self.rank(host) as usize) % self.servers,
+            Host::Node(index) => self.first_nodes.partition_point(|&first| first <= index) - 1,
         }
     }
 
-    fn node_machines(&self) -> u64 {
-        (self.machines.len() - self.servers) as u64
-    }
-
-    fn slot(&self, host: Host) -> u32 {
-        let rank = match host {
+    /// A host's place among those for which its machine keeps ports.
+    fn rank(&self, host: Host) -> u32 {
+        match host {
             Host::Provider(index) => index,
             Host::Monitor(index) => self.cast.providers + index,
             Host::Node(index) => {
                 self.cast.listed() + index - self.nodes_of(self.machine_of(host)).start
             }
-        };
-        MAX_FULL_NODES + 2 * rank
+        }
+    }
+
+    fn slot(&self, host: Host) -> u32 {
+        MAX_FULL_NODES + 2 * self.rank(host)
     }
 
     fn address(&self, machine: usize, slot: u32) -> SocketAddr {
@@ -249,8 +275,7 @@ mod tests {
             let mut all = Vec::new();
             for me in 0..hosts.len() {
                 let layout = Layout::spread(
-                    &hosts,
-                    2,
+                    &Machines { hosts: hosts.clone(), servers: 2, sample: 2 },
                     me,
                     Cast { providers: 14, monitors: 0, nodes, traders: 2, at_home },
                 )
@@ -265,9 +290,25 @@ mod tests {
     }
 
     #[test]
+    fn each_server_can_have_a_machine_and_the_sample_has_few_nodes() {
+        let hosts = vec!["127.0.0.1".into(); 8];
+        let machines = Machines { hosts, servers: 4, sample: 2 };
+        let cast = Cast { providers: 2, monitors: 1, nodes: 420, traders: 0, at_home: 0 };
+        let share = |me| {
+            let layout = Layout::spread(&machines, me, cast).unwrap();
+            (layout.my_servers().count(), layout.my_nodes().len())
+        };
+        let shares = [(0, 0), (1, 0), (1, 0), (1, 0), (0, 200), (0, 200), (0, 10), (0, 10)];
+        assert_eq!(Vec::from_iter((0..8).map(share)), shares);
+    }
+
+    #[test]
     fn a_host_on_loopback_is_refused_among_hosts_elsewhere() {
         let cast = Cast { providers: 1, monitors: 0, nodes: 1, traders: 0, at_home: 0 };
-        let spread = |hosts: [&str; 2]| Layout::spread(&hosts.map(String::from), 1, 0, cast).err();
+        let spread = |hosts: [&str; 2]| {
+            let hosts = hosts.map(String::from).into();
+            Layout::spread(&Machines { hosts, servers: 1, sample: 0 }, 0, cast).err()
+        };
         let error = spread(["127.0.1.1", "192.0.2.1"]).unwrap().to_string();
         assert!(error.contains("127.0.1.1") && error.contains("loopback"), "{error}");
         assert!(spread(["192.0.2.2", "192.0.2.1"]).is_none());

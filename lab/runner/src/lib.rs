@@ -21,6 +21,7 @@ mod holders;
 mod http;
 mod layout;
 mod line;
+mod machine_figures;
 mod market;
 mod member;
 mod merge;
@@ -41,5 +42,6 @@ mod wallets;
 mod witness;
 mod world;
 
-pub use merge::{merge, observations};
+pub use layout::Machines;
+pub use merge::{Merged, merge, observations};
 pub use verdict::{OutsideFaults, OutsidePartition};

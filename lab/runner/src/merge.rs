@@ -1,24 +1,31 @@
 //! `kestrel lab merge` and `kestrel lab record`: from the files of a run to its report.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_scenario::{Observation, Report, Seen};
-use serde_json::{Value, json};
+use kestrel_scenario::{Observation, Report};
 
+use crate::machine_figures::{self, EventWaits};
 use crate::play::{digest, load};
 use crate::record::{self, Record};
-use crate::verdict::{self, OutsideFaults};
+use crate::verdict::{self, Evidence, OutsideFaults};
 
-/// Checks the records found at or under `paths`, and writes the report into `out`.
+pub struct Merged {
+    pub report: Report,
+    /// The waits of the timed sample alone.
+    pub sample: EventWaits,
+}
+
+/// Checks the records found at or under `paths`, and writes the report into `out`. The last
+/// `sample` machines are also timed apart.
 pub fn merge(
     scenario: &Path,
     paths: &[PathBuf],
     outside: &OutsideFaults,
+    sample: u32,
     out: &Path,
-) -> Result<Report> {
+) -> Result<Merged> {
     let mut records = Vec::new();
     for path in paths {
         ensure!(path.exists(), "there is no {}", path.display());
@@ -27,14 +34,20 @@ pub fn merge(
     let run = records.first().context("no record was found there")?.head.run.clone();
     let mut timeline = load(scenario, Some(run.nodes), run.seed, Some(run.size))?;
     ensure!(digest(&timeline)? == run.digest, "these records are not of {}", scenario.display());
-    let machines = machine_figures(&records);
-    let summary = verdict::judge(&mut timeline, records, outside)?;
-    let report = Report::new(&timeline, &summary);
+    ensure!(
+        sample < run.machines,
+        "the sample has {sample} machines, and the run {}",
+        run.machines
+    );
+    let evidence = Evidence::gather(&mut timeline, records, outside)?;
+    let report = Report::new(evidence.timeline, &evidence.judge());
+    let sample = machine_figures::waits_on(&evidence, run.machines - sample..run.machines);
+    let machines = machine_figures::all(&evidence, &sample);
     fs::create_dir_all(out)
         .and_then(|()| report.write(out))
         .and_then(|()| fs::write(out.join("machines.json"), format!("{machines:#}\n")))
         .with_context(|| format!("cannot write to {}", out.display()))?;
-    Ok(report)
+    Ok(Merged { report, sample })
 }
 
 /// What one record holds, in order of time.
@@ -53,28 +66,4 @@ fn find_records(path: &Path, records: &mut Vec<Record>) -> Result<()> {
         records.push(Record::read(path)?);
     }
     Ok(())
-}
-
-/// What the report leaves out: how loaded the machines were, and what the providers sent.
-fn machine_figures(records: &[Record]) -> Value {
-    let mut by_second = BTreeMap::<u64, (Vec<f64>, f64)>::new();
-    for record in records {
-        for observation in &record.observations {
-            let Seen::HostCpu { busy } = observation.seen else { continue };
-            let (all, server) = by_second.entry(observation.at / 1000).or_default();
-            all.push(busy);
-            if !record.head.providers.is_empty() {
-                *server = server.max(busy);
-            }
-        }
-    }
-    let cpu = by_second.into_iter().map(|(second, (mut all, server))| {
-        all.sort_by(f64::total_cmp);
-        let (median, busiest) = (all[all.len() / 2], all.last());
-        json!({ "second": second, "median": median, "busiest": busiest, "busiest_server": server })
-    });
-    let sent = records.iter().flat_map(|record| &record.provider_sent);
-    let sent =
-        sent.map(|(at, provider, bytes)| json!({ "ms": at, "provider": provider, "bytes": bytes }));
-    json!({ "cpu": cpu.collect::<Vec<_>>(), "provider_sent": sent.collect::<Vec<_>>() })
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, interval, sleep};
 
 use crate::clock::unix_ms;
 use crate::company::{Company, Venue, fresh_folder, side_after};
-use crate::layout::{Cast, Layout};
+use crate::layout::{Cast, Layout, Machines};
 use crate::member::Cue;
 use crate::merge::merge;
 use crate::record::{self, Head, Record, Recorder, Rejoin, RunId};
@@ -53,8 +53,7 @@ pub struct Plan {
 
 /// This machine's place in a run on many.
 pub struct Spread {
-    pub hosts: Vec<String>,
-    pub servers: usize,
+    pub machines: Machines,
     pub index: usize,
     /// Time zero, in Unix seconds.
     pub start_at: u64,
@@ -155,8 +154,8 @@ impl Plan {
         }
         remove_empty_files(&self.out.join("logs"));
         let record = played?;
-        let alone = || merge(&self.scenario, &[record], &OutsideFaults::default(), &self.out);
-        self.spread.is_none().then(alone).transpose()
+        let alone = || merge(&self.scenario, &[record], &OutsideFaults::default(), 0, &self.out);
+        Ok(self.spread.is_none().then(alone).transpose()?.map(|merged| merged.report))
     }
 
     /// Returns the path of the record.
@@ -169,7 +168,7 @@ impl Plan {
         let layout = match &self.spread {
             Some(s) => {
                 let at_home = if s.remote_traders { 0 } else { cast.at_home };
-                Layout::spread(&s.hosts, s.servers, s.index, Cast { at_home, ..cast })?
+                Layout::spread(&s.machines, s.index, Cast { at_home, ..cast })?
             }
             None => Layout::local(cast)?,
         };
@@ -353,7 +352,7 @@ async fn come_back(
             Action::Chain(_) => None,
         })
     };
-    let mut roles = Role::all(&stage, &timeline);
+    let mut roles = Role::all(&stage, &timeline)?;
     for (host, event) in events() {
         roles.iter_mut().find(|role| role.host == host).map(|role| role.note(event, &stage));
     }

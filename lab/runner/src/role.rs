@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,7 +11,7 @@ use crate::chain::FullNodes;
 use crate::control::{Conditions, Launch, ProviderLaunch};
 use crate::folders::clone_tree;
 use crate::layout::Layout;
-use crate::line::{Home, Speed};
+use crate::line::{Home, Listeners, Speed};
 use crate::product;
 use crate::stage::Stage;
 use crate::usage::cores;
@@ -32,16 +31,19 @@ pub struct Role {
 
 impl Role {
     /// The roles of this machine's hosts: providers, then monitors, then nodes.
-    pub fn all(stage: &Stage, timeline: &Timeline) -> Vec<Self> {
+    pub fn all(stage: &Stage, timeline: &Timeline) -> Result<Vec<Self>> {
         let hosts = stage.layout.my_servers().chain(stage.layout.my_nodes().map(Host::Node));
         let full_nodes = FullNodes::of(timeline);
         let mut roles: Vec<_> =
             hosts.map(|host| Self::new(stage, timeline, full_nodes, host)).collect();
         if let Some(homes) = &timeline.homes {
             let takes_tcp = |router| matches!(router, Router::Open | Router::Mapping);
-            let listeners: Arc<[_]> = listeners(stage, timeline, takes_tcp)
-                .map(|(host, address)| (address, place(timeline, host).0))
-                .collect();
+            let entries = listeners(stage, timeline, takes_tcp)
+                .map(|(host, address)| (address, place(timeline, host).0));
+            let listeners = match stage.layout.machines() {
+                1 => Listeners::Listed(entries.collect()),
+                _ => Listeners::file(stage.work.join("listeners"), entries)?,
+            };
             for role in &mut roles {
                 let ((line, router), listeners) = (place(timeline, role.host), listeners.clone());
                 role.launch.home = Some(Home { line, router, tcp: homes.tcp, listeners });
@@ -57,7 +59,7 @@ impl Role {
                 role.launch.fragile_disk |= !stale;
             }
         }
-        roles
+        Ok(roles)
     }
 
     fn new(stage: &Stage, timeline: &Timeline, full_nodes: FullNodes, host: Host) -> Self {

@@ -74,22 +74,42 @@ impl Truth for Table<'_> {
 pub fn is_waiting(timeline: &Timeline, record: &Record, now: Millis) -> bool {
     // Only an observation moves the checker's clock.
     let tick = Observation { at: now, seen: Seen::HostCpu { busy: 0.0 } };
-    replay(timeline, std::slice::from_ref(record), &[tick]).is_waiting()
+    replay(timeline, std::slice::from_ref(record), record.head.nodes.clone(), &[tick]).is_waiting()
 }
 
-/// Checks a whole run. The timeline gains a step for each outside fault.
-pub fn judge(
-    timeline: &mut Timeline,
-    mut records: Vec<Record>,
-    outside: &OutsideFaults,
-) -> Result<Summary> {
-    records.sort_by_key(|r| (r.head.machine, r.head.rejoined.as_ref().map(|rejoin| rejoin.at)));
-    check_whole(timeline, &records, outside)?;
-    check_blocks_come_first(timeline, &records[0])?;
-    let faults = add_outside_steps(timeline, &records, outside);
-    let ends = records.iter().filter(|record| record.complete).map(|record| record.alive_until);
-    let end = ends.max().context("no machine played to the end")?;
-    Ok(replay(timeline, &records, &faults).finish(end))
+/// The records of a whole run, known to belong together.
+pub struct Evidence<'a> {
+    pub timeline: &'a Timeline,
+    /// In order of machine, and then of time.
+    pub records: Vec<Record>,
+    faults: Vec<Observation>,
+    end: Millis,
+}
+
+impl<'a> Evidence<'a> {
+    /// The timeline gains a step for each outside fault.
+    pub fn gather(
+        timeline: &'a mut Timeline,
+        mut records: Vec<Record>,
+        outside: &OutsideFaults,
+    ) -> Result<Self> {
+        records.sort_by_key(|r| (r.head.machine, r.head.rejoined.as_ref().map(|rejoin| rejoin.at)));
+        check_whole(timeline, &records, outside)?;
+        check_blocks_come_first(timeline, &records[0])?;
+        let faults = add_outside_steps(timeline, &records, outside);
+        let ends = records.iter().filter(|record| record.complete).map(|record| record.alive_until);
+        let end = ends.max().context("no machine played to the end")?;
+        Ok(Self { timeline, records, faults, end })
+    }
+
+    pub fn judge(&self) -> Summary {
+        self.judge_nodes(0..self.timeline.nodes.len() as u32)
+    }
+
+    /// Checks these nodes alone, against the chain and the providers of the whole run.
+    pub fn judge_nodes(&self, nodes: Range<u32>) -> Summary {
+        replay(self.timeline, &self.records, nodes, &self.faults).finish(self.end)
+    }
 }
 
 /// The key for a stable sort, which keeps parents before children and a node's replies in order.
@@ -97,10 +117,20 @@ pub fn order(observation: &Observation) -> (Millis, bool) {
     (observation.at, !matches!(observation.seen, Seen::Block(_) | Seen::Moved { .. }))
 }
 
-fn replay<'a>(timeline: &'a Timeline, records: &[Record], more: &[Observation]) -> Checker<'a> {
-    let mut all: Vec<_> = records.iter().flat_map(|r| &r.observations).chain(more).collect();
+fn replay<'a>(
+    timeline: &'a Timeline,
+    records: &[Record],
+    nodes: Range<u32>,
+    more: &[Observation],
+) -> Checker<'a> {
+    let share = |Record { head, .. }: &Record| {
+        head.nodes.start.max(nodes.start)..head.nodes.end.min(nodes.end)
+    };
+    let is_server = |Record { head, .. }: &Record| head.machine == 0 || head.nodes.is_empty();
+    let relevant = records.iter().filter(|record| is_server(record) || !share(record).is_empty());
+    let mut all: Vec<_> = relevant.flat_map(|r| &r.observations).chain(more).collect();
     all.sort_by_key(|observation| order(observation));
-    let covered = records.iter().flat_map(|record| record.head.nodes.clone());
+    let covered = records.iter().flat_map(share);
     let (mut checker, mut truth) = (Checker::for_nodes(timeline, covered), Table::new(records));
     all.into_iter().for_each(|observation| checker.observe(observation, &mut truth));
     checker

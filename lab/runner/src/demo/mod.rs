@@ -19,7 +19,7 @@ use crate::layout::Layout;
 use crate::member::Cue;
 use crate::play::{cast, head, keep_record};
 use crate::record::{Record, Recorder};
-use crate::verdict::{self, OutsideFaults};
+use crate::verdict::{Evidence, OutsideFaults};
 use crate::{folders, process};
 
 const SCENARIO: &str = include_str!("demo.toml");
@@ -67,7 +67,7 @@ async fn show(binary: PathBuf, folder: &Path, duration: Option<Duration>) -> Res
     let mut timeline = Timeline::clone(&company.timeline);
     company.leave().await;
     let record = stage.recorder.with(Record::clone);
-    let summary = verdict::judge(&mut timeline, vec![record], &OutsideFaults::default())?;
+    let summary = Evidence::gather(&mut timeline, vec![record], &OutsideFaults::default())?.judge();
     let report = Report::new(&timeline, &summary);
     tour::say(&format!(
         "{} replies were checked against the reference validator, and {} had a wrong balance.",

@@ -1,8 +1,6 @@
 //! What the home world adds to a line: loss, headers, a router, and a window on each TCP stream.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_scenario::flow::{Flow, Nanos, Path};
@@ -10,6 +8,8 @@ use kestrel_scenario::{Line, Router, Tcp};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+
+use super::Listeners;
 
 /// A caller's first bytes are its card, which describes its line. The callee's window needs that,
 /// and a socket does not say who is calling.
@@ -22,15 +22,10 @@ pub struct Home {
     pub line: Line,
     pub router: Router,
     pub tcp: Tcp,
-    /// Every host whose router may let in TCP, with its line. A dial elsewhere gets no answer.
-    pub listeners: Arc<[(SocketAddr, Line)]>,
+    pub listeners: Listeners,
 }
 
 impl Home {
-    pub fn line_of(&self, listener: SocketAddr) -> Option<Line> {
-        self.listeners.iter().find(|(address, _)| *address == listener).map(|&(_, line)| line)
-    }
-
     pub fn card(&self) -> Vec<u8> {
         let line = postcard::to_stdvec(&self.line).expect("a line is plain data");
         let mut card = [CARD_MARK, &line].concat();

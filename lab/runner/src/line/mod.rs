@@ -8,6 +8,7 @@
 mod datagrams;
 mod downlink;
 mod home;
+mod listeners;
 mod router;
 mod socket;
 mod stream;
@@ -34,6 +35,7 @@ use tokio::time::sleep;
 
 pub use datagrams::ShapedDatagrams;
 pub use home::Home;
+pub use listeners::Listeners;
 use router::Gateway;
 pub use stream::ShapedStream;
 use wire::Wire;
@@ -80,7 +82,7 @@ impl Line {
             let mut wire = self.wire();
             (wire.new_id(), wire.speed.delay, wire.home.clone())
         };
-        let callee = home.as_ref().and_then(|home| home.line_of(address));
+        let callee = home.as_ref().map_or(Ok(None), |home| home.listeners.line_of(address))?;
         let wait = match (&home, &callee) {
             (None, _) => 2 * delay,
             (Some(home), Some(to)) => {

@@ -251,6 +251,7 @@ impl<'a> Checker<'a> {
         let timeline = self.judge.timeline;
         if let Some(step) = timeline.steps.get(step)
             && let (Action::Host(Host::Node(node), _), Some(event)) = (&step.action, step.event)
+            && self.nodes[*node as usize].is_some()
         {
             let home = timeline.nodes[*node as usize].home;
             self.judge.meter.delivered(event, home, delivery);

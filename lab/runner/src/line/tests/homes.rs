@@ -12,7 +12,8 @@ const CLEAN: kestrel_scenario::Line =
 const SILENCE: Duration = Duration::from_millis(100);
 
 fn home(router: Router, line: kestrel_scenario::Line, listener: Option<SocketAddr>) -> Line {
-    let listeners = listener.into_iter().map(|address| (address, line)).collect();
+    let listeners =
+        Listeners::Listed(listener.into_iter().map(|address| (address, line)).collect());
     let delay = Duration::from_millis(line.round_trip_ms.into()) / 2;
     let speed = Speed { up_bytes_per_s: FAST, down_bytes_per_s: FAST, delay };
     Line::new(speed, router, OUTSIDE, Some(Home { line, router, tcp: Tcp::Cubic, listeners }))
