@@ -8,7 +8,7 @@ PATH=$PATH:/usr/sbin:/sbin
 # shellcheck source=scripts/need.sh
 . scripts/need.sh
 need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm ip:iproute2 nft:nftables microsocks:microsocks unshare:util-linux \
-  "${CHROMIUM:-chromium}":chromium
+  ssh-keygen:openssh-client shasum:perl "${CHROMIUM:-chromium}":chromium
 need_venv
 
 shellcheck test.sh .ci/run audit/run fuzz/run scripts/*.sh

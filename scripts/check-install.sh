@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Launches a token as docs/launching.md says, packs two releases of it, and uses each package outside the checkout
+# Launches a token as docs/launching.md says, packs and signs two releases of it, and uses each package outside the checkout
 # as a new trader would. It installs no package on this machine: the Debian one is unpacked, and the installer runs under Wine.
 #
 #   scripts/check-install.sh [--binary FILE [--windows-binary FILE]]
@@ -52,6 +52,7 @@ unset XDG_DATA_HOME XDG_CONFIG_HOME KESTREL_DATA_DIR KESTREL_API KESTREL_NETWORK
 . <(awk '/^```$/ { on = 0 } on; /^```sh$/ { on = 1 }' maintainer/docs/launching.md)
 release_files=(--network "$work/launch/network.toml" --snapshot "$work/launch/release.snapshot")
 pack first "${release_files[@]}"
+kestrel release sign first
 first_height=$(kestrel snapshot verify launch/release.snapshot --network launch/network.toml --json | jq -e .block.height)
 mine 200
 until [ "$(kestrel status --data-dir provider --json | jq .block.height)" = "$(ltc getblockcount)" ]; do sleep 1; done
@@ -59,6 +60,10 @@ kestrel snapshot build --data-dir provider --out launch/release.snapshot --pin-i
 kestrel provider attest launch/network.toml --data-dir provider >first.txt
 kestrel snapshot gather --network launch/network.toml first.txt
 pack second "${release_files[@]}"
+kestrel release sign second --text 'It has a newer snapshot.'
+kestrel release publish second --data-dir provider
+kestrel release key --network launch/network.toml >first/maintainer.txt
+sed -n '/^ssh-keygen/,/^```$/p' maintainer/docs/releases.md | sed '$d' | (cd first && bash)
 
 mkdir browser
 printf '#!/bin/sh\necho "$@" >"%s"\n' "$work/opened" >browser/xdg-open
@@ -80,6 +85,9 @@ try_package() {
     expect '.state == "synced"' status --wait --timeout 300
     if [ $release = first ]; then
       expect ".resumed.block.height == $first_height" status
+      for _ in {1..600}; do if expect .update status 2>/dev/null; then break; else sleep 0.5; fi; done
+      expect '.update.text == "It has a newer snapshot."' status
+      for package in second/*.sha256; do expect .version release verify "${package%.sha256}"; done
       expect . wallet create
       expect .autostart autostart on
       # The installer stops the node by itself.
@@ -87,6 +95,8 @@ try_package() {
     fi
   done
   kestrel snapshot verify launch/release.snapshot --network "$2/network.toml"
+  expect '.update == null' status
+  [[ $("${trader[@]}" release verify first/*.tar.gz 2>&1 </dev/null || true) == *"older than your"* ]]
   expect '.started | not' start
   expect .autostart autostart
   expect . wallet info

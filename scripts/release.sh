@@ -171,4 +171,5 @@ for package in "$work"/made/*; do
   mv "$package" "$package.sha256" "$out"
   say "made $out/${package##*/}"
 done
+[ -z "$network" ] || say "sign them with: kestrel release sign '$out' --network '$network' --text TEXT"
 echo "$out/$name.tar.gz"

@@ -10,11 +10,13 @@ mod inspect;
 #[cfg(feature = "lab")]
 mod lab;
 mod launch;
+mod maintainer;
 mod monitor;
 mod node;
 mod page;
 mod provider;
 mod providers;
+mod release;
 mod roster;
 mod server;
 mod shipped;
@@ -93,6 +95,9 @@ enum Command {
     /// Change the list of providers and monitors, as the maintainer
     #[command(subcommand)]
     Roster(roster::Command),
+    /// Check a download, or sign and announce a release
+    #[command(subcommand)]
+    Release(release::Command),
     /// Issue a new token
     #[command(subcommand)]
     Token(Box<launch::token::Command>),
@@ -127,6 +132,7 @@ fn main() -> ExitCode {
         Command::Node(settings) => node::run(*settings, &context),
         Command::Status(args) => status::run(args, &context),
         Command::Roster(command) => roster::run(command, &context),
+        Command::Release(command) => release::run(command, &context),
         Command::Providers => providers::run(&context),
         Command::Page => page::run(&context),
         Command::Wallet(command) => trade::wallet::run(command, &context),

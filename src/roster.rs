@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, bail, ensure};
-use kestrel_network::{Monitor, Network, Provider, PublicKey, Roster, Signed, read_key};
+use kestrel_network::{Monitor, Network, Provider, Roster, Signed};
 use kestrel_node::api::{ProvidersReply, PublishedRoster};
 use kestrel_protocol::limits::MONITORS_NEEDED;
 
 use crate::cli::Context;
+use crate::maintainer::{Files, signing_key};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -40,16 +41,6 @@ pub enum Command {
     },
     /// Give a signed roster to the running node, which spreads it
     Publish { file: PathBuf },
-}
-
-#[derive(clap::Args)]
-pub struct Files {
-    /// The network file, which gets the new roster
-    #[arg(long, value_name = "FILE", default_value = "launch/network.toml")]
-    network: PathBuf,
-    /// The maintainer's key file [default: maintainer.key beside the network file]
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
 }
 
 /// Reads a provider or a monitor from the command line.
@@ -99,13 +90,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
 }
 
 fn sign(network: &Network, key: &Path) -> anyhow::Result<Signed<Roster>> {
-    let key = read_key(key)?;
-    let maintainer =
-        network.maintainer.context("this network has no maintainer, so its roster is fixed")?;
-    ensure!(
-        maintainer == PublicKey::from(&key),
-        "that is not the key of the maintainer, {maintainer}"
-    );
+    let key = signing_key(network, key)?;
     crate::snapshot::warn_if_unsigned(network);
     if (1..MONITORS_NEEDED).contains(&network.roster.monitors.len()) {
         eprintln!("warning: nodes believe no single monitor; add a second one");
@@ -124,8 +109,7 @@ fn change(
     network.roster.number =
         network.roster.number.checked_add(1).context("the roster's number can't be raised")?;
     network.validate()?;
-    let signed =
-        sign(&network, &files.key.unwrap_or(files.network.with_file_name("maintainer.key")))?;
+    let signed = sign(&network, &files.key())?;
     let client = context.client()?;
     let newest = client.get::<ProvidersReply>("/v1/providers", &[])?.roster;
     ensure!(

@@ -6,13 +6,16 @@ use anyhow::{Context as _, ensure};
 use kestrel_network::{Network, Revoked};
 use kestrel_node::folder::NETWORK_FILE;
 
+pub fn network_file() -> Option<PathBuf> {
+    // The program may have been started through a link, as the Debian package's is.
+    let program = std::env::current_exe().map(|path| path.canonicalize().unwrap_or(path));
+    Some(program.ok()?.with_file_name(NETWORK_FILE)).filter(|file| file.exists())
+}
+
 /// The shipped file, if the folder is new or its own copy is older. An error says why the shipped file is
 /// left aside, and need not stop a node that has a copy.
 pub fn network_file_for(folder: &Path) -> anyhow::Result<Option<PathBuf>> {
-    // The program may have been started through a link, as the Debian package's is.
-    let program = std::env::current_exe().map(|path| path.canonicalize().unwrap_or(path));
-    let file = program.ok().map(|program| program.with_file_name(NETWORK_FILE));
-    let Some(file) = file.filter(|file| file.exists()) else { return Ok(None) };
+    let Some(file) = network_file() else { return Ok(None) };
     let is_taken =
         is_taken_up(&file, folder).with_context(|| format!("not using {}", file.display()))?;
     Ok(is_taken.then_some(file))

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use indicatif::HumanDuration;
-use kestrel_node::api::{Progress, StatusReply};
+use kestrel_node::api::{Progress, StatusReply, Update};
 use kestrel_protocol::State;
 
 use crate::cli::{Context, progress_bar, waiting_line};
@@ -86,8 +86,17 @@ fn describe(status: &StatusReply) -> String {
     let traffic = format!("today: {received:.1} MB received, {sent:.1} MB sent{metered}");
     let warning = status.release_warning.as_ref().map(|it| format!("\nwarning: {it}"));
     let warning = warning.unwrap_or_default();
+    let update = status.update.as_ref().map(update_lines).unwrap_or_default();
     format!(
-        "{condition}\n{label} {} ({}){behind}{waiting}\n{reach}{relaying}\n{traffic}{warning}",
+        "{condition}\n{label} {} ({}){behind}{waiting}\n{reach}{relaying}\n{traffic}{warning}{update}",
         block.height, block.hash
+    )
+}
+
+fn update_lines(Update { version, installed, text }: &Update) -> String {
+    let quote = if text.is_empty() { "" } else { "\nthe maintainer says: " };
+    format!(
+        "\nrelease {version} is out, and this node has {installed}; \
+         check your download with `kestrel release verify FILE`{quote}{text}"
     )
 }

@@ -92,7 +92,7 @@ pub fn run(Command::New(args): Command, context: &Context) -> anyhow::Result<()>
     context.show(&made, |made| {
         format!(
             "Wrote {}, for network {}.\nGive that file to providers and traders.\n\
-             Keep {} secret, and keep a copy: it signs changes to the roster.",
+             Keep {} secret, and keep a copy: it signs releases and changes to the roster.",
             made.network_file, made.id, made.maintainer_key_file
         )
     })

@@ -3,6 +3,7 @@
 
 mod archives;
 mod bad_pages;
+mod downloads;
 mod full_disk;
 mod init;
 #[cfg(target_os = "linux")]

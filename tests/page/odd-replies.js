@@ -54,6 +54,17 @@ export function oddReplies(world, browser) {
     }
   });
 
+  it("shows the notice of a release as text, until it is withdrawn", async () => {
+    const text = `Get it at https://example.org/kestrel ${MARKUP}`;
+    await alter("/v1/status", () => ({ update: { version: "9.1.0", installed: "0.5.0", text } }));
+    const notice = tab.region("New release");
+    await tab.sees("Release 9.1.0 is out. You have 0.5.0.", notice);
+    await tab.sees(text, notice);
+    assert.equal(await notice.locator("a, img, b").count(), 0);
+    await alter("/v1/status", () => ({ update: null }));
+    await notice.waitFor({ state: "detached" });
+  });
+
   it("names the providers that the base coin or a start waits for", async () => {
     await alter("/v1/wallet/balance", () => ({ waiting_for: [MARKUP] }));
     await tab.sees(`Waiting for the provider ${MARKUP}.`, tab.region("Balance"));

@@ -84,7 +84,7 @@ pub(crate) fn with_version(version: u32, comment: &str, value: &impl Serialize) 
     format!("# {comment}\nversion = {version}\n{body}")
 }
 
-fn read_text(path: &Path, kind: &'static str) -> Result<String, FileError> {
+pub(crate) fn read_text(path: &Path, kind: &'static str) -> Result<String, FileError> {
     let mut bytes = Vec::new();
     File::open(path)
         .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))

@@ -1,5 +1,6 @@
-//! The network file, the keys that it names, and the signed notices that update its roster.
+//! The network file, the keys that it names, and what those keys sign.
 
+mod announcement;
 mod endpoint;
 mod file;
 mod key;
@@ -7,9 +8,12 @@ mod network;
 mod release;
 mod roster;
 mod signed;
+mod sums;
 
 pub use ed25519_dalek::SigningKey;
+pub use semver::Version;
 
+pub use announcement::{Announcement, AnnouncementError, program_version};
 pub use endpoint::{Endpoint, EndpointError};
 pub use file::{FileError, read_toml, write_private, write_public};
 pub use kestrel_protocol::is_public;
@@ -18,3 +22,4 @@ pub use network::{Network, NetworkError};
 pub use release::{Attestation, BadAttestation, Release, ReleaseSignature, Revoked};
 pub use roster::{Monitor, Provider, Roster, RosterError, Whereabouts, check_addresses};
 pub use signed::{Notice, Signed};
+pub use sums::{Package, Sums, SumsError, allowed_signer, hash_file};

@@ -28,7 +28,7 @@ pub struct Network {
     /// Whether nodes may dial loopback and private addresses that they hear of. For test networks.
     #[serde(default)]
     pub private_addresses: bool,
-    /// Signs later rosters. Without one, the roster changes only with this file.
+    /// Signs releases and later rosters. Without one, the roster changes only with this file.
     pub maintainer: Option<PublicKey>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revoked: Vec<Revoked>,

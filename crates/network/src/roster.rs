@@ -106,6 +106,7 @@ impl Roster {
 impl Notice for Roster {
     const DOMAIN: &[u8] = b"kestrel roster 1\0";
     const KIND: &str = "signed roster";
+    type Error = RosterError;
 
     fn validate(&self) -> Result<(), RosterError> {
         if !(1..=MAX_PROVIDERS).contains(&self.providers.len()) {
@@ -132,6 +133,7 @@ impl Notice for Roster {
 impl Notice for Whereabouts {
     const DOMAIN: &[u8] = b"kestrel whereabouts 1\0";
     const KIND: &str = "signed address";
+    type Error = RosterError;
 
     fn validate(&self) -> Result<(), RosterError> {
         check_addresses(&self.addresses)

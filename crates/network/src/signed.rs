@@ -7,16 +7,17 @@ use kestrel_protocol::NetworkId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::PublicKey;
 use crate::file::{FileError, read_versioned, versioned, write_public};
-use crate::{PublicKey, RosterError};
 
 pub trait Notice: Serialize + DeserializeOwned {
     /// Keeps this kind's signatures apart from every other use of the key.
     const DOMAIN: &[u8];
     /// Names the kind in errors.
     const KIND: &str;
+    type Error;
 
-    fn validate(&self) -> Result<(), RosterError>;
+    fn validate(&self) -> Result<(), Self::Error>;
 }
 
 /// A notice with a signature that has yet to be checked.
@@ -40,7 +41,7 @@ impl<T> Signed<T> {
 }
 
 impl<T: Notice> Signed<T> {
-    pub fn new(notice: T, network: &NetworkId, key: &SigningKey) -> Result<Self, RosterError> {
+    pub fn new(notice: T, network: &NetworkId, key: &SigningKey) -> Result<Self, T::Error> {
         notice.validate()?;
         Ok(Self { signature: key.sign(&signed_bytes(&notice, network)).to_bytes(), notice })
     }

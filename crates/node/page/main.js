@@ -8,7 +8,7 @@ import { unsettledOrders } from "./unsettled.js";
 import { balance } from "./views/balance.js";
 import { book } from "./views/book.js";
 import { chart } from "./views/chart.js";
-import { alarm, condition, masthead } from "./views/frame.js";
+import { alarm, condition, masthead, updateNotice } from "./views/frame.js";
 import { fullHistory, recentHistory } from "./views/history.js";
 import { network } from "./views/network.js";
 import { ownQuotes, resumeReminder } from "./views/own-quotes.js";
@@ -57,7 +57,14 @@ function draw() {
   const content = (state.view !== "network" && welcome()) || VIEWS[state.view]();
   const reminder = state.view !== "wallet" && seedReminder();
   const attributes = { key: state.view, tabindex: -1, class: isSynced() ? "stack" : "stack stale" };
-  const top = h("div.top", {}, masthead(Object.keys(VIEWS)), alarm(), unsettledOrders());
+  const top = h(
+    "div.top",
+    {},
+    masthead(Object.keys(VIEWS)),
+    alarm(),
+    unsettledOrders(),
+    updateNotice(),
+  );
   patch(app, [top, h("main", attributes, reminder, resumeReminder(), content)]);
   drawDialog();
   document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;

@@ -26,6 +26,7 @@ interface Status {
   release_warning: string | null;
   network: string;
   version: string;
+  update: { version: string; installed: string; text: string } | null;
 }
 
 interface Provider {

@@ -16,7 +16,7 @@ use kestrel_protocol::{
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
-use crate::api::{Storage, Traffic};
+use crate::api::{Storage, Traffic, Update};
 use crate::driver::Errand;
 use crate::limits::{COMMAND_QUEUE, EVENT_QUEUE};
 use crate::metrics::Metrics;
@@ -52,6 +52,7 @@ pub(crate) struct Shared {
     /// The pinned release snapshot, while the store holds it whole.
     pub release: watch::Sender<Option<kestrel_store::Release>>,
     pub release_standing: watch::Sender<Standing>,
+    pub update: ArcSwapOption<Update>,
     pub stopping: watch::Sender<bool>,
     pub metrics: Metrics,
     pub traffic: Arc<TrafficMeter>,
@@ -122,6 +123,7 @@ impl Handle {
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
             release_standing: watch::Sender::new(Standing::Unpinned),
+            update: ArcSwapOption::empty(),
             stopping: watch::Sender::new(false),
             metrics: Metrics::default(),
             traffic,
@@ -139,6 +141,11 @@ impl Handle {
 
     pub(crate) fn release_standing(&self) -> Standing {
         self.0.release_standing.borrow().clone()
+    }
+
+    /// A later release that the maintainer has announced.
+    pub fn update(&self) -> Option<Update> {
+        self.0.update.load().as_deref().cloned()
     }
 
     pub fn config(&self) -> &Config {

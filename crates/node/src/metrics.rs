@@ -1,5 +1,6 @@
 //! Counters and timings, in the text format that Prometheus reads.
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 
 use kestrel_protocol::{Standing, State, Symptom};
@@ -8,12 +9,14 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use crate::api::{Traffic, state_name};
 use crate::{Report, View};
 
 type Label<T = &'static str> = [(&'static str, T); 1];
+type Register = Box<dyn Fn(&mut Registry, &View) + Send + Sync>;
 
 /// What the driver measures as it goes. The rest is read from the machine at each scrape.
 pub struct Metrics {
@@ -31,6 +34,8 @@ pub struct Metrics {
     pub wait_until_ready: Family<Label, Histogram, fn() -> Histogram>,
     /// By kind of job.
     pub phase_seconds: Family<Label, Counter<f64, AtomicU64>>,
+    /// Registers those of an embedding program, such as a provider.
+    pub added: OnceLock<Register>,
 }
 
 impl Default for Metrics {
@@ -51,19 +56,30 @@ impl Default for Metrics {
                 Histogram::new(exponential_buckets(0.025, 2.0, 15))
             }),
             phase_seconds: Family::default(),
+            added: OnceLock::new(),
         }
     }
 }
 
 impl Metrics {
     /// The registry lives only for the scrape, so a node that nobody watches pays nothing for it.
-    pub fn render(&self, view: &View, report: &Report, traffic: Traffic) -> String {
+    pub fn render(
+        &self,
+        view: &View,
+        report: &Report,
+        traffic: Traffic,
+        has_update: bool,
+    ) -> String {
         let mut registry = Registry::with_prefix("kestrel");
         self.register(&mut registry);
         register_progress(&mut registry, view, report);
         register_providers(&mut registry, view, report);
         register_traffic(&mut registry, traffic);
         register_observations(&mut registry, report);
+        register_release(&mut registry, has_update);
+        if let Some(register) = self.added.get() {
+            register(&mut registry, view);
+        }
         let mut page = String::new();
         text::encode(&mut page, &registry).expect("a string takes any text");
         page
@@ -96,6 +112,13 @@ impl Metrics {
             self.phase_seconds.clone(),
         );
     }
+}
+
+fn register_release(registry: &mut Registry, has_update: bool) {
+    let version = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
+    registry.register("build", "The program's version", version);
+    let help = "1 while the maintainer has announced a later release";
+    registry.register("update_available", help, ConstGauge::new(i64::from(has_update)));
 }
 
 fn register_traffic(registry: &mut Registry, traffic: Traffic) {

@@ -9,11 +9,12 @@ use bytes::Bytes;
 use kestrel_protocol::{Message, Origin, PeerId, Service};
 use kestrel_store::Disk;
 use kestrel_worker::Observer;
+use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::{Routes, Sections};
 use crate::limits::{MAILBOX_BYTES, SMALL_MAIL_BYTES, SOURCE_QUEUE};
-use crate::{Handle, Market, fair};
+use crate::{Handle, Market, View, fair};
 
 pub(crate) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -73,6 +74,12 @@ impl Setup {
     /// Shows `observer` every applied block and rewind, on the ledger's thread. The next block waits for it.
     pub fn observe(&mut self, observer: impl Observer + Send + 'static) {
         self.observers.push(Box::new(observer));
+    }
+
+    /// Has `register` add to `/metrics` at each scrape. A node takes one such function.
+    pub fn metrics(&mut self, register: impl Fn(&mut Registry, &View) + Send + Sync + 'static) {
+        let added = self.handle.0.metrics.added.set(Box::new(register));
+        assert!(added.is_ok(), "the node has added metrics already");
     }
 
     /// Takes what other nodes send to a service. Addresses take turns, and in a full mailbox the one

@@ -8,6 +8,7 @@ mod doubt;
 mod index;
 mod limits;
 mod mempool;
+mod metrics;
 mod naming;
 mod offers;
 mod proving;
@@ -29,6 +30,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         return Err(Error::service("a provider needs an address to listen on"));
     }
     config.provider_key = Some(key.clone());
+    let rpc_metrics = rpc.metrics.clone();
     let base = BaseNode::new(rpc);
     Node::start_with(config, hooks, |setup| {
         source::attach(setup, base.clone());
@@ -36,6 +38,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         archive::attach(setup, base.clone());
         proving::attach(setup);
         let index = index::attach(setup, base.clone());
+        metrics::attach(setup, rpc_metrics, &index);
         offers::attach(setup, base.clone(), index.clone());
         wallets::attach(setup, base.clone(), index, key);
         Ok(())

@@ -14,6 +14,7 @@ use ureq::Agent;
 use crate::limits::{
     CALL_TIMEOUT, CONNECT_TIMEOUT, FULL_QUEUE_PAUSE, FULL_QUEUE_TRIES, MAX_REPLY_BYTES,
 };
+use crate::metrics::RpcMetrics;
 
 // From Bitcoin Core's `src/rpc/protocol.h`.
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
@@ -107,6 +108,7 @@ pub struct Rpc {
     agent: Arc<Mutex<Agent>>,
     url: String,
     login: Login,
+    pub(crate) metrics: RpcMetrics,
 }
 
 #[derive(Deserialize)]
@@ -152,7 +154,8 @@ impl Rpc {
             .http_status_as_error(false)
             .timeout_connect(Some(CONNECT_TIMEOUT))
             .timeout_global(Some(CALL_TIMEOUT));
-        Ok(Self { agent: Arc::new(Mutex::new(config.build().into())), url: full, login })
+        let agent = Arc::new(Mutex::new(config.build().into()));
+        Ok(Self { agent, url: full, login, metrics: RpcMetrics::default() })
     }
 
     /// Sends its calls through `agent`, as the fuzzer does to answer them.
@@ -166,14 +169,30 @@ impl Rpc {
         method: &'static str,
         params: Value,
     ) -> Result<T, RpcError> {
-        let body = self.post(&request(method, 0, params))?;
-        serde_json::from_slice::<Reply>(&body)
-            .map_err(|cause| RpcError::malformed(method, cause))?
-            .decode(method)
+        let result = self.post(&request(method, 0, params)).and_then(|body| {
+            serde_json::from_slice::<Reply>(&body)
+                .map_err(|cause| RpcError::malformed(method, cause))?
+                .decode(method)
+        });
+        self.metrics.count(&result);
+        result
     }
 
     /// Calls one method many times in one round trip. The results come in the order of `params`.
     pub fn batch<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: impl IntoIterator<Item = Value>,
+    ) -> Result<Vec<Result<T, RpcError>>, RpcError> {
+        let batch = self.post_batch(method, params);
+        match &batch {
+            Ok(results) => results.iter().for_each(|result| self.metrics.count(result)),
+            Err(_) => self.metrics.count(&batch),
+        }
+        batch
+    }
+
+    fn post_batch<T: DeserializeOwned>(
         &self,
         method: &'static str,
         params: impl IntoIterator<Item = Value>,

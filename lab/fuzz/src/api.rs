@@ -174,6 +174,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let order = json!({ "tokens": "5", "limit": "900", "fee_rate": 1.5, "dry_run": false });
     let posts = [
         ("/v1/roster", json!(roster.unwrap())),
+        ("/v1/notice", json!(crate::files::announcement())),
         ("/v1/market/buy", order.clone()),
         ("/v1/market/sell", order),
         (

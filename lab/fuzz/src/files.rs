@@ -6,7 +6,8 @@ use std::str::FromStr;
 
 use kestrel_ledger::{Address, LedgerHash, Tokens};
 use kestrel_network::{
-    Endpoint, Network, Provider, PublicKey, Roster, Signed, SigningKey, Whereabouts, read_key,
+    Announcement, Endpoint, Network, Provider, PublicKey, Roster, Signed, SigningKey, Version,
+    Whereabouts, read_key,
 };
 use kestrel_store::Pin;
 use kestrel_wallet::api::Units;
@@ -95,6 +96,11 @@ pub const NOTICE: Target = Target {
         vec![roster.unwrap(), moved.unwrap()]
     },
 };
+
+pub fn announcement() -> Signed<Announcement> {
+    let notice = Announcement { serial: 1, version: Version::new(9, 0, 0), text: "New.".into() };
+    Signed::new(notice, &network().id(), &key()).unwrap()
+}
 
 pub fn whereabouts() -> Whereabouts {
     Whereabouts {

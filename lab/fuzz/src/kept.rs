@@ -9,7 +9,7 @@ use kestrel_protocol::{Blame, Evidence, Records};
 use kestrel_store::{MemoryDisk, replace_file};
 use serde_json::json;
 
-use crate::files::{key, network, whereabouts};
+use crate::files::{announcement, key, network, whereabouts};
 use crate::fixture::{END_TIME, FIXTURE};
 use crate::peers::Honest;
 use crate::{Target, machine};
@@ -55,7 +55,7 @@ pub const BLAME_FILE: Target = Target {
     },
 };
 
-/// The bytes as the stored roster and addresses, and as a peer's. Only what was signed is taken.
+/// The bytes as the stored notices, and as a peer's. Only what was signed is taken.
 pub const NOTICES: Target = Target {
     name: "notices",
     run: |data| {
@@ -66,6 +66,7 @@ pub const NOTICES: Target = Target {
             let (held, signed) = (book.notices(), signed());
             assert!(held.roster.is_none() || held.roster == signed.roster);
             assert!(held.moves.is_empty() || held.moves == signed.moves);
+            assert!(held.announcement.is_none() || held.announcement == signed.announcement);
             assert_eq!(book.roster().providers, network().roster.providers);
         }
     },
@@ -75,5 +76,6 @@ pub const NOTICES: Target = Target {
 fn signed() -> Notices {
     let (id, roster) = (network().id(), Roster { number: 2, ..network().roster });
     let moves = vec![Signed::new(whereabouts(), &id, &key()).unwrap()];
-    Notices { roster: Some(Signed::new(roster, &id, &key()).unwrap()), moves }
+    let roster = Some(Signed::new(roster, &id, &key()).unwrap());
+    Notices { roster, moves, announcement: Some(announcement()) }
 }

@@ -1,4 +1,5 @@
-// What every view has on top: the navigation, the node's state, and the alarm when it is not synced.
+// What every view has on top: the navigation, the node's state, the alarm when it is not synced,
+// and word of a new release.
 
 import { h } from "../dom.js";
 import { count, duration, sentence } from "../format.js";
@@ -70,6 +71,23 @@ export function alarm() {
     "Searching the chain. Trading is off.",
     "Your base coin and history are known once the wallet has found all of your payments.",
     search,
+  );
+}
+
+// The maintainer's text gets no links, so that a stolen key can't put a download one click away.
+export function updateNotice() {
+  const update = state.status?.update;
+  if (!update) return null;
+  return h(
+    "section.update",
+    { "aria-label": "New release" },
+    h(
+      "p",
+      {},
+      h("strong", {}, `Release ${update.version} is out.`),
+      ` You have ${update.installed}. Before you install a download, check it with “kestrel release verify FILE”.`,
+    ),
+    update.text && h("p", {}, "The maintainer says: ", h("bdi", {}, update.text)),
   );
 }
 

@@ -104,6 +104,7 @@ async fn status(
         release_warning: handle.release_standing().warning(),
         network: handle.network().name.clone(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
+        update: handle.update(),
     }))
 }
 

@@ -93,7 +93,8 @@ fn entry(report: ProviderReport, listed: &Provider, checking: bool) -> ProviderE
 ))]
 async fn metrics(State(handle): State<Handle>) -> Result<impl IntoResponse, ApiError> {
     let report = handle.report().await.ok_or_else(ApiError::stopping)?;
-    let page = handle.0.metrics.render(&handle.view(), &report, handle.traffic());
+    let has_update = handle.update().is_some();
+    let page = handle.0.metrics.render(&handle.view(), &report, handle.traffic(), has_update);
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], page))
 }
 

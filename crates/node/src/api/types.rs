@@ -115,8 +115,22 @@ pub struct StatusReply {
     pub release_warning: Option<String>,
     /// The network's name.
     pub network: String,
-    /// The node's release.
+    /// The program's version.
     pub version: String,
+    /// A later release that the maintainer has announced, if there is one.
+    pub update: Option<Update>,
+}
+
+/// The maintainer's signed word of a release that this node lacks. The node installs nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Update {
+    /// The new release: its program's version, and after a `+` the height of any snapshot.
+    #[schema(example = "0.5.1+1400")]
+    pub version: String,
+    /// This node's release, in the same form.
+    pub installed: String,
+    /// One line from the maintainer, which may be empty. Show it as plain text.
+    pub text: String,
 }
 
 /// What the node has exchanged with others today, with the packets' headers.
@@ -250,6 +264,14 @@ pub struct BlameEntry {
 pub struct PublishedRoster {
     /// The roster's number.
     pub roster: u32,
+    /// How many peers the node has to pass it to.
+    pub peers: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PublishedNotice {
+    /// The release that the notice announces.
+    pub version: String,
     /// How many peers the node has to pass it to.
     pub peers: usize,
 }

@@ -153,6 +153,12 @@ impl Index {
         floors.into_iter().flatten().fold(self.pruned_below(), u32::max)
     }
 
+    /// How many of this chain's blocks it has.
+    pub fn covered_blocks(&self, chain: &impl Chain) -> u32 {
+        let sound = self.all().into_iter().filter(|segment| is_on(chain, segment));
+        sound.map(|segment| segment.span.last.height - segment.span.first + 1).sum()
+    }
+
     fn pruned_below(&self) -> u32 {
         self.floor.load(Ordering::Relaxed).max(self.genesis_height)
     }

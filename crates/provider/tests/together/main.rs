@@ -8,6 +8,7 @@ mod filters;
 mod following;
 mod history;
 mod keys;
+mod metrics;
 mod offers;
 mod refusals;
 mod release;

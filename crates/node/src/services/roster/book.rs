@@ -5,44 +5,53 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_network::{
-    Endpoint, Network, Provider, PublicKey, Roster, Signed, SigningKey, Whereabouts,
+    Announcement, Endpoint, Network, Notice, Provider, PublicKey, Roster, Signed, SigningKey,
+    Whereabouts,
 };
-use kestrel_protocol::NetworkId;
 use kestrel_protocol::limits::MAX_PROVIDERS;
+use kestrel_protocol::{NetworkId, added_field};
+use serde::{Deserialize, Serialize};
 
 use crate::limits::MOVE_INTERVAL;
 
 /// The first byte of the notices on disk and on the wire.
 const VERSION: u8 = 1;
 
-/// What follows that byte. The roster's monitors come last, and only if it has any.
-type Encoded = (Option<Signed<(u32, Vec<Provider>)>>, Vec<Signed<Whereabouts>>);
+/// What follows that byte.
+#[derive(Serialize, Deserialize)]
+struct Encoded {
+    /// Without its monitors, which release 0.4.0 did not have.
+    roster: Option<Signed<(u32, Vec<Provider>)>>,
+    moves: Vec<Signed<Whereabouts>>,
+    #[serde(deserialize_with = "added_field")]
+    monitors: Vec<Provider>,
+    #[serde(deserialize_with = "added_field")]
+    announcement: Option<Signed<Announcement>>,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Notices {
     pub roster: Option<Signed<Roster>>,
     /// In the roster's order, so that two nodes that hold the same notices have the same bytes.
     pub moves: Vec<Signed<Whereabouts>>,
+    pub announcement: Option<Signed<Announcement>>,
 }
 
 impl Notices {
     pub fn encode(&self) -> Vec<u8> {
-        let roster = self.roster.clone().map(|signed| signed.map(|it| (it.number, it.providers)));
-        let bytes = match self.roster.as_ref().map(|signed| &signed.notice.monitors[..]) {
-            None | Some([]) => postcard::to_extend(&(roster, &self.moves), vec![VERSION]),
-            Some(monitors) => postcard::to_extend(&(roster, &self.moves, monitors), vec![VERSION]),
-        };
-        bytes.expect("a vector takes any notices")
+        let Self { roster, moves, announcement } = self.clone();
+        let monitors = roster.as_ref().map(|it| it.notice.monitors.clone()).unwrap_or_default();
+        let roster = roster.map(|signed| signed.map(|it| (it.number, it.providers)));
+        postcard::to_extend(&Encoded { roster, moves, monitors, announcement }, vec![VERSION])
+            .expect("a vector takes any notices")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let ((roster, moves), rest) =
-            postcard::take_from_bytes::<Encoded>(bytes.strip_prefix(&[VERSION])?).ok()?;
-        let monitors =
-            if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
+        let Encoded { roster, moves, monitors, announcement } =
+            postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
         let roster =
             roster.map(|it| it.map(|(number, providers)| Roster { number, providers, monitors }));
-        (moves.len() <= MAX_PROVIDERS).then_some(Self { roster, moves })
+        (moves.len() <= MAX_PROVIDERS).then_some(Self { roster, moves, announcement })
     }
 }
 
@@ -65,8 +74,14 @@ impl Book {
     pub fn new(network: Arc<Network>, kept: Notices) -> Self {
         let (held, moved_at, early) = Default::default();
         let mut book = Self { id: network.id(), network, held, moved_at, early };
-        let _ = book.merge(Notices { roster: kept.roster, moves: Vec::new() }, Duration::ZERO);
-        let _ = book.merge(Notices { roster: None, moves: kept.moves }, Duration::ZERO);
+        let Notices { roster, moves, announcement } = kept;
+        for kind in [
+            Notices { roster, ..Notices::default() },
+            Notices { moves, ..Notices::default() },
+            Notices { announcement, ..Notices::default() },
+        ] {
+            let _ = book.merge(kind, Duration::ZERO);
+        }
         book.moved_at.clear();
         book
     }
@@ -100,6 +115,14 @@ impl Book {
         self.listed().number == roster.number && self.listed() != roster
     }
 
+    pub fn announcement(&self) -> Option<&Announcement> {
+        self.held.announcement.as_ref().map(|signed| &signed.notice)
+    }
+
+    pub fn is_by_maintainer(&self, signed: &Signed<impl Notice>) -> bool {
+        self.network.maintainer.is_some_and(|key| signed.is_by(&key, &self.id))
+    }
+
     fn move_of(&self, key: &PublicKey) -> Option<&Whereabouts> {
         self.held.moves.iter().map(|signed| &signed.notice).find(|notice| notice.key == *key)
     }
@@ -112,9 +135,10 @@ impl Book {
             Some(roster.number) > held && roster.number >= self.network.roster.number
         };
         let roster = offered.roster.filter(|signed| is_newer(&signed.notice));
-        if roster
-            .as_ref()
-            .is_some_and(|it| !self.network.maintainer.is_some_and(|key| it.is_by(&key, &self.id)))
+        let serial = self.announcement().map(|held| held.serial);
+        let announcement = offered.announcement.filter(|it| Some(it.notice.serial) > serial);
+        if !roster.iter().all(|it| self.is_by_maintainer(it))
+            || !announcement.iter().all(|it| self.is_by_maintainer(it))
         {
             return Err(Forged);
         }
@@ -137,6 +161,7 @@ impl Book {
         let moves: Vec<_> = self.early.extract_if(|key, _| is_rested(key)).map(|it| it.1).collect();
         self.moved_at.extend(moves.iter().map(|signed| (signed.notice.key, now)));
         self.held.roster = roster.clone().or(self.held.roster.take());
+        self.held.announcement = announcement.clone().or(self.held.announcement.take());
         let newest = |key: PublicKey| {
             let of_key =
                 self.held.moves.iter().chain(&moves).filter(|signed| signed.notice.key == key);
@@ -144,7 +169,7 @@ impl Book {
         };
         self.held.moves =
             self.listed().providers.iter().filter_map(|provider| newest(provider.key)).collect();
-        Ok(Notices { roster, moves })
+        Ok(Notices { roster, moves, announcement })
     }
 
     /// When a merge would take a move that has come early.
@@ -211,15 +236,15 @@ mod tests {
     fn new_roster(number: u32, seeds: &[u8], signer: u8) -> Notices {
         Notices {
             roster: Signed::new(roster(number, seeds), &book().id, &key(signer)).ok(),
-            moves: Vec::new(),
+            ..Notices::default()
         }
     }
 
     fn new_move(seed: u8, number: u64, host: &str, signer: u8) -> Notices {
         let notice = Whereabouts { key: (&key(seed)).into(), number, addresses: at(host) };
         Notices {
-            roster: None,
             moves: vec![Signed::new(notice, &book().id, &key(signer)).unwrap()],
+            ..Notices::default()
         }
     }
 
@@ -243,12 +268,49 @@ mod tests {
         assert_eq!(book.roster(), roster(7, &[2, 3]));
     }
 
+    fn announcing(serial: u64, minor: u64, network: NetworkId, signer: u8) -> Notices {
+        let version = kestrel_network::Version::new(0, minor, 0);
+        let notice = Announcement { serial, version, text: String::new() };
+        let announcement = Some(Signed::new(notice, &network, &key(signer)).unwrap());
+        Notices { announcement, ..Notices::default() }
+    }
+
+    #[test]
+    fn only_a_later_announcement_from_this_networks_maintainer_is_taken() {
+        let (mut book, id, now) = (book(), book().id, Duration::ZERO);
+        assert_eq!(book.merge(announcing(5, 9, id, 1), now), Err(Forged));
+        assert_eq!(book.merge(announcing(5, 9, [7; 32], MAINTAINER), now), Err(Forged));
+        for news in [announcing(5, 90, id, MAINTAINER), announcing(6, 9, id, MAINTAINER)] {
+            assert_eq!(book.merge(news.clone(), now), Ok(news));
+        }
+        book.merge(new_roster(6, &[1], MAINTAINER), now).unwrap();
+
+        let kept = Notices::decode(&book.notices().encode()).unwrap();
+        let mut book = Book::new(book.network.clone(), kept);
+        for replayed in [5, 6] {
+            let news = book.merge(announcing(replayed, 90, id, MAINTAINER), now);
+            assert_eq!(news, Ok(Notices::default()));
+        }
+        assert_eq!(book.announcement().unwrap().version.minor, 9);
+    }
+
+    #[test]
+    fn the_notices_of_earlier_and_later_releases_are_read() {
+        let notices = new_roster(6, &[1], MAINTAINER);
+        let roster = notices.roster.clone().map(|it| it.map(|it| (it.number, it.providers)));
+        let earlier = postcard::to_stdvec(&(VERSION, roster, &notices.moves)).unwrap();
+        let later = [notices.encode(), vec![1, 2, 3]].concat();
+        for bytes in [earlier, later] {
+            assert_eq!(Notices::decode(&bytes).as_ref(), Some(&notices));
+        }
+    }
+
     #[test]
     fn monitors_travel_with_the_roster_and_cannot_be_cut_off_it() {
         let plain = new_roster(6, &[1], MAINTAINER).encode();
         let roster = Roster { monitors: roster(0, &[7, 8]).providers, ..roster(6, &[1]) };
         let signed = Signed::new(roster.clone(), &book().id, &key(MAINTAINER)).ok();
-        let (mut book, bytes) = (book(), Notices { roster: signed, moves: Vec::new() }.encode());
+        let (mut book, bytes) = (book(), Notices { roster: signed, ..Notices::default() }.encode());
         let mut merge = |bytes| book.merge(Notices::decode(bytes).unwrap(), Duration::ZERO);
         assert_eq!(merge(&bytes[..plain.len()]), Err(Forged));
         merge(&bytes).unwrap();

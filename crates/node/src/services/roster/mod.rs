@@ -1,4 +1,5 @@
 //! Spreads signed rosters and signed addresses, so that providers can move and be replaced without a release.
+//! The maintainer's notice of the newest release travels with them.
 //!
 //! A `Service::Roster` call is the BLAKE3 hash of the caller's notices. The answer is the callee's notices, or
 //! empty if they are the same. A note holds notices that its sender has just learnt, or that the receiver lacks.
@@ -12,12 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_network::{Network, Roster};
+use kestrel_network::{Announcement, Network, Roster, program_version};
 use kestrel_protocol::{Callee, PeerId, ProviderId, Reason, Service};
 use kestrel_store::{Disk, Folder, replace_file};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
+use crate::api::Update;
 use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, STRANDED_AFTER};
 use crate::platform::random;
 use crate::{Handle, Mail, Mailbox, Setup, View, blocking};
@@ -28,6 +30,12 @@ const FILE: &str = "roster.notices";
 /// The newest roster that a data folder knows of, with each provider's newest addresses.
 pub fn stored_roster(disk: &dyn Disk, network: Arc<Network>) -> Roster {
     load(disk, network).roster()
+}
+
+/// The newest notice of a release that a data folder holds. The folder need not exist.
+pub fn stored_announcement(folder: &Path, network: Arc<Network>) -> Option<Announcement> {
+    let kept = Notices::decode(&std::fs::read(folder.join(FILE)).ok()?)?;
+    Book::new(network, kept).announcement().cloned()
 }
 
 /// Gives a new folder inside a data folder the notices that the outer one has. They are checked when loaded.
@@ -46,10 +54,23 @@ fn load(disk: &dyn Disk, network: Arc<Network>) -> Book {
     )
 }
 
+/// Only a later release is shown, so no notice leads anyone to an older one.
+fn show_update(handle: &Handle, book: &Book) {
+    let Some(Announcement { version, text, .. }) = book.announcement() else { return };
+    let installed = handle.network().release_version(program_version());
+    let update = (*version > installed).then(|| {
+        tracing::warn!(%version, %installed, "the maintainer has announced a later release");
+        let (version, installed) = (version.to_string(), installed.to_string());
+        Arc::new(Update { version, installed, text: text.clone() })
+    });
+    handle.0.update.store(update);
+}
+
 pub fn attach(setup: &mut Setup) {
     let (handle, disk) = (setup.handle(), setup.disk());
     let book = load(&*disk, handle.config().network.clone());
     handle.0.roster.send_replace(Arc::new(book.roster()));
+    show_update(&handle, &book);
     let first = handle.newest_roster();
     handle.0.machines_roster.send_replace(first.clone());
     let keeper = Arc::new(Keeper {
@@ -102,6 +123,9 @@ impl Keeper {
             (state.hash, state.saved) = (blake3::hash(&state.encoded), false);
             self.spread(state.book.roster(), &news);
         }
+        if news.announcement.is_some() {
+            show_update(&self.handle, &state.book);
+        }
         if state.saved {
             return Ok(Ok(()));
         }
@@ -112,12 +136,11 @@ impl Keeper {
     }
 
     fn spread(&self, roster: Roster, news: &Notices) {
-        tracing::info!(
-            roster = roster.number,
-            moves = news.moves.len(),
-            "took newer word of the providers"
-        );
-        self.handle.0.roster.send_replace(Arc::new(roster));
+        if news.roster.is_some() || !news.moves.is_empty() {
+            let moves = news.moves.len();
+            tracing::info!(roster = roster.number, moves, "took newer word of the providers");
+            self.handle.0.roster.send_replace(Arc::new(roster));
+        }
         let news = Bytes::from(news.encode());
         for &peer in self.handle.peers().borrow().keys() {
             self.handle.tell(peer, Service::Roster, news.clone());
@@ -133,7 +156,8 @@ impl Keeper {
             &config.addresses,
             self.handle.unix_time().as_secs(),
         );
-        let _ = self.learn(Notices { roster: None, moves: own.into_iter().collect() }).await;
+        let _ =
+            self.learn(Notices { moves: own.into_iter().collect(), ..Notices::default() }).await;
     }
 
     async fn take_early_moves(self: Arc<Self>) {

@@ -1,20 +1,23 @@
-//! `POST /v1/roster`, by which the maintainer hands a signed roster to any one node.
+//! The routes by which the maintainer hands a signed roster, or the notice of a release, to any one node.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use kestrel_network::{Roster, Signed};
+use kestrel_network::{Announcement, Roster, Signed};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Forged, Keeper, Notices};
-use crate::api::{ApiError, ErrorBody, PublishedRoster, Routes};
+use crate::api::{ApiError, ErrorBody, PublishedNotice, PublishedRoster, Routes};
 use crate::wallet::Body;
 
 pub(super) fn routes(keeper: Arc<Keeper>) -> Routes {
-    OpenApiRouter::new().routes(routes!(publish_roster)).with_state(keeper)
+    OpenApiRouter::new()
+        .routes(routes!(publish_roster))
+        .routes(routes!(publish_notice))
+        .with_state(keeper)
 }
 
 /// Takes a roster that the maintainer has signed, and passes it to every peer.
@@ -46,10 +49,10 @@ async fn publish_roster(
         return Err(refusal());
     }
     let saved = keeper
-        .learn(Notices { roster: Some(signed.clone()), moves: Vec::new() })
+        .learn(Notices { roster: Some(signed.clone()), ..Notices::default() })
         .await
         .map_err(forged)?;
-    saved.map_err(|cause| ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "not_saved", cause))?;
+    saved.map_err(not_saved)?;
 
     let number = keeper.handle.newest_roster().number;
     let state = keeper.state.lock().await;
@@ -59,4 +62,47 @@ async fn publish_roster(
         return Err(refusal());
     }
     Ok(Json(PublishedRoster { roster: number, peers: keeper.handle.peers().borrow().len() }))
+}
+
+/// Takes the maintainer's notice of a release, and passes it to every peer.
+#[utoipa::path(post, path = "/v1/notice", tag = "node", security(("token" = [])),
+    request_body(content = Object, description = "The `notice.toml` that `kestrel release sign` writes, as JSON"),
+    responses(
+        (status = 200, description = "The node holds this notice", body = PublishedNotice),
+        (status = 400, description = "`bad_request` or `bad_signature`", body = ErrorBody),
+        (status = 401, description = "`bad_token`", body = ErrorBody),
+        (status = 409, description = "`old_notice`", body = ErrorBody),
+        (status = 413, description = "`too_large`", body = ErrorBody),
+        (status = 507, description = "`not_saved`", body = ErrorBody),
+    )
+)]
+async fn publish_notice(
+    State(keeper): State<Arc<Keeper>>,
+    Body(signed): Body<Signed<Announcement>>,
+) -> Result<Json<PublishedNotice>, ApiError> {
+    let forged = |Forged| {
+        let message = "the maintainer did not sign that notice for this network";
+        ApiError::bad_request("bad_signature", message)
+    };
+    // The book checks only news, and would let a forged notice pass for an old one.
+    if !keeper.state.lock().await.book.is_by_maintainer(&signed) {
+        return Err(forged(Forged));
+    }
+    let offered = Notices { announcement: Some(signed.clone()), ..Notices::default() };
+    keeper.learn(offered).await.map_err(forged)?.map_err(not_saved)?;
+
+    let state = keeper.state.lock().await;
+    if let Some(held) = state.book.announcement().filter(|held| **held != signed.notice) {
+        let Announcement { serial, version, .. } = held;
+        let message = format!(
+            "the node has the notice of release {version}, with serial {serial}; to replace it, sign again with a higher serial"
+        );
+        return Err(ApiError::new(StatusCode::CONFLICT, "old_notice", message));
+    }
+    let peers = keeper.handle.peers().borrow().len();
+    Ok(Json(PublishedNotice { version: signed.notice.version.to_string(), peers }))
+}
+
+fn not_saved(cause: std::io::Error) -> ApiError {
+    ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "not_saved", cause)
 }

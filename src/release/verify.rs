@@ -1,0 +1,55 @@
+//! `kestrel release verify`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, ensure};
+use kestrel_network::{Sums, hash_file, program_version};
+use kestrel_node::stored_announcement;
+use serde_json::json;
+
+use super::Trusted;
+use crate::cli::{Context, parse};
+use crate::maintainer;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The package, with the release's SHA256SUMS and SHA256SUMS.sig beside it
+    #[arg(value_parser = parse::path())]
+    file: PathBuf,
+    #[command(flatten)]
+    trusted: Trusted,
+}
+
+pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()> {
+    let (network, shown) = (trusted.read(context)?, file.display());
+    ensure!(file.is_file(), "{shown} is not a file; name the package that you downloaded");
+    let (sha256, folder) = (hash_file(&file)?, file.parent().unwrap_or(Path::new("")));
+    let Sums { version, serial, packages, .. } =
+        Sums::read(folder, &maintainer::public_key(&network)?, &network.id())?;
+    // Browsers rename files, so only the bytes count.
+    let package = packages.iter().find(|package| package.sha256 == sha256).with_context(|| {
+        format!(
+            "{shown} is not a package of release {version}, which the SHA256SUMS beside it lists; \
+             it is damaged, forged or another release's, so don't install it"
+        )
+    })?;
+
+    // A signature stays good for ever, so whoever serves the download could offer an old release.
+    let installed = network.release_version(program_version());
+    ensure!(
+        version >= installed,
+        "{shown} is the maintainer's release {version}, which is older than your {installed}"
+    );
+    if let Some(notice) = stored_announcement(&context.folder()?, network.into()) {
+        ensure!(
+            serial >= notice.serial,
+            "{shown} was signed as release {version}, but the maintainer has since signed release {}; \
+             download that, with its own SHA256SUMS and SHA256SUMS.sig",
+            notice.version
+        );
+    }
+    let name = &package.name;
+    context.show(&json!({ "version": version, "package": name }), |_| {
+        format!("Good: the maintainer signed this file as {name}, of release {version}.")
+    })
+}
