@@ -148,10 +148,11 @@ if [ -n "$network" ]; then
     "$binary" snapshot gather --network "$network" >&2
   fi
   cp "$network" "$work/common/network.toml"
+  # With this version, a new snapshot is an upgrade even if the program is the same.
+  package_version=$("$binary" release version --network "$network")
 fi
 if [ -n "$snapshot" ]; then
-  # With the height in its version, a new snapshot is an upgrade even if the program is the same.
-  package_version+=+$("$binary" snapshot verify --json --network "$network" "$snapshot" | jq -e .block.height)
+  "$binary" snapshot verify --network "$network" "$snapshot" >&2
   cp "$snapshot" "$work/common/release.snapshot"
 fi
 

@@ -6,7 +6,7 @@ mod verify;
 use std::path::PathBuf;
 
 use anyhow::Context as _;
-use kestrel_network::{Announcement, Network, Signed, allowed_signer};
+use kestrel_network::{Announcement, Network, Signed, allowed_signer, program_version};
 use kestrel_node::api::PublishedNotice;
 use kestrel_node::folder::NETWORK_FILE;
 use serde_json::json;
@@ -20,6 +20,8 @@ const NOTICE_FILE: &str = "notice.toml";
 pub enum Command {
     /// Check that a download is the maintainer's, and is no step back. This installs nothing
     Verify(verify::Args),
+    /// Print the number of the release that you have: the program's version, and its snapshot's height
+    Version(Trusted),
     /// Print the maintainer's public key, in the form that `ssh-keygen` takes
     Key(Trusted),
     /// Sign a folder of packages, and a notice of the release. This needs no node, so the key can stay offline
@@ -43,7 +45,7 @@ impl Trusted {
     fn read(self, context: &Context) -> anyhow::Result<Network> {
         let kept = Some(context.folder()?.join(NETWORK_FILE)).filter(|file| file.exists());
         let file = self.network.or(kept).or_else(shipped::network_file).context(
-            "the maintainer's key is in the network file; name your node's folder with --data-dir, or a file that you trust with --network",
+            "found no network file; name your node's folder with --data-dir, or a file that you trust with --network",
         )?;
         Ok(Network::read(&file)?)
     }
@@ -53,6 +55,10 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
         Command::Verify(args) => verify::run(args, context),
         Command::Sign(args) => sign::run(args, context),
+        Command::Version(trusted) => {
+            let version = trusted.read(context)?.release_version(program_version());
+            context.show(&json!({ "version": version }), |_| version.to_string())
+        }
         Command::Key(trusted) => {
             let line = allowed_signer(&maintainer::public_key(&trusted.read(context)?)?);
             context.show(&json!({ "allowed_signer": line }), |_| line.clone())

@@ -82,14 +82,10 @@ fn packages(folder: &Path, version: &Version) -> anyhow::Result<Vec<Package>> {
     Ok(packages)
 }
 
-/// Of the names that scripts/release.sh gives, only that of a Debian package with a snapshot has its height.
+/// Of the names that scripts/release.sh gives, only Debian's has the release's whole number.
 fn is_named_for(name: &str, release: &Version) -> bool {
     let program = Version { build: Default::default(), ..release.clone() };
-    let starts = [
-        format!("kestrel-{program}-"),
-        format!("kestrel_{program}_"),
-        format!("kestrel_{release}_"),
-    ];
+    let starts = [format!("kestrel-{program}-"), format!("kestrel_{release}_")];
     starts.iter().any(|start| name.starts_with(start))
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "._+-".contains(c))
 }

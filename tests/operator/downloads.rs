@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use kestrel_network::{Network, generate_key, write_key};
+use kestrel_network::{Network, Revoked, generate_key, write_key};
 use serde_json::{Value, json};
 
 use crate::programs::text;
@@ -83,6 +83,18 @@ fn kestrel_and_openssh_pass_a_signed_download_and_refuse_a_changed_one() {
     refuses(&mut site.command(&verify(PACKAGE)), "another network");
     site.sign("0.4.0", "network.toml", "");
     refuses(&mut site.command(&verify("0.4.0/kestrel-0.4.0-setup.exe")), "older than your");
+}
+
+#[test]
+fn a_correction_is_a_later_release_than_any_snapshot_that_it_revokes() {
+    let network = Site::new().network;
+    let corrected = |pins: u8| {
+        let revoked = (0..pins).map(|pin| Revoked([pin; 32])).collect();
+        Network { revoked, ..network.clone() }.release_version("0.5.0".parse().unwrap())
+    };
+    let [low, high, next] = ["0.5.0+900", "0.5.0+1200", "0.5.1"].map(|it| it.parse().unwrap());
+    let releases = [corrected(0), low, high, corrected(2), corrected(10), next];
+    assert!(releases.is_sorted_by(|a, b| a < b), "{releases:?}");
 }
 
 #[test]

@@ -63,7 +63,13 @@ impl Network {
     /// in the snapshot's height, so a new snapshot is a later release even with the same program.
     pub fn release_version(&self, program: Version) -> Version {
         let height = self.signed_release().map(|release| release.block.height.to_string());
-        let build = BuildMetadata::new(&height.unwrap_or_default()).expect("digits are allowed");
-        Version { build, ..program }
+        // A correction may pin a lower block than the release that it revokes. Words sort after numbers.
+        let revoked = self.revoked.len();
+        let correction = (revoked > 0).then(|| format!("correction.{revoked}"));
+        let build = Vec::from_iter(correction.into_iter().chain(height)).join(".");
+        Version {
+            build: BuildMetadata::new(&build).expect("words and numbers are allowed"),
+            ..program
+        }
     }
 }
