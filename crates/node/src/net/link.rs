@@ -246,8 +246,20 @@ mod tests {
     }
 
     #[test]
+    fn a_later_releases_additions_leave_the_next_frame_whole() {
+        let stream =
+            [&[0, 0, 0, 2, 0x7f, 5][..], &[0, 0, 0, 3, 1, 9, 5], &frame(&note(1))].concat();
+        let (mut inbox, mut bytes) = (Inbox::default(), &stream[..]);
+        for message in [Message::Unknown, Message::WrongVersion { speaks: 9 }, note(1)] {
+            let polled = inbox.poll_frame(&mut bytes, &mut idle());
+            assert_eq!(polled.map(|frame| frame.unwrap().0), Poll::Ready(message));
+        }
+    }
+
+    #[test]
     fn bad_frames_end_the_connection() {
-        for mut bytes in [&[0xff; 4][..], &[0, 0, 0, 1, 0x7f], &[0; 4]] {
+        // Too long, a message without its fields, an unfinished number, and empty.
+        for mut bytes in [&[0xff; 4][..], &[0, 0, 0, 1, 3], &[0, 0, 0, 1, 0x80], &[0; 4]] {
             let polled = Inbox::default().poll_frame(&mut bytes, &mut idle());
             let kind = polled.map(|frame| frame.unwrap_err().kind());
             assert_eq!(kind, Poll::Ready(io::ErrorKind::InvalidData));
