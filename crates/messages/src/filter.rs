@@ -9,9 +9,10 @@ use std::ops::RangeInclusive;
 
 use bitcoin::bip158::GcsFilterWriter;
 use bitcoin::consensus::{Decodable, serialize};
-use bitcoin::hashes::{Hash, siphash24};
+use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, VarInt};
 use kestrel_chain::{Bundle, Header, RawBlock, Tx, is_marked};
+use siphasher::sip::SipHasher24;
 
 use crate::limits::PROOF_REPLY_BYTES;
 use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, MANY};
@@ -21,6 +22,8 @@ use crate::query::Answer;
 /// BIP158's parameters: one false match in 784,931, at about 21 bits an item.
 const GOLOMB_P: u8 = 19;
 const GOLOMB_M: u64 = 784_931;
+/// A bucket spans values that differ in only so many low bits. One bucket in 24 holds a value.
+const BUCKET_BITS: u32 = 15;
 
 /// Lets a wallet see that providers agree without fetching every one's filter.
 pub type FilterHash = [u8; 16];
@@ -53,7 +56,7 @@ fn items(tx: Tx<'_>, marked: bool) -> impl Iterator<Item = Item> {
 /// It is the same in every block, and whether or not the item's transaction is marked.
 pub fn fingerprint(item: &Item) -> Fingerprint {
     let is_script = (item[0] >> 1).into();
-    siphash24::Hash::hash_to_u64_with_keys(is_script, 0, &item[1..]) >> (64 - FINGERPRINT_BITS)
+    SipHasher24::new_with_keys(is_script, 0).hash(&item[1..]) >> (64 - FINGERPRINT_BITS)
 }
 
 /// That of a transaction which spends `outpoint`.
@@ -105,12 +108,21 @@ pub fn matches(
     }
     let (keys, items) = (keys(block), if count == 0 { Vec::new() } else { items() });
     let (mut bits, mut value) = (Bits { bytes: filter, at: 0 }, 0);
-    let next = |_| bits.golomb_rice().map(|gap| (value += gap, value).1);
-    let values: Vec<u64> = (0..count).map(next).collect::<Option<_>>()?;
+    let mut values = Vec::with_capacity(count as usize);
+    // Nearly every item falls in an empty bucket, which spares it the search of the values.
+    let bucket = |value: u64| (value >> BUCKET_BITS) as usize;
+    let mut is_filled = vec![false; bucket(count * GOLOMB_M) + 1];
+    for _ in 0..count {
+        value += bits.golomb_rice()?;
+        values.push(value);
+        if let Some(is_filled) = is_filled.get_mut(bucket(value)) {
+            *is_filled = true;
+        }
+    }
     let is_held = |item: &&Item| {
-        let hash = siphash24::Hash::hash_to_u64_with_keys(keys.0, keys.1, &item[..]);
-        let value = (u128::from(hash) * u128::from(count * GOLOMB_M)) >> 64;
-        values.binary_search(&(value as u64)).is_ok()
+        let hash = SipHasher24::new_with_keys(keys.0, keys.1).hash(&item[..]);
+        let value = ((u128::from(hash) * u128::from(count * GOLOMB_M)) >> 64) as u64;
+        is_filled[bucket(value)] && values.binary_search(&value).is_ok()
     };
     Some(sorted(items.iter().filter(is_held).map(fingerprint).collect()))
 }

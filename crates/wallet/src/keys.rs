@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpub};
 use bitcoin::key::TapTweak;
 use bitcoin::secp256k1::{All, Secp256k1};
-use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, Txid, WitnessProgram, WitnessVersion};
+use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, Txid};
 use kestrel_ledger::{Entry, Owner, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -210,7 +210,7 @@ impl Keychain {
 
     /// Every key, as the ledger names it.
     pub fn owners(&self) -> impl Iterator<Item = (KeyId, Owner)> {
-        self.owners.iter().map(|(key, id)| (*id, owner(&script(key))))
+        self.owners.iter().map(|(key, id)| (*id, owner(Script::from_bytes(&script_bytes(key)))))
     }
 
     /// The keys that a transaction pays.
@@ -356,13 +356,20 @@ impl Keychain {
     }
 }
 
+/// A version 1 witness program: `OP_1`, and a push of the key.
+fn script_bytes(key: &OutputKey) -> [u8; 34] {
+    let mut bytes = [0; 34];
+    bytes[..2].copy_from_slice(&[0x51, 32]);
+    bytes[2..].copy_from_slice(key);
+    bytes
+}
+
 pub(crate) fn script(key: &OutputKey) -> ScriptBuf {
-    let program = WitnessProgram::new(WitnessVersion::V1, key).expect("32 bytes");
-    ScriptBuf::new_witness_program(&program)
+    ScriptBuf::from_bytes(script_bytes(key).into())
 }
 
 /// One of the wallet's scripts, as the ledger names it.
-pub(crate) fn owner(taproot: &ScriptBuf) -> Owner {
+pub(crate) fn owner(taproot: &Script) -> Owner {
     Owner::from_script(taproot.as_bytes()).expect("taproot can hold tokens")
 }
 

@@ -240,7 +240,8 @@ impl Subject for Wallet {
         let read = self.entries.has_read(block);
         let mut items = Vec::new();
         for &marked in if read { &[false][..] } else { &[false, true] } {
-            items.extend(self.searched_keys().map(|key| script_item(marked, key)));
+            items.reserve(self.watched_key_count() as usize);
+            self.searched_keys().for_each(|key| items.push(script_item(marked, key)));
             items.extend(self.graph.coins.keys().map(|outpoint| spend_item(marked, outpoint)));
         }
         // A rival for another party's input may be in a block that was read before there was a swap.
