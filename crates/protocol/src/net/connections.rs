@@ -51,7 +51,6 @@ impl Machine {
                 None => Needs::Lite(Progress {
                     relays: self.host.is_some(),
                     is_far_behind: self.is_far_behind(),
-                    flows_earned: self.downloads.flows_earned(),
                     stuck_since: self.stuck_since(),
                     is_starved: self.is_starved(),
                     history,

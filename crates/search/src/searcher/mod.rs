@@ -75,7 +75,7 @@ pub struct Provider {
 /// searcher if the wallet's changes could not be saved.
 #[derive(Default)]
 pub struct Searcher {
-    lanes: BTreeMap<ProviderKey, Lane>,
+    lanes: BTreeMap<ProviderKey, Box<Lane>>,
     stand_in: StandIn,
     shared: Shared,
     /// A height that some provider has reached, and when the others have had their time to.

@@ -123,9 +123,10 @@ impl StandIn {
         });
         let is_asked =
             context.is_wanted && !context.wallet.progress().lacks_next(&context.provider);
+        let may_lag = is_asked && self.paces.values().any(|pace| pace.reach > level);
         let ahead = witnesses(situation)
             .map(|it| it.key)
-            .filter(|key| is_asked && self.paces[key].reach > level);
+            .filter(|key| may_lag && self.paces[key].reach > level);
         let ahead = Vec::from_iter(ahead);
         let pace = self.paces.get_mut(&context.provider)?;
         let spread = WHOLE_BLOCK_PATIENCE * (now.subsec_micros() % 1_000) / 1_000;

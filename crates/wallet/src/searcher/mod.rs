@@ -23,7 +23,7 @@ use crate::{Ledger, ProviderKey, Wallet};
 #[derive(Default)]
 pub struct Searcher {
     search: kestrel_search::Searcher,
-    errands: BTreeMap<ProviderKey, Errands>,
+    errands: BTreeMap<ProviderKey, Box<Errands>>,
     calls: Calls<Purpose>,
 }
 

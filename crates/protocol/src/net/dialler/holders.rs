@@ -71,8 +71,8 @@ fn holders<'a>(view: &'a View, need: Need) -> impl Iterator<Item = (PeerId, &'a 
 /// A node without UDP needs more flows on a lossy line, and takes them while they are served promptly.
 fn wanted_holders(view: &View) -> usize {
     match view.needs {
-        Needs::Lite(it) if has_only_tcp(view) => {
-            it.flows_earned.clamp(WANTED_HOLDERS, EXTRA_TCP_SUPPLIERS)
+        Needs::Lite(_) if has_only_tcp(view) => {
+            view.downloads.flows_earned().clamp(WANTED_HOLDERS, EXTRA_TCP_SUPPLIERS)
         }
         _ => WANTED_HOLDERS,
     }

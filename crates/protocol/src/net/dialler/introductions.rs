@@ -93,7 +93,8 @@ impl Introductions {
         let slow = view.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL);
         let mut is_prompt = |since| !plan.alarm.reached(now, since + slow);
         // The sponsors of the punched relays that the node has or may yet get.
-        let (mut sponsors, mut expected, mut asked) = (Vec::new(), 0, 0);
+        let (mut sponsors, mut expected, mut asked) =
+            (Vec::with_capacity(2 * PUNCHED_RELAYS), 0, 0);
         for (id, peer) in peers.chosen() {
             if peer.lineage.is_some() && peer.is_linked() {
                 sponsors.push(sponsor(id, peer));

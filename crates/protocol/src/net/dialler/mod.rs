@@ -62,8 +62,6 @@ pub(crate) struct Progress {
     pub relays: bool,
     /// It lacks history, and not just the newest few blocks.
     pub is_far_behind: bool,
-    /// How many hosts, beside its own relays, it would use for that.
-    pub flows_earned: usize,
     /// Since when it has waited in vain for a block, or for any provider to sign it.
     pub stuck_since: Option<Duration>,
     /// That has lasted so long that blamed providers are asked too.

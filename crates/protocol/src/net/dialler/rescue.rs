@@ -65,7 +65,7 @@ impl Rescue {
         // In a storm the older relays are all busy, while those that came since stand idle. A node
         // that is far behind tries its spare addresses, and then keeps asking a provider for more.
         let most = if has_only_tcp(view) { EXTRA_TCP_SUPPLIERS } else { EXTRA_SUPPLIERS };
-        let earned = progress.flows_earned.min(most);
+        let earned = || view.downloads.flows_earned().min(most);
         // Few of those would have old history, whose holders have a search of their own.
         if !progress.is_far_behind || progress.history[0].is_some() {
             self.reinforcements.succeeded();
@@ -73,7 +73,7 @@ impl Rescue {
             if self.reinforcements.attempts == 0 {
                 self.candidates.extend(book.take_newest(EXTRA_SUPPLIERS));
                 self.candidates.extend(book.spares().take(most - EXTRA_SUPPLIERS));
-            } else if has_room_for_supplier(view, earned) {
+            } else if has_room_for_supplier(view, earned()) {
                 providers.visit_some(view, plan, 1, Errand::Fetch);
             }
             self.reinforcements.attempt(view.now, plan.rng, REINFORCE_EVERY);

@@ -203,8 +203,10 @@ impl Scheduler {
             }
             let room = supplier.room().div_ceil(bytes).min(OPEN_PIECES - supplier.backlog.pieces);
             // A random choice makes neighbours hold different slices, which they can then swap.
-            pieces.slices =
-                pieces.slices.iter().choose_multiple(&mut out.rng, room).into_iter().collect();
+            if pieces.slices.len() > room {
+                pieces.slices =
+                    pieces.slices.iter().choose_multiple(&mut out.rng, room).into_iter().collect();
+            }
             let plain = match (&wanted.assembly, self.pool) {
                 (Some(assembly), Some(_)) => pieces & assembly.plain_only.into(),
                 _ => pieces,

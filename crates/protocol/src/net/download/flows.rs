@@ -85,7 +85,7 @@ mod tests {
                 if id < 8 {
                     supplier.on_history(85_000, ROUND_TRIP * if id < prompt { 3 } else { 10 });
                 }
-                scheduler.suppliers.insert(PeerId(id), supplier);
+                scheduler.suppliers.insert(PeerId(id), supplier.into());
             }
             (8..48).for_each(|id| scheduler.put_on_standby(Duration::ZERO, PeerId(id)));
             scheduler.open_flows(STANDBY_TIME);

@@ -16,7 +16,7 @@ impl Scheduler {
         // new branch is the exception, because only slices can be thin.
         let is_ahead = |it: &Supplier| it.covers(fork + 1) && it.covers(fork + 1 + MAX_LAG);
         let is_outrun =
-            out.lateness.is_chronic() && !is_thin && self.suppliers.values().any(is_ahead);
+            out.lateness.is_chronic() && !is_thin && self.suppliers.values().any(|it| is_ahead(it));
         // A node that is far behind has no room for new blocks yet.
         let may_slice = !is_outrun && tip - fork <= FRESH_BLOCKS;
         if may_slice {
@@ -28,13 +28,13 @@ impl Scheduler {
                 let offers = |it: &Supplier| {
                     (is_thin || it.announced(block).is_some()) && !it.slices(block, None).is_empty()
                 };
-                wanted.assembly = (may_slice && suppliers.any(offers)).then(Box::default);
+                wanted.assembly = (may_slice && suppliers.any(|it| offers(it))).then(Box::default);
                 continue;
             };
             let is_spent =
                 |it: &Supplier| (it.slices(block, assembly.all) - assembly.have).is_empty();
-            let is_refused =
-                suppliers.clone().any(|it| it.serves_only_whole(height)) && suppliers.all(is_spent);
+            let is_refused = suppliers.clone().any(|it| it.serves_only_whole(height))
+                && suppliers.all(|it| is_spent(it));
             let is_half_done = assembly.all.is_some_and(|all| 2 * assembly.have.len() >= all.len());
             // A relay that was asked to push an old block may never have had it as slices, and then
             // neither sends nor refuses.

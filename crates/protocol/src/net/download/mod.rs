@@ -69,7 +69,7 @@ pub(crate) enum DownloadEvent {
     Spare(PeerId),
 }
 
-type Suppliers = BTreeMap<PeerId, Supplier>;
+type Suppliers = BTreeMap<PeerId, Box<Supplier>>;
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
@@ -112,17 +112,17 @@ impl Scheduler {
     }
 
     pub fn supplier(&self, id: PeerId) -> Option<&Supplier> {
-        self.suppliers.get(&id)
+        self.suppliers.get(&id).map(Box::as_ref)
     }
 
     pub fn suppliers(&self) -> impl Iterator<Item = (PeerId, &Supplier)> {
-        self.suppliers.iter().map(|(id, supplier)| (*id, supplier))
+        self.suppliers.iter().map(|(id, supplier)| (*id, supplier.as_ref()))
     }
 
     /// Any change to a supplier may change who is asked for what, so the scheduler runs again.
     pub fn supplier_mut(&mut self, id: PeerId) -> Option<&mut Supplier> {
         self.alarm.ring();
-        self.suppliers.get_mut(&id)
+        self.suppliers.get_mut(&id).map(Box::as_mut)
     }
 
     /// The same for a row of the table.
@@ -158,7 +158,7 @@ impl Scheduler {
 
     /// Pieces may be asked of this peer from now on.
     pub fn enlist(&mut self, id: PeerId, supplier: Supplier) {
-        self.suppliers.entry(id).or_insert(supplier);
+        self.suppliers.entry(id).or_insert_with(|| Box::new(supplier));
         self.alarm.ring();
     }
 
@@ -272,7 +272,8 @@ impl Scheduler {
             self.assign_run(out, height, &peers, false);
         }
         // Slowness is no lie, so a provider is not blamed for it.
-        for (&id, Supplier { backlog, estimate, strikes, .. }) in &self.suppliers {
+        for (&id, supplier) in &self.suppliers {
+            let Supplier { backlog, estimate, strikes, .. } = supplier.as_ref();
             let timeout = backlog.due.map(|due| due.max(estimate.delivered_at) + DELIVERY_TIMEOUT);
             if strikes.0 >= MAX_STRIKES || timeout.is_some_and(|at| self.alarm.reached(now, at)) {
                 self.events.push_back(DownloadEvent::Useless(id));

@@ -65,7 +65,7 @@ impl Scheduler {
         if let Some(due) = due.filter(|_| is_history) {
             supplier.on_history(bytes, now.saturating_sub(due));
         }
-        let Supplier { estimate, strikes, .. } = supplier;
+        let Supplier { estimate, strikes, .. } = supplier.as_mut();
         if let Some(at) = pulled_at {
             estimate.round_trip = estimate.round_trip.min(now - at);
         }

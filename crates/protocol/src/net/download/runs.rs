@@ -86,7 +86,7 @@ impl Scheduler {
     pub(super) fn review_stocking(&mut self, out: &mut Outbox) {
         let Some(row) = self.stocking.as_deref().filter(|row| row.check.is_none()) else { return };
         let offers = |it: &Supplier| row.favoured.is_some_and(|proven| it.offers(row, proven));
-        if !self.suppliers.values().any(offers) {
+        if !self.suppliers.values().any(|it| offers(it)) {
             self.stock(out, None);
             self.events.push_back(DownloadEvent::Stocked);
         }
@@ -176,7 +176,7 @@ impl Scheduler {
             }
             let pace = |serves: &dyn Fn(&Supplier) -> bool| -> f64 {
                 let each = |it: &Supplier| 1.0 / it.time_to_deliver(now, PART_BYTES).as_secs_f64();
-                self.suppliers.values().filter(|it| serves(it)).map(each).sum()
+                self.suppliers.values().filter(|it| serves(it)).map(|it| each(it)).sum()
             };
             let lacking = row.lacking.len() as f64;
             let covers =
@@ -202,7 +202,7 @@ impl Scheduler {
             let is_passed_over = |it: &Supplier| {
                 favoured.is_some_and(|proven| !it.offers(row, proven)) && it.backlog.pieces == 0
             };
-            if row.check.is_none() && self.suppliers.values().any(is_passed_over) {
+            if row.check.is_none() && self.suppliers.values().any(|it| is_passed_over(it)) {
                 self.alarm.set(now + LEAST_GAIN);
             }
             row.favoured = favoured;

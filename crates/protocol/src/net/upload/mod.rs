@@ -104,7 +104,7 @@ struct Client {
 
 /// A peer that has never been served has no entry.
 #[derive(Default)]
-struct Clients(BTreeMap<PeerId, Client>);
+struct Clients(BTreeMap<PeerId, Box<Client>>);
 
 impl Clients {
     /// The connection must be open, or the entry would never be removed.
@@ -157,7 +157,7 @@ impl Uploader {
     pub fn owes(&self, id: PeerId) -> bool {
         let is_waiting =
             |it: &Client| it.queued_slices + it.reply_bytes > 0 || it.history.is_busy();
-        self.clients.0.get(&id).is_some_and(is_waiting)
+        self.clients.0.get(&id).is_some_and(|it| is_waiting(it))
     }
 
     pub fn is_backlogged(&self, id: PeerId) -> bool {
