@@ -136,7 +136,7 @@ impl Bench {
     fn send(&mut self) {
         for host in 0..=SENDERS {
             let ((uplink, pipe), mut progress) = (&mut self.uplinks[host], Vec::new());
-            uplink.pump(self.now, pipe, &mut progress);
+            uplink.pump(self.now, pipe, |it| progress.push(it));
             for progress in progress {
                 let Progress::Whole { message, began, at, .. } = progress else { continue };
                 let (bytes, began) = (on_the_wire(message.bytes), began + self.one_way);

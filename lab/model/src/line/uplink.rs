@@ -88,7 +88,7 @@ impl<T> Uplink<T> {
     }
 
     /// Gives each sender that is due one segment in turn, for as long as the line has room.
-    pub fn pump(&mut self, now: Nanos, pipe: &mut Pipe, progress: &mut Vec<Progress<T>>) {
+    pub fn pump(&mut self, now: Nanos, pipe: &mut Pipe, mut report: impl FnMut(Progress<T>)) {
         while self.alarm(pipe) <= now
             && let Some(Reverse((turn, peer))) = self.turns.pop()
         {
@@ -98,7 +98,7 @@ impl<T> Uplink<T> {
             };
             sender.turn = None;
             if let Some(left) = sender.flow.transmit(now, &mut self.rng, |it| pipe.send(now, it)) {
-                sender.note_progress(peer, left, progress);
+                sender.note_progress(peer, left, &mut report);
             }
             sender.line_up(now, peer, &mut self.turns, &mut self.turns_given);
             if sender.is_closed && sender.queue.is_empty() {
@@ -123,19 +123,21 @@ impl<T> Sender<T> {
         }
     }
 
-    fn note_progress(&mut self, peer: PeerId, at: Nanos, progress: &mut Vec<Progress<T>>) {
+    fn note_progress(&mut self, peer: PeerId, at: Nanos, mut report: impl FnMut(Progress<T>)) {
         while let Some(queued) = self.queue.get_mut(self.sent) {
             queued.began = queued.began.min(at);
             if queued.end > self.flow.sent() {
                 break;
             }
-            progress.extend(queued.confirm.then_some(Progress::Flushed { peer, at }));
+            if queued.confirm {
+                report(Progress::Flushed { peer, at });
+            }
             self.sent += 1;
         }
         while self.queue.front().is_some_and(|queued| queued.end <= self.flow.delivered())
             && let Some(Queued { message, began, .. }) = self.queue.pop_front()
         {
-            progress.push(Progress::Whole { peer, message, began, at });
+            report(Progress::Whole { peer, message, began, at });
             self.sent -= 1;
         }
         // Most connections are idle, and a large fleet has millions of them.

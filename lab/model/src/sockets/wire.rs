@@ -129,22 +129,18 @@ impl Wire {
 
     /// Sends what the windows allow, and returns the packets that met a partition.
     pub(super) fn pump(&mut self, run: u32, context: &mut Context) -> Vec<(PeerId, Outgoing)> {
-        let (mut progress, mut cut) = (Vec::new(), Vec::new());
-        if let Some(shares) = &mut self.shares {
-            shares.up.pump(context.now, &mut self.uplink, &mut progress);
-        }
-        for progress in progress {
-            match progress {
-                Progress::Flushed { peer, at } => flushed(run, peer, at, context),
-                Progress::Whole { message: Outgoing { to, delay, packet }, began, at, .. }
-                    if reaches(to.host, context) =>
-                {
-                    let event = Event::Packet { packet, began: began + delay };
-                    context.send(to.host, at + delay, event);
-                }
-                Progress::Whole { peer, message, .. } => cut.push((peer, message)),
+        let mut cut = Vec::new();
+        let Some(shares) = &mut self.shares else { return cut };
+        shares.up.pump(context.now, &mut self.uplink, |progress| match progress {
+            Progress::Flushed { peer, at } => flushed(run, peer, at, context),
+            Progress::Whole { message: Outgoing { to, delay, packet }, began, at, .. }
+                if reaches(to.host, context) =>
+            {
+                let event = Event::Packet { packet, began: began + delay };
+                context.send(to.host, at + delay, event);
             }
-        }
+            Progress::Whole { peer, message, .. } => cut.push((peer, message)),
+        });
         cut
     }
 

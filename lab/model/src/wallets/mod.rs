@@ -10,7 +10,7 @@ mod open;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use kestrel_chain::{BlockId, Chain, Header, OutPoint, TxMerkleNode};
+use kestrel_chain::{BlockHash, BlockId, Chain, Header, OutPoint, TxMerkleNode};
 use kestrel_ledger::{Entry, Owner, View};
 use kestrel_wallet::{Ledger, Network, Origin, Wallet};
 
@@ -103,6 +103,10 @@ impl Ledger for Headers<'_> {
 
     fn header(&self, height: u32) -> Option<Header> {
         self.tip.ancestor(height).map(|block| *block.header())
+    }
+
+    fn hash_at(&self, height: u32) -> Option<BlockHash> {
+        self.tip.ancestor(height).map(Chain::hash)
     }
 
     fn entries_of(&self, _: &Owner) -> Vec<(OutPoint, Entry)> {

@@ -30,6 +30,8 @@ pub struct OpenWallet {
     calls_taken: u64,
     /// Whether anything has happened since the search, and the relay's service, last ran.
     has_news: (bool, bool),
+    /// Their deadlines as of then. Every turn of the host reads these, and few turns concern the wallet.
+    due: (Option<Duration>, Option<Duration>),
     /// The last balance that it gave. Its base coin may be at an older block, or unknown.
     shown: Option<WalletBalance>,
     /// The block at which it would sign an order, if it would.
@@ -46,6 +48,7 @@ impl OpenWallet {
             callers: BTreeMap::new(),
             calls_taken: 0,
             has_news: (true, false),
+            due: (None, None),
             shown: None,
             signs_at: None,
         }
@@ -100,14 +103,12 @@ impl OpenWallet {
 
     /// When the search, and the relay's service, next have something to do.
     fn deadlines(&self) -> [Duration; 2] {
-        let due = |has_news, deadline: Option<Duration>| match has_news {
-            true => Duration::ZERO,
-            false => deadline.unwrap_or(Duration::MAX),
+        let search = if self.has_news.0 { Some(Duration::ZERO) } else { self.due.0 };
+        let relaying = match self.has_news.1 {
+            true => self.relaying.is_busy().then_some(Duration::ZERO),
+            false => self.due.1,
         };
-        [
-            due(self.has_news.0, self.searcher.deadline()),
-            due(self.has_news.1 && self.relaying.is_busy(), self.relaying.deadline()),
-        ]
+        [search, relaying].map(|due| due.unwrap_or(Duration::MAX))
     }
 
     /// The elapsed time at which to [`poll`](OpenWallet::poll).
@@ -132,6 +133,7 @@ impl OpenWallet {
         if let Some(common) = world.wallets.as_ref().filter(|_| is_relaying) {
             commands = self.relay(&outlook, common);
         }
+        self.due.1 = self.relaying.deadline();
         if !is_searching {
             return (commands, None);
         }
@@ -147,6 +149,7 @@ impl OpenWallet {
                 None => self.take_call((None, request.id), request.query, now),
             }
         }
+        self.due.0 = self.searcher.deadline();
         self.signs_at = self.wallet.ready_to_sign(&ledger).ok().map(|()| status.block);
         file.save(&mut self.wallet);
         (commands, self.new_balance(&ledger))

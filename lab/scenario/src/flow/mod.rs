@@ -38,6 +38,8 @@ const QUIC_PROBES: u8 = 2;
 const QUIC_BURST_SEGMENTS: u64 = 10;
 const QUIC_BURST_TIME: Nanos = 2 * MS;
 const MAX_BACKOFF_BITS: u8 = 8;
+/// An idle flow keeps room for so many segments. A large fleet has millions of flows.
+const IDLE_FLIGHT: usize = 4;
 
 /// A transport with its congestion control.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -231,6 +233,7 @@ impl Flow {
             return None;
         }
         if self.flight.is_empty() && self.holes.is_empty() {
+            self.flight.shrink_to(IDLE_FLIGHT);
             self.window.on_idle(now.saturating_sub(self.active_at) / self.round_trip.timeout());
         }
         let (most, overhead) = self.control.framing();
