@@ -19,6 +19,9 @@ Connections to and from monitors have no rate, and ended at any unexpected messa
 
 The price is that a message with a damaged number is skipped and not refused. TLS rules out damage on the way, and a hostile peer could always send a `Tell` of the same size.
 
+A model tried a patched build that added three bytes to every message, and sent unknown messages, calls and notes. It ran on a private Litecoin chain, first as a lite node and then as the only provider.
+Unpatched nodes and a monitor followed new blocks with it, and none expelled a peer.
+
 ## The signature
 
 | Format | The outside tool | Verdict |
