@@ -1,8 +1,9 @@
-# restart-ends-order: a restart does not resume an order
+# restart-ends-order: a restart does not resume a market order
 
 - **State:** open
 - **Test:** `crates/market/tests/market/trading/losers.rs::a_loser_takes_the_next_row_after_a_restart`
 - **Found by:** a model that made orders sign again
 
-The wallet saves an order's swaps, and not its limit or its agreed terms. After a restart it sends the last swap, and signs no other if that loses. A repeat of the key gives the item and adds no swap.
-A repeat does bring the terms, so it could go on with the lost swap's coins. The manual promises that it never does.
+The wallet saves a market order's swaps, and not its limit. After a restart it sends the last swap, and signs no other if that loses.
+
+A [limit order](../limit-orders.md#why-market-orders-still-stop) is saved, and does go on. Saving market orders too would break the released promise that a repeat of the key never adds a swap, even after a crash.

@@ -1,4 +1,4 @@
-//! `kestrel buy`: from the book at once, or by a live quote.
+//! `kestrel buy`: from the book at once, by a live quote, or by a limit order that does both.
 
 use kestrel_wallet::Side;
 
@@ -7,6 +7,8 @@ use super::order::Consent;
 use crate::cli::Context;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("Listed").args(["live", "rest"]).multiple(true))]
+#[command(mut_arg("minutes", |arg| arg.requires("Listed")))]
 pub struct Args {
     /// How many KST to buy, at most
     #[arg(allow_negative_numbers = true)]
@@ -28,6 +30,9 @@ pub struct Args {
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let deal = Deal::new(Side::Buy, &args.tokens, args.price.as_deref())?;
+    if args.live.rest {
+        return super::limit::run(deal, args.live, None, &args.consent, context);
+    }
     match args.live.live {
         true => deal.quote(args.live, &args.consent, context),
         false => deal.trade(args.row, args.any_row, &args.consent, context),

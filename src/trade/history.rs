@@ -18,6 +18,9 @@ pub struct Args {
     /// Only what is not yet final, conflicted or cancelled
     #[arg(long)]
     open: bool,
+    /// Also list the swaps, lots and quotes of limit orders, as --json always does
+    #[arg(long, conflicts_with_all = ["id", "csv"])]
+    parts: bool,
     /// How many items, from the newest
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
@@ -39,7 +42,8 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         args.limit.to_string(),
         args.before.unwrap_or(u64::MAX).to_string(),
     );
-    let query = [("open", &*open), ("limit", &limit), ("before", &before)];
+    let fold = (!args.parts && !context.json).to_string();
+    let query = [("open", &*open), ("limit", &limit), ("before", &before), ("fold", &fold)];
     context.show(&client.get("/v1/wallet/history", &query)?, describe)
 }
 
@@ -50,9 +54,9 @@ fn describe(history: &History) -> String {
     };
     let mut lines = row(["id", "time", "kind", "tokens", "coin", "fee", "state"]);
     for item in items {
-        let (tokens, coin) =
-            (text::change(item.tokens, Asset::TOKEN), text::change(item.coin, Asset::COIN));
-        let fee = item.fee.map_or("?".into(), |fee| fee.decimal(Asset::COIN));
+        let [tokens, coin, fee] = text::figures(item);
+        let (tokens, coin) = (text::change(tokens, Asset::TOKEN), text::change(coin, Asset::COIN));
+        let fee = fee.map_or("?".into(), |fee| fee.decimal(Asset::COIN));
         lines += &row([
             &item.id.to_string(),
             &item.utc(),

@@ -4,25 +4,36 @@
 use anyhow::{Context as _, bail, ensure};
 use kestrel_market::api::{Fill, Order, Quote, RowKind, Side, Traded};
 use kestrel_wallet::api::{Activity, Advice, Info, Preview, Requote, Units};
+use kestrel_wallet::limits::OFFER_SECONDS;
 use kestrel_wallet::{Asset, PreviewKey};
 
 use super::order::{Consent, key_line, show_placed, unit_price, unlocked, warnings};
 use super::text;
-use crate::cli::Context;
+use crate::cli::{Client, Context};
 
 const USUAL_MINUTES: u32 = 10;
 
 #[derive(clap::Args)]
-#[command(mut_group("Settings", |group| group.requires("live")))]
+#[command(group = clap::ArgGroup::new("QuoteOnly").args(["least", "least_fee_rate", "fee_budget"])
+    .multiple(true).requires("live").conflicts_with("rest"))]
 pub struct Live {
     /// Post a live quote, of which others may trade any part while this node is online and unlocked
-    #[arg(long, conflicts_with_all = ["fee_rate", "row"], requires = "price")]
+    #[arg(long, conflicts_with = "row", requires = "price")]
     pub live: bool,
+    /// Make it a limit order: trade what the book has within --for, and leave the rest in the book
+    #[arg(long, conflicts_with_all = ["row", "any_row"], requires = "price")]
+    pub rest: bool,
     /// List at this price even if the other side of the book has a better one
     #[arg(long)]
     pub allow_crossing: bool,
     #[command(flatten)]
     settings: Settings,
+}
+
+impl Live {
+    pub fn seconds(&self) -> Option<u32> {
+        self.settings.minutes.map(|minutes| minutes * 60)
+    }
 }
 
 /// How a live quote trades.
@@ -31,8 +42,8 @@ pub struct Settings {
     /// The smallest part to trade, in KST
     #[arg(long, value_name = "KST")]
     least: Option<String>,
-    /// How long the quote lasts [default: 10]
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1440))]
+    /// How long it is listed: up to a day if it is live, and otherwise up to a year [default: 10 for a live quote, a day for the live rest of a limit order, and otherwise until it is cancelled]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(OFFER_SECONDS.end() / 60)))]
     minutes: Option<u32>,
     /// The least that takers must pay, in base units for a virtual byte [default: half the providers' estimate]
     #[arg(long, value_name = "RATE", value_parser = kestrel_wallet::typed::fee_rate)]
@@ -105,6 +116,14 @@ impl Change {
     }
 }
 
+pub fn require_unlocked(client: &Client) -> anyhow::Result<()> {
+    let Info { locked, held, .. } = client.get("/v1/wallet", &[])?;
+    if locked || held {
+        bail!("a live quote needs the wallet to stay unlocked; run `kestrel wallet unlock` first");
+    }
+    Ok(())
+}
+
 fn describe_quote(preview: &Preview, lasting: &str) -> String {
     format!(
         "A live quote to {} up to {} for {}, or any part at {}{lasting}. Takers pay the fees.\n{}",
@@ -128,7 +147,7 @@ struct QuotePreview<'a> {
 
 /// A trade, with its amounts read.
 pub struct Deal {
-    side: Side,
+    pub side: Side,
     pub tokens: Units,
     pub price: Option<Units>,
 }
@@ -182,6 +201,10 @@ impl Deal {
 
     pub fn quote(self, live: Live, consent: &Consent, context: &Context) -> anyhow::Result<()> {
         let price = self.price.context("a live quote needs --for")?;
+        ensure!(
+            consent.fee_rate.is_none(),
+            "takers pay a live quote's fees, so --live takes no --fee-rate"
+        );
         let minutes = live.settings.minutes.unwrap_or(USUAL_MINUTES);
         let mut quote = Quote {
             least: live.settings.least()?,
@@ -201,12 +224,7 @@ impl Deal {
             let shown = QuotePreview { quote: &quote, advice: &preview.advice, key: preview.key };
             return context.show(&shown, |_| describe(&preview) + &key_line(preview.key));
         }
-        let Info { locked, held, .. } = client.get("/v1/wallet", &[])?;
-        if locked || held {
-            bail!(
-                "a live quote needs the wallet to stay unlocked; run `kestrel wallet unlock` first"
-            );
-        }
+        require_unlocked(&client)?;
         let mut key = None;
         if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
             key = preview.key;
@@ -217,7 +235,7 @@ impl Deal {
         Ok(())
     }
 
-    fn verb(&self) -> &'static str {
+    pub fn verb(&self) -> &'static str {
         if self.side == Side::Buy { "buy" } else { "sell" }
     }
 

@@ -4,6 +4,7 @@ pub mod balance;
 mod book;
 pub mod buy;
 pub mod history;
+mod limit;
 mod market;
 pub mod offer;
 mod order;

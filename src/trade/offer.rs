@@ -22,7 +22,7 @@ pub enum Command {
         #[command(flatten)]
         consent: Consent,
     },
-    /// Withdraw one of this wallet's offers, with a transaction, or a live quote, for free
+    /// Withdraw one of this wallet's offers, with a transaction, a live quote, for free, or all that is left of a limit order
     Cancel(Amend),
     /// Change a live quote in one step. A swap that is under way completes at the old price
     Change(super::market::Change),

@@ -1,4 +1,4 @@
-//! `kestrel sell`: by a standing offer, to the book at once, or by a live quote.
+//! `kestrel sell`: by a standing offer, to the book at once, by a live quote, or by a limit order.
 
 use kestrel_wallet::Side;
 use kestrel_wallet::api::{Options, Sell};
@@ -9,14 +9,14 @@ use crate::cli::Context;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many KST to sell. Without --now or --live they are one lot, which sells while you are offline too
+    /// How many KST to sell. Without --now, --live or --rest they are one lot, which sells while you are offline too
     #[arg(allow_negative_numbers = true)]
     tokens: String,
     /// Base coin for all of them, such as 0.015
     #[arg(long = "for", alias = "price", value_name = "COIN", required_unless_present = "now")]
     price: Option<String>,
     /// Sell at once to the best bids, for no less than --for or what the preview shows
-    #[arg(long, conflicts_with = "live")]
+    #[arg(long, conflicts_with_all = ["live", "rest", "minutes"])]
     now: bool,
     /// Sell only to this row of `kestrel offer list --ids`
     #[arg(long, value_name = "ID", requires = "now")]
@@ -24,6 +24,9 @@ pub struct Args {
     /// If others get the previewed rows first, go on with any row within --for. --yes does so too
     #[arg(long, requires_all = ["price", "now"], conflicts_with_all = ["row", "live"])]
     any_row: bool,
+    /// How many standing lots all of a limit order would make, up to 8 [default: 4, or fewer for a small order]
+    #[arg(long, value_name = "COUNT", requires = "rest", conflicts_with_all = ["live", "now"])]
+    lots: Option<u32>,
     #[command(flatten)]
     live: Live,
     #[command(flatten)]
@@ -32,6 +35,9 @@ pub struct Args {
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let deal = Deal::new(Side::Sell, &args.tokens, args.price.as_deref())?;
+    if args.live.rest {
+        return super::limit::run(deal, args.live, args.lots, &args.consent, context);
+    }
     match deal.price.filter(|_| !args.now) {
         None => deal.trade(args.row, args.any_row, &args.consent, context),
         Some(_) if args.live.live => deal.quote(args.live, &args.consent, context),
@@ -41,6 +47,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             |Options { fee_rate, dry_run, agreed }| Sell {
                 tokens: deal.tokens,
                 price,
+                seconds: args.live.seconds(),
                 allow_crossing: args.live.allow_crossing,
                 fee_rate,
                 dry_run,

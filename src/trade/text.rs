@@ -1,9 +1,9 @@
 //! Amounts and history items in words.
 
 use kestrel_chain::BlockId;
-use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Activity, LiveQuote, RefusedPart, State, Units};
+use kestrel_wallet::api::{Activity, LimitOrder, Listed, LiveQuote, RefusedPart, State, Units};
 use kestrel_wallet::limits::FINAL_DEPTH;
+use kestrel_wallet::{Asset, Side, utc};
 
 /// A leg of a trade, with its sign.
 pub fn change(units: Option<Units>, asset: Asset) -> String {
@@ -21,7 +21,44 @@ pub fn kind(item: &Activity) -> String {
     item.purpose.map_or(item.kind.to_string(), |purpose| purpose.to_string())
 }
 
+/// An item's tokens, coin and fee. For a limit order, the first two are what was ordered.
+pub fn figures(item: &Activity) -> [Option<Units>; 3] {
+    let Some(order) = &item.order else { return [item.tokens, item.coin, item.fee] };
+    let sign = if order.side == Side::Buy { 1 } else { -1 };
+    [Some(Units(sign * order.tokens.0)), Some(Units(-sign * order.limit.0)), order.fee]
+}
+
+fn order_state(item: &Activity, order: &LimitOrder) -> String {
+    let state =
+        if item.state == State::Negotiating { "open".into() } else { item.state.to_string() };
+    let traded = match (order.traded, order.price) {
+        (Units(0), _) => "nothing traded".into(),
+        (tokens, None) => format!("{} traded", tokens.named(Asset::TOKEN)),
+        (tokens, Some(price)) => {
+            format!("{} traded for {}", tokens.named(Asset::TOKEN), price.named(Asset::COIN))
+        }
+    };
+    let pause = item.paused.as_ref().map(|why| format!(", but paused because {why}"));
+    format!("{state}, {traded}{}", pause.unwrap_or_default())
+}
+
+fn end(offer: &Listed) -> Option<String> {
+    let holders = match offer.end_held_by? {
+        0 => "no provider has yet said that it holds the cancellation".into(),
+        1 => "1 provider holds the cancellation".into(),
+        count => format!("{count} providers hold the cancellation"),
+    };
+    Some(format!("about 7 blocks after {}; {holders}", utc(offer.ends?)))
+}
+
+fn item_list(ids: &[u64]) -> Option<String> {
+    ids.iter().map(|id| format!("item {id}")).reduce(|all, one| all + ", " + &one)
+}
+
 pub fn state(item: &Activity) -> String {
+    if let Some(order) = &item.order {
+        return order_state(item, order);
+    }
     match (item.state, item.depth, &item.offer) {
         (State::Confirmed, Some(depth), _) => format!("confirmed, depth {depth} of {FINAL_DEPTH}"),
         (State::Final, Some(depth), _) => format!("final, depth {depth}"),
@@ -47,20 +84,22 @@ pub fn state(item: &Activity) -> String {
 
 /// All there is to know of one item.
 pub fn item(item: &Activity) -> String {
+    let ([tokens, coin, fee], order) = (figures(item), item.order.as_deref());
+    let some = |tokens: Units| (tokens > Units(0)).then(|| tokens.named(Asset::TOKEN));
+    let open_offer = item.offer.as_ref().filter(|_| item.state == State::Signed);
     let lines = [
         ("state", Some(state(item))),
-        ("tokens", Some(change(item.tokens, Asset::TOKEN))),
-        ("coin", Some(change(item.coin, Asset::COIN))),
-        ("fee", item.fee.map(|fee| fee.named(Asset::COIN))),
+        ("tokens", Some(change(tokens, Asset::TOKEN))),
+        ("coin", Some(change(coin, Asset::COIN))),
+        ("fee", fee.map(|fee| fee.named(Asset::COIN))),
+        ("listed", order.and_then(|order| some(order.resting))),
+        ("unplaced", order.and_then(|order| some(order.unplaced))),
+        ("ends", order.and_then(|order| order.ends.map(utc)).or(open_offer.and_then(end))),
+        ("parts", order.and_then(|order| item_list(&order.parts))),
+        ("part of", item.part_of.map(|order| format!("order {order}"))),
         ("to", item.to.clone()),
         ("raises", item.raises.map(|id| format!("the fee of item {id}"))),
-        (
-            "raised by",
-            item.raised_by
-                .iter()
-                .map(|id| format!("item {id}"))
-                .reduce(|all, one| all + ", " + &one),
-        ),
+        ("raised by", item_list(&item.raised_by)),
         (
             "quote",
             item.quote.filter(|&quote| quote != item.id).map(|quote| format!("item {quote}")),
@@ -76,13 +115,7 @@ pub fn item(item: &Activity) -> String {
         ("txid", item.txid.map(|txid| txid.to_string())),
         ("in", item.block.map(block)),
         ("refusal", item.refusal.as_ref().map(|refusal| refusal.reason.clone())),
-        (
-            "offer",
-            item.offer
-                .as_ref()
-                .filter(|_| item.state == State::Signed)
-                .and_then(|offer| offer.text.clone()),
-        ),
+        ("offer", open_offer.and_then(|offer| offer.text.clone())),
     ];
     format!("{} {}, {}\n{}", kind(item), item.id, item.utc(), table(lines))
 }

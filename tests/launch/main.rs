@@ -6,6 +6,7 @@ mod base;
 mod check;
 mod crowd;
 mod issue;
+mod limit_orders;
 #[path = "../programs/mod.rs"]
 mod programs;
 mod replacing;

@@ -42,9 +42,14 @@ fn outputs_are_listed_split_and_merged() {
 fn quotes_are_changed_and_withdrawn_together() {
     let floor = Floor::new();
     let [maker, taker] = floor.traders(["maker", "taker"]);
-    for setting in ["--least 5", "--least-fee-rate 2", "--fee-budget 0", "--minutes 5"] {
+    for setting in ["--least 5", "--least-fee-rate 2", "--fee-budget 0"] {
         let refusal = maker.text(&format!("sell 400 --for 0.004 {setting} --yes")).unwrap_err();
         assert!(refusal.contains("--live"), "{refusal}");
+    }
+    for (line, missing) in
+        [("buy 4 --for 0.004 --minutes 5", "--live"), ("sell 4 --now --minutes 5", "--now")]
+    {
+        assert!(maker.text(line).unwrap_err().contains(missing));
     }
     let post = |line| maker.run::<Activity>(&format!("{line} --live --fee-budget 0 --yes")).id;
     let (ask, bid) = (post("sell 400 --for 0.004"), post("buy 400 --for 0.002"));

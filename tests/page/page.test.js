@@ -5,6 +5,7 @@ import { after, before, describe } from "node:test";
 import { launch } from "./browser.js";
 import { consent } from "./consent.js";
 import { journey } from "./journey.js";
+import { limitOrders } from "./limit-orders.js";
 import { making } from "./making.js";
 import { oddReplies } from "./odd-replies.js";
 import { secrets } from "./secrets.js";
@@ -26,5 +27,6 @@ describe("the page", { concurrency }, () => {
   describe("keeps to what was agreed", inOrder, () => consent(world, browser));
   describe("guards the secrets", inOrder, () => secrets(world, browser));
   describe("serves a maker", inOrder, () => making(world, browser));
+  describe("places limit orders", inOrder, () => limitOrders(world, browser));
   describe("given replies that the demo can't produce", inOrder, () => oddReplies(world, browser));
 });

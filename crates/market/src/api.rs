@@ -136,7 +136,7 @@ fn unit_price(price: u64, tokens: Tokens) -> f64 {
     price as f64 / tokens.0 as f64
 }
 
-/// An order to trade with the book at once. It fills as much as it can, and the rest lapses.
+/// An order to trade with the book at once. It fills as much as it can. The rest lapses, unless `rest` is given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(as = MarketOrder)]
@@ -154,9 +154,42 @@ pub struct Order {
     /// A dry run's `agreed`. The order then trades no more than those swaps, and at no worse a price.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub agreed: Vec<Tranche>,
+    /// Makes it a limit order, which leaves in the book what it can't trade at once. It needs `limit`,
+    /// and takes neither `row` nor `agreed`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rest: Option<Rest>,
     /// Reply with the fills that the book offers, and sign nothing.
     #[serde(default)]
     pub dry_run: bool,
+}
+
+/// How the rest of a limit order is listed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rest {
+    /// The default is `standing` for a sale. A purchase can only be `live`.
+    pub kind: Option<RowKind>,
+    /// How long it lasts. A live quote lasts a day unless this is less, and standing lots have no end.
+    pub seconds: Option<u32>,
+    /// How many standing lots all of `tokens` would make, up to 8. The default is 4, or fewer for a small order.
+    pub lots: Option<u32>,
+    /// List it even if the other side of the book has a better price that the order could not take.
+    #[serde(default)]
+    pub allow_crossing: bool,
+}
+
+/// What a limit order would leave in the book.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Resting {
+    pub kind: RowKind,
+    pub tokens: Units,
+    /// Base units for all of `tokens`.
+    pub price: Units,
+    /// How many standing lots that makes, and an estimate of the fees for opening them.
+    pub lots: u32,
+    pub fee: Units,
+    /// Unix seconds.
+    pub ends: Option<u64>,
 }
 
 /// One swap of a preview.
@@ -204,6 +237,12 @@ pub struct Traded {
     /// trade no more than `tokens`.
     #[schema(value_type = Option<String>)]
     pub key: Option<kestrel_wallet::PreviewKey>,
+    /// In a dry run of a limit order, what it would leave in the book.
+    #[serde(default)]
+    pub rest: Option<Resting>,
+    /// A limit order's own item in the history. Cancelling that cancels the order.
+    #[serde(default)]
+    pub order: Option<Activity>,
     /// Why rows were passed over, or the order stopped short.
     pub skipped: Vec<String>,
     #[serde(flatten)]
@@ -301,6 +340,8 @@ impl Traded {
             fills,
             agreed,
             key: None,
+            rest: None,
+            order: None,
             skipped,
             advice,
         }

@@ -10,7 +10,7 @@ use kestrel_wallet::api::{Outcome, Preview, Units};
 use kestrel_wallet::{Asset, Error, Side, Terms, Wallet};
 
 use crate::limits::{BEST_LISTINGS, LIVE_VBYTES};
-use crate::{Gossip, coins_each};
+use crate::{Gossip, RowId, coins_each};
 
 const UNKNOWN: &str = "The node has not heard the book yet, and can't compare your price with it.";
 
@@ -49,8 +49,16 @@ struct Crossing {
 
 impl BestRows {
     pub fn read(gossip: &Gossip, now: Duration) -> Self {
+        Self::among(gossip, now, |_| true)
+    }
+
+    pub(crate) fn among(gossip: &Gossip, now: Duration, counts: impl Fn(RowId) -> bool) -> Self {
         let side = |side| {
-            let rows = gossip.book().sorted_rows(side, now).into_iter().filter(|row| !row.is_own);
+            let rows = gossip
+                .book()
+                .sorted_rows(side, now)
+                .into_iter()
+                .filter(|row| !row.is_own && counts(row.id));
             rows.take(BEST_LISTINGS).map(|row| Level {
                 rate: row.rate,
                 least: row.least,
@@ -61,6 +69,9 @@ impl BestRows {
         let levels = side(Side::Sell).chain(side(Side::Buy)).collect();
         Self { levels, is_known: gossip.knows_best(1, now), is_heard: gossip.has_heard_book() }
     }
+
+    /// No other trader's rows, so that a price is compared with the wallet's own listings alone.
+    pub(crate) const NONE: Self = Self { levels: Vec::new(), is_known: true, is_heard: true };
 
     pub fn is_heard(&self) -> bool {
         self.is_heard

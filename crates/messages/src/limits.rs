@@ -71,3 +71,5 @@ pub(crate) const PROOF_REPLY_BYTES: usize = 250_000;
 pub const MAX_PROOF_PAGES: usize = 40;
 /// The abandoned branches that a provider names, and in which a wallet has it look for ancestors.
 pub const MAX_STALE_TIPS: usize = 32;
+/// An offer's ending has one input and three outputs, which take about 230 bytes.
+pub(crate) const MAX_ENDING_BYTES: usize = 300;

@@ -55,6 +55,8 @@ pub enum Query {
     Block(BlockHash),
     /// The tips of the abandoned branches whose blocks the provider has.
     StaleTips,
+    /// An offer's raw [`Ending`](crate::Ending), to send when it is due. `Accepted` says that it is on disk.
+    Keep(Vec<u8>),
 }
 
 impl Query {

@@ -8,7 +8,7 @@ import { blockTag } from "./widgets.js";
 
 /** @typedef {import("./review.js").Order} Order */
 
-const UNDER_WAY =
+export const UNDER_WAY =
   "A swap that is under way may still complete at the old price, within 15 seconds.";
 
 /**
@@ -352,12 +352,12 @@ function sideLegs(side, traded) {
  * @param {Pick<Advice, "unit_price">} advice
  * @returns {[string, Child]}
  */
-function priceTerm({ unit_price: units }) {
+export function priceTerm({ unit_price: units }) {
   return ["Price", units !== null && `${unitPrice(units)} coin per KST`];
 }
 
 /** @param {number} rate */
-function feeRate(rate) {
+export function feeRate(rate) {
   return `${rate} units a virtual byte`;
 }
 
@@ -372,6 +372,6 @@ function summarise({ tokens, coin, fee }) {
 }
 
 /** @param {string} cause Why a row was passed over, or the order stopped short. */
-function leftOut(cause) {
+export function leftOut(cause) {
   return sentence(`left out: ${cause}`);
 }

@@ -7,7 +7,7 @@ import { amount, duration } from "./format.js";
 import { canTrade, feeds, itemFeed } from "./state.js";
 import { explain, problem, Task } from "./task.js";
 import { isAnyUnderWay, track } from "./unsettled.js";
-import { describeState, legs, titleOf } from "./views/states.js";
+import { describeState, figures, legs, titleOf } from "./views/states.js";
 import { refresh } from "./watch.js";
 import { badge, button, facts, field, form, note, submitButton, unknown } from "./widgets.js";
 
@@ -255,7 +255,7 @@ function progress(feed) {
     {},
     h("p", {}, h("strong", {}, titleOf(feed.value)), " ", badge(tone, label)),
     facts([
-      ...legs(feed.value),
+      ...legs(figures(feed.value)),
       ["To", to && h("code", {}, to)],
       ["Fees, with the cancellation", hasCancellationFee && amount(fee, "coin")],
     ]),

@@ -93,12 +93,12 @@ export const feeds = {
   /** @type {Feed<Outputs>} */
   outputs: new Feed(() => "/v1/wallet/outputs"),
   /** @type {Feed<Activities>} */
-  recent: new Feed(() => `/v1/wallet/history?by_trade=true&limit=${RECENT_ROWS}`),
+  recent: new Feed(() => `/v1/wallet/history?by_trade=true&fold=true&limit=${RECENT_ROWS}`),
   /** @type {Feed<Activities>} */
   history: new Feed(
     () => {
       const before = state.historyTrail.length > 0 ? `&before=${state.historyTrail.at(-1)}` : "";
-      return `/v1/wallet/history?by_trade=true&limit=${HISTORY_ROWS}&open=${state.historyOpenOnly}${before}`;
+      return `/v1/wallet/history?by_trade=true&fold=true&limit=${HISTORY_ROWS}&open=${state.historyOpenOnly}${before}`;
     },
     ({ items }) => items.length === 0 && state.historyTrail.pop() !== undefined,
   ),

@@ -120,7 +120,7 @@ interface Preview extends Advice {
 
 interface Activity {
   id: number;
-  kind: "receive" | "send" | "buy" | "sell" | "reattach" | "detach" | "unknown";
+  kind: "receive" | "send" | "buy" | "sell" | "reattach" | "detach" | "unknown" | "order";
   state:
     | "negotiating"
     | "signed"
@@ -140,7 +140,13 @@ interface Activity {
   coin: Units | null;
   fee: Units | null;
   to: string | null;
-  offer: { text: string | null; open: boolean; outpoint: string } | null;
+  offer: {
+    text: string | null;
+    open: boolean;
+    outpoint: string;
+    ends: number | null;
+    end_held_by: number | null;
+  } | null;
   expires: number | null;
   refusal: { of: "order" | "bump" | "cancellation"; reason: string } | null;
   paused: string | null;
@@ -148,6 +154,8 @@ interface Activity {
   purpose: "split" | "merge" | "migration" | "bump" | null;
   raises: number | null;
   raised_by: number[];
+  order: LimitOrder | null;
+  part_of: number | null;
   live: { least: Units; least_fee_rate: number; fee_budget: Units; needs_resume: boolean } | null;
 }
 
@@ -205,6 +213,30 @@ interface Trade {
 interface Trades {
   complete: boolean;
   trades: Trade[];
+}
+
+interface LimitOrder {
+  side: Side;
+  tokens: Units;
+  limit: Units;
+  standing: boolean;
+  ends: number | null;
+  traded: Units;
+  confirmed: Units;
+  price: Units | null;
+  resting: Units;
+  unplaced: Units;
+  fee: Units | null;
+  parts: number[];
+}
+
+interface Resting {
+  kind: "live" | "standing";
+  tokens: Units;
+  price: Units;
+  lots: number;
+  fee: Units;
+  ends: number | null;
 }
 
 interface Traded extends Advice {

@@ -36,6 +36,7 @@ const FILES: &[(&str, &str)] = files![
     "dom.js",
     "format.js",
     "icon.svg",
+    "limit-orders.js",
     "main.js",
     "monitor.js",
     "orders.js",

@@ -5,6 +5,7 @@ mod base;
 mod cache;
 mod check;
 mod doubt;
+mod endings;
 mod index;
 mod limits;
 mod mempool;
@@ -40,7 +41,8 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         let index = index::attach(setup, base.clone());
         metrics::attach(setup, rpc_metrics, &index);
         offers::attach(setup, base.clone(), index.clone());
-        wallets::attach(setup, base.clone(), index, key);
+        let endings = endings::attach(setup, base.clone());
+        wallets::attach(setup, base.clone(), index, endings, key);
         Ok(())
     })
 }

@@ -12,7 +12,7 @@ use kestrel_messages::limits::{
 use kestrel_messages::lookup::Lookup;
 use kestrel_messages::outspend::{OutspendQuery, Purpose};
 use kestrel_messages::query::{self, Answer, Query};
-use kestrel_messages::{Addendum, Ancestors, Annex, Digest, Excerpt, highest_tips};
+use kestrel_messages::{Addendum, Ancestors, Annex, Digest, Ending, Excerpt, highest_tips};
 use kestrel_network::SigningKey;
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
@@ -21,6 +21,7 @@ use kestrel_protocol::{Origin, Reason, Service};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::cache::Cache;
+use crate::endings::Endings;
 use crate::index::{Chain, Index, Tries};
 use crate::limits::{
     CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
@@ -30,13 +31,20 @@ use crate::limits::{
 use crate::mempool::Mempool;
 use crate::{BaseNode, RpcError};
 
-pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>, key: SigningKey) {
+pub fn attach(
+    setup: &mut Setup,
+    base: BaseNode,
+    index: Arc<Index>,
+    endings: Endings,
+    key: SigningKey,
+) {
     let (handle, mut mailbox) = (setup.handle(), setup.mailbox(Service::Wallet));
     let desk = Arc::new(Desk {
         market: setup.market(),
         base,
         tries: Tries::attach(setup, index.clone()),
         index,
+        endings,
         key,
         mark: handle.network().mark,
         blocks: Cache::new(CACHED_BLOCKS),
@@ -102,6 +110,7 @@ struct Desk {
     market: Market,
     base: BaseNode,
     index: Arc<Index>,
+    endings: Endings,
     tries: Arc<Tries>,
     key: SigningKey,
     mark: u8,
@@ -137,6 +146,7 @@ impl Caller {
     async fn answer(&self, query: Query) -> Option<Answer> {
         match query {
             Query::Submit(transactions) => self.submit(transactions).await,
+            Query::Keep(ending) => self.keep(Ending::decode(&ending)?).await,
             Query::Outspends(query) => self.outspends(query).await,
             Query::Hashes(blocks) => {
                 let oldest = blocks.first().copied();
@@ -246,6 +256,16 @@ impl Caller {
             }
             Err(_) => None,
         }
+    }
+
+    /// None until the full node has the offer's opening, so that the seller tries again.
+    async fn keep(&self, ending: Ending) -> Option<Answer> {
+        let check = move |desk: &Desk| {
+            let lot = desk.base.unspent(&[ending.lot()]).ok()?.pop()??;
+            kestrel_market::is_valid_ending(&ending, lot).then_some(ending)
+        };
+        let ending = self.in_turn(&self.desk.indexing, check).await?;
+        self.desk.endings.keep(ending).await.map(|()| Answer::Accepted)
     }
 
     async fn outspends(&self, query: OutspendQuery) -> Option<Answer> {

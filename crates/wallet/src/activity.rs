@@ -203,6 +203,14 @@ impl Activities {
         }
     }
 
+    pub fn note_restated(&mut self, id: u64, state: State) {
+        self.stale.remove(&id);
+        match state {
+            State::Final | State::Conflicted | State::Cancelled => self.unsettled.remove(&id),
+            _ => self.unsettled.insert(id),
+        };
+    }
+
     pub fn unsettle_all(&mut self) {
         self.stale = (1..=self.last_id()).collect();
     }
@@ -256,6 +264,7 @@ impl Wallet {
         self.restate_stale();
         self.review_quotes();
         self.restate_stale();
+        self.restate_orders();
         self.save_verdicts();
     }
 
@@ -263,6 +272,9 @@ impl Wallet {
     fn restate_stale(&mut self) {
         let mut reports = Vec::new();
         for id in std::mem::take(&mut self.activities.stale) {
+            if self.limit_orders.unsettle(id) {
+                continue;
+            }
             let activity = self.activities.get(id).expect("only items go stale");
             let (state, _) = self.state_of(activity);
             if activity.state != Some(state) {
@@ -275,12 +287,7 @@ impl Wallet {
                 let is_live = self.is_in_ledger(lot).filter(|&is_live| saved != Some(is_live));
                 reports.extend(is_live.map(|is_live| Record::Stocked { id, is_live }));
             }
-            match state {
-                State::Final | State::Conflicted | State::Cancelled => {
-                    self.activities.unsettled.remove(&id)
-                }
-                _ => self.activities.unsettled.insert(id),
-            };
+            self.activities.note_restated(id, state);
         }
         reports.into_iter().for_each(|report| self.record(report));
         self.activities.stale.clear();

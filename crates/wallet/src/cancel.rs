@@ -128,7 +128,7 @@ impl Wallet {
     }
 
     /// Whether a cancellation of this wallet's is on its way, and another could do no more.
-    fn is_being_cancelled(&self, activity: &Activity) -> bool {
+    pub(crate) fn is_being_cancelled(&self, activity: &Activity) -> bool {
         let cancellation = self.read(activity).open_version(Role::Cancel);
         !self.read(activity).has_lost_cancellation()
             && cancellation.is_some_and(|it| it.1.made.is_some() && self.view().is_sound(it.0))

@@ -8,6 +8,7 @@ use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Psbt, TapSighashType, Transaction, TxOut, Txid, XOnlyPublicKey, taproot};
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
+use kestrel_messages::Ending;
 
 use crate::activity::Role;
 use crate::draft::{SIGNATURE_VBYTES, value_of};
@@ -128,9 +129,12 @@ impl Wallet {
         least: Net,
     ) -> Result<Checked, Error> {
         let tx = &psbt.unsigned_tx;
+        // An offer's ending is sent long after its ancestors are mined.
+        let is_ending = Ending::is_form_of(tx) && self.keeps_all(tx);
         require(
             tx.version == Version::TWO
                 && (tx.lock_time == LockTime::ZERO
+                    || is_ending
                     || tag_in(tx.lock_time).is_some() && self.may_tag_lock_time(tx)),
             "it has a time lock or an odd version",
         )?;
@@ -146,7 +150,9 @@ impl Wallet {
         let distinct: BTreeSet<_> = tx.input.iter().map(|input| input.previous_output).collect();
         require(distinct.len() == tx.input.len(), "it spends an output twice")?;
         let lineage = Lineage::of(&self.graph, spends(tx), &foreign);
-        self.check_relayed(tx, &lineage)?;
+        if !is_ending {
+            self.check_relayed(tx, &lineage)?;
+        }
         if lineage.conflicts(tx) {
             // The two sides may disagree on which of two rivals providers have taken.
             return Err(Error::BadOffer("it rests on transactions that exclude each other"));

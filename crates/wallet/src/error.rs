@@ -78,6 +78,8 @@ pub enum Error {
     NotFound(u64),
     #[error("{0}")]
     WrongState(String),
+    #[error("the order can't go on, because {0}")]
+    OrderHeld(&'static str),
     #[error("that idempotency key belongs to another request, or to another wallet")]
     KeyReused,
     #[error(
@@ -131,7 +133,7 @@ impl Error {
             Self::Unsafe(_) => "unsafe",
             Self::NoFreshAddress { .. } => "no_fresh_address",
             Self::NotFound(_) => "not_found",
-            Self::WrongState(_) => "wrong_state",
+            Self::WrongState(_) | Self::OrderHeld(_) => "wrong_state",
             Self::KeyReused => "key_reused",
             Self::KeyUsedElsewhere(_) => "key_used_elsewhere",
             Self::KeyUnverifiable(_) => "key_unverifiable",

@@ -5,7 +5,7 @@ use crate::reach::Reach;
 use crate::{Asset, Error, Wallet};
 
 impl Wallet {
-    /// One row for each item, oldest first, with amounts in whole tokens and coins. It is refused
+    /// One row for each item but a limit order's own, oldest first, with amounts in whole tokens and coins. It is refused
     /// unless the history is whole. The amounts are what has moved on the chain, so the tokens sum to
     /// the token balance, and the coin less the fees to the coin balance. An unknown amount of tokens is
     /// left empty, and a last row then has the sum of all such amounts. Another takes away what no balance counts.
@@ -27,7 +27,8 @@ impl Wallet {
         ]
         .map(String::from));
         let (mut known_tokens, mut has_unknown) = (0, false);
-        for item in (1..).map_while(|id| self.activity(id).ok()) {
+        let items = (1..).map_while(|id| self.activity(id).ok());
+        for item in items.filter(|item| item.order.is_none()) {
             let cell = |value: Option<String>| value.unwrap_or_default();
             let amount =
                 |units: Option<Units>, asset| cell(units.map(|units| units.decimal(asset)));

@@ -96,6 +96,9 @@ impl Wallet {
             fills.extend(swap.map(|txid| (txid, tokens.0)));
             tally.left -= if has_failed { 0 } else { tokens.0.into() };
         }
+        if let Some(most) = self.left_for_quote(posted.item) {
+            tally.left = tally.left.min(most.0.into());
+        }
         tally
     }
 

@@ -10,26 +10,37 @@ use crate::graph::is_recovery;
 use crate::legs::Legs;
 use crate::{Error, Offer, Side, Wallet};
 
+/// Which items a page of the history has, and in what order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Selection {
+    /// Only those that are not yet final, conflicted or cancelled.
+    pub open_only: bool,
+    /// An offer or a quote that has traded comes at its trade, and not by its id.
+    pub by_trade: bool,
+    /// A limit order stands for its parts, which are left out.
+    pub folded: bool,
+}
+
 impl Wallet {
-    /// Up to `limit` items with ids below `before`, newest first. With `open_only`, only those that
-    /// are not yet final, conflicted or cancelled.
+    /// Up to `limit` items with ids below `before`, newest first.
     pub fn history(&self, before: Option<u64>, limit: usize, open_only: bool) -> History {
-        let end = before.unwrap_or(u64::MAX).min(self.activities.last_id() + 1);
-        match open_only {
-            true => {
-                self.page(self.activities.unsettled.range(..end).rev().map(|&id| (id, id)), limit)
-            }
-            false => self.page((1..end).rev().map(|id| (id, id)), limit),
-        }
+        self.select(before, limit, Selection { open_only, ..Selection::default() })
     }
 
-    /// The same, but an offer or a quote that has traded comes at its trade. `before` is an earlier page's `next`.
-    pub fn history_by_trade(&self, before: Option<u64>, limit: usize, open_only: bool) -> History {
-        let latest = self.activities.latest(before.unwrap_or(u64::MAX));
-        self.page(
-            latest.filter(|(_, id)| !open_only || self.activities.unsettled.contains(id)),
-            limit,
-        )
+    /// The same for any selection. `before` is an earlier page's `next`.
+    pub fn select(&self, before: Option<u64>, limit: usize, selection: Selection) -> History {
+        let (before, unsettled) = (before.unwrap_or(u64::MAX), &self.activities.unsettled);
+        let is_wanted = |&(_, id): &(u64, u64)| {
+            (!selection.open_only || unsettled.contains(&id))
+                && (!selection.folded || self.limit_orders.order_of(id).is_none())
+        };
+        let end = before.min(self.activities.last_id() + 1);
+        let items: Box<dyn Iterator<Item = (u64, u64)>> = match () {
+            _ if selection.by_trade => Box::new(self.activities.latest(before)),
+            _ if selection.open_only => Box::new(unsettled.range(..end).rev().map(|&id| (id, id))),
+            _ => Box::new((1..end).rev().map(|id| (id, id))),
+        };
+        self.page(items.filter(is_wanted), limit)
     }
 
     /// `order` has each item's place and its id.
@@ -108,6 +119,7 @@ impl Wallet {
                     coin: Some(-sign * i128::from(price)),
                 }
             }
+            _ if activity.kind == Some(Kind::Order) => Legs { tokens: Some(0), coin: Some(0) },
             _ => Legs::default(),
         };
         let is_open_offer = listing.is_some() && state == State::Signed;
@@ -119,6 +131,7 @@ impl Wallet {
         let unsent = txid.filter(|&txid| self.verdicts.is_unanswered(txid) && block.is_none());
         let unsent =
             unsent.map(|_| "no provider has answered for it yet; the node keeps sending it");
+        let ending = listing.and_then(|(lot, _)| self.endings.status(lot));
         Ok(api::Activity {
             id,
             kind: activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send),
@@ -137,6 +150,8 @@ impl Wallet {
                 text: offer.as_ref().map(Offer::to_string),
                 open: is_on_offer(state) && self.is_live(activity, outpoint),
                 outpoint: *outpoint,
+                ends: ending.map(|(time, _)| time),
+                end_held_by: ending.map(|(_, holders)| holders),
             }),
             expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),
             rejected: txid
@@ -149,12 +164,15 @@ impl Wallet {
                 .or(in_gap)
                 .or(unsent)
                 .filter(|_| is_current)
-                .map(String::from),
+                .map(String::from)
+                .or_else(|| self.pause_of_order(id)),
             quote: activity.quote,
             live: self.live_quote(id),
             purpose: activity.purpose.or(activity.is_restock.then_some(Purpose::Split)),
             raises: activity.raises,
             raised_by: activity.raised_by.clone(),
+            order: self.limit_order(id).map(Box::new),
+            part_of: self.limit_orders.order_of(id),
         })
     }
 

@@ -13,7 +13,7 @@ use kestrel_chain::BlockId;
 use kestrel_search::OldChain;
 
 use crate::activity::{Activity, Role};
-use crate::api::State;
+use crate::api::{Kind, State};
 use crate::{Ledger, Wallet};
 
 impl Wallet {
@@ -105,6 +105,10 @@ impl Wallet {
 
     /// An item's state at the history's block, and the transaction that decides it.
     pub(crate) fn state_of(&self, activity: &Activity) -> (State, Option<Txid>) {
+        // A limit order has no transaction. Its state follows those of its parts.
+        if let (Some(Kind::Order), Some(state)) = (activity.kind, activity.state) {
+            return (state, None);
+        }
         if let Some(outcome) = self.old_outcome(activity) {
             return outcome;
         }

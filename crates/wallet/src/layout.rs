@@ -7,6 +7,7 @@ use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, Transaction};
 use kestrel_ledger::{Payload, find_nonce};
+use kestrel_messages::Ending;
 
 use crate::Wallet;
 use crate::graph::Known;
@@ -35,7 +36,9 @@ impl Wallet {
             (dust..=most).contains(&output.value.to_sat()) || branch(vout) == Some(Branch::Offer)
         };
         let has_frame = tx.version == Version::TWO
-            && (tx.lock_time == LockTime::ZERO || tag_in(tx.lock_time).is_some())
+            && (tx.lock_time == LockTime::ZERO
+                || tag_in(tx.lock_time).is_some()
+                || Ending::is_form_of(tx))
             && payload.script_pubkey.is_op_return()
             && payload.value == Amount::ZERO
             && remainder as usize == payments.len() + 1

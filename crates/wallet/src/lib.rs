@@ -23,6 +23,7 @@ mod coverage;
 mod custody;
 mod descriptor;
 mod draft;
+mod ending;
 mod entries;
 mod error;
 mod events;
@@ -39,6 +40,7 @@ mod key_coin;
 mod keys;
 mod layout;
 mod legs;
+mod limit_order;
 pub mod limits;
 mod lineage;
 mod migrate;
@@ -81,8 +83,10 @@ mod voucher;
 mod wallet;
 
 pub use amount::Asset;
+pub use ending::{end_after, is_valid_ending};
 pub use error::Error;
 pub use export::utc;
+pub use history::Selection;
 pub use issue::Issuer;
 pub use kestrel_messages::{
     Addendum, Annex, Archive, Digest, Excerpt, ProviderKey, Tagged, commitment, filter, lookup,
@@ -91,6 +95,7 @@ pub use kestrel_messages::{
 use kestrel_search as search;
 pub use kestrel_search::{Ledger, Step, Subject};
 pub use keys::DerivedKeys;
+pub use limit_order::{Mandate, RestCost, Unplaced};
 pub use network::{Destination, Network};
 pub use offer::Offer;
 pub use order::{Action, Order};

@@ -99,3 +99,13 @@ pub(crate) const PRESIGNED_COINS: usize = 32;
 pub(crate) const REMEMBERED_PREVIEWS: usize = 32;
 /// Unasked, the wallet outbids a lost cancellation only for up to this many times its fee.
 pub(crate) const RENEWAL_FEE_FACTOR: u64 = 2;
+
+/// How long an offer with an end may last.
+pub const OFFER_SECONDS: RangeInclusive<u32> = 1..=366 * 86_400;
+/// The standing lots of one limit order. With its swaps and their own cancellations, the most still
+/// fit in a chain that full nodes relay.
+pub(crate) const USUAL_LOTS: u32 = 4;
+pub const MAX_LOTS: u32 = 8;
+/// For how long a limit order makes up for parts that fail. What fails later lapses, so that no old
+/// file signs for an order that its owner has forgotten.
+pub const WORKING_SECONDS: u64 = 3_600;

@@ -32,6 +32,9 @@ pub enum Action {
     Sell {
         tokens: Units,
         price: Units,
+        /// Wallets keep the hash of each keyed action, so an offer with no end must encode as it always has.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        seconds: Option<u32>,
     },
     Take(Offer),
     /// Recovers the largest detached entry that is old enough.
@@ -188,6 +191,11 @@ impl Wallet {
         order: &Order,
         key: Option<&str>,
     ) -> Result<Outcome, Error> {
+        if let Action::Cancel(id) = order.action
+            && self.limit_orders.contains(id)
+        {
+            return self.cancel_order(ledger, time, id, order);
+        }
         let rate = order.fee_rate.map(fee_rate).transpose()?;
         let id = match self.without_transaction(ledger, order)? {
             Some(Outcome::Placed(activity)) => activity.id,
@@ -195,7 +203,7 @@ impl Wallet {
             None => {
                 self.ready_to_sign(ledger)?;
                 let fund = |wallet: &Self, wanted| {
-                    wallet.plan_for_key(ledger, &order.action, rate, key, wanted)
+                    wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
                 };
                 let names_new_coin = order.dry_run
                     && !order.action.is_amendment()
@@ -230,6 +238,10 @@ impl Wallet {
                 id
             }
         };
+        if let (Action::Cancel(_), Some(whole)) = (&order.action, self.limit_orders.order_of(id)) {
+            // The order would otherwise make up for the part that its owner has cancelled.
+            self.stop_order(whole);
+        }
         self.restate();
         self.activity(id).map(Outcome::Placed)
     }
@@ -239,7 +251,7 @@ impl Wallet {
     fn plan_for_key(
         &self,
         ledger: &dyn Ledger,
-        action: &Action,
+        (time, action): (u64, &Action),
         rate: Option<u64>,
         key: Option<&str>,
         wanted: Option<OutPoint>,
@@ -256,7 +268,7 @@ impl Wallet {
         // Another coin would change what a split or a merge makes, and those pay nobody.
         let pays = matches!(action, Action::Send { .. } | Action::Sell { .. } | Action::Take(_));
         let wanted = wanted.filter(|_| pays);
-        let mut plan = self.plan(ledger, action, rate, coin.or(wanted))?;
+        let mut plan = self.plan(ledger, (time, action), rate, coin.or(wanted))?;
         let tx = &plan.funded.psbt.unsigned_tx;
         // An amendment's first input is that of its item.
         let named = match action.is_amendment() {
@@ -270,12 +282,21 @@ impl Wallet {
         }) {
             return Err(Error::Changed("that item is not as it was in the preview".into()));
         }
-        // Without a tag, two copies would open offers at different prices on one output.
-        let price =
-            plan.offer.filter(|_| !action.is_amendment()).map(|(_, price)| format!("\0{price}"));
-        let key = key.or(price.as_deref());
-        self.tag(&mut plan.funded.psbt, key, coin)?;
+        self.tag_plan(&mut plan, key, coin)?;
         Ok(Funding { fee: plan.funded.fee, coin: named, order: plan })
+    }
+
+    /// Gives a plan its key's tag. A new offer gets one in any case, or two copies would open offers
+    /// at different prices on one output.
+    pub(crate) fn tag_plan(
+        &self,
+        plan: &mut Plan,
+        key: Option<&str>,
+        coin: Option<OutPoint>,
+    ) -> Result<(), Error> {
+        let offer = plan.offer.filter(|_| matches!(plan.item, Item::New { .. }));
+        let price = offer.map(|(_, price)| format!("\0{price}"));
+        self.tag(&mut plan.funded.psbt, key.or(price.as_deref()), coin)
     }
 
     /// Signs a plan that needs no preview, and gives its item.
@@ -338,13 +359,18 @@ impl Wallet {
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
-        Plan { item, role, funded, offer, is_sweep, stops, .. }: Plan,
+        Plan { item, role, funded, offer, ends, is_sweep, stops, .. }: Plan,
         checked: &Checked,
     ) -> Result<u64, Error> {
         let made = checked.made(funded.fee, funded.change);
         let id = self.commit(ledger, time, item, role, checked, made)?;
         if let Some((tokens, price)) = offer {
-            self.sign_offer(id, checked, tokens, price);
+            let lot = OutPoint::new(checked.psbt().unsigned_tx.compute_txid(), 0);
+            match ends.map_or(Ok(()), |end| self.sign_ending(ledger, lot, end)) {
+                Ok(()) => self.sign_offer(id, checked, tokens, price),
+                // An offer that is to end is never signed without its ending.
+                Err(_) => self.record(Record::Listed { id, outpoint: lot, offer: None }),
+            }
         }
         if is_sweep {
             self.record(Record::Swept { id });
@@ -450,11 +476,7 @@ impl Wallet {
         moved: Moved,
     ) -> Txid {
         let txid = tx.compute_txid();
-        for output in &tx.output {
-            if let Some(key) = self.keys.owner(&output.script_pubkey) {
-                self.issue(key);
-            }
-        }
+        self.issue_paid_keys(&tx);
         self.record(Record::Transaction { tx, made: Some(made) });
         self.record(Record::Moved { txid, moved });
         self.record(Record::Linked { id, txid, role });
@@ -462,6 +484,14 @@ impl Wallet {
         self.unsettle_open();
         self.outbox.push(txid);
         txid
+    }
+
+    pub(crate) fn issue_paid_keys(&mut self, tx: &Transaction) {
+        for output in &tx.output {
+            if let Some(key) = self.keys.owner(&output.script_pubkey) {
+                self.issue(key);
+            }
+        }
     }
 
     /// Signs away the split's first output. The check has shown that it gets exactly `tokens`.
@@ -489,7 +519,7 @@ impl Wallet {
 impl Agreed {
     /// Refuses an order that would now be worse for the trader than what was agreed. A sweep names no
     /// amount, so it must also pay no less than its preview did.
-    fn allows(&self, now: &Preview, is_sweep: bool) -> Result<(), Error> {
+    pub(crate) fn allows(&self, now: &Preview, is_sweep: bool) -> Result<(), Error> {
         let changed = |what: &str, is: Units, was: Units, asset| {
             let (is, was) = (is.named(asset), was.named(asset));
             Err(Error::Changed(format!("{what} would now be {is}, and {was} was agreed")))

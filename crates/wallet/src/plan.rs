@@ -12,7 +12,7 @@ use crate::error::coin;
 use crate::keys::Branch;
 use crate::limits::{MAX_COIN, MAX_INPUTS, MAX_RELAYED_PROOF_BYTES};
 use crate::order::{Item, amount};
-use crate::{Action, Destination, Error, Ledger, Offer, Wallet};
+use crate::{Action, Destination, Error, Ledger, Offer, Wallet, end_after};
 
 pub(crate) struct Plan {
     pub item: Item,
@@ -22,6 +22,8 @@ pub(crate) struct Plan {
     pub least: Net,
     /// For a split: the tokens and price of the offer on its first output.
     pub offer: Option<(Tokens, u64)>,
+    /// When that offer ends, in Unix seconds.
+    pub ends: Option<u64>,
     /// Whether it pays all that can be spent.
     pub is_sweep: bool,
     /// Other items that can't be mined if this is.
@@ -33,7 +35,7 @@ impl Plan {
     /// A plan that may cost nothing but its fee.
     pub fn of(item: Item, role: Role, funded: Funded) -> Self {
         let (least, offer, is_sweep, stops, warnings) = Default::default();
-        Self { item, role, funded, least, offer, is_sweep, stops, warnings }
+        Self { item, role, funded, least, offer, ends: None, is_sweep, stops, warnings }
     }
 
     pub fn new(kind: Kind, to: Option<String>, funded: Funded, tokens: i128, coin: i128) -> Self {
@@ -45,7 +47,7 @@ impl Wallet {
     pub(crate) fn plan(
         &self,
         ledger: &dyn Ledger,
-        action: &Action,
+        (time, action): (u64, &Action),
         rate: Option<u64>,
         key_coin: Option<OutPoint>,
     ) -> Result<Plan, Error> {
@@ -55,8 +57,9 @@ impl Wallet {
                 Destination::Tokens(owner) => self.plan_tokens(owner, *amount, fee),
                 Destination::Coin(script) => self.plan_coin(script, to, *amount, fee),
             },
-            Action::Sell { tokens, price } => {
-                self.plan_sell(amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?, fee)
+            Action::Sell { tokens, price, seconds } => {
+                let ends = seconds.map(|seconds| end_after(time, seconds)).transpose()?;
+                self.plan_sell(amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?, ends, fee)
             }
             Action::Take(offer) => self.plan_take(ledger, offer, fee),
             Action::Reattach => self.plan_reattach(ledger, fee),
@@ -125,7 +128,13 @@ impl Wallet {
         Ok(Plan { is_sweep: units.is_none(), ..plan })
     }
 
-    fn plan_sell(&self, tokens: u64, price: u64, fee: Fee) -> Result<Plan, Error> {
+    pub(crate) fn plan_sell(
+        &self,
+        tokens: u64,
+        price: u64,
+        ends: Option<u64>,
+        fee: Fee,
+    ) -> Result<Plan, Error> {
         let lot = self.offer_output();
         let fund = |funds: Funds| {
             let mut draft = Draft::default();
@@ -137,14 +146,8 @@ impl Wallet {
         let coins = Coins::of(self);
         let funded = fund(coins.for_payment()).or_else(|_| fund(coins.for_trade()))?;
         let plan = Plan::new(Kind::Sell, None, funded, 0, 0);
-        let warning = format!(
-            "An offer's signature never expires. It is listed for all, and anyone can take it at \
-             this price until you cancel it, which takes a transaction and a fee. The offer holds \
-             {} for that fee, and what is not used comes back to you when it ends.",
-            coin(self.network.reserve_in(lot.value.to_sat()))
-        );
-        let (offer, warnings) = (Some((Tokens(tokens), price)), vec![warning]);
-        Ok(Plan { role: Role::Split, offer, warnings, ..plan })
+        let (offer, warnings) = (Some((Tokens(tokens), price)), vec![self.offer_warning(ends)]);
+        Ok(Plan { role: Role::Split, offer, ends, warnings, ..plan })
     }
 
     fn plan_take(&self, ledger: &dyn Ledger, offer: &Offer, fee: Fee) -> Result<Plan, Error> {

@@ -271,6 +271,11 @@ impl Wallet {
         self.ready_to_sign(ledger)?;
         let quote = self.quote_of(id)?;
         let posted = self.posted(quote)?;
+        if let Some(order) = self.limit_orders.order_of(quote) {
+            return Err(Error::WrongState(format!(
+                "item {id} is part of limit order {order}; cancel that, and order anew"
+            )));
+        }
         let (old, is_open) = (posted.settings, self.is_negotiating(posted.item));
         if !self.postings.is_running(quote) || seconds_left(&old, time) == 0 {
             return Err(Error::WrongState(format!("the quote of item {id} has ended")));
@@ -356,7 +361,7 @@ impl Wallet {
     }
 
     /// Refuses unless the wallet could give its side of `terms`, now or after the next block.
-    fn check_funds(&mut self, ledger: &dyn Ledger, terms: Terms) -> Result<(), Error> {
+    pub(crate) fn check_funds(&mut self, ledger: &dyn Ledger, terms: Terms) -> Result<(), Error> {
         self.ready_to_sign(ledger)?;
         let coins = Coins::of(self);
         let [coin, tokens] = [coins.coin(), coins.tokens()]

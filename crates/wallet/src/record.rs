@@ -15,7 +15,7 @@ use crate::postings::{Part, Settings};
 use crate::reading::Heights;
 use crate::reserve::Presigned;
 use crate::search::{Completeness, Findings, Position};
-use crate::{Error, Offer, ProviderKey, Vault, convert};
+use crate::{Error, Mandate, Offer, ProviderKey, Vault, convert};
 
 const VERSION: u8 = 2;
 
@@ -198,6 +198,22 @@ pub(crate) enum Record {
     },
     /// The blocks whose marked transactions the wallet has been shown.
     Read(Heights),
+    /// An item is a limit order, whose line begins at `root`.
+    Ordered {
+        order: u64,
+        mandate: Mandate,
+        root: OutPoint,
+    },
+    Joined {
+        order: u64,
+        part: u64,
+    },
+    /// A limit order signs no further swap or listing.
+    Stopped {
+        order: u64,
+    },
+    /// The cancellation that ends an offer at its lock time.
+    Ending(Box<Presigned>),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

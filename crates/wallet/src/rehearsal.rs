@@ -108,7 +108,7 @@ impl Wallet {
 
     /// The most that any choice of inputs can owe for its parents. A maker's input may descend from
     /// this wallet's earlier swaps or payments, and the taker then pays for those as for its own.
-    fn most_for_parents(&self, rate: u64) -> u64 {
+    pub(crate) fn most_for_parents(&self, rate: u64) -> u64 {
         self.graph.open.iter().map(|&txid| self.owed_for(&[txid], rate)).sum()
     }
 

@@ -78,7 +78,8 @@ impl Wallet {
         let offer = self.listing(activity).and_then(|(_, offer)| offer.as_ref());
         let offer = offer.filter(|_| role == Role::Split).map(|offer| (offer.tokens, offer.price));
         warnings.extend(offer.map(|_| NEW_TEXT.into()));
-        Ok(Plan { least, offer, warnings, ..Plan::of(Item::Old(id), role, funded) })
+        let ends = offer.and(self.end_of(activity));
+        Ok(Plan { least, offer, ends, warnings, ..Plan::of(Item::Old(id), role, funded) })
     }
 
     /// A transaction's inputs and payments, without its change and this wallet's signatures.

@@ -28,9 +28,9 @@ const CANCELLATION_VBYTES: u64 = 190;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Presigned {
     /// Its first input is the offer's output. For an offer with no reserve, a coin follows.
-    tx: Transaction,
-    made: Made,
-    moved: Moved,
+    pub tx: Transaction,
+    pub made: Made,
+    pub moved: Moved,
 }
 
 impl Wallet {

@@ -89,8 +89,8 @@ impl Wallet {
             return Err(Error::Rescanning(self.scanned()));
         }
         let least_fee_rate = self.least_fee_rate(&posted.settings);
-        let mut stock =
-            self.without_cheap_parents(&posted.settings, &self.stock(ledger)?).of_side(terms.side);
+        let mut funds = self.without_cheap_parents(&posted.settings, &self.stock(ledger)?);
+        let mut stock = funds.of_side(terms.side);
         // A taker that pays with the change of an earlier fill joins that one's chain to this swap's.
         // Two long chains that are joined fill up together, so it stays on its own.
         let own_chain = cluster(&self.graph, reserved.taker.map(|coin| coin.txid));
@@ -100,10 +100,12 @@ impl Wallet {
         }
         // The taker will ask providers about these outputs. Their verdict on a new parent takes only a
         // moment, so the quote stays listed meanwhile and the taker waits.
-        stock.retain(|it| {
+        let is_ready = |it: &Spendable| {
             !reserved.outputs.contains(&it.outpoint)
                 && (it.confirmed || self.verdicts.is_accepted(it.outpoint.txid))
-        });
+        };
+        stock.retain(is_ready);
+        funds.retain(is_ready);
         // Each share that is out will lengthen its chain, and the maker stands by them all.
         let promised: Vec<_> =
             reserved.outputs.iter().map(|it| cluster(&self.graph, [it.txid])).collect();
@@ -115,6 +117,8 @@ impl Wallet {
         let mut tied = self.tied_outputs(posted, &stock, needed).ok_or_else(gone)?;
         tied.retain(|it| !reserved.displaced.contains(&it.outpoint));
         tied.extend(stock.iter().filter(|it| reserved.displaced.contains(&it.outpoint)));
+        let line = self.line_output(quote, &funds)?;
+        tied.extend(line.filter(|line| tied.iter().all(|it| it.outpoint != line.outpoint)));
         let draft = self.draft_share(terms, &self.pick(terms, tied, stock, is_on_chain)?)?;
         let inputs = draft.inputs.iter().map(|(input, from)| (input.previous_output, from.clone()));
         Ok(Share {
@@ -269,6 +273,9 @@ impl Wallet {
 
     /// The most of a quote that one swap could trade now.
     pub(crate) fn tradable(&self, posted: &Posted, funds: &Funds) -> Tokens {
+        if self.line_output(posted.item, funds).is_err() {
+            return Tokens::ZERO;
+        }
         let Settings { quoted, quota, .. } = posted.settings;
         let outputs: Vec<_> =
             funds.of_side(quoted.rate.side).iter().map(|it| it.outpoint).collect();

@@ -251,6 +251,7 @@ impl Wallet {
         let (draft, coin) = self.draft_proposal(ledger, ties.replaces, terms, theirs, fee)?;
         let mut funded = self.fund(draft, coin, fee)?;
         ties.check(&funded.psbt.unsigned_tx)?;
+        self.check_line(ties.order, &funded.psbt.unsigned_tx, terms.tokens)?;
         self.tag(&mut funded.psbt, ties.new_key(), fee.key_coin)?;
         check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;
         fees.check(funded.fee)?;
@@ -331,8 +332,8 @@ impl Wallet {
         self.ready_to_sign(ledger)?;
         let (quote, terms) = (share.quote, share.terms);
         // The taker has signed, so a chain that has filled since the share was given is no excuse.
-        let stock = Coins::within(self, usize::MAX).for_swap().of_side(terms.side);
-        let free = stock.iter().filter(|free| share.spends(&free.outpoint));
+        let Funds { coin, tokens } = Coins::within(self, usize::MAX).for_swap();
+        let free = coin.iter().chain(&tokens).filter(|free| share.spends(&free.outpoint));
         if free.count() < share.inputs.len() || self.room_for(share) < terms.tokens {
             return Err(Error::Changed("the share has gone to another swap".into()));
         }
@@ -346,6 +347,11 @@ impl Wallet {
         // The taker's tokens may have come in a block that this node has yet to see.
         let checked = checked.map_err(|error| if is_behind { Error::Unsynced } else { error })?;
         self.check_shape(share, &checked)?;
+        self.check_line(
+            self.limit_orders.order_of(quote),
+            &checked.psbt().unsigned_tx,
+            terms.tokens,
+        )?;
         let signed = self.sign(ledger, &checked)?;
         fully_signed(&signed, &checked.prevouts)?;
         let fee = value_of(&checked.prevouts) - value_of(&signed.output);

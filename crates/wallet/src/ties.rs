@@ -25,6 +25,8 @@ pub struct Ties {
     pub replaces: Option<u64>,
     /// The swap whose change it must spend, unless it replaces one that does.
     pub follows: Option<Txid>,
+    /// The limit order whose line it must continue. That takes the place of `follows`.
+    pub order: Option<u64>,
 }
 
 /// How the newest version of a taker's swap has fared.
@@ -89,6 +91,7 @@ impl Wallet {
         }
         let mut funded = self.fund(draft, Coins::of(self).for_trade().coin, fee)?;
         ties.check(&funded.psbt.unsigned_tx)?;
+        self.check_line(ties.order, &funded.psbt.unsigned_tx, offer.tokens)?;
         self.tag(&mut funded.psbt, ties.new_key(), fee.key_coin)?;
         fees.check(funded.fee)?;
         let (tokens, coin) = (offer.tokens.0.into(), -i128::from(offer.price));
@@ -136,6 +139,9 @@ impl Wallet {
     /// A replacement has the coin that it is tied to among the inputs that it keeps.
     pub(crate) fn tied_fee(&self, ties: &Ties, fees: FeeLimit) -> Result<Fee, Error> {
         let key_coin = match (self.key_coin(ties.new_key())?, ties.parent()) {
+            _ if let (Some(order), None) = (ties.order, ties.replaces) => {
+                Some(self.line_coin(order)?)
+            }
             (_, Some(txid)) => Some(self.change_of(txid)?),
             (coin, _) => coin,
         };
@@ -171,7 +177,7 @@ impl Ties {
     }
 
     fn parent(&self) -> Option<Txid> {
-        self.follows.filter(|_| self.replaces.is_none())
+        self.follows.filter(|_| self.replaces.or(self.order).is_none())
     }
 
     /// Refuses a swap that lacks its parent's change. Funding passes over a coin that it may not use.

@@ -7,10 +7,12 @@ use crate::activity::{Activities, Activity};
 use crate::api::{Change, Info};
 use crate::copies::Copies;
 use crate::custody::Custody;
+use crate::ending::Endings;
 use crate::entries::Entries;
 use crate::graph::Graph;
 use crate::idempotency::Requests;
 use crate::keys::{DerivedKeys, KeyId, Keychain};
+use crate::limit_order::LimitOrders;
 use crate::outbox::Outbox;
 use crate::postings::{Part, Postings};
 use crate::reading::Reading;
@@ -41,12 +43,14 @@ pub struct Wallet {
     pub(crate) reading: Reading,
     pub(crate) activities: Activities,
     pub(crate) postings: Postings,
+    pub(crate) limit_orders: LimitOrders,
+    pub(crate) endings: Endings,
     pub(crate) requests: Requests,
     pub(crate) survey: Survey,
     pub(crate) copies: Copies,
     pub(crate) verdicts: Verdicts,
     pub(crate) outbox: Outbox,
-    /// See [`Wallet::set_racing`]. It is not saved, since a restart ends every order.
+    /// See [`Wallet::set_racing`]. It is not saved, since a restart ends every race.
     pub(crate) racing: Vec<u64>,
     /// Worked out when it is first read, and dropped whenever a fact or an intent changes.
     pub(crate) view: OnceLock<View>,
@@ -162,6 +166,8 @@ impl Wallet {
             graph: Graph::default(),
             activities: Activities::default(),
             postings: Postings::default(),
+            limit_orders: LimitOrders::default(),
+            endings: Endings::default(),
             search: Search::default(),
             view: OnceLock::new(),
             reviewed: None,
@@ -222,6 +228,7 @@ impl Wallet {
             Record::RingSearched => self.keys.is_ring_unsearched = false,
             Record::Issued(key) => self.keys.mark_issued(key)?,
             Record::Transaction { tx, made } => {
+                let (tx, made) = self.endings.recognise(&tx).unwrap_or((tx, made));
                 let fits = made.as_ref().is_none_or(|made| made.prevouts.len() == tx.input.len());
                 fits.then(|| self.graph.insert(tx, made))?;
             }
@@ -283,7 +290,17 @@ impl Wallet {
                 item.quote = Some(quote);
                 item.is_restock |= matches!(part, Part::Split);
                 self.postings.attach(quote, id, part)?;
+                if let Some(order) = self.limit_orders.order_of(quote) {
+                    self.limit_orders.join(order, id)?;
+                }
             }
+            Record::Ordered { order, mandate, root } => {
+                self.graph.output(&root).and(self.activities.edit(order))?;
+                self.limit_orders.open(order, mandate, root);
+            }
+            Record::Joined { order, part } => self.limit_orders.join(order, part)?,
+            Record::Stopped { order } => self.limit_orders.stop(order),
+            Record::Ending(ending) => self.endings.insert(*ending)?,
             Record::Staked(stake) => self.postings.stake = stake,
             Record::Serial(serial) => self.postings.serial = serial,
             Record::Withdrawn { quote } => self.postings.end(quote),
@@ -300,7 +317,10 @@ impl Wallet {
             Record::Keyed { key, request, id } => {
                 self.requests.insert(key, request, id, self.postings.get(id).is_some())
             }
-            Record::Copied => self.copies.note_copy(),
+            Record::Copied => {
+                self.copies.note_copy();
+                self.limit_orders.stop_all();
+            }
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {

@@ -213,7 +213,9 @@ pub fn wallet(swaps: u32, rounds: usize) -> Result<WalletReport> {
         times.of("send tokens", || {
             t.place(Action::Send { to: to.clone(), amount: Some((LOT * 3).into()) })
         })?;
-        times.of("sell", || t.place(Action::Sell { tokens: LOT.into(), price: LOT.into() }))?;
+        times.of("sell", || {
+            t.place(Action::Sell { tokens: LOT.into(), price: LOT.into(), seconds: None })
+        })?;
 
         let block = t.block(SWAPS_PER_BLOCK / 2)?;
         times.of("follow a block", || t.follow(&block));

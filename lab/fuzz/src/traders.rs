@@ -147,7 +147,7 @@ impl Traders {
         });
         shown.mine(funding(&shown.ledger, &mut wallets), &mut wallets);
 
-        let sell = Action::Sell { tokens: 300u64.into(), price: 90_000u64.into() };
+        let sell = Action::Sell { tokens: 300u64.into(), price: 90_000u64.into(), seconds: None };
         let Ok(Outcome::Placed(item)) = wallets[0].place(&shown, TIME, &sell.into()) else {
             panic!("no offer")
         };

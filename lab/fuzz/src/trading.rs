@@ -29,7 +29,7 @@ fn use_wallet(wallet: &mut Wallet) {
     let _ = wallet.place(
         &TRADERS.shown,
         TIME,
-        &Action::Sell { tokens: 1u64.into(), price: 9_000u64.into() }.into(),
+        &Action::Sell { tokens: 1u64.into(), price: 9_000u64.into(), seconds: None }.into(),
     );
 }
 

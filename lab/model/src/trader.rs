@@ -169,7 +169,11 @@ impl Trader {
             return Ok(Some(funds(wallet, sells + spare, buys + sells + spare + 1)));
         }
         while self.offered < sells {
-            let sell = Action::Sell { tokens: LOT_TOKENS.into(), price: LOT_PRICE_SATS.into() };
+            let sell = Action::Sell {
+                tokens: LOT_TOKENS.into(),
+                price: LOT_PRICE_SATS.into(),
+                seconds: None,
+            };
             wallet.place(ledger, time, &sell.into())?;
             self.offered += 1;
         }

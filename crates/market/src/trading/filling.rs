@@ -16,7 +16,8 @@ use super::unspent::{UnspentCheck, Verdict};
 use crate::limits::{MAX_FILLS, MAX_SKIPPED, SEARCH_POLL, VERDICT_TIME};
 use crate::{Fill, Source, Wish, api};
 
-const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
+pub(super) const PARTIAL_BOOK: &str =
+    "the node has not heard all of the book, which may have better rows";
 const WORSE_BOOK: &str = "what is left in the book is worse than was agreed";
 
 /// Why a row was not traded with.
@@ -73,6 +74,7 @@ impl From<Error> for Failure {
             | Error::Storage(_)
             | Error::KeyUndecided(_)
             | Error::KeyExpired
+            | Error::OrderHeld(_)
             | Error::KeyUsedElsewhere(_) => Self::Own(error),
             Error::InsufficientCoin { .. }
             | Error::InsufficientTokens { .. }
@@ -141,7 +143,7 @@ impl Filling {
             max_fee,
             fees_paid: 0,
             chooser: Chooser::new(turn, ticket.side, ticket.order.dry_run),
-            races: Races::new(ticket.key.clone(), turn.now()),
+            races: Races::new(ticket.ties(), turn.now()),
             began: turn.now(),
             roll_call: RollCall::inherit(turn),
             stage: Stage::Choosing,
@@ -415,6 +417,11 @@ impl Filling {
     ) -> Result<(), Error> {
         match self.races.ties().replaces == Some(id) {
             true => drop(self.done.fills.pop()),
+            false if let Some(mandate) = &ticket.mandate => {
+                let order = turn.wallet.add_to_order(self.races.ties().order, mandate, id)?;
+                self.races.tie_to(order);
+                self.done.note_order(turn.wallet, ticket, order)?;
+            }
             false => ticket.remember(turn.wallet, self.done.fills.len(), id),
         }
         self.races.note_signed(turn.wallet.newest_swap(id)?);

@@ -12,12 +12,14 @@ mod counter;
 mod filling;
 mod handover;
 mod hosts;
+mod limit;
 mod line;
 mod order;
 mod own;
 mod provider_poll;
 mod publisher;
 mod races;
+mod resumer;
 mod roll_call;
 mod shortlist;
 mod swap;
@@ -113,6 +115,7 @@ impl Trading {
 
     /// Starts an order to trade with the book, and returns its number. A repeat with the same `key`
     /// gives the fills that were made, even if a crash cut the order short, and never adds to them.
+    /// A limit order is saved, and goes on by itself.
     pub fn order(&mut self, side: Side, order: Order, key: Option<String>) -> u64 {
         self.agenda.wake_now();
         self.orders.add(side, order, key)

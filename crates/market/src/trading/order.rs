@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
 use kestrel_chain::BlockId;
-use kestrel_wallet::api::Units;
-use kestrel_wallet::{Error, PreviewKey, Side, Wallet};
+use kestrel_wallet::api::{Activity, Units};
+use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Ties, Wallet};
 use serde::Serialize;
 
 use super::filling::Filling;
-use super::{Effect, Turn};
+use super::resumer::Resumer;
+use super::{Effect, Turn, limit};
 use crate::api::{self, Traded};
 use crate::limits::MAX_FILLS;
 
@@ -42,9 +43,17 @@ pub(super) struct Ticket {
     pub side: Side,
     pub order: api::Order,
     pub key: Option<String>,
+    /// Set for a limit order, from its first turn on.
+    pub mandate: Option<Mandate>,
+    /// The saved limit order that this goes on with. No client waits for the result.
+    pub resumes: Option<u64>,
 }
 
 impl Ticket {
+    pub fn ties(&self) -> Ties {
+        Ties { key: self.key.clone(), order: self.resumes, ..Ties::default() }
+    }
+
     /// Each fill is saved with a key of its own, in the same write as its signature.
     fn key_of(&self, fill: usize) -> Option<String> {
         let key = self.key.as_ref()?;
@@ -55,8 +64,12 @@ impl Ticket {
         })
     }
 
-    fn identity(&self) -> impl Serialize {
-        (self.side, self.order.identity())
+    pub fn identity(&self) -> impl Serialize {
+        /// Wallets keep its hash, so an order with no rest must encode as it always has.
+        #[derive(Serialize)]
+        struct Identity<O, R>(Side, O, #[serde(skip_serializing_if = "Option::is_none")] Option<R>);
+        let rest = self.order.rest.map(|rest| (rest.kind, rest.seconds, rest.lots));
+        Identity(self.side, self.order.identity(), rest)
     }
 
     pub fn remember(&self, wallet: &mut Wallet, fill: usize, id: u64) {
@@ -69,7 +82,7 @@ impl Ticket {
     }
 
     /// The key under which it may sign.
-    fn signing_key(&self) -> Option<&String> {
+    pub fn signing_key(&self) -> Option<&String> {
         self.key.as_ref().filter(|_| !self.order.dry_run)
     }
 
@@ -106,12 +119,39 @@ pub(super) struct Progress {
     pub shortfall: Option<Error>,
     /// Whether it stopped with a row left to try.
     pub has_given_up: bool,
+    /// A limit order's item once it is saved, or in a dry run what it would leave in the book.
+    pub order: Option<Activity>,
+    pub rest: Option<api::Resting>,
 }
 
 impl Progress {
+    /// What an earlier order with the ticket's key has done, which for a new order is nothing.
+    fn recall(turn: &Turn, ticket: &Ticket) -> Result<Self, Error> {
+        let (order, wallet) = (&ticket.order, &*turn.wallet);
+        let (saved, (fills, skipped)) = match order.rest {
+            Some(_) => {
+                limit::recall(wallet, ticket).map(|(item, fills)| (item, (fills, Vec::new())))?
+            }
+            None => (None, ticket.recall(wallet)?),
+        };
+        Ok(Self {
+            fills,
+            key: order.dry_run.then(|| wallet.preview_key(ticket.key.as_deref(), None, &())),
+            block: turn.ledger.block(),
+            fee_rate: wallet.fee_rate(order.fee_rate)? as f64 / 1000.0,
+            limit: order.limit.unwrap_or_default(),
+            skipped,
+            most_fee: order.dry_run.then_some(0),
+            shortfall: None,
+            has_given_up: false,
+            order: saved,
+            rest: None,
+        })
+    }
+
     /// An error stops the order, and is its result only if nothing was traded before it.
-    fn end(mut self, stopped: Result<(), Error>) -> Result<Box<Traded>, OrderError> {
-        if self.fills.is_empty() {
+    pub fn end(mut self, stopped: Result<(), Error>) -> Result<Box<Traded>, OrderError> {
+        if self.fills.is_empty() && self.order.is_none() && self.rest.is_none() {
             stopped?;
             self.shortfall.map_or(Ok(()), Err)?;
             let refusal = if self.has_given_up { OrderError::GaveUp } else { OrderError::NoMatch };
@@ -119,9 +159,10 @@ impl Progress {
         }
         self.skipped.extend(self.has_given_up.then(|| UNTRIED.into()));
         self.skipped.extend(stopped.err().map(|error| format!("the next swap: {error}")));
-        let Self { block, fee_rate, limit, fills, skipped, most_fee, key, .. } = self;
+        let Self { block, fee_rate, limit, fills, skipped, most_fee, key, order, rest, .. } = self;
         let traded = Traded::new(block, limit, fee_rate, fills, skipped);
-        Ok(Traded { max_fee: most_fee.map(Units::from).or(traded.max_fee), key, ..traded }.into())
+        let max_fee = most_fee.map(Units::from).or(traded.max_fee);
+        Ok(Traded { max_fee, key, order, rest, ..traded }.into())
     }
 }
 
@@ -129,6 +170,7 @@ impl Progress {
 pub(super) struct Orders {
     last: u64,
     open: BTreeMap<u64, Entry>,
+    resumer: Resumer,
 }
 
 struct Entry {
@@ -142,7 +184,10 @@ struct Entry {
 
 impl Orders {
     pub fn add(&mut self, side: Side, order: api::Order, key: Option<String>) -> u64 {
-        let ticket = Ticket { side, order, key };
+        self.start(Ticket { side, order, key, mandate: None, resumes: None })
+    }
+
+    fn start(&mut self, ticket: Ticket) -> u64 {
         let mut at_work = self.open.values().filter_map(|open| open.ticket.signing_key());
         let is_repeat = at_work.any(|key| Some(key) == ticket.signing_key());
         let result = is_repeat.then_some(Err(OrderError::InProgress));
@@ -156,6 +201,12 @@ impl Orders {
             if let Poll::Ready(result) = entry.poll(turn) {
                 entry.result = Some(result);
             }
+        }
+        let at_work = self.open.values().filter(|entry| entry.result.is_none());
+        let saved = Vec::from_iter(at_work.filter_map(Entry::limit_order));
+        for ticket in self.resumer.poll(turn, &saved) {
+            self.start(ticket);
+            turn.agenda.wake_now();
         }
         let at_work = self.open.values().filter(|entry| entry.result.is_none());
         let racing = at_work.clone().filter_map(|entry| entry.filling.as_ref()?.racing_item());
@@ -176,41 +227,44 @@ impl Orders {
                 (Err(error), None) => Some(Err(error.clone().into())),
             };
             entry.saved = entry.filling.as_ref().map(|filling| filling.progress().clone());
-            result.map(|result| effects.push(Effect::Traded { order, result })).is_none()
+            let goes_on = result.is_none();
+            let reply = result.filter(|_| entry.ticket.resumes.is_none());
+            effects.extend(reply.map(|result| Effect::Traded { order, result }));
+            goes_on
         });
         effects
     }
 }
 
 impl Entry {
+    fn limit_order(&self) -> Option<u64> {
+        self.ticket.resumes.or_else(|| Some(self.filling.as_ref()?.progress().order.as_ref()?.id))
+    }
+
     fn poll(&mut self, turn: &mut Turn) -> Poll<Result<Box<Traded>, OrderError>> {
-        let order = &self.ticket.order;
+        let ticket = &mut self.ticket;
         let filling = match &mut self.filling {
             Some(filling) => filling,
             None => {
-                let max_fee = order.max_fee.map(|most| u64::try_from(most.0)).transpose();
+                let max_fee = ticket.order.max_fee.map(|most| u64::try_from(most.0)).transpose();
                 let max_fee =
                     max_fee.map_err(|_| Error::BadAmount("`max_fee` is out of range".into()))?;
-                let (fills, skipped) = self.ticket.recall(turn.wallet)?;
-                let given = self.ticket.key.as_deref();
-                let done = Progress {
-                    fills,
-                    key: order.dry_run.then(|| turn.wallet.preview_key(given, None, &())),
-                    block: turn.ledger.block(),
-                    fee_rate: turn.wallet.fee_rate(order.fee_rate)? as f64 / 1000.0,
-                    limit: order.limit.unwrap_or_default(),
-                    skipped,
-                    most_fee: order.dry_run.then_some(0),
-                    shortfall: None,
-                    has_given_up: false,
-                };
-                if !done.fills.is_empty() {
+                let done = Progress::recall(turn, ticket)?;
+                if !done.fills.is_empty() || done.order.is_some() {
                     return Poll::Ready(done.end(Ok(())));
                 }
-                self.filling.insert(Filling::new(turn, &self.ticket, done, max_fee)?)
+                if let Some(rest) = ticket.order.rest {
+                    ticket.mandate = Some(limit::admit(turn, ticket, rest, max_fee)?);
+                }
+                self.filling.insert(Filling::new(turn, ticket, done, max_fee)?)
             }
         };
-        let stopped = ready!(filling.poll(turn, &self.ticket));
-        Poll::Ready(filling.summary(turn).end(stopped))
+        let stopped = ready!(filling.poll(turn, ticket));
+        let done = filling.summary(turn);
+        Poll::Ready(match &ticket.mandate {
+            Some(mandate) if ticket.order.dry_run => limit::preview(turn, mandate, done, stopped),
+            Some(mandate) => limit::finish(turn, ticket, mandate, done, stopped),
+            None => done.end(stopped),
+        })
     }
 }

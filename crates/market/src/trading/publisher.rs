@@ -153,7 +153,7 @@ impl Publisher {
             }
             turn.emit(Effect::Publish(listing));
         }
-        self.handover.set(turn, turn.wallet.coming_offers());
+        self.handover.renew(turn);
         // A split that can't be made now is tried again after the next change.
         if !turn.is_about_to_lock() {
             let _ = turn.wallet.restock(turn.ledger, turn.time());

@@ -28,8 +28,8 @@ pub(super) struct Races {
 }
 
 impl Races {
-    pub fn new(key: Option<String>, now: Duration) -> Self {
-        let (ties, deadline) = (Ties { key, ..Ties::default() }, now + ORDER_TIME);
+    pub fn new(ties: Ties, now: Duration) -> Self {
+        let deadline = now + ORDER_TIME;
         Self {
             ties,
             losses: 0,
@@ -84,6 +84,11 @@ impl Races {
         if let Some(id) = self.ties.replaces.filter(|&id| self.has_stalled(id)) {
             cancel(turn, id, "the maker did not complete the swap");
         }
+    }
+
+    /// The swaps from here on are parts of this limit order.
+    pub fn tie_to(&mut self, order: u64) {
+        self.ties.order = Some(order);
     }
 
     pub fn note_signed(&mut self, swap: Txid) {

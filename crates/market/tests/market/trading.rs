@@ -2,6 +2,7 @@
 
 mod faults;
 mod keys;
+mod limit_orders;
 mod losers;
 mod restarts;
 
@@ -353,13 +354,13 @@ impl Floor {
         self.hosts[host].0.advance(self.now);
         while let Some(output) = self.hosts[host].0.poll() {
             match output {
-                Switched::Ask { call, body, .. } => {
+                Switched::Ask { call, maker, body } => {
                     let mut own = Switchboard::default();
                     own.called(call, Some(PeerId(0)), Origin::own(host as u64), &body);
                     let Some(Switched::Deliver { caller, origin, sealed }) = own.poll() else {
                         panic!("the maker refused its host's call")
                     };
-                    self.nodes[MAKER].trading.delivered(caller, origin, sealed);
+                    self.nodes[maker.0 as usize].trading.delivered(caller, origin, sealed);
                 }
                 Switched::Reply { caller, body } => {
                     let (index, call, _) = self.callers[caller as usize];

@@ -7,7 +7,7 @@ import { feeds, state } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, card, segments, table, unknown } from "../widgets.js";
 import { depth, inspect } from "./item.js";
-import { describeState, timeOf, titleOf } from "./states.js";
+import { describeState, figures, timeOf, titleOf } from "./states.js";
 
 const CSV_NOTE =
   "The CSV has every item, oldest first, with times in UTC. It counts only what has moved on the chain, so open and failed items have amounts of 0 there.";
@@ -89,8 +89,8 @@ function line(item) {
       button(titleOf(item), () => inspect(item), { class: "link" }),
     ),
     h("td.muted", {}, dateTime(timeOf(item))),
-    leg(item.tokens, "token"),
-    leg(item.coin, "coin"),
+    leg(figures(item).tokens, "token"),
+    leg(figures(item).coin, "coin"),
     h("td", {}, badge(tone, label)),
     h("td", {}, hasMoved && item.depth !== null && depth(item.depth)),
   );

@@ -4,13 +4,14 @@ import { get, readNumber } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { amount, change, count, dateTime } from "../format.js";
+import { orderCancellation } from "../limit-orders.js";
 import { amendment } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade, itemFeed } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, copyable, facts, field, form, unknown } from "../widgets.js";
 import { askChange } from "./quotes.js";
-import { describeState, FINAL_DEPTH, timeOf, titleOf } from "./states.js";
+import { describeState, FINAL_DEPTH, figures, timeOf, titleOf } from "./states.js";
 
 /** @param {Activity} item */
 export function inspect(item) {
@@ -34,19 +35,24 @@ function details(item, task) {
     " ",
   ];
   const { tone, label, meaning } = describeState(item);
+  const [{ tokens, coin, fee }, { order, offer }] = [figures(item), item];
   const unknownFee = item.coin === null ? "unknown" : "part of the base coin";
   return [
     h("p", {}, badge(tone, label), " ", meaning),
     facts([
       ["Time", dateTime(timeOf(item))],
       ["Listed", item.traded_at !== null && dateTime(item.time)],
-      ["Tokens", change(item.tokens, "token")],
-      ["Base coin", change(item.coin, "coin")],
-      ["Network fee", item.fee === null ? unknownFee : amount(item.fee, "coin")],
+      ["Tokens", change(tokens, "token")],
+      ["Base coin", change(coin, "coin")],
+      ["Network fee", fee === null ? unknownFee : amount(fee, "coin")],
+      ...(order ? progress(order) : []),
+      ["Parts", order?.parts.map(link)],
+      ["Part of", typeof item.part_of === "number" && link(item.part_of)],
       ["Raises the fee of", item.raises !== null && link(item.raises)],
       ["Fee raised by", item.raised_by.length > 0 && item.raised_by.map(link)],
       ["To", item.to && h("code", {}, item.to)],
       ["Ends", item.state === "negotiating" && item.expires !== null && dateTime(item.expires)],
+      ...(offer?.ends && item.state === "signed" ? ending(offer.ends, offer.end_held_by ?? 0) : []),
       ["Belongs to", item.quote !== null && item.quote !== item.id && `quote #${item.quote}`],
       ["Smallest part", item.live && amount(item.live.least, "token")],
       ["Takers pay at least", item.live && `${item.live.least_fee_rate} units a virtual byte`],
@@ -61,6 +67,37 @@ function details(item, task) {
 }
 
 /**
+ * @param {LimitOrder} order
+ * @returns {[string, Child][]}
+ */
+function progress({ traded, confirmed, price, resting, unplaced, ends }) {
+  const some = (/** @type {Units} */ tokens) => tokens !== "0" && amount(tokens, "token");
+  return [
+    ["Traded", some(traded)],
+    ["Traded for", traded !== "0" && price !== null && amount(price, "coin")],
+    ["Of that, in blocks", traded !== confirmed && amount(confirmed, "token")],
+    ["In the book", some(resting)],
+    ["Yet to be placed", some(unplaced)],
+    ["Listed until", resting !== "0" && ends !== null && dateTime(ends)],
+  ];
+}
+
+/**
+ * @param {number} ends
+ * @param {number} holders
+ * @returns {[string, Child][]}
+ */
+function ending(ends, holders) {
+  return [
+    ["Providers cancel it", `about 7 blocks after ${dateTime(ends)}`],
+    [
+      "Cancellation held by",
+      holders > 0 ? count(holders, "provider") : "none that has said so yet",
+    ],
+  ];
+}
+
+/**
  * @param {import("../state.js").Feed<Activity>} feed
  * @param {Task} task
  */
@@ -68,6 +105,11 @@ function actions(feed, task) {
   if (!feed.value || feed.value.kind === "receive") return null;
   const item = feed.value;
   const { state, offer } = item;
+  if (item.order) {
+    const cancel = () => task.run(() => review(orderCancellation(item, feed)));
+    const disabled = !canTrade() && item.order.standing;
+    return state === "negotiating" && h("div.actions", {}, button("Cancel", cancel, { disabled }));
+  }
   const isOpening = state === "signed" && offer?.open === false;
   const canBump =
     isOpening || (["pending", "reorged", "cancelling"].includes(state) && item.paused === null);
@@ -91,6 +133,7 @@ function actions(feed, task) {
       { key: "amend" },
       canBump && h("button", { key: "bump", disabled: !canTrade() }, "Raise the fee"),
       state === "negotiating" &&
+        !item.part_of &&
         button("Change", () => askChange(item, feed), { key: "change", disabled: !canTrade() }),
       // Withdrawing a quote signs nothing.
       canCancel &&

@@ -32,10 +32,11 @@ function line(quote) {
     { key: `quote-${quote.id}` },
     h("span", {}, `${quote.kind === "buy" ? "Buying" : "Selling"} ${terms}`),
     badge(tone, label),
-    button("Reprice", () => askChange(quote, itemFeed(quote)), {
-      ...named("Reprice"),
-      disabled: !canTrade(),
-    }),
+    !quote.part_of &&
+      button("Reprice", () => askChange(quote, itemFeed(quote)), {
+        ...named("Reprice"),
+        disabled: !canTrade(),
+      }),
     button("View", () => inspect(quote), named("View")),
   );
 }

@@ -1,7 +1,7 @@
 // What a history item and each of its states is called, and what that means for the trader's money.
 
 import { h } from "../dom.js";
-import { change } from "../format.js";
+import { amount, change } from "../format.js";
 
 export const FINAL_DEPTH = 6;
 
@@ -14,6 +14,7 @@ const KINDS = {
   reattach: "Reattach",
   detach: "Detach",
   unknown: "Unknown",
+  order: "Limit order",
 };
 
 const PURPOSES = {
@@ -97,9 +98,41 @@ const REFUSALS = {
 
 /**
  * @param {Activity} item
+ * @param {LimitOrder} order
  * @returns {Description}
  */
-export function describeState({ state, offer, refusal, paused, expires, txid, live }) {
+function describeOrder({ state, paused }, { tokens, traded }) {
+  const progress = `It has traded ${amount(traded, "token")} of ${amount(tokens, "token")}.`;
+  if (state !== "negotiating") {
+    const { tone, label } = STATES[state];
+    const isPartial = traded !== "0" && traded !== tokens && state !== "cancelling";
+    return { tone, label: isPartial ? `${label} in part` : label, meaning: progress };
+  }
+  return paused === null
+    ? { tone: "plain", label: traded === "0" ? "Open" : "Open, part traded", meaning: progress }
+    : { tone: "warn", label: "Paused", meaning: `${progress} The rest waits, because ${paused}.` };
+}
+
+/**
+ * An item's legs and fee. Those of a limit order are what was ordered, and the fees of its parts.
+ * @param {Activity} item
+ * @returns {Pick<Activity, "tokens" | "coin" | "fee">}
+ */
+export function figures(item) {
+  if (!item.order) return item;
+  const { side, tokens, limit, fee } = item.order;
+  return side === "buy"
+    ? { tokens, coin: `-${limit}`, fee }
+    : { tokens: `-${tokens}`, coin: limit, fee };
+}
+
+/**
+ * @param {Activity} item
+ * @returns {Description}
+ */
+export function describeState(item) {
+  const { state, offer, refusal, paused, expires, txid, live, order } = item;
+  if (order) return describeOrder(item, order);
   if (paused !== null && state !== "negotiating") {
     const usual = refusal ? REFUSALS[refusal.of] : STATES[state];
     return { ...usual, meaning: `It can still go through, because ${paused}.` };
@@ -116,14 +149,16 @@ export function describeState({ state, offer, refusal, paused, expires, txid, li
     return { tone: "plain", label: "Ended", meaning };
   }
   if (state !== "signed" || !offer) return STATES[state];
+  const until = offer.ends ? "providers cancel it after its end, or you do" : "you cancel it";
   return offer.open
-    ? { tone: "plain", label: "On offer", meaning: "Anyone can take it until you cancel it." }
+    ? { tone: "plain", label: "On offer", meaning: `Anyone can take it until ${until}.` }
     : { tone: "warn", label: "Opening", meaning: "It opens to buyers with the next block." };
 }
 
 /** @param {Activity} item */
 export function titleOf(item) {
-  const { kind, id, to, quote, purpose } = item;
+  const { kind, id, to, quote, purpose, order } = item;
+  if (order) return `${KINDS.order} to ${order.side} #${id}`;
   if (purpose) return `${PURPOSES[purpose]}${quote === null ? "" : " for a quote"} #${id}`;
   if (kind !== "send" || !isInternal(item)) return `${KINDS[kind]} #${id}`;
   return `${to ? "Send to yourself" : "Move within the wallet"} #${id}`;

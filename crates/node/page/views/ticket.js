@@ -3,6 +3,7 @@
 import { readAmount } from "../api.js";
 import { h } from "../dom.js";
 import { amount, ASSET_NAMES } from "../format.js";
+import { limitOrder } from "../limit-orders.js";
 import { anyRowOrder, liveQuote, marketOrder, walletOrder } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade, confirmedBalance, redraw } from "../state.js";
@@ -18,6 +19,13 @@ import { receive } from "./receive.js";
 
 const TABS = { buy: "Buy", sell: "Sell", send: "Send", receive: "Receive" };
 const LIFETIMES = { 600: "10 minutes", 3600: "1 hour", 86400: "1 day" };
+/** In seconds. An offer with 0 has no end. */
+const OFFER_LIFETIMES = {
+  0: "Until I cancel it",
+  3600: "1 hour",
+  86400: "1 day",
+  604800: "1 week",
+};
 /** @type {{ asset: Asset, all: boolean }} */
 const BLANK_PAYMENT = { asset: "token", all: false };
 
@@ -118,6 +126,7 @@ function methodsOf(side) {
         return anyRowOrder(side, { ...wish, limit });
       },
     },
+    limit: limitMethod(side),
     quote: {
       label: "At my price, while I am online",
       hint: "Posts a live quote. Others can take any part, and cancelling is free.",
@@ -139,14 +148,49 @@ function methodsOf(side) {
   };
 }
 
+/**
+ * @param {Side} side
+ * @returns {Method}
+ */
+function limitMethod(side) {
+  const live = Object.entries(LIFETIMES).map(([seconds, label]) => [
+    `live ${seconds}`,
+    `${label}, while I am online`,
+  ]);
+  const standing = Object.entries(side === "sell" ? OFFER_LIFETIMES : {}).map(
+    ([seconds, label]) => [`standing ${seconds}`, `${label}, also while offline`],
+  );
+  return {
+    label: "Limit order",
+    hint: "Trades what the book has at your price or better, and leaves the rest there for others to take.",
+    fields: () => [
+      tokensField(),
+      priceField(side === "buy" ? "Highest price" : "Lowest price", true),
+      choice("The rest stays", "rest", Object.fromEntries([...standing, ...[...live].reverse()])),
+      feeField(),
+    ],
+    read: async (values) => {
+      const [{ tokens, price }, [kind, seconds]] = [await readLot(values), values.rest.split(" ")];
+      const rest = { kind, seconds: Number(seconds) || undefined };
+      return limitOrder(side, { tokens, limit: price, fee_rate: await readFeeRate(values), rest });
+    },
+  };
+}
+
 /** @type {Method} */
 const STANDING = {
   label: "At my price, also while offline",
   hint: "Signs a standing offer for one whole lot. Making it and cancelling it each cost a fee.",
-  fields: () => [tokensField(), priceField("Price", true), feeField()],
+  fields: () => [
+    tokensField(),
+    priceField("Price", true),
+    choice("Lasts", "lifetime", OFFER_LIFETIMES),
+    feeField(),
+  ],
   read: async (values) =>
     walletOrder("Make a standing offer", "/v1/wallet/sell", {
       ...(await readLot(values)),
+      seconds: Number(values.lifetime) || undefined,
       fee_rate: await readFeeRate(values),
     }),
 };

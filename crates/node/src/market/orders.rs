@@ -62,7 +62,7 @@ impl Desk {
         let time = purse.time();
         let key = order.key.clone().filter(|_| !order.dry_run);
         let place = purse.reply_to_order(key, move |wallet, ledger| {
-            let (Some(rows), &Action::Sell { tokens, price }) = (&rows, &order.action) else {
+            let (Some(rows), &Action::Sell { tokens, price, .. }) = (&rows, &order.action) else {
                 return wallet.place(ledger, time, &order);
             };
             if !order.dry_run && wallet.item_of_key(&order)?.is_none() {
@@ -96,10 +96,12 @@ async fn send(desk: Desk, Body(body): Body<Send>) -> Reply<Outcome> {
 }
 
 /// Sets tokens apart and signs a standing offer of them. The signature never expires.
+///
+/// With `seconds`, it also signs a cancellation that providers send after that time.
 #[utoipa::path(post, path = "/v1/wallet/sell", tag = "wallet", request_body = Sell, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
 async fn sell(desk: Desk, Body(body): Body<Sell>) -> Reply<Outcome> {
-    let action = Action::Sell { tokens: body.tokens, price: body.price };
+    let action = Action::Sell { tokens: body.tokens, price: body.price, seconds: body.seconds };
     desk.market.0.purse.let_search_catch_up().await;
     if !body.allow_crossing && !body.dry_run {
         desk.market.await_book().await;
@@ -158,13 +160,14 @@ pub(super) type Id = Result<Path<u64>, PathRejection>;
 
 /// Withdraws an offer, or races an unconfirmed payment or swap with a spend to oneself.
 ///
-/// A live quote ends as by its `withdraw`.
+/// A live quote ends as by its `withdraw`. A limit order stops, and all of its quotes and lots end.
 #[utoipa::path(post, path = "/v1/wallet/history/{id}/cancel", tag = "wallet", request_body = Options,
     params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
 async fn cancel(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome> {
     let market = desk.market.clone();
     let outcome = desk.place(Action::Cancel(id.map_err(bad_request)?.0), body).await?;
-    if matches!(&outcome.0, Outcome::Placed(item) if item.expires.is_some()) {
+    if matches!(&outcome.0, Outcome::Placed(item) if item.expires.is_some() || item.order.is_some())
+    {
         market.drain().await;
     }
     Ok(outcome)

@@ -79,7 +79,7 @@ async fn book(
     }
 }
 
-/// Buys from the cheapest offers and live quotes, within a limit.
+/// Buys from the cheapest offers and live quotes, within a limit. With `rest`, it bids for what is left.
 ///
 /// `no_match` and `busy` mean that nothing was signed. `in_progress` means that the same key is still
 /// at work.
@@ -93,7 +93,7 @@ async fn buy(
     trade(market, Side::Buy, order, &headers).await
 }
 
-/// Sells to the best live quotes, within a limit. It refuses as `buy` does.
+/// Sells to the best live quotes, within a limit. With `rest`, it offers what is left. It refuses as `buy` does.
 #[utoipa::path(post, path = "/v1/market/sell", tag = "market", operation_id = "sell_now", request_body = Order,
     params(Keyed), security(("token" = [])), responses((status = OK, body = Traded), Refusal))]
 async fn sell(

@@ -24,8 +24,10 @@ impl From<Error> for ApiError {
             }
             Locked | WrongPassphrase => StatusCode::FORBIDDEN,
             NoWallet | NotFound(_) => StatusCode::NOT_FOUND,
-            WalletExists | WrongState(_) | Changed(_) | KeyReused | KeyUsedElsewhere(_)
-            | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired => StatusCode::CONFLICT,
+            WalletExists | WrongState(_) | OrderHeld(_) | Changed(_) | KeyReused
+            | KeyUsedElsewhere(_) | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired => {
+                StatusCode::CONFLICT
+            }
             NoFreshAddress { .. } | Crossed(_) => StatusCode::CONFLICT,
             EventsExpired => StatusCode::GONE,
             OfferUnknown

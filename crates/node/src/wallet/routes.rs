@@ -7,7 +7,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use kestrel_wallet::api::{Activity, Addresses, Balance, History, Outputs, Receive};
 use kestrel_wallet::limits::SEARCH_GRACE;
-use kestrel_wallet::{Error, Wallet};
+use kestrel_wallet::{Error, Selection, Wallet};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
@@ -89,6 +89,9 @@ struct Page {
     /// events by its `cursor` only.
     #[serde(default)]
     by_trade: bool,
+    /// Leaves out the parts of limit orders, so that each order is one item.
+    #[serde(default)]
+    fold: bool,
 }
 
 /// The history, newest first. It is served while the node is unsynced too, as of its `block`.
@@ -98,11 +101,11 @@ async fn history(
     State(purse): State<Purse>,
     page: Result<Query<Page>, QueryRejection>,
 ) -> Reply<History> {
-    let Query(Page { before, limit, open, by_trade }) = page.map_err(bad_request)?;
+    let Query(Page { before, limit, open, by_trade, fold }) = page.map_err(bad_request)?;
     let limit = limit.unwrap_or(HISTORY_PAGE).clamp(1, LONGEST_HISTORY_PAGE);
     let history = purse.recall(move |wallet, fault| {
-        let read = if by_trade { Wallet::history_by_trade } else { Wallet::history };
-        let mut history = read(wallet, before, limit, open);
+        let selection = Selection { open_only: open, by_trade, folded: fold };
+        let mut history = wallet.select(before, limit, selection);
         if let Some(fault) = fault {
             let next = history.block.map_or(0, |block| block.height + 1);
             history.incomplete_from = history.incomplete_from.or(Some(next));

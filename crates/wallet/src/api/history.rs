@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Block, Cursor, Units};
+use crate::Side;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -19,6 +20,8 @@ pub enum Kind {
     Detach,
     /// It was not signed here, and which of its inputs are the wallet's can't be told yet.
     Unknown,
+    /// A limit order. It moves nothing itself, since each of its swaps and listings has an item too.
+    Order,
 }
 
 /// What a `send` within the wallet is for. The chain does not show it, so a restore from words lacks it.
@@ -35,7 +38,7 @@ pub enum Purpose {
 #[serde(rename_all = "snake_case")]
 #[schema(as = SwapState)]
 pub enum State {
-    /// A live quote, open to takers. Nothing is signed.
+    /// A live quote that is open to takers, or a limit order that can still trade.
     Negotiating,
     /// This wallet's signature is out, and the other side can complete the swap at any time.
     Signed,
@@ -100,6 +103,37 @@ pub struct Activity {
     /// The items that raise this one's fee in that way. Each lists its own fee.
     #[serde(default)]
     pub raised_by: Vec<u64>,
+    /// Set if the item is a limit order.
+    #[serde(default)]
+    pub order: Option<Box<LimitOrder>>,
+    /// The limit order that this item is a swap, a listing or a fill of.
+    #[serde(default)]
+    pub part_of: Option<u64>,
+}
+
+/// What a limit order is for, and the sums over its parts. No figure has a sign.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LimitOrder {
+    pub side: Side,
+    pub tokens: Units,
+    /// The most to pay or the least to get for all of `tokens`, fees aside.
+    pub limit: Units,
+    /// Whether its rest is standing lots, and not a live quote.
+    pub standing: bool,
+    /// When its rest ends, in Unix seconds.
+    pub ends: Option<u64>,
+    /// The tokens in swaps that are mined or expected to be, and in those that are mined.
+    pub traded: Units,
+    pub confirmed: Units,
+    /// Base units for `traded`.
+    pub price: Option<Units>,
+    /// The tokens in its open quotes and lots.
+    pub resting: Units,
+    /// The tokens that it has yet to trade or to list. The item's `paused` says what it waits for.
+    pub unplaced: Units,
+    pub fee: Option<Units>,
+    /// The items of its swaps, listings and fills, oldest first.
+    pub parts: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -141,6 +175,12 @@ pub struct Listed {
     pub open: bool,
     #[schema(value_type = String)]
     pub outpoint: OutPoint,
+    /// The time after which providers cancel it, in Unix seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ends: Option<u64>,
+    /// How many providers have said that they hold that cancellation, since the node started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub end_held_by: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -33,6 +33,9 @@ pub struct Sell {
     pub tokens: Units,
     /// Base coin for the whole lot.
     pub price: Units,
+    /// Has providers cancel the offer after this long, up to 366 days. Without it, the offer never ends.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seconds: Option<u32>,
     /// List it even if the other side of the book has a better price. It is otherwise refused with `crossed`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_crossing: bool,

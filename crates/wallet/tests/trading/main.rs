@@ -13,6 +13,7 @@ mod copies;
 mod crashes;
 mod disk_faults;
 mod dropped;
+mod endings;
 mod false_proofs;
 mod fees;
 mod figures;

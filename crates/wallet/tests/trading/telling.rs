@@ -17,7 +17,8 @@ fn an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page() {
     seller.place(&mut world, send(&stranger(1).0, 1_000));
     wait(&mut world, &mut seller, 6);
     seller.restart(&world);
-    let page = |before| seller.wallet.history_by_trade(before, 2, false);
+    let by_trade = kestrel_wallet::Selection { by_trade: true, ..Default::default() };
+    let page = |before| seller.wallet.select(before, 2, by_trade);
     let pages = std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next?))));
     let ids = pages.map(|page| Vec::from_iter(page.items.iter().map(|item| item.id)));
     assert_eq!(Vec::from_iter(ids), [[id + 3, id], [id + 2, id + 1], [2, 1]]);

@@ -43,7 +43,7 @@ pub fn send(to: &str, amount: u64) -> Action {
 }
 
 pub fn sell(tokens: u64, price: u64) -> Action {
-    Action::Sell { tokens: tokens.into(), price: price.into() }
+    Action::Sell { tokens: tokens.into(), price: price.into(), seconds: None }
 }
 
 pub fn offer_of(item: &Activity) -> Offer {

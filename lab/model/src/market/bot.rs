@@ -168,7 +168,10 @@ impl Call {
                 return Stage::Trading(desk.trading.order(side, order, Some(key)));
             }
             Intent::List { tokens, price } => {
-                let order = Order { key: Some(key), ..Action::Sell { tokens, price }.into() };
+                let order = Order {
+                    key: Some(key),
+                    ..Action::Sell { tokens, price, seconds: None }.into()
+                };
                 desk.wallet.place(desk.ledger, time, &order)
             }
             Intent::Quote(quote) => quote.posting().and_then(|posting| {

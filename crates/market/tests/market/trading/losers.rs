@@ -5,11 +5,11 @@ use kestrel_wallet::Offer;
 
 use super::*;
 
-const RIVAL: usize = TAKER + 1;
+pub(super) const RIVAL: usize = TAKER + 1;
 
 /// Standing offers of these sizes and prices, and a live quote at 100 for each token. The taker has
 /// small coins too, so that a free choice would pay for each row with another.
-fn floor_with(lots: &[(u64, u64)]) -> (Floor, Vec<Offer>) {
+pub(super) fn floor_with(lots: &[(u64, u64)]) -> (Floor, Vec<Offer>) {
     let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
     let posting = Posting { fee_budget: Some(Units(0)), ..Posting::new(terms, Tokens(10), 600) };
     let mut floor = Floor::with(2, posting);
@@ -29,14 +29,14 @@ fn hundred_for(limit: u64) -> Order {
 
 impl Floor {
     /// The taker signs, and the rival's swap for `offer` reaches the provider first.
-    fn outrun(&mut self, order: Order, key: Option<String>, offer: &Offer) {
+    pub(super) fn outrun(&mut self, order: Order, key: Option<String>, offer: &Offer) {
         self.nodes[TAKER].is_sending = true;
         self.nodes[TAKER].trading.order(Side::Buy, order, key);
         self.run(Duration::ZERO);
         self.nodes[RIVAL].trader.place(&mut self.world, Action::Take(offer.clone()));
     }
 
-    fn deliver(&mut self) -> Box<Traded> {
+    pub(super) fn deliver(&mut self) -> Box<Traded> {
         self.nodes[TAKER].is_sending = false;
         self.turn(TAKER);
         self.run(seconds(5.0));
@@ -44,7 +44,7 @@ impl Floor {
     }
 
     /// The swap that the taker has signed, and that has yet to reach the provider.
-    fn unsent_swap(&mut self) -> Transaction {
+    pub(super) fn unsent_swap(&mut self) -> Transaction {
         let trader = &mut self.nodes[TAKER].trader;
         trader.save();
         let swap = trader.wallet.poll_send().unwrap().transactions.pop().unwrap();

@@ -1,0 +1,173 @@
+//! What a limit order does before and after it trades with the book, which it does as any order does.
+
+use kestrel_ledger::Tokens;
+use kestrel_wallet::api::{Activity, Advice};
+use kestrel_wallet::limits::{MAX_LOTS, QUOTE_SECONDS};
+use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Terms, Ties, Wallet, end_after};
+
+use super::filling::PARTIAL_BOOK;
+use super::order::{Progress, Ticket};
+use super::{OrderError, Turn};
+use crate::BestRows;
+use crate::api::{Fill, Rest, Resting, RowKind, Traded};
+use crate::limits::{LIVE_VBYTES, MAX_FILLS};
+
+/// The order that the ticket's key has already placed, and the swaps in which that was the taker.
+pub(super) fn recall(
+    wallet: &Wallet,
+    ticket: &Ticket,
+) -> Result<(Option<Activity>, Vec<Fill>), Error> {
+    let key = ticket.signing_key().map(String::as_str);
+    // Any copy would carry out a key that names a coin, and a quote leaves that coin unspent.
+    if key.and_then(|key| key.parse().ok()).is_some_and(|key: PreviewKey| key.names_coin()) {
+        return Err(Error::KeyReused);
+    }
+    let item = wallet.recall(key, &ticket.identity())?.map(|id| wallet.activity(id)).transpose()?;
+    let parts = item.iter().flat_map(|item| &item.order).flat_map(|order| &order.parts);
+    let parts = parts.filter_map(|&part| wallet.activity(part).ok());
+    let swaps = parts.filter(|it| it.offer.is_none() && it.quote.is_none() && it.expires.is_none());
+    let fills = swaps.map(|swap| Fill::made(swap, None)).collect::<Result<_, _>>()?;
+    Ok((item, fills))
+}
+
+/// Refuses a new order that is malformed, or whose rest could not be listed.
+pub(super) fn admit(
+    turn: &mut Turn,
+    Ticket { side, order, .. }: &Ticket,
+    rest: Rest,
+    max_fee: Option<u64>,
+) -> Result<Mandate, Error> {
+    let refuse = |why: &str| Err(Error::BadRequest(why.into()));
+    let Some(limit) = order.limit else { return refuse("an order with a `rest` needs a `limit`") };
+    if order.row.is_some() || !order.agreed.is_empty() {
+        return refuse("an order with a `rest` keeps to its limit, and takes no `row` or `agreed`");
+    }
+    let (terms, time) = (Terms::new(*side, order.tokens, limit)?, turn.time());
+    let (lots, ends) = match (side, rest.kind, rest.lots) {
+        (Side::Buy, Some(RowKind::Standing), _) => {
+            return refuse("only a sale can rest as standing lots");
+        }
+        (Side::Buy, _, None) | (_, Some(RowKind::Live), None) => {
+            (None, Some(time + u64::from(rest.seconds.unwrap_or(*QUOTE_SECONDS.end()))))
+        }
+        (Side::Buy, ..) | (_, Some(RowKind::Live), _) => return refuse("a live quote has no lots"),
+        (_, _, Some(lots)) if !(1..=MAX_LOTS).contains(&lots) => {
+            return refuse(&format!("an order has 1 to {MAX_LOTS} lots"));
+        }
+        (_, _, lots) => (
+            lots.or(Some(turn.wallet.usual_lots(terms, order.fee_rate)?)),
+            rest.seconds.map(|seconds| end_after(time, seconds)).transpose()?,
+        ),
+    };
+    let (fee_rate, allow_crossing) = (order.fee_rate, rest.allow_crossing);
+    let mandate = Mandate { terms, fee_rate, max_fee, lots, ends, allow_crossing };
+    turn.wallet.check_mandate(turn.ledger, time, &mandate)?;
+    if !allow_crossing {
+        BestRows::NONE.check(turn.wallet, terms)?;
+    }
+    Ok(mandate)
+}
+
+/// Adds to a dry run what it would leave in the book.
+pub(super) fn preview(
+    turn: &Turn,
+    mandate: &Mandate,
+    mut done: Progress,
+    stopped: Result<(), Error>,
+) -> Result<Box<Traded>, OrderError> {
+    stopped?;
+    let sum = |of: fn(&Fill) -> i128| done.fills.iter().map(of).sum::<i128>().max(0) as u64;
+    let left = Tokens(mandate.terms.tokens.0 - sum(|fill| fill.tokens.0));
+    let left = if turn.wallet.is_tradable(mandate, left) { left } else { Tokens::ZERO };
+    let proceeds = sum(|fill| fill.price.unwrap_or_default().0 - fill.fee.unwrap_or_default().0);
+    let cost = turn.wallet.rest_cost(mandate, left, proceeds)?;
+    // The order keeps to its limit and not to these rows, so it may make as many swaps as any order.
+    let more_vbytes = MAX_FILLS.saturating_sub(done.fills.len()) as u64 * LIVE_VBYTES;
+    let more_fees = turn.wallet.fee_rate(mandate.fee_rate)? * more_vbytes / 1000;
+    done.most_fee = done.most_fee.map(|most| most + more_fees + cost.most_fee);
+    done.key = Some(PreviewKey::default());
+    done.rest = Some(Resting {
+        kind: if mandate.lots.is_some() { RowKind::Standing } else { RowKind::Live },
+        tokens: left.0.into(),
+        price: mandate.terms.part(left).price.into(),
+        lots: cost.lots,
+        fee: cost.fee.into(),
+        ends: mandate.ends,
+    });
+    let mut traded = done.end(Ok(()))?;
+    let warnings = [std::mem::take(&mut traded.advice.warnings), vec![cost.warning]].concat();
+    // A slip in the limit must be warned of, whatever the present rows cost.
+    let Terms { tokens, price, .. } = mandate.terms;
+    traded.advice = Advice::new(Some((tokens.0.into(), price.into())), warnings);
+    traded.agreed.clear();
+    Ok(traded)
+}
+
+/// Lists what an order has left, once it has traded what it can. If that fails and the order is saved,
+/// the [resumer](super::resumer) tries again.
+pub(super) fn finish(
+    turn: &mut Turn,
+    ticket: &Ticket,
+    mandate: &Mandate,
+    mut done: Progress,
+    stopped: Result<(), Error>,
+) -> Result<Box<Traded>, OrderError> {
+    let mut ties = ticket.ties();
+    ties.order = ties.order.or(done.order.as_ref().map(|item| item.id));
+    let listed = stopped.and_then(|()| list_rest(turn, &mut ties, mandate, &done));
+    let Some(order) = ties.order else {
+        // A row that the wallet could not pay for is why the rest would cross.
+        let cause = done.shortfall.clone().filter(|_| matches!(listed, Err(Error::Crossed(_))));
+        return done.end(cause.map_or(listed, Err));
+    };
+    let obstacle = listed.err().map(|error| match error {
+        Error::Crossed(why) | Error::Changed(why) => why,
+        Error::OrderHeld(why) => why.into(),
+        error => error.to_string(),
+    });
+    done.skipped.extend(obstacle.iter().map(|why| format!("listing the rest, for now: {why}")));
+    turn.wallet.set_order_obstacle(order, obstacle);
+    done.note_order(turn.wallet, ticket, order)?;
+    done.end(Ok(()))
+}
+
+fn list_rest(
+    turn: &mut Turn,
+    ties: &mut Ties,
+    mandate: &Mandate,
+    done: &Progress,
+) -> Result<(), Error> {
+    let unplaced = |order| Some(turn.wallet.unplaced(order)?.terms);
+    let Some(terms) = ties.order.map_or(Some(mandate.terms), unplaced) else { return Ok(()) };
+    if !mandate.allow_crossing {
+        // The book still shows the quotes that the order has just used up.
+        let used =
+            Vec::from_iter(done.fills.iter().filter_map(|fill| fill.row.as_ref()?.parse().ok()));
+        let rows = BestRows::among(turn.gossip, turn.now(), |row| !used.contains(&row));
+        let is_blind = mandate.lots.is_none() && done.skipped.iter().any(|why| why == PARTIAL_BOOK);
+        let check = if is_blind { BestRows::check } else { BestRows::check_offer };
+        check(&rows, turn.wallet, terms)?;
+    }
+    turn.wallet.place_rest(turn.ledger, (turn.time(), ties), mandate, terms.tokens)
+}
+
+impl Progress {
+    /// Reads a saved order's item, and ties the ticket's key to it in the write that holds its first part.
+    pub fn note_order(
+        &mut self,
+        wallet: &mut Wallet,
+        ticket: &Ticket,
+        order: u64,
+    ) -> Result<(), Error> {
+        let item = wallet.activity(order)?;
+        if self.order.is_none() {
+            // If the first part is a quote, only its fills can carry the key's tag to the chain.
+            let first = item.order.iter().filter_map(|order| order.parts.first());
+            for &id in first.chain([&order]) {
+                wallet.remember(ticket.key.as_deref(), &ticket.identity(), id);
+            }
+        }
+        self.order = Some(item);
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! An offer's *ending*: a cancellation that is signed with the offer, and whose lock time keeps it out
+//! of every block until the offer's end. Providers hold it, and send it then.
+//!
+//! It spends only the offer's output and pays the whole [reserve](crate::reserve), since nobody will be
+//! there to raise its fee. The wallet treats it as a transaction only once a block has it.
+
+use std::collections::BTreeMap;
+
+use bitcoin::absolute::LockTime;
+use bitcoin::sighash::SighashCache;
+use bitcoin::{OutPoint, Transaction, TxOut};
+use kestrel_ledger::find_nonce;
+use kestrel_messages::Ending;
+
+use crate::activity::{Activity, is_on_offer};
+use crate::check::{Net, is_signed};
+use crate::draft::value_of;
+use crate::error::coin;
+use crate::graph::Made;
+use crate::limits::OFFER_SECONDS;
+use crate::record::Record;
+use crate::reserve::Presigned;
+use crate::{Error, Ledger, Wallet, utc};
+
+/// Whether the owner of `lot` has signed an ending, and that pays a fee which full nodes relay.
+pub fn is_valid_ending(ending: &Ending, lot: TxOut) -> bool {
+    let tx = ending.transaction();
+    lot.value.to_sat().saturating_sub(value_of(&tx.output)) >= tx.vsize() as u64
+        && lot.script_pubkey.is_p2tr()
+        && is_signed(&mut SighashCache::new(tx), 0, &[lot])
+}
+
+/// The end of an offer that lasts `seconds` from `time`.
+pub fn end_after(time: u64, seconds: u32) -> Result<u64, Error> {
+    if !OFFER_SECONDS.contains(&seconds) {
+        let days = OFFER_SECONDS.end() / 86_400;
+        return Err(Error::BadRequest(format!("an offer can last from 1 second to {days} days")));
+    }
+    let end = u32::try_from(time.saturating_add(seconds.into())).ok();
+    let end = end.filter(|&end| Ending::is_end(LockTime::from_consensus(end))).map(u64::from);
+    end.ok_or_else(|| {
+        Error::WrongState(format!("this computer's clock says {}; set it", utc(time)))
+    })
+}
+
+/// The endings that this wallet has signed, by their offers' outputs.
+#[derive(Default)]
+pub(crate) struct Endings {
+    signed: BTreeMap<OutPoint, Presigned>,
+    /// How many providers have taken each since the start. It is not saved.
+    holders: BTreeMap<OutPoint, usize>,
+}
+
+impl Endings {
+    pub fn insert(&mut self, ending: Presigned) -> Option<()> {
+        self.signed.insert(ending.tx.input.first()?.previous_output, ending);
+        Some(())
+    }
+
+    fn get(&self, lot: &OutPoint) -> Option<Ending> {
+        Ending::new(self.signed.get(lot)?.tx.clone())
+    }
+
+    /// The end of the offer on `lot`, and how many providers hold its ending.
+    pub fn status(&self, lot: &OutPoint) -> Option<(u64, usize)> {
+        Some((self.get(lot)?.time(), self.holders.get(lot).copied().unwrap_or(0)))
+    }
+
+    /// Gives a transaction from the chain as it was signed, if it is an ending. It would otherwise pass
+    /// for another copy's.
+    pub fn recognise(&self, tx: &Transaction) -> Option<(Transaction, Option<Made>)> {
+        let signed = self.signed.get(&tx.input.first()?.previous_output)?;
+        let is_same = signed.tx.compute_txid() == tx.compute_txid();
+        is_same.then(|| (signed.tx.clone(), Some(signed.made.clone())))
+    }
+}
+
+impl Wallet {
+    /// The endings that providers should hold: those of the offers that buyers can take, now or once
+    /// they are mined.
+    pub fn open_endings(&self) -> Vec<Ending> {
+        let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
+        let open = items.filter(|item| item.state.is_some_and(is_on_offer));
+        open.filter_map(|item| self.endings.get(&self.listing(item)?.0)).collect()
+    }
+
+    /// Says how many providers hold each ending, for the history to show.
+    pub fn set_ending_holders(&mut self, holders: BTreeMap<OutPoint, usize>) {
+        self.endings.holders = holders;
+    }
+
+    pub(crate) fn end_of(&self, item: &Activity) -> Option<u64> {
+        item.offers.iter().find_map(|(lot, _)| Some(self.endings.status(lot)?.0))
+    }
+
+    pub(crate) fn offer_warning(&self, ends: Option<u64>) -> String {
+        let reserve = coin(self.network.reserve_in(self.offer_output().value.to_sat()));
+        match ends.map(utc) {
+            None => format!(
+                "An offer's signature never expires. It is listed for all, and anyone can take it at \
+                 this price until you cancel it, which takes a transaction and a fee. The offer holds \
+                 {reserve} for that fee, and what is not used comes back to you when it ends."
+            ),
+            Some(end) => format!(
+                "An offer is listed for all. Providers cancel it about 7 blocks after {end}, also if \
+                 your node is off, and anyone can take it at this price until that is mined. The offer \
+                 holds {reserve}, nearly all of which pays for that cancellation. A sale returns it."
+            ),
+        }
+    }
+
+    /// Signs the ending of a new offer.
+    pub(crate) fn sign_ending(
+        &mut self,
+        ledger: &dyn Ledger,
+        lot: OutPoint,
+        end: u64,
+    ) -> Result<(), Error> {
+        let mut funded = self.spend_reserve(lot).ok_or(Error::BadOffer("it has no reserve"))?;
+        let tx = &mut funded.psbt.unsigned_tx;
+        tx.lock_time = LockTime::from_consensus(end.try_into().map_err(Error::unsafe_because)?);
+        find_nonce(tx, self.network.mark).map_err(Error::unsafe_because)?;
+        let least = Net::default().after_fee(funded.fee);
+        let checked = self.check_signed(ledger, funded.psbt, Vec::new(), |_| true, least)?;
+        let (tx, made) = (self.sign(ledger, &checked)?, checked.made(funded.fee, funded.change));
+        self.issue_paid_keys(&tx);
+        self.record(Record::Ending(Presigned { tx, made, moved: checked.moved }.into()));
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! What keeps a limit order within its amount, on every chain and in every copy of the wallet.
+//!
+//! An order's *line* begins at one of the wallet's coins. Whatever spends a coin of the line passes it
+//! on to its last output of base coin. Every swap, opening and fill of the order spends a coin of the
+//! line. A chain holds only one path of the line, so it is enough that no path trades too much. The
+//! wallet follows a path only through transactions that it has signed, and so can count them all.
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use kestrel_ledger::Tokens;
+
+use crate::activity::Role;
+use crate::coins::{Coins, Funds, Spendable};
+use crate::graph::{Known, spends};
+use crate::{Error, Wallet};
+
+const COIN_IS_BUSY: Error = Error::OrderHeld("its coin is in a transaction that waits for a block");
+
+/// A coin of the line.
+#[derive(Clone, Copy)]
+pub(crate) struct Link {
+    pub coin: OutPoint,
+    /// What the path to it has neither traded nor put into lots.
+    pub left: Tokens,
+}
+
+impl Wallet {
+    /// The best of `coins` for a new line to begin at. An unconfirmed one may never exist, and orders
+    /// that share a coin wait for each other.
+    pub(super) fn best_root(&self, coins: impl Iterator<Item = OutPoint>) -> Option<OutPoint> {
+        let quoting = self.postings.running().filter_map(|(quote, _)| self.link_of_quote(quote)?);
+        let used = Vec::from_iter(quoting.map(|link| link.coin));
+        coins.max_by_key(|coin| {
+            let value = self.graph.output(coin).map(|output| output.value);
+            (!self.graph.open.contains(&coin.txid), !used.contains(coin), value)
+        })
+    }
+
+    fn root_of(&self, order: u64) -> Option<Link> {
+        let saved = self.limit_orders.get(order).ok()?;
+        Some(Link { coin: saved.root, left: saved.mandate.terms.tokens })
+    }
+
+    /// None if the line ends at this spender of `link`.
+    fn next_link(&self, order: u64, link: Link, (txid, known): (Txid, &Known)) -> Option<Link> {
+        known.made.as_ref()?;
+        let (item, role) = self.activities.purpose(txid, known)?;
+        let used = match role {
+            _ if self.limit_orders.order_of(item) != Some(order) => 0,
+            Role::Deal => known.moved.as_ref()?.net().unsigned_abs().try_into().ok()?,
+            Role::Split => known.created(0)?.0,
+            Role::Cancel => 0,
+        };
+        let coin = known.outpoints(txid).filter(|output| self.is_base_coin(output)).last()?;
+        Some(Link { coin, left: link.left.checked_sub(Tokens(used))? })
+    }
+
+    /// The end of the path that is mined or expected to be. None if that path has no coin to go on with.
+    pub(super) fn tip_of(&self, order: u64) -> Option<Link> {
+        let mut link = self.root_of(order).filter(|root| !self.graph.txs[&root.coin.txid].dead)?;
+        loop {
+            let leads = |(txid, _): &(Txid, &Known)| self.view().is_leading(*txid);
+            let coin = link.coin;
+            let mined = self.graph.mined_spender(&coin);
+            match mined.or_else(|| self.graph.spenders(&coin).find(leads)) {
+                Some(spender) => link = self.next_link(order, link, spender)?,
+                None => return Some(link),
+            }
+        }
+    }
+
+    /// The coin that the order's next swap or lot must spend.
+    pub(crate) fn line_coin(&self, order: u64) -> Result<OutPoint, Error> {
+        let tip = self.tip_of(order).filter(|_| self.is_working(order));
+        let coin = tip.ok_or(Error::OrderHeld("it has been stopped"))?.coin;
+        find(&Coins::of(self).for_trade(), coin).map(|_| coin).ok_or(COIN_IS_BUSY)
+    }
+
+    /// The gate for every transaction of an order: it must spend a coin of the line that has `tokens` left.
+    pub(crate) fn check_line(
+        &self,
+        order: Option<u64>,
+        tx: &Transaction,
+        tokens: Tokens,
+    ) -> Result<(), Error> {
+        let Some(order) = order else { return Ok(()) };
+        let mut next = Vec::from_iter(self.root_of(order));
+        while let Some(link) = next.pop() {
+            if spends(tx).any(|from| from == link.coin) {
+                let fits = (tokens <= link.left).then_some(());
+                return fits.ok_or(Error::OrderHeld("too little of its amount is left"));
+            }
+            let spenders = self.graph.spenders(&link.coin);
+            next.extend(spenders.filter_map(|spender| self.next_link(order, link, spender)));
+        }
+        Err(COIN_IS_BUSY)
+    }
+
+    /// The tip of the line, if an item is the quote of an order.
+    fn link_of_quote(&self, item: u64) -> Option<Option<Link>> {
+        Some(self.tip_of(self.limit_orders.order_of(item)?))
+    }
+
+    /// The most that a quote's order has left, if it has an order. A fork may have mined a larger
+    /// version of one of that order's swaps.
+    pub(crate) fn left_for_quote(&self, item: u64) -> Option<Tokens> {
+        Some(self.link_of_quote(item)?.map_or(Tokens::ZERO, |link| link.left))
+    }
+
+    /// The output that a quote's next fill must spend, if it has an order. It refuses unless that is in `stock`.
+    pub(crate) fn line_output(&self, item: u64, stock: &Funds) -> Result<Option<Spendable>, Error> {
+        let output = |link: Option<Link>| find(stock, link?.coin);
+        self.link_of_quote(item).map(|link| output(link).ok_or(COIN_IS_BUSY)).transpose()
+    }
+}
+
+fn find(funds: &Funds, coin: OutPoint) -> Option<Spendable> {
+    funds.coin.iter().chain(&funds.tokens).find(|output| output.outpoint == coin).copied()
+}

@@ -1,0 +1,148 @@
+//! Limit orders: one saved intent that trades what crosses the book, and leaves the rest there.
+//!
+//! An order has an item of its own, which moves nothing. Its swaps, lots, quotes and their fills are
+//! ordinary items, and are its *parts*. The file holds what was ordered, which items are parts, and
+//! whether the order has been stopped. How much it has left is read from its [line](line).
+
+mod cancel;
+mod line;
+mod rest;
+mod status;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::OutPoint;
+use serde::{Deserialize, Serialize};
+
+pub use self::rest::RestCost;
+pub use self::status::Unplaced;
+use crate::api::Kind;
+use crate::record::Record;
+use crate::{Error, Terms, Wallet};
+
+/// What a trader has ordered.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mandate {
+    /// The amount, and the limit for all of it.
+    pub terms: Terms,
+    /// Base units for a virtual byte. The default is the providers' estimate.
+    pub fee_rate: Option<f64>,
+    /// The most that its swaps and the openings of its lots may cost together.
+    pub max_fee: Option<u64>,
+    /// The standing lots that all of the amount would make. Without them, it rests as a live quote.
+    pub lots: Option<u32>,
+    /// When its rest ends, in Unix seconds.
+    pub ends: Option<u64>,
+    pub allow_crossing: bool,
+}
+
+struct Saved {
+    mandate: Mandate,
+    /// The first coin of its line.
+    root: OutPoint,
+    parts: Vec<u64>,
+    /// Why the market's last try left some of it unplaced. It is not saved.
+    obstacle: Option<String>,
+}
+
+/// An order is known by the id of its item.
+#[derive(Default)]
+pub(crate) struct LimitOrders {
+    all: BTreeMap<u64, Saved>,
+    by_part: BTreeMap<u64, u64>,
+    /// Those that have not been stopped, and so may sign further swaps and listings.
+    working: BTreeSet<u64>,
+    /// Those whose state may have changed.
+    stale: BTreeSet<u64>,
+}
+
+impl LimitOrders {
+    pub fn open(&mut self, order: u64, mandate: Mandate, root: OutPoint) {
+        self.all.insert(order, Saved { mandate, root, parts: Vec::new(), obstacle: None });
+        self.working.insert(order);
+    }
+
+    /// None if there is no such order.
+    pub fn join(&mut self, order: u64, part: u64) -> Option<()> {
+        let saved = self.all.get_mut(&order)?;
+        if self.by_part.insert(part, order).is_none() {
+            saved.parts.push(part);
+        }
+        self.stale.insert(order);
+        Some(())
+    }
+
+    pub fn stop(&mut self, order: u64) {
+        self.stale.extend(self.working.take(&order));
+    }
+
+    pub fn stop_all(&mut self) {
+        self.stale.append(&mut self.working);
+    }
+
+    pub fn contains(&self, id: u64) -> bool {
+        self.all.contains_key(&id)
+    }
+
+    pub fn order_of(&self, part: u64) -> Option<u64> {
+        self.by_part.get(&part).copied()
+    }
+
+    /// Notes that an item may have changed, and says whether it is an order's own.
+    pub fn unsettle(&mut self, id: u64) -> bool {
+        let is_order = self.contains(id);
+        self.stale.extend(self.order_of(id).or(is_order.then_some(id)));
+        is_order
+    }
+
+    fn get(&self, order: u64) -> Result<&Saved, Error> {
+        self.all.get(&order).ok_or(Error::NotFound(order))
+    }
+}
+
+impl Wallet {
+    /// Makes the item of a transaction that was just signed a part of `order`, or else of a new order.
+    /// Call it before the save that holds the item. It gives the order.
+    pub fn add_to_order(
+        &mut self,
+        order: Option<u64>,
+        mandate: &Mandate,
+        part: u64,
+    ) -> Result<u64, Error> {
+        let txs = self.activities.get(part)?.txs.iter();
+        let inputs = txs.flat_map(|(txid, _)| self.graph.txs[txid].spends());
+        let root = self.best_root(inputs.filter(|from| self.own_key(from).is_some()));
+        self.add_part(order, mandate, root.ok_or(Error::NotFound(part))?, part)
+    }
+
+    fn add_part(
+        &mut self,
+        order: Option<u64>,
+        &mandate: &Mandate,
+        root: OutPoint,
+        part: u64,
+    ) -> Result<u64, Error> {
+        let time = self.activities.get(part)?.time;
+        let order = order.unwrap_or_else(|| {
+            let order = self.open_activity(Some(Kind::Order), time, None);
+            self.record(Record::Ordered { order, mandate, root });
+            order
+        });
+        self.record(Record::Joined { order, part });
+        self.restate();
+        Ok(order)
+    }
+
+    /// Keeps an order from signing any further swap or listing. Its parts go on.
+    pub fn stop_order(&mut self, order: u64) {
+        if self.limit_orders.working.contains(&order) {
+            self.record(Record::Stopped { order });
+            self.restate();
+        }
+    }
+
+    /// Says why some of an order is unplaced, for the history to show.
+    pub fn set_order_obstacle(&mut self, order: u64, obstacle: Option<String>) {
+        self.limit_orders.all.entry(order).and_modify(|saved| saved.obstacle = obstacle);
+    }
+}

@@ -1,0 +1,151 @@
+//! How far a limit order has come. All of it is read from the order's parts and its line.
+
+use bitcoin::OutPoint;
+use kestrel_ledger::Tokens;
+
+use super::Mandate;
+use crate::activity::{Activity, is_on_offer};
+use crate::api::{LimitOrder, State, Units};
+use crate::limits::WORKING_SECONDS;
+use crate::record::Record;
+use crate::{Terms, Wallet};
+
+/// The part of a working order that is neither traded nor in the book.
+#[derive(Clone, Copy, Debug)]
+pub struct Unplaced {
+    pub mandate: Mandate,
+    /// Its amount, with the limit for that.
+    pub terms: Terms,
+    pub max_fee: Option<u64>,
+    /// The coin with which the order would go on, if that is free.
+    pub coin: Option<OutPoint>,
+}
+
+impl Wallet {
+    /// The orders that have not been stopped, each with the time at which it is due to be, in Unix seconds.
+    pub fn working_orders(&self) -> Vec<(u64, u64)> {
+        let until = |&order: &u64| {
+            let latest = self.activities.get(order).ok()?.time + WORKING_SECONDS;
+            let ends = self.limit_orders.get(order).ok()?.mandate.ends;
+            Some((order, ends.map_or(latest, |ends| ends.min(latest))))
+        };
+        self.limit_orders.working.iter().filter_map(until).collect()
+    }
+
+    /// Whatever has ended one of an order's quotes has also stopped the order.
+    pub(super) fn is_working(&self, order: u64) -> bool {
+        let has_ended = |(part, _)| self.postings.get(part).is_some() && self.has_ended(part);
+        self.limit_orders.working.contains(&order) && !self.parts(order).any(has_ended)
+    }
+
+    fn parts(&self, order: u64) -> impl Iterator<Item = (u64, &Activity)> + Clone {
+        let parts = self.limit_orders.get(order).into_iter().flat_map(|saved| &saved.parts);
+        parts.filter_map(|&part| Some((part, self.activities.get(part).ok()?)))
+    }
+
+    fn unplaced_tokens(&self, order: u64) -> Option<Tokens> {
+        let saved = self.limit_orders.get(order).ok().filter(|_| self.is_working(order))?;
+        let quotes = self.parts(order).filter_map(|(part, _)| self.postings.get(part));
+        let quoted = quotes.map(|posted| self.tally(posted, posted.settings.quota).left().0).sum();
+        let tokens = self.tip_of(order)?.left.checked_sub(Tokens(quoted))?;
+        self.is_tradable(&saved.mandate, tokens).then_some(tokens)
+    }
+
+    pub fn unplaced(&self, order: u64) -> Option<Unplaced> {
+        let mandate = self.limit_orders.get(order).ok()?.mandate;
+        let terms = mandate.terms.part(self.unplaced_tokens(order)?);
+        let (max_fee, coin) = (self.fees_left(order), self.line_coin(order).ok());
+        Some(Unplaced { mandate, terms, max_fee, coin })
+    }
+
+    fn fees_of_order(&self, order: u64) -> Option<i128> {
+        let counted = self.parts(order).flat_map(|(_, part)| self.counted(part));
+        counted.map(|known| self.fee(known)).sum()
+    }
+
+    pub(super) fn fees_left(&self, order: u64) -> Option<u64> {
+        let most = self.limit_orders.get(order).ok()?.mandate.max_fee?;
+        let paid = self.fees_of_order(order).and_then(|paid| paid.try_into().ok());
+        Some(most.saturating_sub(paid.unwrap_or(most)))
+    }
+
+    /// An order is open while it can still trade. After that it is as far as its slowest part.
+    fn state_of_order(&self, order: u64) -> State {
+        let states = self.parts(order).filter_map(|(_, part)| match part.state? {
+            state if is_on_offer(state) && !part.offers.is_empty() => Some(State::Negotiating),
+            State::Signed => Some(State::Pending),
+            state => Some(state),
+        });
+        let states = states.chain(self.unplaced_tokens(order).map(|_| State::Negotiating));
+        use State::{Cancelling, Confirmed, Final, Negotiating, Pending, Reorged};
+        let mut ranked = [Negotiating, Cancelling, Reorged, Pending, Confirmed, Final].into_iter();
+        ranked.find(|&state| states.clone().any(|its| its == state)).unwrap_or(State::Cancelled)
+    }
+
+    /// Announces the orders whose states have changed with those of their parts.
+    pub(crate) fn restate_orders(&mut self) {
+        for order in std::mem::take(&mut self.limit_orders.stale) {
+            let state = self.state_of_order(order);
+            if self.activities.get(order).is_ok_and(|item| item.state != Some(state)) {
+                self.record(Record::Changed { id: order, state, block: self.history_block() });
+            }
+            self.activities.note_restated(order, state);
+            // Its owner may now order anew, so no fork may set it to work again.
+            if state == State::Cancelled && self.limit_orders.working.contains(&order) {
+                self.record(Record::Stopped { order });
+            }
+        }
+    }
+
+    /// The figures of an item that is a limit order.
+    pub(crate) fn limit_order(&self, order: u64) -> Option<LimitOrder> {
+        let saved = self.limit_orders.get(order).ok()?;
+        let Mandate { terms, lots, ends, .. } = saved.mandate;
+        let (mut traded, mut confirmed, mut resting, mut price) = (0, 0, 0, Some(0));
+        for item in saved.parts.iter().filter_map(|&part| self.activity(part).ok()) {
+            let tokens = item.tokens.map_or(0, |tokens| tokens.0.abs());
+            let is_mined = matches!(item.state, State::Confirmed | State::Final);
+            // Of two swaps that exclude each other, only the likelier counts.
+            let is_expected = item.txid.is_some_and(|txid| self.view().is_leading(txid));
+            match item.state {
+                State::Cancelling | State::Cancelled | State::Conflicted => {}
+                State::Negotiating => resting += tokens,
+                _ if !is_mined && let Some(lot) = item.offer => {
+                    let opening = lot.outpoint.txid;
+                    let stands =
+                        self.view().get(opening).is_none() || self.view().is_leading(opening);
+                    resting += if stands { tokens } else { 0 };
+                }
+                _ if is_mined || is_expected => {
+                    traded += tokens;
+                    confirmed += if is_mined { tokens } else { 0 };
+                    price = price.zip(item.coin).map(|(sum, coin)| sum + coin.0.abs());
+                }
+                _ => {}
+            }
+        }
+        Some(LimitOrder {
+            side: terms.side,
+            tokens: terms.tokens.0.into(),
+            limit: terms.price.into(),
+            standing: lots.is_some(),
+            ends,
+            traded: Units(traded),
+            confirmed: Units(confirmed),
+            price: price.map(Units),
+            resting: Units(resting),
+            unplaced: self.unplaced_tokens(order).unwrap_or_default().0.into(),
+            fee: self.fees_of_order(order).map(Units),
+            parts: saved.parts.clone(),
+        })
+    }
+
+    /// Why some of an order is not in the book.
+    pub(crate) fn pause_of_order(&self, order: u64) -> Option<String> {
+        let saved = self.limit_orders.get(order).ok()?;
+        let locked = || self.check_unlocked().err().map(|error| error.to_string());
+        let own = self.unplaced_tokens(order).and_then(|_| locked().or(saved.obstacle.clone()));
+        let mut open = saved.parts.iter().filter(|part| self.activities.unsettled.contains(part));
+        own.or_else(|| open.find_map(|&part| self.pause_of(part)).map(String::from))
+    }
+}

@@ -1,0 +1,98 @@
+//! Offers that providers end, with a cancellation that was signed ahead.
+
+use kestrel_messages::Ending;
+use kestrel_wallet::api::{Activity, State, Units};
+use kestrel_wallet::{Action, Order, is_valid_ending};
+
+use crate::trader::{TOKENS, Trader, market, offer_of};
+use crate::world::World;
+
+const NOW: u64 = 1_800_000_000;
+
+fn offer_for_ten_minutes(world: &mut World, seller: &mut Trader) -> Activity {
+    let sell = Action::Sell { tokens: Units(100), price: Units(9_000), seconds: Some(600) };
+    seller.wallet.place(&world.shown(), NOW, &sell.into()).unwrap();
+    seller.flush(world);
+    seller.items().remove(0)
+}
+
+fn ending_of(seller: &Trader) -> Ending {
+    seller.wallet.open_endings().pop().unwrap()
+}
+
+#[test]
+fn an_ending_is_mined_only_after_its_time_and_is_no_sign_of_another_copy() {
+    let (mut world, mut seller, _) = market();
+    let item = offer_for_ten_minutes(&mut world, &mut seller);
+    assert_eq!(item.offer.unwrap().ends, Some(NOW + 600));
+    world.mine(1);
+    seller.restart(&world);
+    seller.sync(&mut world);
+    let ending = ending_of(&seller).transaction().clone();
+    assert_eq!(world.send(ending.clone()), Err("non-final".into()));
+    assert_eq!(seller.state(item.id), State::Signed);
+
+    world.mine(20);
+    world.send(ending).unwrap();
+    world.mine(1);
+    seller.sync(&mut world);
+    assert_eq!((seller.state(item.id), seller.wallet.info().other_copy), (State::Cancelled, None));
+    assert_eq!(seller.balance(&world).tokens.spendable, TOKENS.into());
+    assert_eq!(seller.restored(&mut world, 0).balance(&world).tokens.spendable, TOKENS.into());
+
+    world.reorganise(1, Vec::new());
+    let sent = world.offered.len();
+    seller.restart(&world);
+    seller.sync(&mut world);
+    assert_eq!((seller.state(item.id), world.offered.len() > sent), (State::Cancelling, true));
+    world.mine(1);
+    seller.audit(&mut world);
+}
+
+#[test]
+fn a_sale_before_the_end_costs_the_seller_nothing_of_the_reserve() {
+    let (mut world, mut seller, mut buyer) = market();
+    let item = offer_for_ten_minutes(&mut world, &mut seller);
+    world.mine(1);
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(offer_of(&item)));
+    world.mine(1);
+    seller.audit(&mut world);
+    let sold = seller.wallet.activity(item.id).unwrap();
+    assert_eq!((sold.state, sold.coin, sold.fee), (State::Confirmed, Some(Units(9_000)), item.fee));
+    assert!(seller.wallet.open_endings().is_empty());
+}
+
+#[test]
+fn a_higher_fee_for_the_opening_keeps_the_end() {
+    let (mut world, mut seller, _) = market();
+    let item = offer_for_ten_minutes(&mut world, &mut seller);
+    let first = ending_of(&seller);
+    let bumped = seller.place(&mut world, Action::Bump(item.id));
+    let (second, offer) = (ending_of(&seller), offer_of(&bumped));
+    assert_eq!((second.lot(), second.time()), (offer.outpoint, first.time()));
+    assert!(first.lot() != second.lot() && is_valid_ending(&second, offer.prevout()));
+
+    let mut earlier = second.transaction().clone();
+    earlier.lock_time = bitcoin::absolute::LockTime::from_consensus(NOW as u32);
+    assert!(!is_valid_ending(&Ending::new(earlier).unwrap(), offer.prevout()));
+}
+
+#[test]
+fn no_offer_is_made_with_an_end_that_no_lock_time_can_state() {
+    let (world, mut seller, _) = market();
+    for (time, seconds, why) in
+        [(NOW, 0, "can last"), (NOW, u32::MAX, "can last"), (9, 60, "clock")]
+    {
+        let seconds = Some(seconds);
+        let sell = Order::from(Action::Sell { tokens: Units(1), price: Units(900), seconds });
+        let refusal = seller.wallet.place(&world.shown(), time, &sell).unwrap_err().to_string();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+}
+
+#[test]
+fn saved_keys_still_match_offers_that_have_no_end() {
+    let encoded = postcard::to_stdvec(&crate::trader::sell(3, 70)).unwrap();
+    assert_eq!(encoded, b"\x01\x013\x0270");
+}

@@ -1,0 +1,70 @@
+// Limit orders and offers with an end. Their prices are too far from the demo's for anyone to take.
+
+import assert from "node:assert/strict";
+import { afterEach, before, beforeEach, it } from "node:test";
+import { Tab } from "./browser.js";
+import { eventually } from "./world.js";
+
+/**
+ * @param {import("./world.js").World} world
+ * @param {Promise<import("playwright-core").Browser>} browser
+ */
+export function limitOrders(world, browser) {
+  /** @type {import("./world.js").LiteNode} */
+  let node;
+  /** @type {Tab} */
+  let tab;
+
+  before(async () => {
+    node = await world.trader("", 1);
+    await eventually(async () => {
+      /** @type {Outputs} */
+      const { outputs } = await node.call("/v1/wallet/outputs");
+      return outputs.some((it) => it.tokens === "0") && outputs.some((it) => it.tokens !== "0");
+    });
+  });
+  beforeEach(async () => {
+    tab = await Tab.open(await browser, node.link);
+    await tab.sees("Confirmed", tab.region("Balance"));
+  });
+  afterEach(() => tab.close());
+
+  /** @returns {Promise<Activity[]>} */
+  const items = async () => (await node.call("/v1/wallet/history")).items;
+  const newestOrder = async () => (await items()).filter(({ order }) => order)[0];
+
+  it("leaves a sale as lots with an end, shows it as one item, and cancels it in one step", async () => {
+    await tab.order("Sell");
+    await tab.page.getByLabel("How").selectOption("limit");
+    await tab.page.getByLabel("The rest stays").selectOption("standing 86400");
+    await tab.fill({ Amount: "80", Price: "0.002" });
+    await tab.review("limit-form");
+    await tab.press("Preview");
+    await tab.sees("80 KST for 0.16 coin, as 4 standing lots", tab.dialog);
+    await tab.review("limit-preview");
+    await tab.confirm("Order placed");
+    const { id } = await newestOrder();
+    const lots = async () => (await items()).filter((item) => item.part_of === id);
+    assert.equal((await lots()).filter(({ offer }) => offer?.ends).length, 4);
+
+    await tab.press(`Limit order to sell #${id}`);
+    assert.equal(await tab.page.getByText(/^Sell #/).count(), 0);
+    await tab.review("limit-item");
+    await tab.press("Cancel", tab.dialog);
+    await tab.press("Confirm and sign", tab.dialog);
+    await eventually(async () => (await lots()).every(({ state }) => state.startsWith("cancel")));
+  });
+
+  it("leaves a purchase as a bid, and cancels it for free", async () => {
+    await tab.order("Buy");
+    await tab.page.getByLabel("How").selectOption("limit");
+    await tab.fill({ Amount: "20", Price: "0.0000003" });
+    await tab.press("Preview");
+    await tab.sees("as a live quote", tab.dialog);
+    await tab.confirm("Order placed");
+    await tab.press(`Limit order to buy #${(await newestOrder()).id}`);
+    await tab.press("Cancel", tab.dialog);
+    await tab.confirm("Order ended", "Cancel the order");
+    assert.equal((await newestOrder()).state, "cancelled");
+  });
+}
