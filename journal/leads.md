@@ -53,7 +53,6 @@ This concerns the wallet's search:
 
 - **Helpers also stand in for a provider that is simply down.** In a [release storm](home-storm.md) with one down, a wallet's lookups take 1,065 KB in place of 35 KB. Waiting for it to lapse would save that, and cost totals up to 45 s.
 
-The audit, with seed 8413 on a saturated machine, failed two rules. Neither failure has been traced to its cause:
+The audit, with seed 8413 on a saturated machine, failed a rule, and that has not been traced to its cause:
 
-- `no_fee_is_paid_for_nothing`, once in 499. In `maker`, a taker signed, was told that the maker was busy, and paid 113 units to cancel.
 - `token_balances_need_no_search`, 14 times in 23,803. In `full_nodes` and `releases`, wallets that were never restored refused their balance with `rescanning`, as if they had missed blocks. The samples followed a full disk, and a fork of 201 blocks just after a start.

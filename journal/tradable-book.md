@@ -20,7 +20,7 @@ A silent maker costs 6 s, so three used up an order's 15 s, and a preview promis
 That objection is only to remembering the silence. An order now pings the next 12 makers once one has been silent for 1 s, and forgets the result when it ends. It gets past three sleepers in 7 s.
 
 An order whose maker answers sends no ping. A preview pings each maker that it uses, which costs it one round trip for each, and 6 s while the best one sleeps.
-A shorter wait for previews was rejected: it would shut out a slow maker that the order could trade with.
+A shorter wait for previews was rejected: it would shut out a slow maker that the order could trade with. [A later design](makers.md#sleeping-makers) shortens it only where another row will do.
 
 ## Holding an order to its preview
 

@@ -177,8 +177,8 @@ def first_event(**fields: object) -> Forgery:
     return lambda story: next(e for e in story.lines if isinstance(e, Event)).data.update(fields)
 
 
-def post_nine_quotes(story: Story) -> None:
-    quotes = [story.items[5] | {"id": number, "state": "negotiating"} for number in range(10, 19)]
+def post_65_quotes(story: Story) -> None:
+    quotes = [story.items[5] | {"id": number, "state": "negotiating"} for number in range(10, 75)]
     story.calls["history"].reply["items"] += quotes
 
 
@@ -512,7 +512,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("preview", price="1999"),
         reply("buy", "fills", 0, "item", state="cancelled"),
     ],
-    "quotes_are_few": [post_nine_quotes],
+    "quotes_are_few": [post_65_quotes],
     "books_list_the_best_first": [reply("book", "asks", 1, price="490")],
     "listed_trades_have_their_terms": [
         reply("trades", "trades", 0, tokens="51"),

@@ -44,21 +44,21 @@ pub struct Settings {
     least: Option<String>,
     /// How long it is listed: up to a day if it is live, and otherwise up to a year [default: 10 for a live quote, a day for the live rest of a limit order, and otherwise until it is cancelled]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(OFFER_SECONDS.end() / 60)))]
-    minutes: Option<u32>,
+    pub minutes: Option<u32>,
     /// The least that takers must pay, in base units for a virtual byte [default: half the providers' estimate]
     #[arg(long, value_name = "RATE", value_parser = kestrel_wallet::typed::fee_rate)]
-    least_fee_rate: Option<f64>,
+    pub least_fee_rate: Option<f64>,
     /// The most base coin to spend on splitting the stock, so that many can trade in one block, and on cancelling refused swaps [default: what the preview shows]
     #[arg(long, value_name = "COIN")]
     fee_budget: Option<String>,
 }
 
 impl Settings {
-    fn least(&self) -> anyhow::Result<Option<Units>> {
+    pub fn least(&self) -> anyhow::Result<Option<Units>> {
         Ok(self.least.as_ref().map(|least| Units::parse(least, Asset::TOKEN)).transpose()?)
     }
 
-    fn fee_budget(&self) -> anyhow::Result<Option<Units>> {
+    pub fn fee_budget(&self) -> anyhow::Result<Option<Units>> {
         Ok(self.fee_budget.as_ref().map(|budget| Units::parse(budget, Asset::COIN)).transpose()?)
     }
 }

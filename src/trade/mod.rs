@@ -4,6 +4,7 @@ pub mod balance;
 mod book;
 pub mod buy;
 pub mod history;
+mod ladder;
 mod limit;
 mod market;
 pub mod offer;

@@ -26,6 +26,8 @@ pub enum Command {
     Cancel(Amend),
     /// Change a live quote in one step. A swap that is under way completes at the old price
     Change(super::market::Change),
+    /// Replace this wallet's ladder of up to 64 live quotes in one step
+    Ladder(super::ladder::Args),
     /// List the live quotes again that a restart has paused
     Resume {
         /// Only the quote with this number in the history
@@ -52,6 +54,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         }
         Command::Cancel(amend) => amend.run("cancel", context),
         Command::Change(change) => change.run(context),
+        Command::Ladder(ladder) => ladder.run(context),
         Command::Resume { id: Some(id), allow_crossing } => {
             let item = context
                 .client()?

@@ -15,7 +15,7 @@ const BUYERS: usize = 50;
 const REPRICING: Duration = Duration::from_secs(2);
 
 /// Runs `work` for all of the nodes at once.
-fn all<T: Send>(nodes: &[Node<'_>], work: impl Fn(&Node<'_>) -> T + Sync) -> Vec<T> {
+pub fn all<T: Send>(nodes: &[Node<'_>], work: impl Fn(&Node<'_>) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {
         let threads: Vec<_> = nodes.iter().map(|node| scope.spawn(|| work(node))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()

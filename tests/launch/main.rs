@@ -7,6 +7,7 @@ mod check;
 mod crowd;
 mod issue;
 mod limit_orders;
+mod makers;
 #[path = "../programs/mod.rs"]
 mod programs;
 mod replacing;

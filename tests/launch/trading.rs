@@ -23,7 +23,7 @@ pub struct Node<'a> {
     folder: &'a Path,
     base: &'a Base,
     name: String,
-    _process: Running,
+    pub process: Running,
 }
 
 impl<'a> Node<'a> {
@@ -32,7 +32,7 @@ impl<'a> Node<'a> {
             "{line} --data-dir {name} --api 127.0.0.1:0 --network launch/network.toml --log warn"
         );
         let process = command(folder, &line).stdout(Stdio::null()).spawn().unwrap();
-        Self { folder, base, name: name.into(), _process: Running(process) }
+        Self { folder, base, name: name.into(), process: Running(process) }
     }
 
     pub fn run(&self, line: &str) -> Result<Value, String> {

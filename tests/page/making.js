@@ -106,6 +106,32 @@ export function making(world, browser) {
     assert.deepEqual(await quotes(), []);
   });
 
+  it("sets a ladder of 64 quotes, and moves it in one step", async () => {
+    await settled();
+    for (const [view, ask, lowest] of [
+      ["Wallet", "0.002", 2000000],
+      ["Trade", "0.003", 3000000],
+    ]) {
+      await tab.visit(String(view));
+      await tab.press("Set a ladder");
+      await tab.fill({
+        "Lowest ask": String(ask),
+        "Highest bid": "0.000001",
+        "Step between quotes": "0.00000001",
+        "Quotes on each side": "32",
+        "Size of each": "10",
+      });
+      await tab.review("ladder-form");
+      await tab.press("Preview", tab.dialog);
+      await tab.sees("to 0.00000069 coin per KST", tab.dialog);
+      await tab.confirm("Ladder set");
+      const all = await quotes();
+      const asks = all.filter(({ kind }) => kind === "sell").map(({ coin }) => Number(coin));
+      assert.deepEqual([all.length, Math.min(...asks)], [64, lowest]);
+    }
+    await node.call("/v1/market/quotes/ladder", { quotes: [] });
+  });
+
   it("resumes quotes with one click after a restart", async () => {
     await node.call("/v1/market/quotes", { side: "buy", tokens: "20", price: "400" });
     await node.kill();

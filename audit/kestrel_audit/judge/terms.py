@@ -9,6 +9,7 @@ from ..record import UNSURE_CODES, Json
 from .case import Purse
 
 QUOTES = "/v1/market/quotes"
+LADDER = f"{QUOTES}/ladder"
 
 
 class Term(NamedTuple):
@@ -31,6 +32,7 @@ class Term(NamedTuple):
 def quote_terms(purse: Purse) -> dict[int, list[Term]]:
     """By each quote's first item, in order. A change whose outcome is unknown is among them."""
     found: dict[int, list[Term]] = defaultdict(list)
+    rungs: list[int] = []
     for attempts in sorted(purse.orders.values(), key=lambda attempts: attempts[0].sent):
         first, done = attempts[0], next((call for call in attempts if call.ok), None)
         body, times = first.body, (first.sent, done.got if done else inf)
@@ -43,6 +45,14 @@ def quote_terms(purse: Purse) -> dict[int, list[Term]]:
             found[done.reply["id"]].append(
                 Term(body["side"], tokens, price, tokens, budget, *times)
             )
+        elif first.route == LADDER and (done or attempts[-1].code in UNSURE_CODES):
+            # The players' ladders keep their shape, and name their quotes in the reply's order.
+            rungs = [quote_of(item) for item in done.reply["items"]] if done else rungs
+            budget = sum(int(rung["price"]) for rung in body["quotes"]) // 20
+            for number, rung in zip(rungs, body["quotes"], strict=False):
+                tokens, price = int(rung["tokens"]), int(rung["price"])
+                more = (tokens, 0 if found[number] else budget)
+                found[number].append(Term(rung["side"], tokens, price, *more, *times))
         elif first.route.endswith("/change") and (done or attempts[-1].code in UNSURE_CODES):
             terms = found[int(first.route.split("/")[-2])]
             rate = (int(body.get("per") or body["tokens"]), int(body["price"]))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Outcome, Preview, Units};
-use kestrel_wallet::{Asset, Error, Side, Terms, Wallet};
+use kestrel_wallet::{Asset, Error, LadderPlan, Side, Terms, Wallet};
 
 use crate::limits::{BEST_LISTINGS, LIVE_VBYTES};
 use crate::{Gossip, RowId, coins_each};
@@ -83,7 +83,30 @@ impl BestRows {
         self.is_heard.then_some(()).ok_or(Error::BookUnknown)
     }
 
-    /// The same by the rows at hand. An offer can be sold as text, so peers that withhold the book must not stop it.
+    /// The same for a new ladder, which may not cross itself either.
+    pub fn check_ladder(&self, wallet: &Wallet, plan: &LadderPlan) -> Result<(), Error> {
+        let crossings = plan
+            .advancing
+            .iter()
+            .filter_map(|&terms| self.crossing_beside(wallet, &plan.listed, terms));
+        match { crossings }.find(|crossing| crossing.is_costly) {
+            Some(crossing) => Err(Error::Crossed(crossing.text)),
+            None if self.is_heard || plan.advancing.is_empty() => Ok(()),
+            None => Err(Error::BookUnknown),
+        }
+    }
+
+    /// Adds to a ladder's preview what [`BestRows::check_ladder`] would say.
+    pub fn advise_on_ladder(&self, wallet: &Wallet, plan: &LadderPlan, preview: &mut Preview) {
+        let Err(refusal) = self.check_ladder(wallet, plan) else { return };
+        preview.crosses = true;
+        preview.advice.warn(match refusal {
+            Error::Crossed(text) => format!("Check the price: {text}."),
+            _ => UNKNOWN.into(),
+        });
+    }
+
+    /// As [`BestRows::check`], by the rows at hand. An offer can be sold as text, so peers that withhold the book must not stop it.
     pub fn check_offer(&self, wallet: &Wallet, terms: Terms) -> Result<(), Error> {
         let costly = self.crossing(wallet, terms).filter(|crossing| crossing.is_costly);
         costly.map_or(Ok(()), |crossing| Err(Error::Crossed(crossing.text)))
@@ -106,9 +129,17 @@ impl BestRows {
     }
 
     fn crossing(&self, wallet: &Wallet, terms: Terms) -> Option<Crossing> {
+        self.crossing_beside(wallet, &wallet.listed_terms(), terms)
+    }
+
+    fn crossing_beside(&self, wallet: &Wallet, own: &[Terms], terms: Terms) -> Option<Crossing> {
         // The book may not have the wallet's own listings yet, or may still have their old prices.
-        let own = wallet.listed_terms().into_iter();
-        let own = own.map(|rate| Level { rate, least: Tokens(1), most: rate.tokens, is_own: true });
+        let own = own.iter().map(|&rate| Level {
+            rate,
+            least: Tokens(1),
+            most: rate.tokens,
+            is_own: true,
+        });
         let is_crossed = |level: &Level| {
             level.rate.side != terms.side
                 && level.rate.price > 0

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub use kestrel_wallet::limits::USUAL_QUOTE_S;
+
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -11,8 +13,9 @@ const fn ms(millis: u64) -> Duration {
 /// The book's size. A listing takes one slot for each `SLOT_BYTES`, and a standing offer takes one.
 pub const BOOK_SLOTS: usize = 16_384;
 pub(crate) const SLOT_BYTES: usize = 256;
-/// Enough for the proof of an ordinary spend, with its two branches and a large coinbase.
-pub(crate) const MAX_LISTING_BYTES: usize = 8_192;
+/// Enough for the proof of an ordinary spend, with its two branches and a large coinbase, and for the
+/// longest sheet with its stake's proof.
+pub(crate) const MAX_LISTING_BYTES: usize = 10_240;
 /// How long a standing offer stays listed after its seller was last online: a week of 63 s blocks.
 pub const OFFER_BLOCKS: u32 = 10_000;
 /// An offer's listing is extended in steps of this many blocks, so that nobody can do so all the time.
@@ -195,6 +198,8 @@ pub(crate) const RIVAL_PAUSE: Duration = ms(500);
 /// Versions of one swap that a taker signs, and changes of one maker's quotes that an order follows.
 pub(crate) const MAX_VERSIONS: u32 = 8;
 pub(crate) const MAX_CHANGES: usize = 12;
+/// How often a taker asks again with another coin, if the maker calls the last one's chain full.
+pub(crate) const MAX_COINS_TRIED: u8 = 3;
 /// A live swap is cancelled once it has been stalled for both of these.
 pub const STALLED_BLOCKS: u32 = 2;
 pub const STALLED_TIME: Duration = ms(30_000);
@@ -219,8 +224,6 @@ pub const BOND_CHECK_AFTER: Duration = ms(1_000);
 /// A maker answers this many requests at once, and then one in each interval.
 pub(crate) const REQUEST_BURST: u32 = 200;
 pub(crate) const REQUEST_INTERVAL: Duration = ms(8);
-/// How long a quote lasts unless its maker says otherwise.
-pub const USUAL_QUOTE_S: u32 = 600;
 /// Swaps that one order may make.
 pub const MAX_FILLS: usize = 8;
 /// The usual sizes of the two kinds of swap, for comparing rows with their fees.

@@ -162,6 +162,9 @@ impl Maker {
             return Ok(Reply::Changed(current));
         }
 
+        if wallet.is_on_full_chain(bond.outpoint) {
+            return Err(Refusal::FullChain);
+        }
         let young: Vec<_> = self.firms.iter().filter(|it| it.is_young(now.elapsed)).collect();
         let all_finish = self.firms.iter().all(|it| it.is_held() || it.is_young(now.elapsed));
         // Where courtesy must give way, the oldest firms lose it first.
@@ -333,14 +336,15 @@ impl Maker {
 
 /// The outputs of some firms, and what they take of one quote.
 fn reserved<'a>(firms: impl Iterator<Item = &'a Firm>, quote: u64) -> Reserved {
-    let (mut outputs, mut tokens) = (BTreeSet::new(), 0_u64);
-    for Firm { share, .. } in firms {
-        outputs.extend(share.outpoints());
+    let mut reserved = Reserved::default();
+    for firm @ Firm { share, .. } in firms {
+        reserved.outputs.extend(share.outpoints());
+        reserved.held.extend(share.outpoints().filter(|_| firm.is_held()));
         if share.quote == quote {
-            tokens = tokens.saturating_add(share.terms.tokens.0);
+            reserved.tokens = reserved.tokens.saturating_add(share.terms.tokens.0);
         }
     }
-    Reserved { outputs, tokens, ..Reserved::default() }
+    reserved
 }
 
 fn refusal(error: Error) -> Refusal {

@@ -155,6 +155,8 @@ pub enum Refusal {
     Unsound,
     #[error("the maker's promise has lapsed, or another taker got its coins first")]
     Lapsed,
+    #[error("the swap would spend change from a chain of swaps that is full until the next block")]
+    FullChain,
 }
 
 pub fn encode(message: &impl Serialize) -> Vec<u8> {

@@ -78,8 +78,7 @@ pub(crate) struct Rate(pub Terms);
 impl Ord for Rate {
     fn cmp(&self, other: &Self) -> Ordering {
         let (Self(a), Self(b)) = (*self, *other);
-        let sides = (a.side == Side::Buy).cmp(&(b.side == Side::Buy));
-        sides.then_with(|| better(a, b)).then(b.tokens.cmp(&a.tokens))
+        a.cmp_in_book(b).then(b.tokens.cmp(&a.tokens))
     }
 }
 

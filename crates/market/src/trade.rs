@@ -27,10 +27,16 @@ impl Trade {
         let mut outputs =
             tx.outputs().take_while(|(_, script)| Script::from_bytes(script).is_p2tr());
         let ((payout, _), _) = (outputs.next()?, outputs.next()?);
-        let Ok(Payload::Transfer { amounts, .. }) = Payload::from_transaction(&tx.to_transaction())
+        let Ok(Payload::Transfer { amounts, remainder }) =
+            Payload::from_transaction(&tx.to_transaction())
         else {
             return None;
         };
+        // The seller has paid the fee out of output 0, which so does not show the price.
+        let is_change = amounts.iter().all(|(vout, _)| *vout != remainder);
+        if is_change && tx.outputs().nth(remainder as usize)?.0 == carrier {
+            return None;
+        }
         let reserve = Offer::stated_reserve(Sequence(tx.inputs().next()?.sequence));
         let (tokens, price) = match amounts[..] {
             [(1, tokens)] => (tokens, payout.checked_sub(carrier + reserve)?),

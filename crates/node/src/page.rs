@@ -53,6 +53,7 @@ const FILES: &[(&str, &str)] = files![
     "views/frame.js",
     "views/history.js",
     "views/item.js",
+    "views/ladder.js",
     "views/network.js",
     "views/outputs.js",
     "views/own-quotes.js",

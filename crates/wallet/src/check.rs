@@ -112,14 +112,16 @@ impl Wallet {
         least: Net,
     ) -> Result<Checked, Error> {
         let tx = &psbt.unsigned_tx;
-        self.check_kin(tx, &Lineage::of(&self.graph, spends(tx), &foreign))?;
+        let lineage = Lineage::of(&self.graph, spends(tx), &foreign);
+        check_ancestors(tx, &lineage)?;
+        self.check_kin(tx, &lineage)?;
         self.check_signed(ledger, psbt, foreign, may_spend, least)
     }
 
-    /// The same for a swap that its taker has signed, which passes even if other descendants of its
-    /// ancestors have filled their chain. The taker could not see those, and would pay to cancel a
-    /// swap that only has to wait for a block. Refusing would not protect the maker either, since a
-    /// taker can fill a chain with transactions that the maker never sees.
+    /// The same for a swap that its taker has signed, which passes even if its chain has since been
+    /// filled by other descendants, or lengthened by a fork. The taker could not see that, and would pay to
+    /// cancel a swap that only has to wait for a block. Refusing would not protect the maker either, since
+    /// a taker can fill a chain with transactions that the maker never sees.
     pub(crate) fn check_signed(
         &self,
         ledger: &dyn Ledger,
@@ -129,7 +131,6 @@ impl Wallet {
         least: Net,
     ) -> Result<Checked, Error> {
         let tx = &psbt.unsigned_tx;
-        // An offer's ending is sent long after its ancestors are mined.
         let is_ending = Ending::is_form_of(tx) && self.keeps_all(tx);
         require(
             tx.version == Version::TWO
@@ -151,7 +152,7 @@ impl Wallet {
         require(distinct.len() == tx.input.len(), "it spends an output twice")?;
         let lineage = Lineage::of(&self.graph, spends(tx), &foreign);
         if !is_ending {
-            self.check_relayed(tx, &lineage)?;
+            self.check_new(tx)?;
         }
         if lineage.conflicts(tx) {
             // The two sides may disagree on which of two rivals providers have taken.
@@ -235,8 +236,8 @@ impl Wallet {
         Ok(Checked { psbt, prevouts, moved, net, foreign })
     }
 
-    /// Refuses what full nodes would: a repeat, or one with too many unconfirmed ancestors.
-    fn check_relayed(&self, tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
+    /// Refuses a repeat.
+    fn check_new(&self, tx: &Transaction) -> Result<(), Error> {
         // Another copy's cancellation comes from the chain unsigned, and may be signed again.
         let is_unsigned_cancellation = |it: &Known| {
             it.made.is_none()
@@ -245,9 +246,7 @@ impl Wallet {
         if self.graph.txs.get(&tx.compute_txid()).is_some_and(|it| !is_unsigned_cancellation(it)) {
             return Err(Error::WrongState("the wallet already holds this very transaction".into()));
         }
-        let sizes: Vec<_> = lineage.transactions().map(|(_, tx)| tx.vsize() as u64).collect();
-        let is_relayed = fits(tx, sizes.len(), MAX_RELAYED_CHAIN, sizes.iter().sum());
-        is_relayed.then_some(()).ok_or_else(too_long_chain)
+        Ok(())
     }
 
     /// Refuses one more descendant, or one more in a cluster, than full nodes would take.
@@ -311,6 +310,13 @@ impl Wallet {
         }
         Ok(signed)
     }
+}
+
+/// Refuses a transaction with more unconfirmed ancestors than full nodes would take.
+fn check_ancestors(tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
+    let sizes: Vec<_> = lineage.transactions().map(|(_, tx)| tx.vsize() as u64).collect();
+    let is_relayed = fits(tx, sizes.len(), MAX_RELAYED_CHAIN, sizes.iter().sum());
+    is_relayed.then_some(()).ok_or_else(too_long_chain)
 }
 
 /// Whether `tx` can join `count` transactions of `others` virtual bytes where `most` are allowed.

@@ -27,7 +27,8 @@ pub(crate) struct Spendable {
     /// How many unconfirmed transactions are joined to its own by spending.
     pub chain: usize,
     /// It is in a share that a taker may still sign, in what some provider lists as another copy's
-    /// order, in a swap that its order is about to replace or, for a payment, in a refused swap.
+    /// order, in a swap that its order is about to replace or, for a payment, in a refused swap. Or a
+    /// maker has called its chain full.
     pub is_promised: bool,
     /// It is older than some blocks that could not be searched.
     pub may_be_spent: bool,
@@ -219,7 +220,8 @@ impl Coins {
                     recovered: false,
                     confirmed: false,
                     chain: cluster,
-                    is_promised: is_promised(&outpoint),
+                    is_promised: is_promised(&outpoint)
+                        || wallet.on_full_chains.contains(&outpoint),
                     may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
                 };
                 coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), true);

@@ -93,6 +93,8 @@ pub(crate) struct Draft {
     pub outputs: Vec<TxOut>,
     pub amounts: Vec<(u32, Tokens)>,
     pub recovery: Option<Payload>,
+    /// The first output is this wallet's proceeds of a sale, which pay the fee if its coins can't.
+    pub has_proceeds: bool,
 }
 
 impl Draft {
@@ -273,23 +275,47 @@ impl Wallet {
         let deficit = key_coin.map_or(0, |coin| input_fee.saturating_sub(coin.value));
         // The choice of coins decides what is owed for their parents, and that may change the choice.
         let mut allowed = self.owed_for_parents(draft.spends(), fee.rate);
-        let (chosen, owed) = loop {
+        let (chosen, owed, from_proceeds) = loop {
             let cost = fee.with_parents(vbytes, allowed) + least_change + deficit;
             let short = paid.saturating_add(cost).saturating_sub(brought(draft));
             let chosen = choose_with(fee.key_coin, &coins, short, |coin| {
                 coin.value.saturating_sub(input_fee)
             })?;
-            let chosen = chosen
-                .ok_or_else(|| self.short_of_coin(short.saturating_add(input_fee), spendable))?;
+            let (chosen, from_proceeds) = match chosen {
+                Some(chosen) => (chosen, false),
+                None if draft.has_proceeds => (Vec::from_iter(key_coin.copied()), true),
+                None => return Err(self.short_of_coin(short.saturating_add(input_fee), spendable)),
+            };
             let inputs = draft.spends().chain(chosen.iter().map(|coin| coin.outpoint));
             match self.owed_for_parents(inputs, fee.rate) {
-                owed if owed <= allowed => break (chosen, owed),
+                owed if owed <= allowed => break (chosen, owed, from_proceeds),
                 owed => allowed = owed,
             }
         };
         self.spend(draft, &chosen);
         let fee = fee.with_parents(vbytes + INPUT_VBYTES * chosen.len() as u64, owed);
-        Ok((fee, brought(draft) - paid - fee))
+        let brought = brought(draft);
+        if from_proceeds && let lacking @ 1.. = (paid + fee + least_change).saturating_sub(brought)
+        {
+            self.take_from_proceeds(draft, lacking, spendable)?;
+            return Ok((fee, least_change));
+        }
+        Ok((fee, brought - paid - fee))
+    }
+
+    fn take_from_proceeds(
+        &self,
+        draft: &mut Draft,
+        needed: u64,
+        spendable: u64,
+    ) -> Result<(), Error> {
+        let left = draft.outputs[0].value.to_sat().saturating_sub(needed);
+        if left < self.network.dust {
+            let held = "; a larger sale could pay that out of its proceeds".into();
+            return Err(Error::InsufficientCoin { needed, spendable, held });
+        }
+        draft.outputs[0].value = Amount::from_sat(left);
+        Ok(())
     }
 
     /// Miners weigh a transaction together with its unconfirmed ancestors. So it has a rate only if

@@ -102,7 +102,7 @@ pub use order::{Action, Order};
 pub use outbox::Parcel;
 pub use postings::{Quota, QuoteSession};
 pub use preview_key::{PreviewKey, RunId};
-pub use quote::{Posting, Quote};
+pub use quote::{LadderPlan, Posting, Quote};
 pub use reading::Bookmark;
 pub use rehearsal::{Cost, Intent};
 pub use seed::{Seed, Vault};

@@ -64,13 +64,17 @@ pub(crate) const BUDGET_SHARE: u64 = 20;
 /// Parts into which one order may split an output.
 pub const MAX_PARTS: u32 = 100;
 /// Live quotes that a wallet may have open, and how long each may last.
-pub const MAX_QUOTES: usize = 8;
+pub const MAX_QUOTES: usize = 64;
 pub const QUOTE_SECONDS: RangeInclusive<u32> = 1..=86_400;
-/// How far the clock may be set back without ending a quote that lasts that long.
+/// How long a quote lasts unless its maker says otherwise.
+pub const USUAL_QUOTE_S: u32 = 600;
+/// How far the clock may be set back without ending a quote that lasts a day.
 pub(crate) const CLOCK_STEP_SECONDS: u32 = 3_600;
 /// Unconfirmed transactions that may be joined by spending before their outputs wait for a block.
 /// It leaves room under [`MAX_RELAYED_CHAIN`] for a child that raises their fee, and for payees.
 pub(crate) const MAX_CLUSTER: usize = 20;
+/// The same for a swap whose taker pays from that very chain, and so lengthens it anyway.
+pub(crate) const LONGEST_CHAIN: usize = MAX_RELAYED_CHAIN - 1;
 /// Those with a cluster mempool count all that are joined by spending, and take this many.
 pub(crate) const MAX_RELAYED_CLUSTER: usize = 64;
 /// Blocks on top of base coin that left Litecoin's MWEB extension, before it can be spent.

@@ -49,6 +49,8 @@ pub(crate) enum Part {
     Successor,
     /// It is a fill whose cancellation the quote's fee budget pays for.
     Cancellation,
+    /// It is the quote's first item, and the quote is one of the ladder's.
+    Rung,
 }
 
 pub(crate) struct Posted {
@@ -84,6 +86,9 @@ pub(crate) struct Postings {
     running: BTreeSet<u64>,
     /// The quote for which each item stands, or has stood.
     by_item: BTreeMap<u64, u64>,
+    /// The quotes that are or were in the ladder, and those of them that have drawn on its fee budget.
+    rungs: BTreeSet<u64>,
+    paying_rungs: BTreeSet<u64>,
     /// The outputs in shares that takers may still sign. They are not saved.
     promised: BTreeSet<OutPoint>,
     /// When the last of those shares lapses, in the elapsed time of whoever gave it.
@@ -122,8 +127,20 @@ impl Postings {
                 posted.item = id;
                 self.by_item.insert(id, quote);
             }
+            Part::Rung => _ = self.rungs.insert(quote),
+        }
+        if matches!(part, Part::Split | Part::Cancellation) && self.is_rung(quote) {
+            self.paying_rungs.insert(quote);
         }
         Some(())
+    }
+
+    pub fn is_rung(&self, quote: u64) -> bool {
+        self.rungs.contains(&quote)
+    }
+
+    pub fn paying_rungs(&self) -> impl Iterator<Item = &Posted> {
+        self.paying_rungs.iter().map(|quote| &self.all[quote])
     }
 
     pub fn note_filled(&mut self, quote: u64, block: BlockId) {

@@ -4,17 +4,19 @@
 //! cancelling it is free. Each partial fill is a new item and shrinks the quote; the last fill takes
 //! over its item.
 
+mod ladder;
 mod pauses;
 mod session;
 
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
+pub use self::ladder::LadderPlan;
 use crate::api::{Advice, LiveQuote, Preview, Requote, Units};
 use crate::check::Net;
 use crate::coins::{Coins, Funds, Line};
 use crate::error::coin;
-use crate::limits::{CLOCK_STEP_SECONDS, MAX_COIN, MAX_QUOTES, QUOTE_SECONDS};
+use crate::limits::{CLOCK_STEP_SECONDS, MAX_CLUSTER, MAX_COIN, MAX_QUOTES, QUOTE_SECONDS};
 use crate::order::{amount, fee_rate};
 use crate::postings::{Posted, Quota, Quoted, Settings};
 use crate::record::Record;
@@ -23,6 +25,8 @@ use crate::{Error, Ledger, Side, Terms, Wallet};
 const QUOTE_WARNING: &str = "Others can take any part at this price, and your node signs without \
     asking again. The quote is paused while the node is off or the wallet is locked, and after a \
     restart until you resume it.";
+const SHARED_STOCK_WARNING: &str = "With your other quotes, this needs more than the wallet has \
+    free. The best prices are listed first, and the others for what is left.";
 const NO_STAKE: &str = "the wallet has no confirmed output that it can list a quote against, until a \
     small payment to it is mined. The node makes one if the fee budget allows, and so does `kestrel \
     outputs split 2 --coin`";
@@ -80,13 +84,13 @@ impl Wallet {
         self.check_unlocked()?;
         let quote = self.open_activity(Some(posting.terms.kind()), time, None);
         self.post(quote, settings);
+        self.restate();
         Ok(quote)
     }
 
     fn post(&mut self, quote: u64, settings: Settings) {
         self.record(Record::Posted { quote, settings });
         self.postings.session.active.insert(quote);
-        self.restate();
     }
 
     /// What the same call to [`Wallet::quote`] would do if all of the quote were taken.
@@ -98,24 +102,20 @@ impl Wallet {
     ) -> Result<Preview, Error> {
         let settings = self.plan_quote(ledger, time, posting)?;
         let mut preview = self.describe_quote(ledger, &settings, posting.terms.tokens, 0)?;
-        if self.would_share_stock(time, posting.terms) {
-            preview.advice.warn(
-                "With your other quotes, this one needs more than the wallet has free. The best \
-                 prices are listed first, and the others for what is left."
-                    .into(),
-            );
+        let mut all = Vec::from_iter(self.quotes(time).map(|quote| quote.rate.part(quote.most)));
+        all.retain(|other| other.side == posting.terms.side);
+        all.push(posting.terms);
+        if all.len() > 1 && self.exceed_stock(posting.terms.side, all.into_iter()) {
+            preview.advice.warn(SHARED_STOCK_WARNING.into());
         }
         Ok(preview)
     }
 
-    fn would_share_stock(&self, time: u64, terms: Terms) -> bool {
-        let others = self.quotes(time).filter(|quote| quote.rate.side == terms.side);
-        let others = others.map(|quote| self.cost_of(quote.rate.part(quote.most)));
-        let free = Coins::of(self).free_soon().of_side(terms.side);
-        let free: u64 = free.iter().map(|output| output.worth(terms.side)).sum();
-        others
-            .reduce(u64::saturating_add)
-            .is_some_and(|others| others.saturating_add(self.cost_of(terms)) > free)
+    /// Whether those of `quotes` that are on one side need more than the wallet has free.
+    fn exceed_stock(&self, side: Side, quotes: impl Iterator<Item = Terms>) -> bool {
+        let costs = quotes.filter(|terms| terms.side == side).map(|terms| self.cost_of(terms));
+        let free = Coins::of(self).free_soon().of_side(side);
+        costs.fold(0, u64::saturating_add) > free.iter().map(|output| output.worth(side)).sum()
     }
 
     /// Changes the quote of item `id` in one write, and gives the item that now stands for it.
@@ -137,6 +137,7 @@ impl Wallet {
             self.postings.session.deadlines.remove(&quote);
         }
         self.post(quote, settings);
+        self.restate();
         let item = self.posted(quote)?.item;
         if self.last_event() == before {
             self.announce_again(item);
@@ -167,14 +168,26 @@ impl Wallet {
         let (quote, Settings { quoted: Quoted { rate, .. }, quota, .. }) =
             self.plan_requote(ledger, time, id, change)?;
         let posted = self.posted(quote)?;
-        let is_listed = self.is_active(quote) && self.is_negotiating(posted.item);
-        let retreats = is_listed && rate.cmp_for_taker(posted.settings.quoted.rate).is_gt();
-        Ok((!retreats).then(|| rate.part(self.tally(posted, quota).left())))
+        Ok((!self.retreats(quote, rate)).then(|| rate.part(self.tally(posted, quota).left())))
+    }
+
+    /// Whether a new `rate` would move a listed quote away from takers.
+    fn retreats(&self, quote: u64, rate: Terms) -> bool {
+        self.postings.get(quote).is_some_and(|posted| {
+            self.is_active(quote)
+                && self.is_negotiating(posted.item)
+                && rate.cmp_for_taker(posted.settings.quoted.rate).is_gt()
+        })
     }
 
     /// What is left of the wallet's active quotes and its standing offers.
     pub fn listed_terms(&self) -> Vec<Terms> {
-        let active = self.negotiating().filter(|(quote, _)| self.is_active(*quote));
+        self.listed_terms_without(|_| false)
+    }
+
+    fn listed_terms_without(&self, is_left_out: impl Fn(u64) -> bool) -> Vec<Terms> {
+        let active =
+            self.negotiating().filter(|(quote, _)| self.is_active(*quote) && !is_left_out(*quote));
         let quotes = active.map(|(_, posted @ Posted { settings, .. })| {
             settings.quoted.rate.part(self.tally(posted, settings.quota).left())
         });
@@ -229,7 +242,7 @@ impl Wallet {
             ));
         }
         let is_short = |stock: &Funds| self.capacity(stock, rate) < least.min(left);
-        let pause = self.shortage(settings, &self.stock(ledger)?, is_short);
+        let pause = self.shortage(settings, &self.stock(ledger, MAX_CLUSTER)?, is_short);
         let pause = pause.or_else(|| self.stake(None).is_none().then_some(NO_STAKE));
         warnings.extend(pause.map(|why| format!("The quote starts paused, because {why}.")));
         Ok(Preview {
@@ -245,20 +258,24 @@ impl Wallet {
         time: u64,
         posting: &Posting,
     ) -> Result<Settings, Error> {
-        let Posting { terms, least, seconds, least_fee_rate, fee_budget } = *posting;
-        let settings = Settings {
-            quoted: self.quoted(terms, terms.tokens, least, expiry(time, seconds)?)?,
-            quota: Quota { first_fill: 0, tokens: terms.tokens },
-            least,
-            least_fee_rate: least_fee_rate.map(fee_rate).transpose()?,
-            fee_budget: fee_budget.map_or(Ok(self.usual_fee_budget(terms)), budget)?,
-        };
+        let (settings, terms) = (self.settings_of(time, posting)?, posting.terms);
         self.check_funds(ledger, terms)?;
         self.check_place(time)?;
         if self.stake(None).is_none() && self.plan_stake(settings.fee_budget).is_none() {
             return Err(Error::WrongState(format!("no quote can be posted, as {NO_STAKE}")));
         }
         Ok(settings)
+    }
+
+    fn settings_of(&self, time: u64, posting: &Posting) -> Result<Settings, Error> {
+        let Posting { terms, least, seconds, least_fee_rate, fee_budget } = *posting;
+        Ok(Settings {
+            quoted: self.quoted(terms, terms.tokens, least, expiry(time, seconds)?)?,
+            quota: Quota { first_fill: 0, tokens: terms.tokens },
+            least,
+            least_fee_rate: least_fee_rate.map(fee_rate).transpose()?,
+            fee_budget: fee_budget.map_or(Ok(self.usual_fee_budget(terms.price)), budget)?,
+        })
     }
 
     fn plan_requote(
@@ -454,6 +471,7 @@ impl Wallet {
             least_fee_rate: self.least_fee_rate(&posted.settings) as f64 / 1000.0,
             fee_budget: self.fee_budget_left(posted).into(),
             needs_resume: self.needs_resume(id),
+            in_ladder: self.postings.of_item(id).is_some_and(|quote| self.postings.is_rung(quote)),
         })
     }
 

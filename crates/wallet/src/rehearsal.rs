@@ -166,7 +166,7 @@ impl Wallet {
     }
 
     /// The share of a maker that has one input, and change.
-    fn usual_share(&self, terms: Terms) -> Share {
+    pub(crate) fn usual_share(&self, terms: Terms) -> Share {
         let (dust, any) =
             (self.network.dust, |value| output(value, self.next_script(Branch::Coin)));
         let (brought, outputs) = match terms.side {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::coins::{Funds, Spendable};
 use crate::draft::{Draft, Fee, output, value_of};
 use crate::keys::Branch;
-use crate::limits::{FEE_RATE_KVB, MAX_CLUSTER, MAX_SHARE_INPUTS};
+use crate::limits::{FEE_RATE_KVB, LONGEST_CHAIN, MAX_CLUSTER, MAX_SHARE_INPUTS};
 use crate::lineage::Lineage;
 use crate::pending::cluster;
 use crate::postings::{Posted, Quota, Settings};
@@ -51,6 +51,8 @@ impl Share {
 #[derive(Clone, Debug, Default)]
 pub struct Reserved {
     pub outputs: BTreeSet<OutPoint>,
+    /// Those of them that are kept for as long as their shares last, and not just for a moment.
+    pub held: BTreeSet<OutPoint>,
     /// Of the same quote.
     pub tokens: u64,
     /// The coin that the taker asking now is likely to pay with.
@@ -89,14 +91,31 @@ impl Wallet {
             return Err(Error::Rescanning(self.scanned()));
         }
         let least_fee_rate = self.least_fee_rate(&posted.settings);
-        let mut funds = self.without_cheap_parents(&posted.settings, &self.stock(ledger)?);
+        let mut funds =
+            self.without_cheap_parents(&posted.settings, &self.stock(ledger, LONGEST_CHAIN)?);
         let mut stock = funds.of_side(terms.side);
         // A taker that pays with the change of an earlier fill joins that one's chain to this swap's.
-        // Two long chains that are joined fill up together, so it stays on its own.
+        // Outputs that are joined fill up together, so the taker waits its turn on its own chain. It may
+        // fill that to the end, where any other output would only be lost with it.
         let own_chain = cluster(&self.graph, reserved.taker.map(|coin| coin.txid));
         let is_on_chain = |output: &Spendable| own_chain.contains(&output.outpoint.txid);
-        if stock.iter().any(|it| is_on_chain(it) && it.worth(terms.side) >= self.cost_of(terms)) {
-            stock.retain(|output| output.confirmed || is_on_chain(output));
+        let longest =
+            |output: &Spendable| if is_on_chain(output) { LONGEST_CHAIN } else { MAX_CLUSTER };
+        stock.retain(|output| output.chain <= longest(output));
+        let enough = stock
+            .iter()
+            .filter(|it| is_on_chain(it) && it.worth(terms.side) >= self.cost_of(terms));
+        if let Some(is_held) = enough.map(|output| reserved.held.contains(&output.outpoint)).min() {
+            let may_join = |output: &Spendable| {
+                is_held
+                    || self.has_refused_spender(&output.outpoint)
+                    || reserved.displaced.contains(&output.outpoint)
+            };
+            let has_doubts = self.room(posted, posted.settings.quota).with(&[]).0
+                < tokens.0.saturating_add(reserved.tokens);
+            stock.retain(|output| {
+                is_on_chain(output) || output.confirmed && (has_doubts || may_join(output))
+            });
         }
         // The taker will ask providers about these outputs. Their verdict on a new parent takes only a
         // moment, so the quote stays listed meanwhile and the taker waits.
@@ -111,7 +130,7 @@ impl Wallet {
             reserved.outputs.iter().map(|it| cluster(&self.graph, [it.txid])).collect();
         stock.retain(|it| {
             let ahead = promised.iter().filter(|chain| chain.contains(&it.outpoint.txid));
-            it.chain + ahead.count() <= MAX_CLUSTER
+            it.chain + ahead.count() <= longest(it)
         });
         let needed = Tokens(tokens.0.saturating_add(reserved.tokens));
         let mut tied = self.tied_outputs(posted, &stock, needed).ok_or_else(gone)?;
@@ -131,6 +150,11 @@ impl Wallet {
             tag: self.tag_of_quote(quote, draft.spends()),
             quota: posted.settings.quota,
         })
+    }
+
+    /// Whether full nodes would take no swap that spends this coin of a taker's before the next block.
+    pub fn is_on_full_chain(&self, coin: OutPoint) -> bool {
+        self.view().get(coin.txid).is_some_and(|parent| parent.cluster > LONGEST_CHAIN)
     }
 
     /// The part of the stock that a quote trades from. A taker does not pay for a stranger's
@@ -284,8 +308,11 @@ impl Wallet {
 
     /// The most tokens that one swap can trade at a rate.
     pub(crate) fn capacity(&self, funds: &Funds, rate: Terms) -> Tokens {
-        let outputs = self.largest(rate.side, funds.of_side(rate.side));
-        self.affordable(outputs.iter().map(|output| output.worth(rate.side)).sum(), rate)
+        self.affordable(self.worth_in_one_swap(funds, rate.side), rate)
+    }
+
+    pub(crate) fn worth_in_one_swap(&self, funds: &Funds, side: Side) -> u64 {
+        self.largest(side, funds.of_side(side)).iter().map(|output| output.worth(side)).sum()
     }
 
     /// The most tokens that stock of this `worth` can trade at a rate.

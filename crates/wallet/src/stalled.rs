@@ -69,9 +69,15 @@ impl Wallet {
         Some((coin, self.graph.output(&coin)?.clone()))
     }
 
-    /// Why the wallet leaves a maker's refused swap open, if it does.
+    /// Why the wallet leaves a stalled swap open, if it does.
     pub(crate) fn pause_of_fill(&self, id: u64) -> Option<&'static str> {
-        let activity = self.activities.get(id).ok().filter(|it| it.quote.is_some())?;
+        let activity = self.activities.get(id).ok()?;
+        if activity.quote.is_none() {
+            return (activity.abandoned && self.stall_of(id) == Some(Stalled::Unsigned)).then_some(
+        "the wallet has no coin to cancel it, so its maker can complete it until you get some, \
+         or sell these tokens again",
+    );
+        }
         let (swap, _) = self.stall_of(id).and(self.read(activity).version(Role::Deal))?;
         matches!(self.plan_cheap_cancel(id, swap), Err(Error::Changed(_))).then_some(
             "the quote's fee budget can't pay to cancel it, so its taker can complete it until you \
@@ -150,7 +156,17 @@ impl Wallet {
         let activity = self.activities.get(id)?;
         let plan = match self.read(activity).version(Role::Deal) {
             Some((swap, _)) if activity.negotiation.is_some() => {
-                self.plan_cheap_cancel(id, swap)?
+                match self.plan_cheap_cancel(id, swap) {
+                    // A seller with no coin would never get its tokens back. Their next spend ends the swap instead.
+                    Err(short @ Error::InsufficientCoin { .. })
+                        if !activity.abandoned && !self.graph.txs[&swap].is_complete() =>
+                    {
+                        self.record(Record::Abandoned { id });
+                        self.restate();
+                        return Err(short);
+                    }
+                    plan => plan?,
+                }
             }
             _ => self.plan_renewal(id)?,
         };

@@ -18,7 +18,7 @@ use crate::lineage::{Lineage, WithPending};
 use crate::plan::Plan;
 use crate::postings::{Part, Posted, Quoted};
 use crate::record::Record;
-use crate::{Error, Ledger, Offer, Quote, Side, Terms, Wallet};
+use crate::{Error, Ledger, Offer, Quote, Side, Wallet};
 
 impl Wallet {
     /// What this wallet may bring to a swap: outputs that the other side can check against its own
@@ -43,9 +43,10 @@ impl Wallet {
         Ok(funds)
     }
 
-    /// What a maker trades from.
-    pub(crate) fn stock(&self, ledger: &dyn Ledger) -> Result<Funds, Error> {
-        self.swap_funds(ledger).map(|funds| self.without_blocked(funds))
+    /// What a maker trades from, on chains of up to this length.
+    pub(crate) fn stock(&self, ledger: &dyn Ledger, longest: usize) -> Result<Funds, Error> {
+        let funds = self.swap_funds_among(&Coins::within(self, longest), ledger)?;
+        Ok(self.without_blocked(funds))
     }
 
     /// The same as far as it can be told without the ledger, which is near enough for a listing.
@@ -63,20 +64,28 @@ impl Wallet {
         let active = quotes.filter(|&quote| self.is_active(quote));
         let mut active: Vec<_> =
             active.filter_map(|quote| Some((quote, self.postings.get(quote)?))).collect();
-        active.sort_by(|(_, a), (_, b)| {
-            let (a, b) = (a.settings.quoted.rate, b.settings.quoted.rate);
-            (a.side == Side::Buy).cmp(&(b.side == Side::Buy)).then_with(|| a.cmp_for_taker(b))
-        });
+        active.sort_by(|(_, a), (_, b)| a.settings.quoted.rate.cmp_in_book(b.settings.quoted.rate));
         let (mut tokens_taken, mut coin_taken) = (0, 0);
+        // Weighing the stock walks every chain, and a ladder's quotes all get the same result.
+        let mut weighed = BTreeMap::new();
         let allot = |(quote, posted): (u64, &Posted)| {
             let Quoted { rate, least, .. } = posted.settings.quoted;
             let taken = if rate.side == Side::Sell { &mut tokens_taken } else { &mut coin_taken };
-            let usable = self.without_cheap_parents(&posted.settings, stock);
-            let worth: u64 =
-                usable.of_side(rate.side).iter().map(|output| output.worth(rate.side)).sum();
+            let alike = (rate.side == Side::Sell, posted.settings.least_fee_rate);
+            let (outputs, worth, in_one_swap, usable) = weighed.entry(alike).or_insert_with(|| {
+                let usable = self.without_cheap_parents(&posted.settings, stock);
+                let outputs = usable.of_side(rate.side);
+                let worth: u64 = outputs.iter().map(|output| output.worth(rate.side)).sum();
+                let outputs = Vec::from_iter(outputs.iter().map(|output| output.outpoint));
+                (outputs, worth, self.worth_in_one_swap(&usable, rate.side), usable)
+            });
+            if self.line_output(quote, usable).is_err() {
+                return (quote, Tokens::ZERO);
+            }
+            let free = worth.saturating_sub(*taken).min(*in_one_swap);
             let most = self
-                .tradable(posted, &usable)
-                .min(self.affordable(worth.saturating_sub(*taken), rate));
+                .affordable(free, rate)
+                .min(self.room(posted, posted.settings.quota).with(outputs));
             // A quote that gets less than its least part is not listed.
             if most > Tokens::ZERO
                 && most >= least.min(self.tally(posted, posted.settings.quota).left())
@@ -138,7 +147,12 @@ impl Wallet {
                 let posted = self.postings.get(quote.id).filter(|_| self.lacks_stake())?;
                 Some((quote.id, self.plan_stake(self.fee_budget_left(posted))?))
             };
-            let shared: Vec<_> = own().filter(|quote| self.wants_split(quote)).collect();
+            let is_rung = |quote: &&Quote| self.postings.is_rung(quote.id);
+            let of_ladder =
+                own().filter(is_rung).map(|rung| self.takers_of(rung)).fold(0, u64::saturating_add);
+            let takers = |quote| if is_rung(&quote) { of_ladder } else { self.takers_of(quote) };
+            let shared: Vec<_> =
+                own().filter(|&quote| self.wants_split(quote, takers(quote))).collect();
             let plan = self.plan_restock(side, &shared).or_else(|| own().find_map(for_stake));
             let Some((quote, plan)) = plan else { continue };
             let id = self.carry_out(ledger, time, plan)?;
@@ -169,9 +183,9 @@ impl Wallet {
         (quote.most.0 / quote.least.0.max(1)).saturating_add(recent)
     }
 
-    /// Whether a quote by itself both needs a split and may pay for one.
-    fn wants_split(&self, quote: &Quote) -> bool {
-        self.takers_of(quote) >= 2 * FILLS_PER_OUTPUT as u64
+    /// Whether a quote, or the ladder that it is in, both needs a split for its `takers` and may pay for one.
+    fn wants_split(&self, quote: &Quote, takers: u64) -> bool {
+        takers >= 2 * FILLS_PER_OUTPUT as u64
             && self.postings.get(quote.id).is_some_and(|posted| self.fee_budget_left(posted) > 0)
     }
 
@@ -206,8 +220,20 @@ impl Wallet {
         plans.flatten().find(|plan| plan.funded.fee <= budget).map(|plan| (payer, plan))
     }
 
-    /// What the wallet has paid unasked for a quote's splits, and for cancelling its fills.
+    /// What the wallet has paid unasked for a quote's splits, and for cancelling its fills. The quotes of
+    /// the ladder share one budget.
     pub(crate) fn spent_of_budget(&self, posted: &Posted) -> u64 {
+        match self.postings.of_item(posted.item).is_some_and(|quote| self.postings.is_rung(quote)) {
+            true => self.spent_on_ladder(),
+            false => self.spent_on(posted),
+        }
+    }
+
+    pub(crate) fn spent_on_ladder(&self) -> u64 {
+        self.postings.paying_rungs().map(|rung| self.spent_on(rung)).sum()
+    }
+
+    fn spent_on(&self, posted: &Posted) -> u64 {
         let splits = posted.splits.iter().filter_map(|&id| self.activities.get(id).ok());
         let first_versions =
             splits.filter_map(|split| self.graph.txs[&split.txs.first()?.0].made.as_ref());
@@ -221,9 +247,9 @@ impl Wallet {
     }
 
     /// Enough for a few whole splits at today's rate, but only a small share of the quote's price.
-    pub(crate) fn usual_fee_budget(&self, terms: Terms) -> u64 {
+    pub(crate) fn usual_fee_budget(&self, price: u64) -> u64 {
         // The change, the payload and the rest of a transaction come to about four more outputs.
         let vbytes = 2 * INPUT_VBYTES + (STOCK_OUTPUTS as u64 + 4) * OUTPUT_VBYTES;
-        Fee::at(self.fee_estimate()).of(BUDGET_SPLITS * vbytes).min(terms.price / BUDGET_SHARE)
+        Fee::at(self.fee_estimate()).of(BUDGET_SPLITS * vbytes).min(price / BUDGET_SHARE)
     }
 }

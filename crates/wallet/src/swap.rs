@@ -14,7 +14,8 @@
 //!
 //! A swap is laid out as the taking of a standing offer is, so that the chain shows its price:
 //! output 0 pays the seller, and output 1 carries the buyer's tokens. The payment includes the coin
-//! that carried the tokens, unless the seller needs that for its token change.
+//! that carried the tokens, unless the seller needs that for its token change. A taker that sells with
+//! too little base coin takes the fee out of output 0, and its change is then exactly the dust amount.
 
 use bitcoin::psbt::raw::ProprietaryKey;
 use bitcoin::sighash::SighashCache;
@@ -175,6 +176,29 @@ impl Wallet {
         Ok(TakersInputs { outputs, least_fee_rate, surplus })
     }
 
+    /// As the taker: the input with the longest chain among those that it would bring to a swap. Its bond
+    /// names that one, so that the maker can keep the swap on the same chain.
+    pub fn likely_input(
+        &self,
+        ledger: &dyn Ledger,
+        ties: &Ties,
+        terms: Terms,
+        fees: FeeLimit,
+    ) -> Result<Option<OutPoint>, Error> {
+        let (theirs, fee) = (self.usual_share(terms.mirrored()), self.tied_fee(ties, fees)?);
+        let (mut draft, coin) = self.draft_proposal(ledger, ties.replaces, terms, &theirs, fee)?;
+        self.fund_coin(&mut draft, coin, 0, fee)?;
+        let own = draft.spends().filter(|from| !theirs.spends(from));
+        Ok(own.max_by_key(|from| self.view().get(from.txid).map(|parent| parent.cluster)))
+    }
+
+    /// As the taker: spends a coin last until it is mined, because a maker says that others have filled
+    /// its chain. Says whether that is news.
+    pub fn note_full_chain(&mut self, coin: OutPoint) -> bool {
+        self.on_full_chains.retain(|noted| self.graph.open.contains(&noted.txid));
+        self.graph.open.contains(&coin.txid) && self.on_full_chains.insert(coin)
+    }
+
     /// The swap still without the taker's coin, and the coin that it may use.
     fn draft_proposal(
         &self,
@@ -275,12 +299,17 @@ impl Wallet {
             input.final_script_witness =
                 Some(signed.witness.clone()).filter(|witness| !witness.is_empty());
         }
-        attach_parents(&mut psbt, own_parents);
-        psbt.proprietary.insert(
-            block_key(),
-            postcard::to_stdvec(&ledger.block()).expect("plain data always encodes"),
-        );
+        attach_basis(&mut psbt, own_parents, ledger);
         Ok((id, psbt))
+    }
+
+    /// As the taker: brings a proposal's parents and block up to date. A fork may have returned the
+    /// transactions that its tokens came in to the mempools, and the maker must then be shown them.
+    pub fn update_proposal(&self, ledger: &dyn Ledger, proposal: &mut Psbt) {
+        let own = spends(&proposal.unsigned_tx).filter(|from| self.own_key(from).is_some());
+        if let Ok(parents) = Lineage::of(&self.graph, own, &[]).to_show() {
+            attach_basis(proposal, parents, ledger);
+        }
     }
 
     /// Both sides' inputs and outputs, still without the taker's coin.
@@ -292,7 +321,8 @@ impl Wallet {
         }
         let [seller, buyer] = &legs;
         let inputs = [self.inputs_in(theirs), ours.inputs].concat();
-        let mut draft = Draft { inputs, ..Draft::default() };
+        let mut draft =
+            Draft { inputs, has_proceeds: terms.side == Side::Sell, ..Draft::default() };
         for (output, tokens) in [&seller[..1], &buyer[..1], &seller[1..], &buyer[1..]].concat() {
             match tokens {
                 Tokens(0) => draft.outputs.push(output),
@@ -413,6 +443,13 @@ impl Wallet {
         }
         Ok(())
     }
+}
+
+/// Tells the maker what a proposal rests on: the taker's unconfirmed parents, and its block.
+fn attach_basis(proposal: &mut Psbt, parents: Vec<Vec<u8>>, ledger: &dyn Ledger) {
+    let block = postcard::to_stdvec(&ledger.block()).expect("plain data always encodes");
+    proposal.proprietary = [(block_key(), block)].into();
+    attach_parents(proposal, parents);
 }
 
 /// The field of a proposal that names the block at which its taker checked it (BIP174).

@@ -61,6 +61,12 @@ impl Terms {
         if self.side == Side::Sell { cheaper } else { cheaper.reverse() }
     }
 
+    /// The order of the book: the asks and then the bids, each with the best for a taker first.
+    pub fn cmp_in_book(self, other: Self) -> std::cmp::Ordering {
+        let sides = (self.side == Side::Buy).cmp(&(other.side == Side::Buy));
+        sides.then_with(|| self.cmp_for_taker(other))
+    }
+
     /// The same check as [`Terms::new`] makes.
     pub fn check(self) -> Result<Self, Error> {
         Self::new(self.side, self.tokens.0.into(), self.price.into())

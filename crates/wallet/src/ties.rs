@@ -128,7 +128,8 @@ impl Wallet {
         let is_gone = spenders.any(|(_, spender)| {
             spender.block.is_some() || !spender.dead && spender.order > newest.order
         });
-        if is_gone || self.activities.get(id)?.is_cancel_asked(&self.graph) {
+        let item = self.activities.get(id)?;
+        if is_gone || item.abandoned || item.is_cancel_asked(&self.graph) {
             return Err(Error::WrongState(format!(
                 "another transaction has spent the coins of item {id}"
             )));

@@ -102,16 +102,15 @@ impl Wallet {
         Some(Voucher { outpoint, signature: self.sign_message(outpoint, message)?, proof })
     }
 
-    /// A bond by the coin that providers are likeliest to know. For another version of a `swap`
-    /// that is not yet complete, the coins in that one count too.
-    pub fn bond(&self, message: &[u8], swap: Option<u64>) -> Result<Bond, Error> {
-        let free = Coins::of(self).for_trade().coin.into_iter();
-        let free = free.max_by_key(|coin| (coin.confirmed, coin.value)).map(|coin| coin.outpoint);
-        let used = || {
-            let (txid, _) = self.activities.get(swap?).ok()?.txs.first()?;
-            self.graph.txs[txid].spends().find(|from| self.own_key(from).is_some())
+    /// A bond by `coin`, or else by the output that providers are likeliest to know.
+    pub fn bond(&self, message: &[u8], coin: Option<OutPoint>) -> Result<Bond, Error> {
+        let likeliest = || {
+            let funds = Coins::of(self).for_trade();
+            let free = funds.coin.into_iter().chain(funds.tokens);
+            free.max_by_key(|coin| (coin.confirmed, coin.value)).map(|coin| coin.outpoint)
         };
-        let coin = free.or_else(used).and_then(|at| Some((at, self.graph.output(&at)?.clone())));
+        let coin =
+            coin.or_else(likeliest).and_then(|at| Some((at, self.graph.output(&at)?.clone())));
         let (outpoint, output) = coin.ok_or_else(|| self.short_of_coin(self.network.dust, 0))?;
         let signature = self.sign_message(outpoint, message).ok_or(Error::Locked)?;
         Ok(Bond { outpoint, output, signature })

@@ -52,6 +52,8 @@ pub struct Wallet {
     pub(crate) outbox: Outbox,
     /// See [`Wallet::set_racing`]. It is not saved, since a restart ends every race.
     pub(crate) racing: Vec<u64>,
+    /// See [`Wallet::note_full_chain`]. It is not saved.
+    pub(crate) on_full_chains: std::collections::BTreeSet<bitcoin::OutPoint>,
     /// Worked out when it is first read, and dropped whenever a fact or an intent changes.
     pub(crate) view: OnceLock<View>,
     pub(crate) search: Search,
@@ -180,6 +182,7 @@ impl Wallet {
             fee_rates: BTreeMap::new(),
             verdicts: Verdicts::default(),
             racing: Vec::new(),
+            on_full_chains: Default::default(),
             outbox: Outbox::default(),
             unsaved: Vec::new(),
         }
@@ -287,7 +290,7 @@ impl Wallet {
             }
             Record::Attached { id, quote, part } => {
                 let item = self.activities.edit(id)?;
-                item.quote = Some(quote);
+                item.quote = (!matches!(part, Part::Rung)).then_some(quote);
                 item.is_restock |= matches!(part, Part::Split);
                 self.postings.attach(quote, id, part)?;
                 if let Some(order) = self.limit_orders.order_of(quote) {

@@ -10,7 +10,7 @@ from ..rule import Check
 from ..terms import is_fair, legs, lot, quote_terms
 
 _MOST_FILLS = 8
-_MOST_QUOTES = 8
+_MOST_QUOTES = 64
 _DUST = 330
 _SEQUENCES_WITH_A_RESERVE = range(0xFFFFFFFD - 2**29, 0xFFFFFFFD)
 _LISTING_S = 30
@@ -49,7 +49,7 @@ def fills_add_up(case: Case) -> Iterator[Check]:
 
 
 def quotes_are_few(case: Case) -> Iterator[Check]:
-    """A wallet has at most 8 live quotes open."""
+    """A wallet has at most 64 live quotes open."""
     for purse in case.purses:
         for view in purse.views:
             live = sum(item["state"] == "negotiating" for item in view.items.values())

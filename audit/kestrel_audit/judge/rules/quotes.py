@@ -127,7 +127,7 @@ def _resumptions(purse: Purse) -> Iterator[Call]:
     """The calls that may have resumed a quote. The repeat of an acknowledged change does not."""
     done = set()
     for call in purse.calls:
-        if call.route.startswith(QUOTES) and call.route.endswith(("/resume", "/change")):
+        if call.route.startswith(QUOTES) and call.route.endswith(("/resume", "/change", "/ladder")):
             if call.key not in done and (call.ok or call.code in UNSURE_CODES):
                 yield call
             if call.ok and call.key:

@@ -30,5 +30,6 @@ RUNS = [
     wallets.RING,
     money.MONEY,
     makers.RACES,
+    makers.LADDER,
     makers.BOOK,
 ]

@@ -27,6 +27,8 @@ _BOOK = "/v1/market/book?limit=500"
 _OFFERS = 90
 _BATCH = 15
 _RUSHES = 10
+_LADDER = "/v1/market/quotes/ladder"
+_RUNGS = 64
 
 _Step = Callable[[], Awaitable[object]]
 
@@ -34,8 +36,8 @@ _Step = Callable[[], Awaitable[object]]
 class _Market:
     """A maker with a single deposit and a live quote, and takers with a few outputs each."""
 
-    def __init__(self, stage: Stage, name: str, side: str) -> None:
-        self._stage, self._name, self._side = stage, name, side
+    def __init__(self, stage: Stage, name: str, side: str, takers_coins: int = 4) -> None:
+        self._stage, self._name, self._side, self._takers_coins = stage, name, side, takers_coins
         self._dice = stage.world.dice(f"market {name}")
 
     async def open(self, amount: int, *, hooked: bool = False) -> None:
@@ -44,7 +46,10 @@ class _Market:
             stage.guest_wallet(name, tokens=[_STOCK] * sells, coins=1, hooked=hooked),
             *(
                 stage.guest_wallet(
-                    f"{name}-t{n}", tokens=[] if sells else [1000] * 4, hooked=n % 2 == 1
+                    f"{name}-t{n}",
+                    tokens=[] if sells else [1000] * 4,
+                    coins=self._takers_coins,
+                    hooked=n % 2 == 1,
                 )
                 for n in range(_TAKERS)
             ),
@@ -55,11 +60,14 @@ class _Market:
         self.maker, *self.takers = (Trader(o, stage.chain, forgetful=False) for o in owners)
         # A node refuses a listing until it has heard the book.
         await must("the maker to know the book", partial(_knows_the_book, self.maker.owner))
+        await self._post(amount)
+        for taker in self.takers:
+            await must("the quote to be listed", partial(_sees_a_quote, taker.owner, sells))
+
+    async def _post(self, amount: int) -> None:
         terms = {"side": self._side, "tokens": str(amount), "price": str(amount * _RATES[0])}
         quote = await self.maker.owner.order("/v1/market/quotes", terms | {"seconds": 3600})
         self._quote = quote["id"]
-        for taker in self.takers:
-            await must("the quote to be listed", partial(_sees_a_quote, taker.owner, sells))
 
     async def take(self, taker: Trader) -> int:
         """Gives the number of swaps that the order made. Half of the limits bar some prices."""
@@ -131,6 +139,29 @@ class _Market:
             closing.set()
 
 
+class _Ladder(_Market):
+    """The maker bids with a ladder, and its takers begin with no base coin."""
+
+    def __init__(self, stage: Stage, name: str) -> None:
+        super().__init__(stage, name, "buy", takers_coins=0)
+
+    async def _post(self, amount: int) -> None:
+        self._size = amount // _RUNGS
+        await self.maker.owner.order(_LADDER, self._ladder())
+
+    async def reprice(self) -> None:
+        await self.maker.place(Order(_LADDER, self._ladder()))
+
+    def _ladder(self) -> Json:
+        best = self._dice.randint(*_RATES)
+        prices = (self._size * (best - step) for step in range(_RUNGS))
+        return {
+            "quotes": [
+                {"side": "buy", "tokens": str(self._size), "price": str(price)} for price in prices
+            ]
+        }
+
+
 async def _knows_the_book(owner: Owner) -> bool:
     book = await owner.client.call(_BOOK)
     return book.ok and book.reply["complete"]
@@ -174,6 +205,17 @@ async def maker_bids(stage: Stage) -> None:
     await market.open(20_000)
     async with market.in_full_swing():
         await asyncio.sleep(40)
+    async with market.in_full_swing(market.kill_someone):
+        await asyncio.sleep(40)
+    await market.withdraw()
+
+
+async def holders_sell_down_a_ladder(stage: Stage) -> None:
+    """Holders with no coin sell to 64 bids that move twice a second, under kills and forks."""
+    market = _Ladder(stage, "ladder")
+    await market.open(40 * _RUNGS)
+    async with market.in_full_swing():
+        await asyncio.sleep(30)
     async with market.in_full_swing(market.kill_someone):
         await asyncio.sleep(40)
     await market.withdraw()
@@ -268,6 +310,11 @@ RACES = Run(
         nodes=9, traders=0, copyists=0, guests=_TAKERS + 2, providers_fail=True, rough_mining=False
     ),
     [buyers_race_for_lots],
+)
+LADDER = Run(
+    "ladder",
+    Setting(nodes=9, traders=0, copyists=0, guests=_TAKERS + 1, rough_mining=False),
+    [holders_sell_down_a_ladder],
 )
 BOOK = Run(
     "book",

@@ -203,7 +203,9 @@ impl Filling {
             Stage::Swapping(fill, swap) if swap.is_unanswered() => fill,
             _ => return false,
         };
-        let Poll::Ready(silent) = self.roll_call.pass_silent(turn, &mut self.wish, fill) else {
+        let Poll::Ready(silent) =
+            self.roll_call.pass_silent(turn, &mut self.wish, (fill, self.began))
+        else {
             return false;
         };
         if let Stage::Swapping(..) = self.stage {
@@ -352,7 +354,6 @@ impl Filling {
         if self.races.ties().replaces.is_none() && self.rehearse(turn, ticket, fill)? {
             return Ok(false);
         }
-        self.roll_call.call(turn, fill);
         let (worst, ties) = (self.wish.worst_for(fill), self.races.ties().clone());
         let swap = Swap::new(stall.clone(), quote, fill.terms, worst, self.fees(ticket), ties);
         self.stage = Stage::Swapping(fill.clone(), swap.into());

@@ -144,9 +144,11 @@ impl RollCall {
         &mut self,
         turn: &mut Turn,
         wish: &mut Wish,
-        awaited: &Fill,
+        (awaited, since): (&Fill, Duration),
     ) -> Poll<Vec<Fill>> {
-        self.call_ahead(turn, wish, awaited);
+        if turn.has_reached(since + ROLL_CALL_AFTER) {
+            self.call_ahead(turn, wish, awaited);
+        }
         self.poll(turn);
         if self.is_absent(turn, awaited).is_ready() {
             return Poll::Pending;
@@ -161,22 +163,21 @@ impl RollCall {
         Poll::Ready(silent)
     }
 
-    /// Pings the makers that the order would try next, so that their waits run together.
+    /// Pings the awaited maker and those that the order would try next, if there are any, so that
+    /// their waits run together.
     fn call_ahead(&mut self, turn: &mut Turn, wish: &Wish, awaited: &Fill) {
-        let Some(ping) = self.ping_of(awaited).filter(|ping| !ping.has_called_ahead) else {
-            return;
-        };
-        if ping.poll(turn).is_ready() || !turn.has_reached(ping.began + ROLL_CALL_AFTER) {
+        if self.ping_of(awaited).is_some_and(|ping| ping.has_called_ahead) {
             return;
         }
-        ping.has_called_ahead = true;
-        let (mut rest, mut last) = (wish.clone(), awaited.clone());
-        for _ in 0..ROLL_CALL_MAKERS {
-            let Some(next) = next_maker(turn, &mut rest, &last) else { break };
-            self.call(turn, &next);
-            last = next;
-        }
-        if last != *awaited {
+        let mut rest = wish.clone();
+        let rows =
+            std::iter::successors(Some(awaited.clone()), |last| next_maker(turn, &mut rest, last));
+        let rows = Vec::from_iter(rows.take(1 + ROLL_CALL_MAKERS));
+        if rows.len() > 1 {
+            // A maker that has answered earlier may have gone to sleep since.
+            self.pings.retain(|_, ping| ping.is_answered != Poll::Ready(true));
+            rows.iter().for_each(|row| self.call(turn, row));
+            self.ping_of(awaited).into_iter().for_each(|ping| ping.has_called_ahead = true);
             self.own_line = OwnLine::Timing(Box::default(), turn.now());
         }
     }

@@ -3,7 +3,7 @@
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use bitcoin::Transaction;
+use bitcoin::{Psbt, Transaction};
 use kestrel_wallet::limits::MAX_QUERY_OUTPUTS;
 use kestrel_wallet::{Error, FeeLimit, Share, Terms, Ties};
 
@@ -13,8 +13,8 @@ use super::line::MakerCall;
 use super::unspent::{SpendWatch, UnspentCheck, Verdict, connect};
 use crate::Stall;
 use crate::limits::{
-    BLOCK_WAIT, FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, RIVAL_PAUSE, RIVAL_TIME, SETTLE_TRIES,
-    SHARE_TIME, SIGN_WITHIN,
+    BLOCK_WAIT, FIRM_FOR, MAKER_WAITS, MAX_COINS_TRIED, MAX_VERSIONS, RIVAL_PAUSE, RIVAL_TIME,
+    SETTLE_TRIES, SHARE_TIME, SIGN_WITHIN,
 };
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::row::better;
@@ -34,6 +34,8 @@ pub(super) struct Swap {
     fees: FeeLimit,
     ties: Ties,
     signed: Option<Signed>,
+    /// How many of the taker's coins the maker has refused for their chains.
+    coins_tried: u8,
     stage: Stage,
 }
 
@@ -55,7 +57,7 @@ enum Stage {
         check: UnspentCheck,
         own: OwnCheck,
     },
-    Settling(Asking),
+    Settling(Box<Psbt>, Asking),
     /// The maker has not completed the swap, for this cause. Providers are asked whether it still can.
     Ending(String, SpendWatch),
 }
@@ -88,7 +90,17 @@ impl Swap {
         fees: FeeLimit,
         ties: Ties,
     ) -> Self {
-        Self { stall, quote, terms, limit, fees, ties, signed: None, stage: Stage::Starting }
+        Self {
+            stall,
+            quote,
+            terms,
+            limit,
+            fees,
+            ties,
+            signed: None,
+            coins_tried: 0,
+            stage: Stage::Starting,
+        }
     }
 
     /// Whether the maker has yet to give any answer.
@@ -115,17 +127,24 @@ impl Swap {
     }
 
     fn step(&mut self, turn: &mut Turn) -> Poll<Result<Option<Milestone>, Failure>> {
+        let ties = self.present_ties();
         Poll::Ready(match &mut self.stage {
             Stage::Starting => self.ask_for_share(turn).map(|()| None),
             Stage::Sharing(ticket, asking) => {
                 let reply = ready!(asking.poll(turn, &self.stall));
                 let (ticket, asked) = (*ticket, asking.asked);
+                if let (Some(Reply::Refused(Refusal::FullChain)), Request::Share { bond, .. }) =
+                    (&reply, &asking.request)
+                    && self.coins_tried < MAX_COINS_TRIED
+                    && turn.wallet.note_full_chain(bond.outpoint)
+                {
+                    self.coins_tried += 1;
+                    return Poll::Ready(self.ask_for_share(turn).map(|()| None));
+                }
                 self.take_share(turn, reply, ticket, asked).map(|()| None)
             }
             Stage::Checking { firm, check, own } => {
-                let replaces = self.signed.as_ref().map(|signed| signed.id).or(self.ties.replaces);
-                let has_own =
-                    own.poll(turn, firm, &Ties { replaces, ..self.ties.clone() }, self.fees);
+                let has_own = own.poll(turn, firm, &ties, self.fees);
                 let (verdict, firm) = (ready!(check.poll(turn)), firm.clone());
                 if verdict == Verdict::Unspent {
                     ready!(has_own)?;
@@ -140,7 +159,14 @@ impl Swap {
                 }
                 self.sign(turn, firm, verdict)
             }
-            Stage::Settling(asking) => {
+            Stage::Settling(psbt, asking) => {
+                if let Request::Settle { proposal, .. } = &mut asking.request
+                    && asking.waits > 0
+                    && turn.wallet.ready_to_sign(turn.ledger).is_ok()
+                {
+                    turn.wallet.update_proposal(turn.ledger, psbt);
+                    *proposal = psbt.serialize();
+                }
                 let reply = ready!(asking.poll(turn, &self.stall));
                 self.complete(turn, reply)
             }
@@ -157,12 +183,19 @@ impl Swap {
         })
     }
 
+    /// The order's ties, unless this swap has a version of its own to replace.
+    fn present_ties(&self) -> Ties {
+        let replaces = self.signed.as_ref().map(|signed| signed.id).or(self.ties.replaces);
+        Ties { replaces, ..self.ties.clone() }
+    }
+
     fn ask_for_share(&mut self, turn: &mut Turn) -> Result<(), Failure> {
         let ticket = Ticket(turn.secret());
-        let bond = turn.wallet.bond(
-            &ticket.bond_text(&self.stall.key),
-            self.signed.as_ref().map(|it| it.id).or(self.ties.replaces),
-        )?;
+        // Signing reports whatever keeps the wallet from funding the swap.
+        let coin =
+            turn.wallet.likely_input(turn.ledger, &self.present_ties(), self.terms, self.fees);
+        let bond =
+            turn.wallet.bond(&ticket.bond_text(&self.stall.key), coin.unwrap_or_default())?;
         let (quote, terms) = (self.quote, self.terms.mirrored());
         let request = Request::Share { ticket, quote, terms, bond: bond.into() };
         connect(turn);
@@ -209,9 +242,9 @@ impl Swap {
                     (quote.id, terms.mirrored(), Stage::Starting);
                 Ok(())
             }
-            Some(Reply::Refused(refusal @ (Refusal::Gone | Refusal::Wait))) => {
-                Err(Failure::Stale(refusal.to_string()))
-            }
+            Some(Reply::Refused(
+                refusal @ (Refusal::Gone | Refusal::Wait | Refusal::FullChain),
+            )) => Err(Failure::Stale(refusal.to_string())),
             Some(Reply::Refused(refusal)) => Err(Failure::Row(refusal.to_string())),
             _ => Err(Failure::Row("the maker can't be reached".into())),
         }
@@ -255,7 +288,8 @@ impl Swap {
             }
         };
         let request = Request::Settle { ticket, proposal: proposal.serialize() };
-        self.stage = Stage::Settling(Asking::new(request, SETTLE_TRIES, asked + FIRM_FOR));
+        let asking = Asking::new(request, SETTLE_TRIES, asked + FIRM_FOR);
+        self.stage = Stage::Settling(proposal.into(), asking);
         let versions = self.signed.as_ref().map_or(1, |old| old.versions + 1);
         let signed = Signed { id, versions, share, has_lapsed: false };
         let is_first = self.signed.replace(signed).is_none();

@@ -4,7 +4,9 @@ mod faults;
 mod keys;
 mod limit_orders;
 mod losers;
+mod proceeds;
 mod restarts;
+mod stock;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

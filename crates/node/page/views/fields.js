@@ -2,9 +2,15 @@
 
 import { readAmount, readNumber } from "../api.js";
 import { h } from "../dom.js";
-import { field, select } from "../widgets.js";
+import { choice, field, select } from "../widgets.js";
 
 /** @typedef {Record<string, string>} Values */
+
+export const LIFETIMES = { 600: "10 minutes", 3600: "1 hour", 86400: "1 day" };
+
+export function lifetimeField(name = "seconds") {
+  return choice("Lasts", name, LIFETIMES);
+}
 
 export function tokensField() {
   return field("Amount", "tokens", { inputmode: "numeric" }, "KST");

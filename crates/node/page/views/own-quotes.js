@@ -8,6 +8,7 @@ import { Task } from "../task.js";
 import { refresh } from "../watch.js";
 import { badge, button, card, note } from "../widgets.js";
 import { inspect } from "./item.js";
+import { ladderButton } from "./ladder.js";
 import { askChange } from "./quotes.js";
 import { describeState } from "./states.js";
 
@@ -15,7 +16,7 @@ const resuming = new Task();
 
 export function ownQuotes() {
   const quotes = feeds.quotes.value?.items ?? [];
-  return quotes.length > 0 && card("Your live quotes", null, quotes.map(line));
+  return quotes.length > 0 && card("Your live quotes", ladderButton(), quotes.map(line));
 }
 
 /** @param {Activity} quote */

@@ -9,6 +9,7 @@ import { canTrade } from "../state.js";
 import { Task } from "../task.js";
 import { button, card, facts, field, form, submitButton, unknown } from "../widgets.js";
 import { priceField, readLot } from "./fields.js";
+import { ladderButton } from "./ladder.js";
 import { legs, titleOf } from "./states.js";
 
 /** @typedef {import("./fields.js").Values} Values */
@@ -89,7 +90,7 @@ export function askChange(quote, feed) {
 export function quotesCard() {
   return card(
     "Live quotes",
-    null,
+    ladderButton(),
     h(
       "p",
       {},

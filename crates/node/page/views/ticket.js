@@ -9,7 +9,16 @@ import { review } from "../review.js";
 import { canTrade, confirmedBalance, redraw } from "../state.js";
 import { Task } from "../task.js";
 import { button, choice, field, form, segments, submitButton } from "../widgets.js";
-import { feeField, priceField, readFeeRate, readLot, readPrice, tokensField } from "./fields.js";
+import {
+  feeField,
+  lifetimeField,
+  LIFETIMES,
+  priceField,
+  readFeeRate,
+  readLot,
+  readPrice,
+  tokensField,
+} from "./fields.js";
 import { quoteSettings, readQuoteSettings } from "./quotes.js";
 import { receive } from "./receive.js";
 
@@ -18,7 +27,6 @@ import { receive } from "./receive.js";
 /** @typedef {{ label: string, hint: string, fields: () => Child, read: Reader }} Method */
 
 const TABS = { buy: "Buy", sell: "Sell", send: "Send", receive: "Receive" };
-const LIFETIMES = { 600: "10 minutes", 3600: "1 hour", 86400: "1 day" };
 /** In seconds. An offer with 0 has no end. */
 const OFFER_LIFETIMES = {
   0: "Until I cancel it",
@@ -54,7 +62,7 @@ export function ticket() {
       h(
         "div.note.plain.stack",
         {},
-        "You need base coin to buy tokens and to pay fees.",
+        "You need base coin to buy tokens and to pay fees. A sale at the market’s price pays its fee out of the proceeds.",
         button("Fund the wallet", () => show("receive")),
       ),
     tab === "receive" ? receive() : tab === "send" ? send() : trade(tab),
@@ -130,12 +138,7 @@ function methodsOf(side) {
     quote: {
       label: "At my price, while I am online",
       hint: "Posts a live quote. Others can take any part, and cancelling is free.",
-      fields: () => [
-        tokensField(),
-        priceField("Price", true),
-        choice("Lasts", "seconds", LIFETIMES),
-        quoteSettings(),
-      ],
+      fields: () => [tokensField(), priceField("Price", true), lifetimeField(), quoteSettings()],
       read: async (values) =>
         liveQuote({
           side,

@@ -3,6 +3,7 @@
 //! On a node that does not trade, and on a relay while the book is empty, its tasks stay parked.
 
 mod exchange;
+mod ladder;
 mod orders;
 mod quotes;
 mod routes;
@@ -84,7 +85,11 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
     let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
     let mailbox = setup.mailbox(Service::Market);
     setup.private_routes(
-        routes::routes().merge(orders::routes()).merge(quotes::routes()).with_state(market.clone()),
+        routes::routes()
+            .merge(orders::routes())
+            .merge(quotes::routes())
+            .merge(ladder::routes())
+            .with_state(market.clone()),
     );
     setup.spawn(exchange::run(market.clone(), mailbox, notes));
     setup.spawn(market.clone().spread(inbox));

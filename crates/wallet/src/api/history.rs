@@ -146,6 +146,9 @@ pub struct LiveQuote {
     pub fee_budget: Units,
     /// Whether a restart has paused it. `POST /v1/market/quotes/resume` lists it again.
     pub needs_resume: bool,
+    /// The next change of the ladder changes or ends it.
+    #[serde(default)]
+    pub in_ladder: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -6,6 +6,7 @@ mod events;
 mod history;
 mod holdings;
 mod keys;
+mod ladder;
 mod orders;
 
 use std::fmt;
@@ -17,6 +18,7 @@ pub use self::events::*;
 pub use self::history::*;
 pub use self::holdings::*;
 pub use self::keys::*;
+pub use self::ladder::*;
 pub use self::orders::*;
 use crate::amount::excerpt;
 

@@ -34,7 +34,7 @@ impl Wallet {
         } else if self.coverage().is_far_behind() {
             Some("the wallet is still searching the chain")
         } else if self.is_beyond_limit(id) {
-            Some("a failed swap has brought back an older quote, and only 8 can be listed")
+            Some("a failed swap has brought back an older quote, and only 64 can be listed")
         } else if self.postings.obstacle.is_some() {
             self.postings.obstacle
         } else if self.stake(None).is_none() {

@@ -8,9 +8,9 @@ use kestrel_messages::Cause;
 use super::{Doubt, Footing, Prospect, Standing, View};
 use crate::Table;
 use crate::activity::{Activities, Activity, Role};
-use crate::graph::{Graph, Known};
+use crate::graph::{Graph, Known, spends};
 use crate::keys::Keychain;
-use crate::pending::cluster;
+use crate::pending::{cluster, progeny};
 use crate::verdicts::Verdicts;
 
 /// The one ranking of conflicting transactions. Earlier fields weigh more, and the greater wins.
@@ -54,6 +54,14 @@ struct Node<'a> {
 }
 
 impl Node<'_> {
+    /// A swap that its maker has not completed, and that the owner no longer waits for.
+    fn is_abandoned_swap(&self) -> bool {
+        self.is_swap
+            && !self.known.is_complete()
+            && !self.known.was_mined
+            && self.item_as(Role::Deal).is_some_and(|item| item.abandoned)
+    }
+
     fn item_as(&self, role: Role) -> Option<&Activity> {
         self.purpose.filter(|(_, own)| *own == role).map(|(item, _)| item)
     }
@@ -239,7 +247,7 @@ impl<'a> Pass<'a> {
                 && rival.item_as(Role::Deal).is_some()
                 && rival.known.stamp > node.known.stamp
         };
-        let has_lapsed = is_unsigned && self.rivals(node).any(is_newer);
+        let has_lapsed = is_unsigned && self.rivals(node).any(is_newer) || node.is_abandoned_swap();
         let is_lost = matches!(doubt, Some(Doubt::Missing | Doubt::Ended))
             || self.is_refused_swap(node)
             || has_lapsed;
@@ -357,6 +365,7 @@ impl<'a> Pass<'a> {
                     .all(|txid| self.nodes[txid].found.doubt != Some(Doubt::Missing))
         };
         let holds_inputs = !self.is_refused_swap(node)
+            && !node.is_abandoned_swap()
             && (!is_standby || node.item_as(Role::Cancel).is_some_and(guards_offer));
         let found = &mut self.nodes[at].found;
         found.standing = footing.map_or(found.standing, Standing::Leading);
@@ -375,13 +384,29 @@ impl<'a> Pass<'a> {
     }
 
     fn measure_clusters(&mut self) {
-        for txid in &self.graph.open {
-            if self.nodes[txid].found.cluster == 0 {
-                let members = cluster(self.graph, [*txid]);
-                let foreign = members.iter().flat_map(|member| &self.graph.txs[member].foreign);
-                let size =
+        let graph = self.graph;
+        // The other side's parents that only lead up to a swap lengthen no chain but that swap's. So one
+        // taker's long chain leaves the other pieces of a split free.
+        let hangs_on_cluster = |member: &Txid| {
+            let mut inputs = graph.txs[member].foreign.iter().flat_map(|parent| spends(&parent.tx));
+            inputs.any(|from| graph.open.contains(&from.txid))
+        };
+        for txid in &graph.open {
+            if self.nodes[txid].found.cluster > 0 {
+                continue;
+            }
+            let members = cluster(graph, [*txid]);
+            let swaps =
+                members.iter().copied().filter(|member| !graph.txs[member].foreign.is_empty());
+            let (shared, apart): (Vec<_>, Vec<_>) = swaps.partition(hangs_on_cluster);
+            let below =
+                Vec::from_iter(apart.into_iter().map(|swap| (swap, progeny(graph, [swap]))));
+            for member in &members {
+                let above = below.iter().filter(|(_, progeny)| progeny.contains(member));
+                let swaps = above.map(|(swap, _)| swap).chain(&shared);
+                let foreign = swaps.flat_map(|swap| &graph.txs[swap].foreign);
+                self.nodes[member].found.cluster =
                     members.len() + BTreeSet::from_iter(foreign.map(|parent| parent.txid)).len();
-                members.iter().for_each(|member| self.nodes[member].found.cluster = size);
             }
         }
     }

@@ -112,18 +112,18 @@ fn coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment() {
 }
 
 #[test]
-fn a_ninth_quote_reads_paused() {
+fn one_quote_too_many_reads_paused() {
     let (mut world, mut maker, mut taker) = market();
     let first = post(&mut maker, &world, Terms { tokens: Tokens(100), ..ASK });
     let failed = swap(&mut world, &mut maker, &mut taker, first, 100);
-    (0..8).for_each(|_| _ = post(&mut maker, &world, Terms { tokens: Tokens(100), ..ASK }));
+    (0..64).for_each(|_| _ = post(&mut maker, &world, Terms { tokens: Tokens(10), ..ASK }));
     crate::making::back_out(&mut world, &taker, &failed);
     world.mine(1);
     maker.sync(&mut world);
     let open = maker.items().into_iter().filter(|item| item.state == State::Negotiating);
     let (paused, listed): (Vec<_>, Vec<_>) = open.partition(|item| item.paused.is_some());
-    assert_eq!((paused.len(), listed.len(), maker.wallet.open_quotes(0).len()), (1, 8, 8));
-    assert_eq!(paused[0].id, first + 8);
+    assert_eq!((paused.len(), listed.len(), maker.wallet.open_quotes(0).len()), (1, 64, 64));
+    assert_eq!(paused[0].id, first + 64);
 }
 
 #[test]

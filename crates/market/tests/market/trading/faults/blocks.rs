@@ -271,3 +271,48 @@ fn a_provider_that_only_seemed_behind_is_asked_again_and_one_that_is_behind_gets
         assert_eq!(floor.results.pop().unwrap().is_ok(), catches_up);
     }
 }
+
+impl Floor {
+    /// The taker signs a swap of 100 tokens, and a fork of this depth comes before the maker hears of it.
+    fn fork_under_swap(&mut self, side: Side, depth: u32) -> State {
+        self.results.clear();
+        self.nodes[TAKER].delay = seconds(0.5);
+        self.nodes[TAKER].trading.order(side, purchase(100, 10_000), None);
+        while self.nodes[TAKER].trader.items()[0].state != State::Signed {
+            assert!(self.results.is_empty(), "{:?}", self.results);
+            self.run(seconds(0.1));
+        }
+        self.world.reorganise(depth, Vec::new());
+        self.settle();
+        for _ in 0..3 {
+            self.run(seconds(30.0));
+            self.mine();
+        }
+        self.nodes[TAKER].trader.items()[0].state
+    }
+}
+
+#[test]
+fn a_fork_that_lengthens_the_chain_under_a_signed_swap_costs_its_taker_nothing() {
+    let posting = Posting { fee_budget: Some(Units(0)), ..Posting::new(ASK, Tokens(1), 3_600) };
+    let mut floor = Floor::with(2, posting);
+    for _ in 0..2 {
+        for _ in 0..13 {
+            floor.nodes[TAKER + 1].trading.order(Side::Buy, purchase(6, 600), None);
+            floor.run(seconds(1.0));
+            floor.results.pop().unwrap().unwrap();
+        }
+        floor.mine();
+    }
+    assert_eq!(floor.fork_under_swap(Side::Buy, 2), State::Confirmed);
+}
+
+#[test]
+fn a_fork_that_unmines_a_sellers_tokens_under_its_signed_swap_costs_it_nothing() {
+    let bid = Terms { side: Side::Buy, ..ASK };
+    let mut floor = Floor::with(1, Posting::new(bid, Tokens(100), 3_600));
+    let split = Action::Split { asset: Holding::Tokens, output: None, parts: 2 };
+    floor.nodes[TAKER].trader.place(&mut floor.world, split);
+    floor.mine();
+    assert_eq!(floor.fork_under_swap(Side::Sell, 1), State::Confirmed);
+}
