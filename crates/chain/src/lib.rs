@@ -40,7 +40,9 @@ pub use params::{Params, ParamsError, Pow, Retarget, VersionFloor};
 pub use pool::Pool;
 pub use reader::{Reader, write_varint};
 pub use run::{Choices, Lexicon, Name, Noun, Term, outpoint_key, owner_key};
-pub use run::{FalseProof, Prover, Run, RunError, Span, Statement, StatementError, Tree, Verifier};
+pub use run::{
+    Extent, FalseProof, Prover, Run, RunError, Span, Statement, StatementError, Tree, Verifier,
+};
 pub use sheet::Sheet;
 pub use slice::Slice;
 pub use thin::ThinSlice;

@@ -16,6 +16,9 @@ pub const MAX_WIRE_BYTES: usize = 1_150_000;
 
 /// Blocks in a run. Thirty blocks of 2,140 transactions just fit one proof.
 pub const RUN_BLOCKS: u32 = 30;
+
+/// An interim run has the first blocks of a span that is still growing, in a multiple of this many.
+pub const INTERIM_STEP_BLOCKS: u32 = 5;
 /// A run's names keep their meanings in the ledgers of so many blocks before its span. So three runs can
 /// be checked while a fourth is applied.
 pub const NAME_LEAD_BLOCKS: u32 = 3 * RUN_BLOCKS;

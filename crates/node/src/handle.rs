@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Span};
+use kestrel_chain::{BlockId, Extent};
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{
     Annex, Callee, CatchUp, Command, Done, Event, Frontier, Observations, PeerId, ProviderReport,
@@ -46,7 +46,7 @@ pub(crate) struct Shared {
     pub expected_providers: watch::Sender<ProviderSet>,
     pub reach: watch::Sender<Reach>,
     pub catch_up: watch::Sender<Option<CatchUp>>,
-    pub span_to_prove: watch::Sender<Option<Span>>,
+    pub run_to_prove: watch::Sender<Option<Extent>>,
     pub events: broadcast::Sender<Event>,
     pub storage: watch::Sender<Storage>,
     /// The pinned release snapshot, while the store holds it whole.
@@ -118,7 +118,7 @@ impl Handle {
             expected_providers: watch::Sender::default(),
             reach: watch::Sender::default(),
             catch_up: watch::Sender::default(),
-            span_to_prove: watch::Sender::default(),
+            run_to_prove: watch::Sender::default(),
             events: broadcast::Sender::new(EVENT_QUEUE),
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
@@ -305,14 +305,14 @@ impl Handle {
         let _ = self.0.requests.send(Request::Command(Command::Annex { block, annex })).await;
     }
 
-    /// The span that a provider's machine wants proven now.
-    pub fn span_to_prove(&self) -> watch::Receiver<Option<Span>> {
-        self.0.span_to_prove.subscribe()
+    /// The run that a provider's machine wants proven now.
+    pub fn run_to_prove(&self) -> watch::Receiver<Option<Extent>> {
+        self.0.run_to_prove.subscribe()
     }
 
-    /// Gives the machine the front of that span's run, or `None` if it could not be proven.
-    pub async fn proven(&self, span: Span, front: Option<Bytes>) {
-        let _ = self.0.requests.send(Request::Command(Command::Proven { span, front })).await;
+    /// Gives the machine the front of that run, or `None` if it could not be proven.
+    pub async fn proven(&self, extent: Extent, front: Option<Bytes>) {
+        let _ = self.0.requests.send(Request::Command(Command::Proven { extent, front })).await;
     }
 
     /// Runs `errand` on the ledger's thread, between two jobs. If it moves the tip, it must return the

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Chain, Span};
+use kestrel_chain::{BlockId, Chain, Extent};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -220,8 +220,8 @@ pub enum Command {
     WantHost,
     /// The provider's full node rejected this block.
     Dissent { block: BlockId },
-    /// Answers [`Event::Prove`] with the front of the span's run, which has its proofs. `None` if proving failed.
-    Proven { span: Span, front: Option<Bytes> },
+    /// Answers [`Event::Prove`] with the front of the extent's run, which has its proofs. `None` if proving failed.
+    Proven { extent: Extent, front: Option<Bytes> },
     /// What a provider signs for wallets while this block is its tip.
     Annex { block: BlockId, annex: Annex },
 }
@@ -299,7 +299,7 @@ pub enum Event {
     },
     /// A provider should prove the applied blocks of this span, in the background, and reply with
     /// [`Command::Proven`]. `None` withdraws the last such request.
-    Prove(Option<Span>),
+    Prove(Option<Extent>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,7 +5,7 @@
 //! `Pool` takes effect before any later job starts.
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Chain, Checkpoint, Header, Span};
+use kestrel_chain::{BlockId, Chain, Checkpoint, Extent, Header};
 use kestrel_ledger::{LedgerHash, Proven};
 
 use crate::{Edition, Form, Heights, PastBlock, PeerId, ProviderId, RunId, RunInventory, SliceSet};
@@ -45,12 +45,12 @@ pub enum Job {
     CheckRun { run: RunId, edition: Edition, parts: Vec<(u8, Vec<Bytes>)>, hold: Vec<BlockId> },
     /// Holds these blocks of a logged run, and drops the run if it is damaged or of another branch.
     LoadRun { run: RunId, hold: Vec<BlockId> },
-    /// Builds the run of a span of the applied chain from logged bundles, and logs it. With no `front` it is bare.
-    BuildRun { span: Span, front: Option<Bytes> },
+    /// Builds the run of an extent of the applied chain from logged bundles, and logs it. With no `front` it is bare.
+    BuildRun { extent: Extent, front: Option<Bytes> },
     /// Reads a part of a logged run, to serve it.
     ReadRun { run: RunId, index: u8 },
-    /// Looks up the last block of a span on the applied chain.
-    ReadSpan { span: Span },
+    /// Looks up the last block of an extent on the applied chain.
+    ReadRunEnd { extent: Extent },
     /// Says what the log of runs holds.
     ListRuns,
     /// Drops the runs of these spans, in this order, until the log takes at most `to_bytes`. It is answered like `ListRuns`.
@@ -177,7 +177,7 @@ pub enum Done {
     },
     /// `None` if the part is missing or damaged.
     RunRead(Option<Bytes>),
-    SpanRead(Option<BlockId>),
+    RunEndRead(Option<BlockId>),
     Runs(RunInventory),
 
     /// `held_from` and `proven` are as in [`Resume`](crate::Resume).

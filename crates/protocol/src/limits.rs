@@ -521,11 +521,11 @@ pub(crate) const HISTORY_GROWTH_PERCENT: [u64; 2] = [40, 8];
 
 // Runs
 
-/// A span has a run once this many blocks follow it.
-pub const SETTLED_BLOCKS: u32 = 6;
-/// A provider that was not the first to prove the last span waits this many blocks more, and one for
+/// A run is made once this many blocks follow it.
+pub const SETTLED_BLOCKS: u32 = 2;
+/// A provider that was not the first to prove the last run waits this many blocks more, and one for
 /// each provider before it in the roster.
-pub const PROVING_WAIT_BLOCKS: u32 = 10;
+pub const PROVING_WAIT_BLOCKS: u32 = 2;
 /// Every run has this many parts. The first few of a proven run hold its proofs, and the last ones
 /// its glossary if it has names.
 pub const RUN_PARTS: usize = 32;

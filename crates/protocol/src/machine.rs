@@ -420,7 +420,7 @@ impl Machine {
             }
             Message::RunPart { run, index, chunk, chunks, bytes } => self
                 .fetch(|it, _, out| it.on_run_part(out, id, (run, index), (chunk, chunks), bytes)),
-            Message::NoRun { run } => self.downloads.on_no_run(id, run),
+            Message::NoRun { run } => self.fetch(|it, view, out| it.on_no_run(view, out, id, run)),
             Message::CancelRun { run, parts } => self.uploads.cancel_run(id, run, parts),
             Message::Monitor(message) => self.on_monitor_message(id, &message),
             Message::Unknown => {}
@@ -467,7 +467,7 @@ impl Machine {
                 }
                 self.serve(|it, cx| it.on_item_read(cx, bytes));
             }
-            Done::SpanRead(last) => self.on_span_read(last),
+            Done::RunEndRead(last) => self.on_run_end_read(last),
             Done::Runs(inventory) => self.on_runs_listed(inventory),
             Done::Stalled { block, cause } => {
                 self.replay.on_stalled(self.out.now, block, &cause);
@@ -486,7 +486,9 @@ impl Machine {
             Command::Answer { peer, call, body } => self.answer(peer, call, body),
             Command::Tell { peer, service, body } => self.tell(peer, service, body),
             Command::Expel { peer } => self.expel(peer),
-            Command::Proven { span, front } => self.stocker.on_proven(&mut self.out, span, front),
+            Command::Proven { extent, front } => {
+                self.stocker.on_proven(&mut self.out, extent, front)
+            }
             Command::Annex { block, annex } => {
                 self.signer.iter_mut().for_each(|signer| signer.annex.set(block, annex));
                 self.alarms.review.ring();

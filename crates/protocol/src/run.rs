@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use kestrel_chain::{BlockId, RUN_BLOCKS, Span};
+use kestrel_chain::{BlockId, Extent, RUN_BLOCKS, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::SliceSet;
@@ -15,10 +15,16 @@ pub fn settled_spans(from: u32, tip: u32) -> Range<u32> {
     from.div_ceil(RUN_BLOCKS)..tip.saturating_sub(SETTLED_BLOCKS - 1) / RUN_BLOCKS
 }
 
-/// A run: the blocks of one span on one branch, with proofs or with every bare txid.
+/// The settled extents of the span after those, longest first.
+pub fn settled_interims(tip: u32) -> impl Iterator<Item = Extent> + Clone {
+    let extents = Span(settled_spans(0, tip).end).extents().rev();
+    extents.filter(move |extent| extent.last + SETTLED_BLOCKS <= tip)
+}
+
+/// A run: the blocks of one extent on one branch, with proofs or with every bare txid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId {
-    /// The last block of the span, which fixes the others.
+    /// The last block, which fixes the others.
     pub last: BlockId,
     pub proven: bool,
 }
@@ -28,6 +34,10 @@ impl RunId {
 
     pub fn span(self) -> Span {
         Span::of(self.last.height)
+    }
+
+    pub fn extent(self) -> Extent {
+        Extent { last: self.last.height }
     }
 
     /// The parts that hold its proofs. A node that has the blocks needs no others.
@@ -96,21 +106,43 @@ impl FromIterator<Span> for SpanSet {
     }
 }
 
-/// The runs that a node has logged. It has at most one for each span.
+/// The runs that a node has logged. It has at most one of each whole span.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldRuns {
     pub proven: SpanSet,
     pub bare: SpanSet,
+    /// Its interim runs, lowest first. All of those are proven.
+    pub interim: Vec<Extent>,
 }
 
 impl HeldRuns {
     pub fn new(runs: impl Iterator<Item = RunId> + Clone) -> Self {
-        let of = |proven| runs.clone().filter(|it| it.proven == proven).map(RunId::span).collect();
-        Self { proven: of(true), bare: of(false) }
+        let whole = runs.clone().filter(|run| !run.extent().is_interim());
+        let of = |proven| whole.clone().filter(|it| it.proven == proven).map(RunId::span).collect();
+        let interim = runs.map(RunId::extent).filter(|extent| extent.is_interim()).collect();
+        Self { proven: of(true), bare: of(false), interim }
     }
 
-    pub fn has(&self, span: Span, proven: bool) -> bool {
-        if proven { &self.proven } else { &self.bare }.contains(span)
+    pub fn has(&self, extent: impl Into<Extent>, proven: bool) -> bool {
+        match extent.into() {
+            extent if extent.is_interim() => proven && self.interim.contains(&extent),
+            whole => if proven { &self.proven } else { &self.bare }.contains(whole.span()),
+        }
+    }
+
+    /// Whether one proven run has all these heights.
+    pub fn proves(&self, extent: Extent) -> bool {
+        self.proven.contains(extent.span()) || self.interim_of(extent.span()) >= Some(extent)
+    }
+
+    /// Its longest interim run of this span.
+    pub fn interim_of(&self, span: Span) -> Option<Extent> {
+        self.interim.iter().copied().rfind(|extent| extent.span() == span)
+    }
+
+    /// The first height of a span whose bundle a host needs, to build a longer run from its proofs.
+    pub fn needs_bundles_from(&self, span: Span) -> u32 {
+        self.interim_of(span).map_or(span.first(), |extent| extent.last + 1)
     }
 
     pub fn has_any(&self, span: Span) -> bool {
@@ -123,16 +155,17 @@ impl HeldRuns {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.proven.is_empty() && self.bare.is_empty()
+        self.proven.is_empty() && self.bare.is_empty() && self.interim.is_empty()
     }
 
     /// How many runs there are.
     pub fn len(&self) -> u64 {
-        self.ranges().map(|range| range.len() as u64).sum()
+        self.ranges().map(|range| range.len() as u64).sum::<u64>() + self.interim.len() as u64
     }
 
     pub(crate) fn overlaps(&self, spans: &Range<u32>) -> bool {
         self.ranges().any(|range| range.start.max(spans.start) < range.end.min(spans.end))
+            || self.interim.iter().any(|extent| spans.contains(&extent.span().0))
     }
 
     fn ranges(&self) -> impl Iterator<Item = &Range<u32>> {
@@ -140,15 +173,17 @@ impl HeldRuns {
     }
 
     pub(crate) fn has_more_ranges_than(&self, count: usize) -> bool {
-        self.proven.0.len().max(self.bare.0.len()) > count
+        self.proven.0.len().max(self.bare.0.len()).max(self.interim.len()) > count
     }
 
     /// As much of it as fits in so many ranges of each form.
     pub(crate) fn limited(self: &Arc<Self>, count: usize) -> Arc<Self> {
         match self.has_more_ranges_than(count) {
-            true => {
-                Arc::new(Self { proven: self.proven.newest(count), bare: self.bare.newest(count) })
-            }
+            true => Arc::new(Self {
+                proven: self.proven.newest(count),
+                bare: self.bare.newest(count),
+                interim: self.interim[self.interim.len().saturating_sub(count)..].to_vec(),
+            }),
             false => self.clone(),
         }
     }

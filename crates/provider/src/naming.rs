@@ -14,13 +14,23 @@ use tokio::sync::mpsc;
 const WAITING_SPANS: usize = 8;
 /// The spans whose choices are kept: 11 days' worth, in 2 MB if their blocks are mean ones.
 const KEPT_SPANS: usize = 512;
+/// The interim runs whose choices are kept: the longest settled one, and the next.
+const KEPT_INTERIMS: usize = 2;
 
 /// Whoever needs the choices first makes them: the background task, or the prover.
 type Choice = Arc<LazyLock<Option<Choices>, Box<dyn FnOnce() -> Option<Choices> + Send>>>;
 
-/// The choices of recent spans, by their last blocks, oldest first. Clones share them.
+/// The choices of recent runs. Clones share them.
 #[derive(Clone, Default)]
-pub struct Names(Arc<Mutex<VecDeque<(BlockHash, Choice)>>>);
+pub struct Names(Arc<Mutex<Kept>>);
+
+/// Choices by the last blocks of their runs, oldest first.
+#[derive(Default)]
+struct Kept {
+    spans: VecDeque<(BlockHash, Choice)>,
+    /// Most providers prove none of these, so only the prover makes them.
+    interims: VecDeque<(BlockHash, Choice)>,
+}
 
 struct Follower {
     namer: Namer,
@@ -40,13 +50,16 @@ impl Names {
         names
     }
 
-    /// The choices for the span that ends in this block. It may block while they are made.
+    /// The choices for the run that ends in this block. It may block while they are made.
     pub fn choices(&self, last: BlockHash) -> Option<Choices> {
-        let (_, choice) = self.kept().iter().rfind(|(hash, _)| *hash == last)?.clone();
+        let kept = self.kept();
+        let (_, choice) =
+            kept.spans.iter().chain(&kept.interims).rfind(|(hash, _)| *hash == last)?.clone();
+        drop(kept);
         LazyLock::force(&choice).clone()
     }
 
-    fn kept(&self) -> MutexGuard<'_, VecDeque<(BlockHash, Choice)>> {
+    fn kept(&self) -> MutexGuard<'_, Kept> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -54,13 +67,17 @@ impl Names {
 impl Observer for Follower {
     fn applied(&mut self, view: &LedgerView, block: &TokenBlock, delta: &Delta) {
         let Some(naming) = self.namer.on_applied(view, block, delta) else { return };
+        let is_interim = naming.extent.is_interim();
         let choice: Choice = Arc::new(LazyLock::new(Box::new(|| naming.choose())));
-        if self.to_make.try_send(choice.clone()).is_ok() {
-            let mut kept = self.names.kept();
-            kept.push_back((block.block_hash(), choice));
-            if kept.len() > KEPT_SPANS {
-                kept.pop_front();
-            }
+        let mut kept = self.names.kept();
+        let (list, most) = match is_interim {
+            true => (&mut kept.interims, KEPT_INTERIMS),
+            false if self.to_make.try_send(choice.clone()).is_ok() => (&mut kept.spans, KEPT_SPANS),
+            false => return,
+        };
+        list.push_back((block.block_hash(), choice));
+        if list.len() > most {
+            list.pop_front();
         }
     }
 

@@ -1,9 +1,9 @@
-//! Proves the spans that the machine asks for, in a process of its own. If that fails, the provider goes on.
+//! Proves the runs that the machine asks for, in a process of its own. If that fails, the provider goes on.
 
 use std::io;
 
 use bytes::Bytes;
-use kestrel_chain::{Run, Span};
+use kestrel_chain::{Extent, Run};
 use kestrel_node::{Handle, ProverCommand, Setup, blocking};
 use kestrel_proof::RunProver;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -29,20 +29,20 @@ pub fn attach(setup: &mut Setup) {
     let Some(prover) = handle.config().prover.clone() else { return };
     let names = Names::attach(setup);
     setup.spawn(async move {
-        let mut wanted = handle.span_to_prove();
+        let mut wanted = handle.run_to_prove();
         loop {
-            let span = *wanted.borrow_and_update();
+            let extent = *wanted.borrow_and_update();
             let work = async {
-                if let Some(span) = span {
-                    let front = prove(&handle, &prover, names.clone(), span).await;
+                if let Some(extent) = extent {
+                    let front = prove(&handle, &prover, names.clone(), extent).await;
                     match &front {
                         Ok(front) if Run::has_proofs(front) => {
-                            tracing::info!(%span, "proved a run")
+                            tracing::info!(%extent, "proved a run")
                         }
-                        Ok(_) => tracing::info!(%span, "a run is shorter without a proof"),
-                        Err(error) => tracing::warn!(%span, %error, "cannot prove a run"),
+                        Ok(_) => tracing::info!(%extent, "a run is shorter without a proof"),
+                        Err(error) => tracing::warn!(%extent, %error, "cannot prove a run"),
                     }
-                    handle.proven(span, front.ok()).await;
+                    handle.proven(extent, front.ok()).await;
                 }
                 std::future::pending::<()>().await
             };
@@ -55,17 +55,17 @@ pub fn attach(setup: &mut Setup) {
     });
 }
 
-/// Returns the front of the span's run.
+/// Returns the front of the extent's run.
 async fn prove(
     handle: &Handle,
     prover: &ProverCommand,
     names: Names,
-    span: Span,
+    extent: Extent,
 ) -> io::Result<Bytes> {
     let (reader, mark, memory_bytes) =
         (handle.reader(), handle.network().mark, prover.memory_bytes);
     let order = blocking(move || {
-        let bundles = reader?.bundles_of(span)?;
+        let bundles = reader?.bundles_of(extent)?;
         let choices = names.choices(bundles.last()?.block_hash());
         Some(kestrel_prover::order(mark, memory_bytes, &bundles, choices))
     });

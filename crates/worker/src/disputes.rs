@@ -1,7 +1,7 @@
 //! The jobs that settle a dispute over run proofs. None of them moves the ledger.
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, FalseProof, Run, Span};
+use kestrel_chain::{BlockId, Bundle, FalseProof, Run};
 use kestrel_protocol::{Finding, Heights, PastBlock};
 
 use crate::{Reader, Runs};
@@ -33,7 +33,7 @@ impl Reader {
         match Bundle::verify(&header, self.pieces.mark, parts.concat().into()) {
             Err(_) => Finding::BadBundle,
             Ok(bundle) if replayed.contradicts(bundle.marked().map(|tx| tx.txid())) => {
-                let run = self.logged_run(Span::of(block.height));
+                let run = self.logged_run(block);
                 Finding::FalseProof(self.end_proofs(run.and_then(|run| run.refute(&bundle))))
             }
             Ok(_) => Finding::AsReplayed,

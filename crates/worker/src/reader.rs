@@ -99,14 +99,14 @@ impl Reader {
             Job::LoadRun { run, hold } => {
                 Done::RunChecked { run, edition: None, verdict: self.load_run(run, hold) }
             }
-            Job::BuildRun { span, front } => {
-                self.build_run(span, front.as_deref());
+            Job::BuildRun { extent, front } => {
+                self.build_run(extent, front.as_deref());
                 Done::RunBuilt { had_front: front.is_some() }
             }
             Job::ReadRun { run, index } => {
                 Done::RunRead(pieces.runs.as_ref().and_then(|runs| runs.read_part(run, index)))
             }
-            Job::ReadSpan { span } => Done::SpanRead(self.last_of(span)),
+            Job::ReadRunEnd { extent } => Done::RunEndRead(self.last_of(extent)),
             Job::TrimRuns { spans, to_bytes } => {
                 let spans = || spans.iter().cloned().flatten().map(kestrel_chain::Span);
                 pieces.runs.iter().for_each(|runs| runs.trim(spans(), to_bytes));

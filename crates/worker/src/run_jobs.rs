@@ -1,7 +1,9 @@
 //! The reader's jobs on runs, which need the bundles and the applied chain as well.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, FalseProof, Run, Span, TokenBlock};
+use kestrel_chain::{BlockId, Bundle, Extent, FalseProof, Run, TokenBlock};
 use kestrel_protocol::{Edition, RunId, RunVerdict};
 
 use crate::Reader;
@@ -13,28 +15,41 @@ impl Reader {
         self.bundle(block).map(Into::into).or_else(|| self.pieces.runs.as_ref()?.block(block))
     }
 
-    /// The logged run of a span, on whatever branch.
-    pub fn logged_run(&self, span: Span) -> Option<Run> {
-        self.pieces.runs.as_ref()?.of_span(span)
+    /// A logged run that has this block.
+    pub fn logged_run(&self, block: BlockId) -> Option<Run> {
+        self.pieces.runs.as_ref()?.with_block(block)
     }
 
-    /// The last block of a span of the applied chain.
-    pub(crate) fn last_of(&self, span: Span) -> Option<BlockId> {
-        let header = self.view().header(span.last()).ok()??;
-        Some(BlockId { height: span.last(), hash: header.block_hash() })
+    /// The last block of an extent of the applied chain.
+    pub(crate) fn last_of(&self, Extent { last }: Extent) -> Option<BlockId> {
+        let header = self.view().header(last).ok()??;
+        Some(BlockId { height: last, hash: header.block_hash() })
     }
 
-    /// The bundles of a span of the applied chain, if all are in the log.
-    pub fn bundles_of(&self, span: Span) -> Option<Vec<Bundle>> {
-        let headers = self.view().headers(span.first(), span.heights().count()).ok()?;
-        let blocks = span.heights().zip(headers);
+    /// The bundles of an extent of the applied chain, if all are in the log.
+    pub fn bundles_of(&self, extent: impl Into<Extent>) -> Option<Vec<Bundle>> {
+        self.bundles_at(extent.into().heights())
+    }
+
+    fn bundles_at(&self, heights: RangeInclusive<u32>) -> Option<Vec<Bundle>> {
+        let count = heights.clone().count();
+        let headers = self.view().headers(*heights.start(), count).ok()?;
         let bundle = |(height, header): (u32, kestrel_chain::Header)| {
             self.bundle(BlockId { height, hash: header.block_hash() })
         };
-        blocks
-            .map(bundle)
-            .collect::<Option<Vec<_>>>()
-            .filter(|it| it.len() == span.heights().count())
+        let bundles: Option<Vec<_>> = heights.zip(headers).map(bundle).collect();
+        bundles.filter(|bundles| bundles.len() == count)
+    }
+
+    /// The run with this front, from the node's bundles, or from an interim run and the bundles after it.
+    fn complete(&self, extent: Extent, front: &[u8]) -> Option<Bytes> {
+        if let Some(bundles) = self.bundles_of(extent) {
+            return Run::complete(front, &bundles).ok();
+        }
+        let first = extent.span().first();
+        let interim = self.pieces.runs.as_ref()?.ending_in(first..extent.last).next_back()?;
+        let later = self.bundles_at(first + interim.blocks().len() as u32..=extent.last)?;
+        interim.extend(front, &later).ok()
     }
 
     pub(crate) fn check_run(
@@ -44,12 +59,11 @@ impl Reader {
         hold: Vec<BlockId>,
     ) -> RunVerdict {
         let Some(runs) = &self.pieces.runs else { return RunVerdict::Unusable };
-        let (mark, bundles) = (self.pieces.mark, || self.bundles_of(id.span()));
         let checked = CheckedRun::from_parts(
             (id, edition),
             parts,
-            mark,
-            bundles,
+            self.pieces.mark,
+            |front| self.complete(id.extent(), front),
             &self.view(),
             &*self.verifier,
         );
@@ -88,10 +102,13 @@ impl Reader {
         RunVerdict::Good { held }
     }
 
-    pub(crate) fn build_run(&self, span: Span, front: Option<&[u8]>) -> Option<()> {
-        let last = self.last_of(span)?;
-        let (mark, bundles) = (self.pieces.mark, self.bundles_of(span)?);
-        let built = CheckedRun::build(last, mark, front, &bundles, &*self.verifier)?;
+    pub(crate) fn build_run(&self, extent: Extent, front: Option<&[u8]>) -> Option<()> {
+        let (last, mark) = (self.last_of(extent)?, self.pieces.mark);
+        let wire = match front {
+            Some(front) => self.complete(extent, front)?,
+            None => Run::encode(mark, &self.bundles_of(extent)?, None).ok()?,
+        };
+        let built = CheckedRun::verify(last, mark, wire, &*self.verifier)?;
         self.log_applied(last, &built);
         self.pieces.share_cap();
         Some(())

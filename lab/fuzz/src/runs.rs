@@ -142,7 +142,7 @@ pub const RUN_PARTS: Target = Target {
         let leading = id.0.leading_parts();
         parts.retain(|(other, _)| leading.contains(*other) || !leading.contains(index));
         let found =
-            CheckedRun::from_parts(id, &parts, MARK, || None, &Ledger, &Oracle::Sound).err();
+            CheckedRun::from_parts(id, &parts, MARK, |_| None, &Ledger, &Oracle::Sound).err();
         // The machine has sorted the part by its first bytes, so the check does not read those.
         let is_true =
             bytes.get(edition.len()..) == true_parts[usize::from(index)].get(edition.len()..);

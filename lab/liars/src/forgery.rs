@@ -61,7 +61,7 @@ impl Forger {
 
     /// The part that takes the place of a true one, if this is the run to forge.
     pub fn part(&mut self, plot: &Plot, run: RunId, index: u8) -> Option<Bytes> {
-        if !run.proven || run.span() != self.broken.span {
+        if !run.proven || run.extent() != self.broken.span.into() {
             return None;
         }
         if !self.runs.contains_key(&run.last) {

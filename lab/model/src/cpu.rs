@@ -117,8 +117,8 @@ impl Cpu {
                     + GLOSSARY_BYTE_NS * glossary as Nanos
                     + proofs * proof_cost(PROOF_CHECK_NS, runs.proofs)
             }
-            Job::BuildRun { span, .. } => {
-                let bytes = span.heights().filter_map(|height| catalogue.at(height).next());
+            Job::BuildRun { extent, .. } => {
+                let bytes = extent.heights().filter_map(|height| catalogue.at(height).next());
                 BUILD_BYTE_NS * bytes.map(|mined| mined.plain_len as Nanos).sum::<Nanos>()
             }
             // A node runs this on the machine's own thread.

@@ -105,6 +105,9 @@ impl Oracle {
         let Raw { chain, bundle, bytes, is_whole, forged, published } = block;
         let parent = chain.parent().and_then(|parent| self.catalogue.get(parent.id()));
         let (view, wire) = (self.worker.store().view(), bundle.wire());
+        // Nobody asks for an interim run of the distant past.
+        let is_needed =
+            |it: &Naming| !it.extent.is_interim() || it.extent.span() >= self.forged_span;
         self.catalogue.add(Mined {
             id: chain.id(),
             plain_len: bundle.plain_len(),
@@ -122,7 +125,7 @@ impl Oracle {
             is_whole,
             cut: OnceLock::new(),
             indexed: OnceLock::new(),
-            choices: self.names.naming.take().and_then(Naming::choose),
+            choices: self.names.naming.take().filter(is_needed).and_then(Naming::choose),
             runs: Default::default(),
             chain,
             bundle,

@@ -18,7 +18,7 @@ use rayon::prelude::*;
 
 use crate::catalogue::Catalogue;
 use crate::oracle::{Names, Oracle, Raw, Watched, advance};
-use crate::runs::Runs;
+use crate::runs::{Runs, stock_of};
 use crate::shared_worker::Saved;
 use crate::storage::{OwnDisk, Storage, open_worker};
 use crate::world::EPOCH;
@@ -98,9 +98,9 @@ impl Past {
 
         let runs =
             Runs { catalogue: &oracle.catalogue, mark: history.mark, proofs: settings.proofs };
-        let shared = |from: &Chain, tip: Chain| {
+        let shared = |from: &Chain, tip: Chain, is_provider| {
             let saved = Saved::new(from, tip);
-            Storage::Shared(if settings.stocked { saved.stocked(runs) } else { saved })
+            Storage::Shared(if settings.stocked { saved.stocked(runs, is_provider) } else { saved })
         };
         let mut nodes = BTreeMap::new();
         for (start, own) in kinds {
@@ -116,7 +116,7 @@ impl Past {
                     Storage::Shared(Saved::new(&anchor, anchor.clone()))
                 }
                 None if start == Start::Empty => Storage::Shared(Saved::new(&last, last.clone())),
-                None => shared(&anchor, last),
+                None => shared(&anchor, last, false),
                 Some(_) if start == Start::Empty => own_storage(&MemoryDisk::new()),
                 Some((_, disk)) => {
                     let (disk, log_bytes) = (disk.fork(), settings.history.bytes);
@@ -129,7 +129,7 @@ impl Past {
                         advance(&mut worker, &block.chain, block.wire.clone(), &mut ())?;
                     }
                     if settings.stocked {
-                        stock(&worker, runs);
+                        stock(&worker, runs, false);
                     }
                     own_storage(&disk)
                 }
@@ -138,11 +138,11 @@ impl Past {
         }
         let providers = match settings.stores {
             Stores::Own if settings.stocked => {
-                stock(&oracle.worker, runs);
+                stock(&oracle.worker, runs, true);
                 own_storage(&archive)
             }
             Stores::Own => own_storage(&archive),
-            Stores::Shared => shared(&first, tip.clone()),
+            Stores::Shared => shared(&first, tip.clone(), true),
         };
         Ok(Self { reference: reference?, full_node, oracle, options, anchor, providers, nodes })
     }
@@ -155,11 +155,11 @@ pub fn kind(node: u32, timeline: &Timeline, settings: &Settings) -> (Start, bool
 }
 
 /// Logs the runs that a host would have built as it followed the chain.
-fn stock(worker: &Worker, runs: Runs) {
+fn stock(worker: &Worker, runs: Runs, is_provider: bool) {
     let Resume { tip, held_from, .. } = worker.resume();
-    for span in settled_spans(held_from, tip.height()).map(Span) {
-        let front = runs.best(&tip, span).map(|(_, run)| run.front.clone());
-        worker.reader().run(Job::BuildRun { span, front });
+    for extent in stock_of(held_from, tip.height(), is_provider) {
+        let front = runs.best(&tip, extent).map(|(_, run)| run.front.clone());
+        worker.reader().run(Job::BuildRun { extent, front });
     }
 }
 

@@ -1,9 +1,9 @@
 //! Runs in the model: a stand-in for the proof system, and each run as all honest hosts have it.
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, Chain, Prover, Run, Span, Statement, Txid, Verifier};
+use kestrel_chain::{BlockId, Bundle, Chain, Extent, Prover, Run, Span, Statement, Txid, Verifier};
 use kestrel_proof::RunProver;
-use kestrel_protocol::{Edition, PROOFS_BY_DEFAULT, RunId};
+use kestrel_protocol::{Edition, PROOFS_BY_DEFAULT, RunId, settled_interims, settled_spans};
 use kestrel_worker::CheckedRun;
 
 use crate::catalogue::Catalogue;
@@ -60,7 +60,15 @@ impl Verifier for Proofs {
     }
 }
 
-/// One form of a span's run, cut for sending.
+/// The runs of a host that has followed the chain from height `from` to `tip`. Only a provider
+/// starts with an interim run, which relays then fetch.
+pub fn stock_of(from: u32, tip: u32, is_provider: bool) -> Vec<Extent> {
+    let interim =
+        settled_interims(tip).next().filter(|it| is_provider && it.span().first() >= from);
+    settled_spans(from, tip).map(|span| Span(span).into()).chain(interim).collect()
+}
+
+/// One form of a run, cut for sending.
 pub struct SharedRun {
     pub edition: Edition,
     pub parts: Vec<Bytes>,
@@ -80,7 +88,7 @@ pub struct Runs<'a> {
 impl<'a> Runs<'a> {
     /// `None` if there is no such run, as for a proven run of blocks that are too small to need proofs.
     pub fn get(self, id: RunId) -> Option<&'a SharedRun> {
-        let last = self.catalogue.get(id.last).filter(|_| id.span().last() == id.last.height)?;
+        let last = Extent::ending_at(id.last.height).and(self.catalogue.get(id.last))?;
         let make = || {
             let (bundles, choices) = (self.bundles(id.last)?, last.choices.as_ref());
             let wire = match id.proven {
@@ -98,18 +106,18 @@ impl<'a> Runs<'a> {
         last.runs[usize::from(id.proven)].get_or_init(make).as_deref()
     }
 
-    /// The best run of a span of this chain: proven if it can be, and otherwise bare.
-    pub fn best(self, chain: &Chain, span: Span) -> Option<(RunId, &'a SharedRun)> {
-        let last = chain.ancestor(span.last())?.id();
+    /// The best run of an extent of this chain: proven if it can be, and otherwise bare.
+    pub fn best(self, chain: &Chain, extent: Extent) -> Option<(RunId, &'a SharedRun)> {
+        let last = chain.ancestor(extent.last)?.id();
         let forms = [self.proofs.are_on(), false].map(|proven| RunId { last, proven });
         forms.into_iter().find_map(|id| Some((id, self.get(id)?)))
     }
 
-    /// The bundles of the span that ends in this block.
+    /// The bundles of the run that ends in this block.
     pub fn bundles(self, last: BlockId) -> Option<Vec<Bundle>> {
         let chain = &self.catalogue.get(last)?.chain;
         let bundle =
             |height| Some(self.catalogue.get(chain.ancestor(height)?.id())?.bundle.clone());
-        Span::of(last.height).heights().map(bundle).collect()
+        Extent { last: last.height }.heights().map(bundle).collect()
     }
 }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Chain, NAME_LEAD_BLOCKS, Span};
+use kestrel_chain::{BlockId, Chain, NAME_LEAD_BLOCKS, Run};
 use kestrel_protocol::limits::{PROOF_PARTS, RUN_PARTS};
-use kestrel_protocol::{Edition, HeldRuns, RunId, RunInventory, RunVerdict, settled_spans};
+use kestrel_protocol::{Edition, HeldRuns, RunId, RunInventory, RunVerdict};
 use kestrel_worker::CheckedRun;
 use rayon::prelude::*;
 
-use crate::runs::{Runs, SharedRun};
+use crate::runs::{Runs, SharedRun, stock_of};
 use crate::shared_worker::is_same;
 
 #[derive(Clone, Default)]
@@ -17,9 +17,9 @@ pub struct SharedRunLog(RunInventory);
 
 impl SharedRunLog {
     /// The log of a host that has followed the chain from height `from` to `tip`.
-    pub fn stocked(from: u32, tip: &Chain, runs: Runs) -> Self {
-        let spans = settled_spans(from, tip.height()).into_par_iter();
-        let found: Vec<_> = spans.filter_map(|span| runs.best(tip, Span(span))).collect();
+    pub fn stocked(from: u32, tip: &Chain, runs: Runs, is_provider: bool) -> Self {
+        let extents = stock_of(from, tip.height(), is_provider).into_par_iter();
+        let found: Vec<_> = extents.filter_map(|extent| runs.best(tip, extent)).collect();
         let held = Arc::new(HeldRuns::new(found.iter().map(|(id, _)| *id)));
         let bytes = found.iter().map(|(_, run)| run.bytes as u64).sum();
         Self(RunInventory { held, bytes, was_full: false })
@@ -30,29 +30,34 @@ impl SharedRunLog {
     }
 
     pub fn get<'a>(&self, id: RunId, runs: Runs<'a>) -> Option<&'a SharedRun> {
-        self.0.held.has(id.span(), id.proven).then(|| runs.get(id))?
+        self.0.held.has(id.extent(), id.proven).then(|| runs.get(id))?
     }
 
     pub fn put(&mut self, id: RunId, runs: Runs) {
-        let (span, held) = (id.span(), &self.0.held);
-        let is_news = !held.proven.contains(span) && !held.has(span, id.proven);
+        let (extent, held) = (id.extent(), &self.0.held);
+        let is_news = !held.has(extent, true) && !held.has(extent, id.proven);
         let Some(run) = runs.get(id).filter(|_| is_news) else { return };
-        self.remove(id.last, runs);
+        let chain = &runs.catalogue.get(id.last).expect("it has a run").chain;
+        let replaced = id.span().extents().filter(|it| *it == extent || id.proven && *it < extent);
+        replaced.filter_map(|it| chain.ancestor(it.last)).for_each(|it| self.remove(it.id(), runs));
         let held = Arc::make_mut(&mut self.0.held);
-        if id.proven { &mut held.proven } else { &mut held.bare }.insert(span);
+        match extent.is_interim() {
+            true => held.interim.insert(held.interim.partition_point(|it| *it < extent), extent),
+            false => if id.proven { &mut held.proven } else { &mut held.bare }.insert(id.span()),
+        }
         self.0.bytes += run.bytes as u64;
     }
 
-    /// Drops the run of the span that ends in this block.
+    /// Drops the run that ends in this block.
     pub fn remove(&mut self, last: BlockId, runs: Runs) {
-        let span = Span::of(last.height);
-        if self.0.held.has_any(span) {
-            let id = RunId { last, proven: self.0.held.proven.contains(span) };
-            self.0.bytes =
-                self.0.bytes.saturating_sub(runs.get(id).map_or(0, |it| it.bytes as u64));
-            let held = Arc::make_mut(&mut self.0.held);
-            held.proven.remove(span);
-            held.bare.remove(span);
+        let forms = [true, false].map(|proven| RunId { last, proven });
+        let is_held = |id: &RunId| self.0.held.has(id.extent(), id.proven);
+        let Some(id) = forms.into_iter().find(is_held) else { return };
+        self.0.bytes = self.0.bytes.saturating_sub(runs.get(id).map_or(0, |it| it.bytes as u64));
+        let held = Arc::make_mut(&mut self.0.held);
+        match id.extent().is_interim() {
+            true => held.interim.retain(|other| *other != id.extent()),
+            false => if id.proven { &mut held.proven } else { &mut held.bare }.remove(id.span()),
         }
     }
 
@@ -62,7 +67,7 @@ impl SharedRunLog {
         &mut self,
         (id, edition): (RunId, Edition),
         parts: &[(u8, Vec<Bytes>)],
-        (has_bundles, tip): (bool, BlockId),
+        (has_blocks, tip): (bool, BlockId),
         runs: Runs,
     ) -> Result<(), RunVerdict> {
         let is_known = |run: &SharedRun| {
@@ -71,14 +76,16 @@ impl SharedRunLog {
             };
             let has_the_rest = match parts.len() {
                 RUN_PARTS => true,
-                PROOF_PARTS => has_bundles,
+                PROOF_PARTS => has_blocks,
                 _ => run.glossary_bytes > 0 && knows_names(tip, id, runs),
             };
             run.edition == edition && has_the_rest && parts.iter().all(is_true)
         };
         if !runs.get(id).is_some_and(is_known) {
-            let bundles = || runs.bundles(id.last).filter(|_| has_bundles);
-            CheckedRun::from_parts((id, edition), parts, runs.mark, bundles, &(), &runs.proofs)?;
+            let complete = |front: &[u8]| {
+                Run::complete(front, &runs.bundles(id.last).filter(|_| has_blocks)?).ok()
+            };
+            CheckedRun::from_parts((id, edition), parts, runs.mark, complete, &(), &runs.proofs)?;
         }
         self.put(id, runs);
         Ok(())

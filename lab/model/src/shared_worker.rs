@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline, Pool, Slice, Span};
+use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Extent, Outline, Pool, Slice, Span};
 use kestrel_ledger::Proven;
 use kestrel_protocol::{
     Done, Finding, Form, Heights, HistoryPolicy, Job, PastBlock, Piece, Resume, RunId, RunVerdict,
@@ -112,8 +112,8 @@ impl Saved {
     }
 
     /// The same with the runs that it would have built on the way.
-    pub fn stocked(self, runs: Runs) -> Self {
-        Self { runs: SharedRunLog::stocked(self.logged_from, &self.tip, runs), ..self }
+    pub fn stocked(self, runs: Runs, is_provider: bool) -> Self {
+        Self { runs: SharedRunLog::stocked(self.logged_from, &self.tip, runs, is_provider), ..self }
     }
 
     /// Keeps only what was synced: the newest snapshot, and the log below it.
@@ -260,7 +260,7 @@ impl SharedWorker {
                 return Some(self.rewind(&below, false, commons));
             }
             Job::CheckRun { run, edition, parts, hold } => {
-                let own = (self.has_span(run.span()), self.saved.tip.id());
+                let own = (self.has_blocks(run.extent()), self.saved.tip.id());
                 let checked = self.saved.runs.check((run, edition), &parts, own, commons.runs());
                 let verdict = checked.err().unwrap_or_else(|| self.hold(run, hold));
                 return Some(Done::RunChecked { run, edition: Some(edition), verdict });
@@ -270,8 +270,10 @@ impl SharedWorker {
                 let verdict = logged.map_or(RunVerdict::Unusable, |_| self.hold(run, hold));
                 return Some(Done::RunChecked { run, edition: None, verdict });
             }
-            Job::BuildRun { span, front } => {
-                if let Some(last) = self.last_of(span).filter(|_| self.has_span(span)) {
+            Job::BuildRun { extent, front } => {
+                if let Some(last) =
+                    self.last_of(extent).filter(|_| self.saved.logged_from <= extent.span().first())
+                {
                     self.saved.runs.put(RunId { last, proven: front.is_some() }, commons.runs());
                 }
                 return Some(Done::RunBuilt { had_front: front.is_some() });
@@ -282,11 +284,11 @@ impl SharedWorker {
                     run.and_then(|it| it.parts.get(usize::from(index)).cloned()),
                 ));
             }
-            Job::ReadSpan { span } => return Some(Done::SpanRead(self.last_of(span))),
+            Job::ReadRunEnd { extent } => return Some(Done::RunEndRead(self.last_of(extent))),
             Job::TrimRuns { spans, to_bytes } => {
-                for span in spans.into_iter().flatten().map(Span) {
+                for extent in spans.into_iter().flatten().map(Span).flat_map(Span::extents) {
                     let is_over = self.saved.runs.inventory().bytes > to_bytes;
-                    if let Some(last) = is_over.then(|| self.last_of(span)).flatten() {
+                    if let Some(last) = is_over.then(|| self.last_of(extent)).flatten() {
                         self.saved.runs.remove(last, commons.runs());
                     }
                 }
@@ -356,13 +358,14 @@ impl SharedWorker {
         found
     }
 
-    fn last_of(&self, span: Span) -> Option<BlockId> {
-        self.saved.tip.ancestor(span.last()).map(Chain::id)
+    fn last_of(&self, extent: Extent) -> Option<BlockId> {
+        self.saved.tip.ancestor(extent.last).map(Chain::id)
     }
 
-    /// Whether the log has every bundle of a span.
-    fn has_span(&self, span: Span) -> bool {
-        self.saved.logged_from <= span.first() && span.last() <= self.saved.tip.height()
+    /// Whether the logs have every block of an extent, as a bundle or in an interim run.
+    fn has_blocks(&self, extent: Extent) -> bool {
+        let needed_from = self.saved.runs.inventory().held.needs_bundles_from(extent.span());
+        self.saved.logged_from <= needed_from && extent.last <= self.saved.tip.height()
     }
 
     fn hold(&mut self, run: RunId, held: Vec<BlockId>) -> RunVerdict {
@@ -447,7 +450,7 @@ impl SharedWorker {
         let left = saved.move_back(tip.clone(), commons);
         if !left.contains(toward.id()) {
             let undone = left.iter().take_while(|block| !toward.contains(block.id()));
-            let ends = undone.filter(|block| Span::of(block.height()).last() == block.height());
+            let ends = undone.filter(|block| Extent::ending_at(block.height()).is_some());
             ends.for_each(|last| saved.runs.remove(last.id(), commons.runs()));
         }
         saved.abandoned.retain(|old| !left.contains(old.id()));

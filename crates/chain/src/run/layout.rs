@@ -132,15 +132,19 @@ pub(super) fn write(front: &[u8], blocks: &[(Header, Vec<Leaf<'_>>)]) -> Result<
     if out.len() > MAX_RUN_BYTES { Err(RunError::TooLarge) } else { Ok(out.into()) }
 }
 
-/// The blocks that follow the front of the run that ends in the block `last`.
+/// The `count` blocks that follow the front of the run that ends in the block `last`.
 pub(super) fn read<'a>(
     last: BlockHash,
+    count: u32,
     Front { chooser, proofs }: &Front<'a>,
     mut reader: Reader<'a>,
 ) -> Result<Vec<Block<'a>>, RunError> {
     use RunError::Malformed;
+    if proofs.iter().any(|proof| proof.blocks >> count != 0) {
+        return Err(Malformed);
+    }
     let terms = Terms::read(&mut reader, chooser.counts).ok_or(Malformed)?;
-    let headers = read_headers(&mut reader).ok_or(Malformed)?;
+    let headers = read_headers(&mut reader, count).ok_or(Malformed)?;
     if headers.last().map(Header::block_hash) != Some(last) {
         return Err(RunError::WrongBlocks);
     }
@@ -193,7 +197,7 @@ pub(super) fn read_has_names(reader: &mut Reader<'_>) -> Result<bool, RunError> 
 }
 
 /// Each header's parent is the one before, so the hash of the last vouches for all.
-fn read_headers(reader: &mut Reader<'_>) -> Option<Vec<Header>> {
+fn read_headers(reader: &mut Reader<'_>, count: u32) -> Option<Vec<Header>> {
     let mut parent = *reader.array::<32>()?;
     let mut read = || {
         let (version, rest) = (reader.take(PARENT.start)?, reader.take(Header::SIZE - PARENT.end)?);
@@ -201,7 +205,7 @@ fn read_headers(reader: &mut Reader<'_>) -> Option<Vec<Header>> {
         parent = header.block_hash().to_byte_array();
         Some(header)
     };
-    (0..RUN_BLOCKS).map(|_| read()).collect()
+    (0..count).map(|_| read()).collect()
 }
 
 pub(super) fn write_string(out: &mut Vec<u8>, bytes: &[u8]) {

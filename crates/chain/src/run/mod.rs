@@ -17,23 +17,24 @@ use std::sync::Arc;
 
 use bitcoin::BlockHash;
 use bitcoin::block::Header;
+use bitcoin::hashes::Hash as _;
 use bytes::Bytes;
 
 pub use choices::Choices;
 pub use error::RunError;
 pub use evidence::FalseProof;
 pub use names::{Lexicon, Name, Noun, Term, outpoint_key, owner_key};
-pub use span::Span;
+pub use span::{Extent, Span};
 pub use statement::{Prover, Statement, StatementError, Tree, Verifier};
 
 use crate::{
-    Bundle, Leaf, MAX_PROOF_BYTES, MAX_PROOF_NODES, MAX_RUN_BYTES, RUN_BLOCKS, Reader, TokenBlock,
-    Txid,
+    Bundle, INTERIM_STEP_BLOCKS, Leaf, MAX_PROOF_BYTES, MAX_PROOF_NODES, MAX_RUN_BYTES, RUN_BLOCKS,
+    Reader, TokenBlock, Txid,
 };
 use layout::{Bare, Block, Proof};
 use statement::named;
 
-/// The blocks of one [`Span`], verified against the hash of its last. Clones are cheap.
+/// The blocks of one [`Extent`], verified against the hash of its last. Clones are cheap.
 #[derive(Clone)]
 pub struct Run(Arc<Inner>);
 
@@ -77,7 +78,7 @@ impl Run {
         prover: Option<&dyn Prover>,
         choices: Option<&Choices>,
     ) -> Result<Bytes, RunError> {
-        require_span(blocks)?;
+        require_extent(blocks)?;
         let empty = Statement::with_choices(mark, choices.map(Choices::hash));
         let proofs = prover.map_or(Ok(Vec::new()), |prover| prove(&empty, blocks, prover))?;
         layout::write(&layout::write_front(choices, &proofs), blocks)
@@ -87,7 +88,31 @@ impl Run {
     /// fetch nothing else. The front is not checked until [`Run::verify`].
     pub fn complete(front: &[u8], bundles: &[Bundle]) -> Result<Bytes, RunError> {
         let blocks = leaves_of(bundles);
-        require_span(&blocks)?;
+        require_extent(&blocks)?;
+        layout::write(front, &blocks)
+    }
+
+    /// The same for a node that has this run in place of the first bundles. Txids that a proof stands
+    /// for here are not known, so the result fails its check unless `front` covers those blocks too.
+    pub fn extend(&self, front: &[u8], later: &[Bundle]) -> Result<Bytes, RunError> {
+        let trees = || self.0.proofs.iter().flat_map(|(statement, _)| statement.trees());
+        let mut blocks = Vec::new();
+        for block in self.blocks() {
+            let leaves = match block.bundle() {
+                Some(bundle) => bundle.leaves().collect(),
+                None => {
+                    let root = block.header().merkle_root.to_byte_array();
+                    let tree = trees().find(|tree| tree.root == root).ok_or(RunError::Malformed)?;
+                    let positions = tree.named.iter().map(|(position, _)| *position);
+                    let full = std::iter::once(block.coinbase()).chain(block.marked());
+                    let unknown = vec![[0; _]; tree.leaves - tree.named.len()];
+                    layout::leaves(positions.zip(full), &unknown)
+                }
+            };
+            blocks.push((*block.header(), leaves));
+        }
+        blocks.extend(leaves_of(later));
+        require_extent(&blocks)?;
         layout::write(front, &blocks)
     }
 
@@ -126,12 +151,23 @@ impl Run {
         wire: Bytes,
         verifier: &dyn Verifier,
     ) -> Result<Self, RunError> {
+        Self::verify_extent(Span::default().into(), last, mark, wire, verifier)
+    }
+
+    /// The same for a run of any extent, whose last block has the hash `last`.
+    pub fn verify_extent(
+        extent: Extent,
+        last: BlockHash,
+        mark: u8,
+        wire: Bytes,
+        verifier: &dyn Verifier,
+    ) -> Result<Self, RunError> {
         if wire.len() > MAX_RUN_BYTES {
             return Err(RunError::TooLarge);
         }
         let reader = &mut Reader::new(&wire);
         let front = layout::read_front(reader)?;
-        let read = layout::read(last, &front, *reader)?;
+        let read = layout::read(last, extent.blocks(), &front, *reader)?;
         let empty = Statement::with_choices(mark, front.chooser.hash);
         let proof = |proof: &Proof<_>| (empty.clone(), wire.slice_ref(proof.bytes));
         let mut proofs: Vec<_> = front.proofs.iter().map(proof).collect();
@@ -154,7 +190,7 @@ impl Run {
         Ok(Self(Arc::new(Inner { blocks, proofs, wire })))
     }
 
-    /// All [`RUN_BLOCKS`] of them, lowest first.
+    /// All those of its extent, lowest first.
     pub fn blocks(&self) -> &[TokenBlock] {
         &self.0.blocks
     }
@@ -196,9 +232,11 @@ fn leaves_of(bundles: &[Bundle]) -> Vec<(Header, Vec<Leaf<'_>>)> {
     bundles.iter().map(|bundle| (*bundle.header(), bundle.leaves().collect())).collect()
 }
 
-fn require_span(blocks: &[(Header, Vec<Leaf<'_>>)]) -> Result<(), RunError> {
+fn require_extent(blocks: &[(Header, Vec<Leaf<'_>>)]) -> Result<(), RunError> {
     let is_linked = blocks.is_sorted_by(|(a, _), (b, _)| b.prev_blockhash == a.block_hash());
-    (is_linked && blocks.len() == RUN_BLOCKS as usize).then_some(()).ok_or(RunError::WrongBlocks)
+    let is_extent = (1..=RUN_BLOCKS as usize).contains(&blocks.len())
+        && blocks.len().is_multiple_of(INTERIM_STEP_BLOCKS as usize);
+    (is_linked && is_extent).then_some(()).ok_or(RunError::WrongBlocks)
 }
 
 /// One proof is made at a time, so a run needs no more memory than its largest.

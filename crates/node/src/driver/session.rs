@@ -291,7 +291,7 @@ impl Session {
             }
             Event::Reached(reach) => _ = shared.reach.send_replace(reach),
             Event::CatchingUp(catch_up) => _ = shared.catch_up.send_replace(catch_up),
-            Event::Prove(span) => _ = shared.span_to_prove.send_replace(span),
+            Event::Prove(extent) => _ = shared.run_to_prove.send_replace(extent),
             Event::Told { peer, origin, service, body } => {
                 self.post(service, Mail::Note { peer, origin, body })
             }

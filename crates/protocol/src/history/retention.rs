@@ -64,6 +64,10 @@ impl Retention {
         spans.take(count.try_into().unwrap_or(usize::MAX))
     }
 
+    pub fn keeps_runs(&self) -> bool {
+        self.room != Some(0)
+    }
+
     /// Whether old runs may be fetched. Ranks cross as eras age, and a full log does not follow that.
     pub fn has_room(&self, inventory: &RunInventory) -> bool {
         self.room.is_none_or(|room| inventory.bytes < room / 100 * FILL_PERCENT)

@@ -4,12 +4,11 @@
 //! also the check of every run against the blocks that the host saw.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Span};
+use kestrel_chain::{BlockId, Extent, Span};
 
 use super::download::Scheduler;
 use super::proving::Turns;
@@ -17,13 +16,13 @@ use crate::history::{Filling, Retention};
 use crate::limits::STOCKING_GAP;
 use crate::outbox::Outbox;
 use crate::timing::{Alarm, jitter};
-use crate::{HeldRuns, HistoryPolicy, Job, RunId, RunInventory, SliceSet};
+use crate::{HeldRuns, HistoryPolicy, Job, RunId, RunInventory, SliceSet, settled_interims};
 
 /// What the stocker reads of the rest of the machine.
 pub(crate) struct View<'a> {
     pub downloads: &'a Scheduler,
-    /// The numbers of the settled spans whose bundles are in the log.
-    pub buildable: Range<u32>,
+    /// The height from which the log has every bundle.
+    pub held_from: u32,
     pub tip: u32,
     pub takes_proofs: bool,
     /// Whether others can find this host when they look for old runs, so that it should fetch its share.
@@ -32,7 +31,7 @@ pub(crate) struct View<'a> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
-    /// The span's last block is being looked up, so that the whole run or its proofs can be asked for.
+    /// The run's last block is being looked up, so that the whole run or its proofs can be asked for.
     Reading {
         proven: bool,
         is_whole: bool,
@@ -54,9 +53,9 @@ pub(crate) struct Stocker {
     pub filling: Filling,
     inventory: RunInventory,
     listing: Listing,
-    task: Option<(Span, Step)>,
-    /// Spans that have been tried, in each form, since the last block. One that fails waits for the next.
-    tried: BTreeSet<(Span, bool)>,
+    task: Option<(Extent, Step)>,
+    /// Runs that have been tried, in each form, since the last block. One that fails waits for the next.
+    tried: BTreeSet<(Extent, bool)>,
     /// `None` unless this is a provider that proves.
     turns: Option<Turns>,
     alarm: Alarm,
@@ -120,8 +119,8 @@ impl Stocker {
     pub fn on_ledger_moved(&mut self, out: &mut Outbox, tip: u32) {
         self.retention.on_block();
         self.tried.clear();
-        // The worker drops a span's run when it applies another branch's block in place of the last.
-        if Span::of(tip).last() == tip && self.held().has_any(Span::of(tip)) {
+        // The worker drops a run when it applies another branch's block in place of the last.
+        if [true, false].into_iter().any(|proven| self.held().has(Extent { last: tip }, proven)) {
             self.on_log_changed(out);
         }
         self.look_soon(out);
@@ -135,17 +134,17 @@ impl Stocker {
     }
 
     /// Returns which parts of which run to fetch.
-    pub fn on_span_read(
+    pub fn on_run_end_read(
         &mut self,
         out: &mut Outbox,
         last: Option<BlockId>,
     ) -> Option<(RunId, SliceSet)> {
-        let Some((span, Step::Reading { proven, is_whole })) = self.task else { return None };
+        let Some((extent, Step::Reading { proven, is_whole })) = self.task else { return None };
         let Some(last) = last else {
             self.on_task_ended(out);
             return None;
         };
-        self.task = Some((span, Step::Fetching));
+        self.task = Some((extent, Step::Fetching));
         let run = RunId { last, proven };
         Some((run, if is_whole { RunId::ALL_PARTS } else { run.proof_parts() }))
     }
@@ -164,11 +163,11 @@ impl Stocker {
         }
     }
 
-    /// This provider's prover has finished with a span.
-    pub fn on_proven(&mut self, out: &mut Outbox, span: Span, front: Option<Bytes>) {
-        let was_asked = self.turns.as_mut().is_some_and(|it| it.on_proven(span, front.is_some()));
+    /// This provider's prover has finished with a run.
+    pub fn on_proven(&mut self, out: &mut Outbox, extent: Extent, front: Option<Bytes>) {
+        let was_asked = self.turns.as_mut().is_some_and(|it| it.on_proven(extent, front.is_some()));
         if was_asked && front.is_some() {
-            out.job(Job::BuildRun { span, front });
+            out.job(Job::BuildRun { extent, front });
         }
         self.look_soon(out);
     }
@@ -190,33 +189,50 @@ impl Stocker {
         let Some(view) = view.filter(|_| self.listing == Listing::Current) else { return };
         let held = &self.inventory.held;
         if let Some(turns) = &mut self.turns {
-            let buildable = if view.takes_proofs { view.buildable.clone() } else { 0..0 };
-            turns.review(out, held, buildable, view.tip);
+            let held_from = if view.takes_proofs { view.held_from } else { u32::MAX };
+            turns.review(out, held, held_from, view.tip);
         }
         if self.task.is_some() {
             return;
         }
-        let Some(((span, proven), step)) = self.next_task(&view) else {
+        let Some(((extent, proven), step)) =
+            self.next_interim(&view).or_else(|| self.next_task(&view))
+        else {
             return self.seek(&view, out);
         };
         if matches!(step, Step::Reading { is_whole: true, .. }) {
             self.filling.on_fetch();
         }
-        self.tried.insert((span, proven));
-        self.task = Some((span, step));
+        self.tried.insert((extent, proven));
+        self.task = Some((extent, step));
         out.job(match step {
-            Step::Building => Job::BuildRun { span, front: None },
-            _ => Job::ReadSpan { span },
+            Step::Building => Job::BuildRun { extent, front: None },
+            _ => Job::ReadRunEnd { extent },
         });
     }
 
+    /// An interim run is soon replaced, so only the hosts that a waking node turns to fetch its proofs.
+    fn next_interim(&self, view: &View) -> Option<((Extent, bool), Step)> {
+        let held = &self.inventory.held;
+        let is_wanted = |extent: &Extent| {
+            view.held_from <= held.needs_bundles_from(extent.span())
+                && !held.proves(*extent)
+                && !self.tried.contains(&(*extent, true))
+                && view.downloads.is_offered(*extent, true)
+        };
+        let keeps_them = view.is_listed && view.takes_proofs && self.retention.keeps_runs();
+        let extent = keeps_them.then(|| settled_interims(view.tip).find(is_wanted))??;
+        Some(((extent, true), Step::Reading { proven: true, is_whole: false }))
+    }
+
     /// A run that can't be built from bundles is fetched only in the era that is being filled.
-    fn next_task(&self, view: &View) -> Option<((Span, bool), Step)> {
+    fn next_task(&self, view: &View) -> Option<((Extent, bool), Step)> {
         let (held, policy) = (&self.inventory.held, &self.retention.policy);
         let sought = self.filling.sought().filter(|_| self.retention.has_room(&self.inventory));
         let filled = sought.map(|span| policy.era_of(span));
         let step = |(span, proven): (Span, bool)| {
-            let is_whole = !view.buildable.contains(&span.0);
+            let needed_from = if proven { held.needs_bundles_from(span) } else { span.first() };
+            let is_whole = view.held_from > needed_from;
             let is_offered = || view.downloads.is_offered(span, proven);
             match proven {
                 _ if is_whole && Some(policy.era_of(span)) != filled => None,
@@ -228,17 +244,17 @@ impl Stocker {
         };
         let wanted = self.retention.wanted(&self.inventory, view.tip);
         (wanted.flat_map(|span| [(span, true), (span, false)]))
-            .filter(|form| !self.tried.contains(form))
-            .find_map(|form| Some((form, step(form)?)))
+            .filter(|&(span, proven)| !self.tried.contains(&(span.into(), proven)))
+            .find_map(|form @ (span, proven)| Some(((span.into(), proven), step(form)?)))
     }
 
     /// Turns to an era of the host's share that it lacks.
     fn seek(&mut self, view: &View, out: &mut Outbox) {
-        let is_offered = |span, proven| {
-            view.downloads.is_offered(span, proven) && !self.tried.contains(&(span, proven))
+        let is_offered = |span: Span, proven| {
+            view.downloads.is_offered(span, proven) && !self.tried.contains(&(span.into(), proven))
         };
         let missing = (self.retention.wanted(&self.inventory, view.tip))
-            .filter(|span| !self.inventory.held.has_any(*span) && !view.buildable.contains(&span.0))
+            .filter(|span| !self.inventory.held.has_any(*span) && span.first() < view.held_from)
             .map(|span| {
                 (span, is_offered(span, false) || view.takes_proofs && is_offered(span, true))
             });

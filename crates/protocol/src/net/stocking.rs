@@ -8,9 +8,7 @@ use super::download::Scheduler;
 use super::stock::View;
 use super::upload::Uploader;
 use crate::limits::MAX_OFFERED_RANGES;
-use crate::{
-    Edition, HeldRuns, Job, Machine, PeerId, RunId, RunInventory, RunVerdict, settled_spans,
-};
+use crate::{Edition, HeldRuns, Job, Machine, PeerId, RunId, RunInventory, RunVerdict};
 
 impl Machine {
     /// Whether proven runs are fetched, kept and served.
@@ -22,7 +20,7 @@ impl Machine {
         let (tip, takes_proofs) = (self.replay.tip.height(), self.takes_proofs());
         let view = (self.host.is_some() && self.replay.tip == self.target).then(|| View {
             downloads: &self.downloads,
-            buildable: settled_spans(self.replay.held_from, tip),
+            held_from: self.replay.held_from,
             tip,
             takes_proofs,
             is_listed: self.signer.is_some() || self.reach.profile().reach.is_dialable(),
@@ -52,8 +50,8 @@ impl Machine {
         }
     }
 
-    pub(crate) fn on_span_read(&mut self, last: Option<BlockId>) {
-        if let Some(order) = self.stocker.on_span_read(&mut self.out, last) {
+    pub(crate) fn on_run_end_read(&mut self, last: Option<BlockId>) {
+        if let Some(order) = self.stocker.on_run_end_read(&mut self.out, last) {
             self.downloads.stock(&mut self.out, Some(order));
         }
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_chain::Span;
+use kestrel_chain::Extent;
 use kestrel_protocol::*;
 
 use crate::world::{Blocks, NETWORK, START, at, key, true_ledger, welcome};
@@ -59,7 +59,7 @@ pub struct Provider {
     /// What its log of runs holds, the jobs that are left to the test, and what it has asked of its prover.
     pub logged: Arc<HeldRuns>,
     pub jobs: Vec<Job>,
-    pub proving: Vec<Option<Span>>,
+    pub proving: Vec<Option<Extent>>,
 }
 
 pub fn brief(block: &str, has_ledger: bool, dissents: &[&str]) -> Brief {

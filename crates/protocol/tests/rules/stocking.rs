@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_chain::Span;
+use kestrel_chain::{Extent, Span};
 use kestrel_protocol::limits::{PROOF_PARTS, PROVING_WAIT_BLOCKS, RUN_PARTS, SETTLED_BLOCKS};
 use kestrel_protocol::*;
 
@@ -11,12 +11,13 @@ use crate::provider::{MEMBER, Provider};
 
 /// The first span whose bundles the provider has all of.
 const SPAN: Span = Span(1);
+const WHOLE: Extent = Extent { last: 59 };
 /// Longer than a host pauses between two runs.
 const PAUSE_S: u64 = 3;
 
 fn held(proven: &[u32], bare: &[u32]) -> Arc<HeldRuns> {
     let set = |spans: &[u32]| spans.iter().copied().map(Span).collect();
-    Arc::new(HeldRuns { proven: set(proven), bare: set(bare) })
+    Arc::new(HeldRuns { proven: set(proven), bare: set(bare), interim: Vec::new() })
 }
 
 impl Provider {
@@ -52,9 +53,9 @@ impl Provider {
         let mut provider = Self::past_span(SETTLED_BLOCKS, held(&[], &[1]));
         provider.hear(MEMBER, Message::HoldsRuns(held(&[1], &[])));
         provider.pause();
-        assert!(matches!(provider.jobs.pop(), Some(Job::ReadSpan { span: SPAN })));
+        assert!(matches!(provider.jobs.pop(), Some(Job::ReadRunEnd { extent: WHOLE })));
         provider.sent.clear();
-        provider.give(Input::Done(Done::SpanRead(Some(provider.run().last))));
+        provider.give(Input::Done(Done::RunEndRead(Some(provider.run().last))));
         provider
     }
 
@@ -86,7 +87,7 @@ fn a_host_builds_the_run_of_a_span_once_it_is_settled_and_then_offers_it() {
     let mut provider = Provider::past_span(SETTLED_BLOCKS - 1, held(&[], &[]));
     assert!(provider.jobs.is_empty(), "{:?}", provider.jobs);
     provider.grows_to(SPAN.last() + SETTLED_BLOCKS);
-    assert!(matches!(provider.jobs[..], [Job::BuildRun { span: SPAN, front: None }]));
+    assert!(matches!(provider.jobs[..], [Job::BuildRun { extent: WHOLE, front: None }]));
     provider.logged = held(&[], &[1]);
     provider.give(Input::Done(Done::RunBuilt { had_front: false }));
     provider.pause();
@@ -173,18 +174,18 @@ fn proving() -> Provider {
     provider.hear(MEMBER, Message::HoldsRuns(held(&[1], &[])));
     assert_eq!(provider.proving, []);
     provider.grows_to(SPAN.last() + SETTLED_BLOCKS + PROVING_WAIT_BLOCKS);
-    assert_eq!(std::mem::take(&mut provider.proving), [Some(SPAN)]);
+    assert_eq!(std::mem::take(&mut provider.proving), [Some(WHOLE)]);
     provider
 }
 
 #[test]
 fn a_provider_that_proved_the_last_span_first_starts_on_the_next_at_once() {
     let mut provider = proving();
-    provider.give(Input::Command(Command::Proven { span: SPAN, front: Some("front".into()) }));
-    assert!(matches!(provider.jobs.last(), Some(Job::BuildRun { span: SPAN, front: Some(_) })));
+    provider.give(Input::Command(Command::Proven { extent: WHOLE, front: Some("front".into()) }));
+    assert!(matches!(provider.jobs.last(), Some(Job::BuildRun { extent: WHOLE, front: Some(_) })));
     provider.lists(held(&[1], &[2]));
     provider.grows_to(SPAN.next().last() + SETTLED_BLOCKS);
-    assert_eq!(provider.proving, [Some(SPAN.next())]);
+    assert_eq!(provider.proving, [Some(SPAN.next().into())]);
 }
 
 #[test]
@@ -203,6 +204,6 @@ fn a_reorganisation_into_the_span_stops_its_proof() {
     provider.give(Input::Done(Done::Rewound { tip, ledger, held_to: 58, proven: None }));
     assert_eq!(provider.proving, [None]);
     provider.jobs.clear();
-    provider.give(Input::Command(Command::Proven { span: SPAN, front: Some("front".into()) }));
+    provider.give(Input::Command(Command::Proven { extent: WHOLE, front: Some("front".into()) }));
     assert!(provider.jobs.is_empty(), "{:?}", provider.jobs);
 }

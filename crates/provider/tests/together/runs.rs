@@ -41,7 +41,11 @@ fn front_of(bench: &Bench, span: Span) -> Bytes {
 }
 
 fn has_proven(node: &Node, span: Span) {
-    let run = || node.handle().reader()?.logged_run(span).filter(Run::rests_on_proof);
+    let run = || {
+        let reader = node.handle().reader()?;
+        let last = reader.view().chain().ancestor(span.last())?.id();
+        reader.logged_run(last).filter(Run::rests_on_proof)
+    };
     eventually(|| run().ok_or(format!("there is no proven run of {span}")));
 }
 

@@ -1,7 +1,7 @@
 //! Judges the parts of a run that peers have sent. It reads no disk, so a simulation can call it too.
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, Lexicon, Run, Verifier};
+use kestrel_chain::{BlockId, Extent, Lexicon, Run, Verifier};
 use kestrel_protocol::limits::{PROOF_PARTS, RUN_PARTS};
 use kestrel_protocol::{Edition, RunId, RunVerdict};
 
@@ -20,29 +20,14 @@ impl CheckedRun {
         Some(Self { cut: Cut::new(&wire, run.rests_on_proof())?, run })
     }
 
-    /// Builds the run of a span's bundles. With no front it is bare. `None` if the front does not fit them.
-    pub fn build(
-        last: BlockId,
-        mark: u8,
-        front: Option<&[u8]>,
-        bundles: &[Bundle],
-        verifier: &dyn Verifier,
-    ) -> Option<Self> {
-        let wire = match front {
-            Some(front) => Run::complete(front, bundles),
-            None => Run::encode(mark, bundles, None),
-        };
-        Self::verify(last, mark, wire.ok()?, verifier)
-    }
-
-    /// Checks parts of one edition, in order. If they are only the proofs, the rest is built from the
-    /// span's `bundles`. If they lack only the glossary, that is taken from `lexicon`. An error is
+    /// Checks parts of one edition, in order. If they are only the proofs, `complete` builds the run
+    /// from the node's own blocks. If they lack only the glossary, that is taken from `lexicon`. An error is
     /// never [`RunVerdict::Good`].
     pub fn from_parts(
         (id, edition): (RunId, Edition),
         parts: &[(u8, Vec<Bytes>)],
         mark: u8,
-        bundles: impl FnOnce() -> Option<Vec<Bundle>>,
+        complete: impl FnOnce(&[u8]) -> Option<Bytes>,
         lexicon: &dyn Lexicon,
         verifier: &dyn Verifier,
     ) -> Result<Self, RunVerdict> {
@@ -50,7 +35,7 @@ impl CheckedRun {
         let has_form = |run: &Run| run.rests_on_proof() == id.proven;
         if parts.len() == PROOF_PARTS {
             let built =
-                bundles().and_then(|it| Self::build(id.last, mark, Some(&joined), &it, verifier));
+                complete(&joined).and_then(|wire| Self::verify(id.last, mark, wire, verifier));
             return built.filter(|built| has_form(&built.run)).ok_or(RunVerdict::NeedsRest);
         }
         // Senders answer only for bytes that hash to their edition, so no guess can convict them.
@@ -68,6 +53,8 @@ impl CheckedRun {
 
 /// The first proven run of a span is the one that the whole network keeps, so one that wastes bytes is refused.
 fn verify_lean(last: BlockId, mark: u8, wire: Bytes, verifier: &dyn Verifier) -> Option<Run> {
-    let run = Run::verify(last.hash, mark, wire, verifier).ok()?;
-    (!run.rests_on_proof() || run.is_lean()).then_some(run)
+    let extent = Extent::ending_at(last.height)?;
+    let run = Run::verify_extent(extent, last.hash, mark, wire, verifier).ok()?;
+    let is_useful = if run.rests_on_proof() { run.is_lean() } else { !extent.is_interim() };
+    is_useful.then_some(run)
 }

@@ -4,11 +4,12 @@ mod check;
 mod namer;
 mod parts;
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Header, Run, Span, Statement, TokenBlock, Verifier};
+use kestrel_chain::{BlockId, Extent, Header, Run, Span, Statement, TokenBlock, Verifier};
 use kestrel_protocol::limits::RUN_PARTS;
 use kestrel_protocol::{HeldRuns, RunId, RunInventory};
 use kestrel_store::{LoggedRun, RunLog};
@@ -78,7 +79,7 @@ impl Runs {
     /// Drops the runs of these spans, in this order, until the rest take at most `to_bytes`.
     pub(crate) fn trim(&self, spans: impl Iterator<Item = Span>, to_bytes: u64) {
         let mut bytes = self.bytes();
-        for run in spans.filter_map(|span| self.log.get(span.last())) {
+        for run in spans.flat_map(Span::extents).filter_map(|extent| self.log.get(extent.last)) {
             if bytes <= to_bytes {
                 break;
             }
@@ -87,12 +88,16 @@ impl Runs {
         }
     }
 
-    /// A failure costs only a later fetch, since the ledger needs no log to go on.
+    /// A failure costs only a later fetch, since the ledger needs no log to go on. A proven run
+    /// replaces the shorter ones of its span.
     pub fn put(&self, last: BlockId, CheckedRun { run, cut }: &CheckedRun) {
         let record = [&cut.to_bytes(), &run.wire()[..]].concat();
         if let Err(error) = self.log.put(last, run.rests_on_proof(), &record) {
             tracing::warn!(block = %last, %error, "can't log a run");
             self.was_full.store(true, SeqCst);
+        } else if run.rests_on_proof() {
+            let shorter = Span::of(last.height).first()..last.height;
+            self.log.retain(|other| !shorter.contains(&other.last.height));
         }
         // The check of this run may have begun before proofs were ended.
         if self.have_proofs_ended.load(SeqCst) {
@@ -135,13 +140,22 @@ impl Runs {
     pub(crate) fn load(&self, id: RunId) -> Option<Run> {
         let record = self.log.read(self.find(id)?)?;
         let wire = record.slice(Cut::BYTES.min(record.len())..);
-        let run = Run::verify(id.last.hash, self.mark, wire, &CheckedBefore);
+        let run = Run::verify_extent(id.extent(), id.last.hash, self.mark, wire, &CheckedBefore);
         run.inspect_err(|_| self.retain(|other| other != id)).ok()
     }
 
-    /// The logged run of this span, on whatever branch.
-    pub(crate) fn of_span(&self, span: Span) -> Option<Run> {
-        let id = id_of(&self.log.get(span.last())?);
+    /// The logged runs whose last blocks are at these heights, on whatever branch, lowest first.
+    pub(crate) fn ending_in(&self, heights: Range<u32>) -> impl DoubleEndedIterator<Item = Run> {
+        let logged = heights.filter_map(Extent::ending_at).filter_map(|it| self.log.get(it.last));
+        logged.filter_map(|logged| self.decode(id_of(&logged)))
+    }
+
+    /// The logged runs that have a block at this height.
+    fn over(&self, height: u32) -> impl Iterator<Item = Run> {
+        self.ending_in(height..Span::of(height).next().first())
+    }
+
+    fn decode(&self, id: RunId) -> Option<Run> {
         let cached = lock(&self.decoded).clone();
         let is_same =
             |(last, run): &(BlockId, Run)| *last == id.last && run.rests_on_proof() == id.proven;
@@ -150,15 +164,22 @@ impl Runs {
         Some(run)
     }
 
-    pub(crate) fn block(&self, block: BlockId) -> Option<TokenBlock> {
-        block_of(&self.of_span(Span::of(block.height))?, block)
+    pub(crate) fn with_block(&self, block: BlockId) -> Option<Run> {
+        self.over(block.height).find(|run| block_of(run, block).is_some())
     }
 
-    /// The headers from the child of `parent` to the end of its span, if a logged run has them.
+    pub(crate) fn block(&self, block: BlockId) -> Option<TokenBlock> {
+        block_of(&self.with_block(block)?, block)
+    }
+
+    /// The headers from the child of `parent` to the end of a logged run that has them.
     pub(crate) fn branch_after(&self, parent: BlockId) -> Vec<Header> {
-        let Some(run) = self.of_span(Span::of(parent.height + 1)) else { return Vec::new() };
-        let headers = run.blocks().iter().map(|block| *block.header());
-        headers.skip_while(|header| header.prev_blockhash != parent.hash).collect()
+        let after = |run: Run| {
+            let headers = run.blocks().iter().map(|block| *block.header());
+            Vec::from_iter(headers.skip_while(|header| header.prev_blockhash != parent.hash))
+        };
+        let mut branches = self.over(parent.height + 1).map(after);
+        branches.find(|headers| !headers.is_empty()).unwrap_or_default()
     }
 }
 

@@ -7,15 +7,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kestrel_chain::{
-    BlockId, Bundle, Choices, Lexicon, NAME_LEAD_BLOCKS, Name, Noun, OutPoint, RUN_BLOCKS, Span,
-    Term, TokenBlock,
+    BlockId, Bundle, Choices, Extent, Lexicon, NAME_LEAD_BLOCKS, Name, Noun, OutPoint, RUN_BLOCKS,
+    Span, Term, TokenBlock,
 };
 use kestrel_ledger::{Delta, Entry};
-use kestrel_protocol::limits::SETTLED_BLOCKS;
 use kestrel_store::LedgerView;
 
-/// Bundles and views are kept for one span, and for a reorganisation that replaces its end.
-const WHOLE_BLOCKS: usize = (RUN_BLOCKS + SETTLED_BLOCKS + 1) as usize;
+/// Bundles and views are kept for one span, and for a reorganisation of six blocks that replaces its end.
+const WHOLE_BLOCKS: usize = (RUN_BLOCKS + 6 + 1) as usize;
 
 /// Follows the applied blocks.
 #[derive(Default)]
@@ -32,8 +31,9 @@ struct Applied {
     view: Option<LedgerView>,
 }
 
-/// The choice of one span's names, which any thread may make. It holds on to a ledger until then.
+/// The choice of one run's names, which any thread may make. It holds on to a ledger until then.
 pub struct Naming {
+    pub extent: Extent,
     bundles: Vec<Bundle>,
     /// The ledger before the span, and the changes that led to it, newest first.
     view: LedgerView,
@@ -41,7 +41,7 @@ pub struct Naming {
 }
 
 impl Namer {
-    /// Takes what an [`Observer`](crate::Observer) hears. It gives a naming at the end of each span
+    /// Takes what an [`Observer`](crate::Observer) hears. It gives a naming at the end of each extent
     /// that it has followed from before the start. Soon after its own start, it knows a shorter lead.
     pub fn on_applied(
         &mut self,
@@ -65,14 +65,15 @@ impl Namer {
         if self.recent.len() > WHOLE_BLOCKS + NAME_LEAD_BLOCKS as usize {
             self.recent.pop_front();
         }
-        ends_span.then(|| self.naming())?
+        self.naming(Extent::ending_at(id.height)?)
     }
 
-    fn naming(&self) -> Option<Naming> {
-        let before = self.recent.len().checked_sub(RUN_BLOCKS as usize + 1)?;
+    fn naming(&self, extent: Extent) -> Option<Naming> {
+        let before = self.recent.len().checked_sub(extent.blocks() as usize + 1)?;
         let lead = self.recent.range(..=before).rev().take(NAME_LEAD_BLOCKS as usize);
         let bundles = self.recent.range(before + 1..).map(|applied| applied.bundle.clone());
         Some(Naming {
+            extent,
             bundles: bundles.collect::<Option<_>>()?,
             view: self.recent[before].view.clone()?,
             lead: lead.map(|applied| applied.delta.clone()).collect(),

@@ -267,7 +267,7 @@ fn a_run_that_proves_too_little_is_refused_so_that_it_cannot_take_the_place_of_a
 #[test]
 fn a_host_that_has_the_bundles_builds_the_same_run_from_its_proofs_alone() {
     let mut rig = Rig::at(SPAN.last());
-    rig.run(Job::BuildRun { span: SPAN, front: None });
+    rig.run(Job::BuildRun { extent: SPAN.into(), front: None });
     assert_eq!(rig.served(false), Some(rig.parts(false)));
     let parts = rig.parts(true);
     assert!(matches!(rig.check(true, &parts[..PROOF_PARTS]), RunVerdict::Good { .. }));
@@ -303,7 +303,7 @@ fn a_proven_block_that_is_held_is_not_applied_once_a_proof_is_shown_false() {
 #[test]
 fn a_reorganisation_into_a_run_drops_it() {
     let mut rig = Rig::at(SPAN.last());
-    rig.run(Job::BuildRun { span: SPAN, front: None });
+    rig.run(Job::BuildRun { extent: SPAN.into(), front: None });
     let recipe = Recipe { salt: 1, ..Recipe::new(rig.blocks[58].id().hash, END_TIME, LOAD) };
     let rival = rig.world.build(&recipe).unwrap();
     rig.run(Job::Rewind { toward: rival.chain.clone() });

@@ -92,7 +92,7 @@ fn a_ledger_that_gives_a_wrong_meaning_convicts_nobody() {
     let parts = Vec::from_iter((0..).zip(parts).map(|(at, part)| (at, vec![part])).take(LEADING));
     for noun in [Noun::Txid, Noun::Key] {
         let ledger = Wrong(rig.worker.reader().view(), noun);
-        let checked = CheckedRun::from_parts(id, &parts, MARK, || None, &ledger, &Forgeable);
+        let checked = CheckedRun::from_parts(id, &parts, MARK, |_| None, &ledger, &Forgeable);
         assert_eq!(checked.err(), Some(RunVerdict::NeedsRest));
     }
 }
@@ -121,8 +121,14 @@ fn damage_anywhere_in_a_table_costs_only_the_glossary() {
         })
         .unwrap();
         let store = Store::open(Arc::new(disk), rig.options.clone()).unwrap();
-        let checked =
-            CheckedRun::from_parts((run, edition), &parts, MARK, || None, store.view(), &Forgeable);
+        let checked = CheckedRun::from_parts(
+            (run, edition),
+            &parts,
+            MARK,
+            |_| None,
+            store.view(),
+            &Forgeable,
+        );
         assert!(matches!(checked, Ok(_) | Err(RunVerdict::NeedsRest)), "at {at}");
         misses += usize::from(checked.is_err() && store.chain().height() == 100);
     }

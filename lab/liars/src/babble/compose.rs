@@ -166,7 +166,10 @@ impl Composer<'_> {
     }
 
     fn runs(&mut self) -> Arc<HeldRuns> {
-        Arc::new(HeldRuns { proven: self.spans(), bare: self.spans() })
+        let (proven, bare) = (self.spans(), self.spans());
+        let now = Span::of(self.memory.tip().height);
+        let interim = now.extents().skip(proven.ranges().len() % 8).collect();
+        Arc::new(HeldRuns { proven, bare, interim })
     }
 
     fn spans(&mut self) -> SpanSet {

@@ -193,14 +193,14 @@ impl Process {
                 let Some(block) = invalid else { return };
                 (context.now + DOUBT_TIME, Command::Dissent { block })
             }
-            Event::Prove(span) => {
+            Event::Prove(extent) => {
                 self.proving += 1;
-                let Some(span) = span else { return };
+                let Some(extent) = extent else { return };
                 let runs = context.world.commons.runs();
-                let run = host.full_node.as_ref().and_then(|tip| runs.best(tip, span));
+                let run = host.full_node.as_ref().and_then(|tip| runs.best(tip, extent));
                 let front = run.filter(|(id, _)| id.proven).map(|(_, run)| run.front.clone());
                 let takes = proving_cost(front.as_ref().map_or(0, |it| it.len()), runs.proofs);
-                let work = Work::Proven(self.proving, Command::Proven { span, front });
+                let work = Work::Proven(self.proving, Command::Proven { extent, front });
                 return host.sockets.later(context.now + takes * host.slowdown, work, context);
             }
             _ => return,

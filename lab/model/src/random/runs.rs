@@ -1,7 +1,6 @@
 //! Nodes that catch up over runs, with liars, crashes and reorganisations in the middle of them.
 
 use kestrel_chain::RUN_BLOCKS;
-use kestrel_protocol::limits::SETTLED_BLOCKS;
 use kestrel_scenario::{
     BlockSize, ChainEvent, Host, HostEvent, Lie, Millis, NodeSpec, Start, Timeline,
 };
@@ -130,7 +129,7 @@ fn lie(storm: &mut Storm, at: Millis) {
 
 /// A reorganisation that reaches into settled spans.
 fn undo_runs(storm: &mut Storm, at: Millis) {
-    let depth = storm.rng.random_range(SETTLED_BLOCKS..RUN_BLOCKS + 2 * SETTLED_BLOCKS);
+    let depth = storm.rng.random_range(6..RUN_BLOCKS + 12);
     let (blocks, reuse) = (depth + storm.rng.random_range(0..=2), storm.pick(&[0.0, 0.8]));
     storm.chain(
         at,

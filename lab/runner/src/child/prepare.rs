@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, RUN_BLOCKS, Run, Span};
+use kestrel_chain::{BlockId, Bundle, Extent, RUN_BLOCKS, Run};
 use kestrel_ledger::{Delta, LedgerHash, Owner, apply};
 use kestrel_network::Release as Pinned;
 use kestrel_proof::RunVerifier;
 use kestrel_protocol::limits::{HISTORY_BYTES, SETTLED_BLOCKS};
-use kestrel_protocol::settled_spans;
+use kestrel_protocol::settled_interims;
 use kestrel_store::{BundleLog, Folder, Options, Release, RunLog, Stage, Store};
 use kestrel_traffic::{Block, World};
 use kestrel_worker::{CheckedRun, Namer, Naming, Runs};
@@ -46,9 +46,9 @@ impl Replica {
         Ok(Self { path, store: Store::open(folder, options)?, log: None, runs })
     }
 
-    fn stock(&self, span: Span, wire: Bytes, mark: u8) -> Result<()> {
-        let header = self.store.view().header(span.last())?.context("the span is not applied")?;
-        let last = BlockId { height: span.last(), hash: header.block_hash() };
+    fn stock(&self, extent: Extent, wire: Bytes, mark: u8) -> Result<()> {
+        let header = self.store.view().header(extent.last)?.context("the run is not applied")?;
+        let last = BlockId { height: extent.last, hash: header.block_hash() };
         let run = CheckedRun::verify(last, mark, wire, &RunVerifier).context("a run is false")?;
         self.runs.put(last, &run);
         Ok(())
@@ -134,20 +134,29 @@ fn replay(
         if recent.len() > (RUN_BLOCKS + SETTLED_BLOCKS) as usize {
             recent.pop_front();
         }
-        let settled = settled_spans(history.fan_out_height() + 1, height).next_back().map(Span);
-        if let Some(span) = settled.filter(|span| span.last() + SETTLED_BLOCKS == height) {
-            let bundles = Vec::from_iter(recent.iter().take(RUN_BLOCKS as usize).cloned());
-            if recipe.proofs.as_ref().is_some_and(|it| span.last() + it.blocks > history.height()) {
-                to_prove.push((span, (bundles.clone(), naming.take().and_then(Naming::choose))));
+        let settled = height.checked_sub(SETTLED_BLOCKS).and_then(Extent::ending_at);
+        let is_kept = |extent: &Extent| {
+            extent.span().first() > history.fan_out_height()
+                && (!extent.is_interim()
+                    || settled_interims(history.height()).next() == Some(*extent))
+        };
+        if let Some(extent) = settled.filter(is_kept) {
+            let from = recent.len() - (extent.blocks() + SETTLED_BLOCKS) as usize;
+            let bundles =
+                Vec::from_iter(recent.range(from..).take(extent.blocks() as usize).cloned());
+            if recipe.proofs.as_ref().is_some_and(|it| extent.last + it.blocks > history.height()) {
+                to_prove.push((extent, (bundles.clone(), naming.take().and_then(Naming::choose))));
             }
-            if span.first() >= logged_from {
-                replica.stock(span, Run::encode(history.mark, &bundles, None)?, history.mark)?;
+            if extent.span().first() >= logged_from && !extent.is_interim() {
+                replica.stock(extent, Run::encode(history.mark, &bundles, None)?, history.mark)?;
             }
         }
         if let Some(Proofs { folder, .. }) = recipe.proofs.as_ref().filter(|_| age == 0) {
-            let (spans, bundles): (Vec<_>, Vec<_>) = to_prove.drain(..).unzip();
-            for (span, wire) in spans.into_iter().zip(prove_all(history.mark, &bundles, folder)?) {
-                replica.stock(span, wire, history.mark)?;
+            let (extents, bundles): (Vec<_>, Vec<_>) = to_prove.drain(..).unzip();
+            for (extent, wire) in
+                extents.into_iter().zip(prove_all(history.mark, &bundles, folder)?)
+            {
+                replica.stock(extent, wire, history.mark)?;
             }
         }
         if undo_heights.contains(&block.id().height) {

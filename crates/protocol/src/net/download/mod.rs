@@ -91,6 +91,8 @@ pub(crate) struct Scheduler {
     downlink: Downlink,
     /// Since when the ledger has lacked blocks of the target.
     behind_since: Option<Duration>,
+    /// It has been far behind since then.
+    was_far_behind: bool,
     /// Since when the next block has been missing and no good piece of any has come.
     starved_since: Option<Duration>,
     /// The height of the next block, and since when no good piece of that one has come.

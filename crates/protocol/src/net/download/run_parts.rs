@@ -1,6 +1,7 @@
 //! Asks for the parts of runs by the rule in `assign`, books the replies, and acts on the verdicts.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use super::assign::race_margin;
 use super::pieces::Pieces;
 use super::wanted::{Request, coming};
 use super::wanted_run::WantedRun;
-use super::{DownloadEvent, Scheduler};
+use super::{DownloadEvent, Scheduler, View};
 use crate::limits::{LEAST_GAIN, MAX_STRAYS, OPEN_PIECES, STOCKING_PARTS, UNCHECKED_RUN_BYTES};
 use crate::net::history_item::HistoryItem;
 use crate::outbox::Outbox;
@@ -170,15 +171,21 @@ impl Scheduler {
     }
 
     /// The peer's offer was out of date, or it has no room. It is asked for no run until it offers again.
-    pub fn on_no_run(&mut self, from: PeerId, run: RunId) {
+    /// But interim runs are replaced within minutes, so the refusal of one says nothing of the others.
+    pub fn on_no_run(&mut self, view: &View, out: &mut Outbox, from: PeerId, run: RunId) {
         let Some(row) = self.run_row(run.last) else { return };
         let refused =
             row.attempt_mut(run.proven).requests.extract_if(.., |it| it.to == from).count();
         let Some(supplier) = self.suppliers.get_mut(&from).filter(|_| refused > 0) else { return };
         supplier.expect_strays(MAX_STRAYS);
-        if !std::mem::take(&mut supplier.runs).is_empty() {
+        let had_offered = match run.extent().is_interim() {
+            true => !std::mem::take(&mut Arc::make_mut(&mut supplier.runs).interim).is_empty(),
+            false => !std::mem::take(&mut supplier.runs).is_empty(),
+        };
+        if had_offered {
             supplier.strikes.0 = supplier.strikes.0.saturating_add(1);
         }
+        self.on_chain_changed(view, out);
     }
 
     pub fn on_run_checked(

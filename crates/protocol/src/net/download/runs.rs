@@ -6,25 +6,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_chain::{BlockId, Chain, NAME_LEAD_BLOCKS, RUN_BLOCKS, Span};
+use kestrel_chain::{BlockId, Chain, Extent, NAME_LEAD_BLOCKS, RUN_BLOCKS, Span};
 
 use super::supplier::Supplier;
 use super::wanted_run::{Check, WantedRun};
 use super::{DownloadEvent, Scheduler, View};
 use crate::limits::{
-    AHEAD_BYTES, AHEAD_RUNS, FRESH_BLOCKS, HEDGE_AFTER, LEAST_GAIN, LOADED_AHEAD_RUNS, PART_BYTES,
-    RUN_BYTES_PERCENT, RUN_PARTS,
+    AHEAD_BYTES, AHEAD_RUNS, FAR_BEHIND_BLOCKS, FRESH_BLOCKS, HEDGE_AFTER, LEAST_GAIN,
+    LOADED_AHEAD_RUNS, PART_BYTES, RUN_BYTES_PERCENT, RUN_PARTS, SETTLED_BLOCKS,
 };
 use crate::outbox::Outbox;
 use crate::sync::tree::blocks_after;
 use crate::{HeldRuns, Job, PeerId, RunId, SliceSet};
-
-impl View<'_> {
-    /// A dispute asks a provider for a proven block's bundle, and providers ration their newest.
-    fn takes_proofs_to(&self, height: u32) -> bool {
-        self.takes_proofs && height + FRESH_BLOCKS <= self.target.height()
-    }
-}
 
 impl Scheduler {
     pub fn on_holds_runs(
@@ -54,9 +47,42 @@ impl Scheduler {
         self.supplier(id).map(|supplier| supplier.time_to_deliver(now, PART_BYTES))
     }
 
-    /// Whether any peer offers this span's run.
-    pub fn is_offered(&self, span: Span, proven: bool) -> bool {
-        self.suppliers.values().any(|supplier| supplier.runs.has(span, proven))
+    /// Whether any peer offers this run.
+    pub fn is_offered(&self, extent: impl Into<Extent> + Copy, proven: bool) -> bool {
+        self.suppliers.values().any(|supplier| supplier.runs.has(extent, proven))
+    }
+
+    /// The highest block that may come by a proof. The newest would save a short catch-up too little
+    /// to be worth resting on proofs.
+    fn takes_proofs_to(&self, view: &View) -> Option<u32> {
+        let depth = if self.was_far_behind { SETTLED_BLOCKS } else { FRESH_BLOCKS };
+        view.target.height().checked_sub(depth).filter(|_| view.takes_proofs)
+    }
+
+    /// The run by which a span should come: the whole one if that is proven, or else the interim run that
+    /// most peers offer, or else the bare one.
+    fn best_extent(&self, view: &View, span: Span) -> Option<Extent> {
+        let is_there = |extent: Extent, proven: bool| {
+            (!proven || Some(extent.last) <= self.takes_proofs_to(view))
+                && (view.logged.has(extent, proven) || self.is_offered(extent, proven))
+        };
+        let backing = |extent: &Extent| {
+            let offers = self.suppliers.values().filter(|it| it.runs.has(*extent, true));
+            (view.logged.has(*extent, true), offers.count())
+        };
+        // Only bundles can stand in for an interim run that is withheld, and old bundles are scarce.
+        let is_recent = |extent: &Extent| extent.last + FAR_BEHIND_BLOCKS >= view.target.height();
+        let lacks = |extent: &Extent| {
+            let fork = view.replay.fork_height(view.target);
+            let last = view.target.ancestor(extent.last);
+            Some(extent.last) > fork && last.is_some_and(|last| !view.replay.has(last.id()))
+        };
+        let whole = |proven| Some(span.into()).filter(|whole| is_there(*whole, proven));
+        let interim = || {
+            let offered = span.extents().filter(is_recent).filter(|extent| is_there(*extent, true));
+            offered.filter(lacks).max_by_key(backing)
+        };
+        whole(true).or_else(interim).or_else(|| whole(false))
     }
 
     /// Fetches these parts of a run, for the log alone, while the ledger lacks nothing. It replaces the last order, and ends in
@@ -119,19 +145,27 @@ impl Scheduler {
             is_wanted
         });
         let Some(fork) = replay.fork_height(target).filter(|_| view.replays_runs) else { return };
+        let behind = target.height().saturating_sub(fork);
+        self.was_far_behind = behind > if self.was_far_behind { 0 } else { FAR_BEHIND_BLOCKS };
         let Span(first) = Span::of(fork + 1);
         for span in (first..first + self.runs_ahead()).map(Span) {
-            let (from, to) = (span.first().max(fork + 1), span.last());
-            let Some(last) = target.ancestor(to) else { break };
-            let takes_proofs = view.takes_proofs_to(to);
-            let is_there = |proven: bool| {
-                (takes_proofs || !proven)
-                    && (logged.has(span, proven) || self.is_offered(span, proven))
-            };
-            let has = |block: &Chain| replay.has(block.id());
-            let is_had = || has(last) && last.ancestor(from).is_some_and(has);
-            if self.runs.contains_key(&to) || !is_there(true) && !is_there(false) || is_had() {
+            // A span has one row. It gives way only to a longer one, so no offers can keep it changing.
+            let row = self.runs.range(span.heights()).next().map(|(_, row)| row);
+            let so_far = row.map(WantedRun::extent);
+            if row.is_some_and(|row| !row.extent().is_interim() || row.has_come()) {
                 continue;
+            }
+            let longer = self.best_extent(view, span).filter(|best| Some(*best) > so_far);
+            let Some(extent) = longer else { continue };
+            let (from, to) = (span.first().max(fork + 1), extent.last);
+            let Some(last) = target.ancestor(to) else { break };
+            let takes_proofs = Some(to) <= self.takes_proofs_to(view);
+            let has = |block: &Chain| replay.has(block.id());
+            if has(last) && last.ancestor(from).is_some_and(has) {
+                continue;
+            }
+            if let Some(mut shorter) = so_far.and_then(|extent| self.runs.remove(&extent.last)) {
+                shorter.cancel(&mut self.suppliers, out);
             }
             let blocks = blocks_after(last, from - 1, RUN_BLOCKS as usize);
             let lacking = blocks.into_iter().filter(|block| !has(block)).map(Chain::id).collect();
@@ -140,7 +174,7 @@ impl Scheduler {
                 if from > span.first() { RunId::ALL_PARTS } else { run.leading_parts() }
             };
             let mut row = WantedRun::new(last.id(), lacking, hoped);
-            row.logged = [takes_proofs, false].into_iter().find(|it| logged.has(span, *it));
+            row.logged = [takes_proofs, false].into_iter().find(|it| logged.has(extent, *it));
             self.runs.insert(to, row);
         }
         for row in self.runs.values_mut() {
@@ -167,10 +201,9 @@ impl Scheduler {
             |check: Check| self.alarm.reached(now, check.since + HEDGE_AFTER + plain_takes);
         let is_checking_slowly = self.runs.values().filter_map(|row| row.check).any(is_overdue);
 
-        let has_come =
-            |row: &WantedRun| row.is_early && row.attempt(true).editions.complete().is_some();
+        let takes_proofs_to = self.takes_proofs_to(view);
         for row in self.runs.values_mut() {
-            if has_come(row) {
+            if row.is_early && row.has_come() {
                 row.favoured = Some(true);
                 continue;
             }
@@ -190,7 +223,7 @@ impl Scheduler {
                     / RUN_PARTS as f64;
                 let is_new = editions.part_bytes().is_none();
                 let is_worse = blocks > lacking || proven && is_new && is_checking_slowly;
-                if proven && !view.takes_proofs_to(row.last.height) || is_worse && plain > 0.0 {
+                if proven && Some(row.last.height) > takes_proofs_to || is_worse && plain > 0.0 {
                     return 0.0;
                 }
                 pace(&|it| it.offers(row, proven)) / blocks / if proven { 1.0 } else { 2.0 }
@@ -220,6 +253,6 @@ impl Scheduler {
 
     /// Whether a run is coming in place of the bundle at this height.
     pub(super) fn is_left_to_run(&self, height: u32) -> bool {
-        self.runs.get(&Span::of(height).last()).is_some_and(WantedRun::stands_for_bundles)
+        self.runs.range(height..=Span::of(height).last()).any(|(_, row)| row.stands_for_bundles())
     }
 }

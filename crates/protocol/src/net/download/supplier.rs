@@ -112,7 +112,7 @@ impl Supplier {
 
     pub(super) fn offers(&self, row: &WantedRun, proven: bool) -> bool {
         !self.is_on_standby()
-            && self.runs.has(row.span(), proven)
+            && self.runs.has(row.extent(), proven)
             && self.may_be_asked_for(row.last.height.saturating_sub(FRESH_BLOCKS))
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_chain::{BlockId, Span};
+use kestrel_chain::{BlockId, Extent, Span};
 
 use super::Suppliers;
 use super::editions::Editions;
@@ -56,6 +56,10 @@ impl WantedRun {
         Span::of(self.last.height)
     }
 
+    pub fn extent(&self) -> Extent {
+        Extent { last: self.last.height }
+    }
+
     pub fn id(&self, proven: bool) -> RunId {
         RunId { last: self.last, proven }
     }
@@ -70,6 +74,11 @@ impl WantedRun {
 
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
         self.attempts.iter().flat_map(|attempt| &attempt.requests)
+    }
+
+    /// Whether all of the run is here, and only its check is left.
+    pub fn has_come(&self) -> bool {
+        self.check.is_some() || self.attempt(true).editions.complete().is_some()
     }
 
     /// Whether no bundle of the span should be asked for.

@@ -113,7 +113,7 @@ impl Uploader {
         parts: SliceSet,
         waited_ms: u32,
     ) {
-        if !cx.runs.has(run.span(), run.proven) {
+        if !cx.runs.has(run.extent(), run.proven) {
             return self.send_reply(cx, id, Message::NoRun { run });
         }
         let items: Vec<_> = parts.iter().map(|index| HistoryItem::Part(run, index)).collect();

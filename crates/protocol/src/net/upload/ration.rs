@@ -92,10 +92,13 @@ impl Uploader {
             stocked.ration.on_member_request(cx.out.now);
         }
         let ClientRation { offered, taken } = &mut self.clients.entry(id).ration;
-        // A visitor that disputes a run's proof has had no offer, and may need any block of the run.
+        // A visitor that disputes a run's proof may need any block of the run, whatever it was offered.
+        // The run's prover may be ahead of this provider.
         let is_settled = block.height + SETTLED_BLOCKS <= cx.replay.tip.height();
-        let may_take =
-            peer.is_member() || *offered >= Some(block.height) || offered.is_none() && is_settled;
+        let may_take = peer.is_member()
+            || *offered >= Some(block.height)
+            || is_settled
+            || !stocked.ration.is_new(cx.out.now);
         taken.retain(|other, _| self.stock.contains_key(other));
         let taken = taken.entry(block).or_default();
         // The whole bundle may follow slices, because a block that the log lacks has none to give.
