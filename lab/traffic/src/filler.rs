@@ -1,7 +1,7 @@
 //! Fills one block with transactions.
 
 use bitcoin::hashes::Hash;
-use bitcoin::{Txid, Weight};
+use bitcoin::{OutPoint, Txid, Weight};
 use rand::Rng;
 use rayon::prelude::*;
 
@@ -72,7 +72,7 @@ impl<'a> Filler<'a> {
         (0..load.plain_spends).for_each(|_| self.detach(Stamp::None));
         (0..load.tiny).for_each(|index| self.tiny(index % 2 == 0));
         let start = self.txs.len();
-        self.waves(load.transfers, if load.bare { 0 } else { load.others }, load.wallets);
+        self.waves(load);
         if load.bare {
             self.scatter_bare_ids(start, load.others);
         }
@@ -85,7 +85,9 @@ impl<'a> Filler<'a> {
     }
 
     /// Plans as many independent transactions as the coins allow, and makes them in parallel.
-    fn waves(&mut self, mut transfers: u32, mut others: u32, wallets: bool) {
+    fn waves(&mut self, load: Load) {
+        let Load { mut transfers, wallets, .. } = load;
+        let mut others = if load.bare { 0 } else { load.others };
         while transfers + others > 0 {
             let coins = &self.planner.coins;
             let width =
@@ -103,6 +105,9 @@ impl<'a> Filler<'a> {
                     others -= 1;
                     plans.push(self.planner.other());
                 }
+            }
+            if load.bare {
+                plans.iter_mut().for_each(|plan| self.fund_from_bare_ids(plan, load));
             }
             let (owners, mark) = (self.planner.owners, self.mark);
             let make = |plan: &Plan| plan.make(&owners, mark);
@@ -146,15 +151,26 @@ impl<'a> Filler<'a> {
         }
     }
 
+    /// Gives a plan's plain coins the unknown txids that they would mostly have, had the transactions
+    /// behind the bare ids spent them in turn.
+    fn fund_from_bare_ids(&mut self, plan: &mut Plan, load: Load) {
+        let Planner { coins, rng, .. } = &mut self.planner;
+        let plain = plan.moves.iter().filter(|claim| coins.plain_slots().contains(&claim.slot));
+        for coin in &mut plan.inputs {
+            if plain.clone().any(|claim| claim.before == Some(*coin))
+                && rng.random_ratio(load.others, load.others + load.transfers)
+            {
+                coin.outpoint = OutPoint::new(unmarked_txid(self.mark, rng), 0);
+            }
+        }
+    }
+
     fn scatter_bare_ids(&mut self, start: usize, mut count: u32) {
         let mut real = self.txs.split_off(start).into_iter();
         self.txs.reserve(real.len() + count as usize);
         while count > 0 {
             if self.planner.rng.random_ratio(count, count + real.len() as u32) {
-                let mut id = [0; 32];
-                self.planner.rng.fill(&mut id);
-                id[0] = self.mark.wrapping_add(self.planner.rng.random_range(1..=255));
-                self.txs.push(Tx::bare(Txid::from_byte_array(id)));
+                self.txs.push(Tx::bare(unmarked_txid(self.mark, &mut self.planner.rng)));
                 count -= 1;
             } else {
                 self.txs.extend(real.next());
@@ -167,4 +183,11 @@ impl<'a> Filler<'a> {
         let tx = plan.make(&self.planner.owners, self.mark);
         self.push(tx)
     }
+}
+
+fn unmarked_txid(mark: u8, rng: &mut impl Rng) -> Txid {
+    let mut id = [0; 32];
+    rng.fill(&mut id);
+    id[0] = mark.wrapping_add(rng.random_range(1..=255));
+    Txid::from_byte_array(id)
 }
