@@ -3,7 +3,9 @@
 //! These reads alone check no page. A reader compares its glossary with the hash that the run's sender
 //! gave, so damage can cost it only the bytes of fetching that glossary.
 
-use kestrel_chain::{Lexicon, Name, Noun, Term};
+use std::sync::Arc;
+
+use kestrel_chain::{Lexicon, Name, Noun, Span, Term};
 
 use crate::LedgerView;
 use crate::layer::Layer;
@@ -31,10 +33,26 @@ impl Weighed for Balance {
     }
 }
 
+/// The lower layers of a view, which are the ledger as it stood at some earlier block.
+struct Layers<'a>(&'a [Arc<Layer>]);
+
 impl LedgerView {
+    /// The newest ledger below a span that the layers still give. A ledger inside the span has spent
+    /// some of what its run names.
+    pub fn lexicon_before(&self, span: Span) -> impl Lexicon {
+        let is_below = |layer: &Arc<Layer>| layer.span().to.id.height < span.first();
+        Layers(&self.layers()[..self.layers().partition_point(is_below)])
+    }
+
     /// Those of the names that have exactly one meaning, sorted, each with its weight: the number of
     /// entries that give a txid that name, or an owner's balance.
     pub fn terms(&self, noun: Noun, names: &[Name]) -> Vec<(Term, u64)> {
+        Layers(self.layers()).terms(noun, names)
+    }
+}
+
+impl Layers<'_> {
+    fn terms(&self, noun: Noun, names: &[Name]) -> Vec<(Term, u64)> {
         let mut names = names.to_vec();
         names.sort_unstable();
         names.dedup();
@@ -67,7 +85,7 @@ impl LedgerView {
             sieve[word] & bit != 0 && names.binary_search(&name).is_ok()
         };
         let mut found = Vec::with_capacity(names.len());
-        for layer in self.layers() {
+        for layer in self.0 {
             match &**layer {
                 // One pass over a block costs far less than sorting it.
                 Layer::Block { changes, .. } => {
@@ -84,6 +102,12 @@ impl LedgerView {
 }
 
 impl Lexicon for LedgerView {
+    fn look_up(&self, noun: Noun, names: &[Name]) -> Vec<Option<[u8; 32]>> {
+        Layers(self.layers()).look_up(noun, names)
+    }
+}
+
+impl Lexicon for Layers<'_> {
     fn look_up(&self, noun: Noun, names: &[Name]) -> Vec<Option<[u8; 32]>> {
         let terms = self.terms(noun, names);
         let place = |name| terms.binary_search_by_key(name, |(term, _)| term.name).ok();

@@ -64,7 +64,7 @@ impl Reader {
             parts,
             self.pieces.mark,
             |front| self.complete(id.extent(), front),
-            &self.view(),
+            &self.view().lexicon_before(id.span()),
             &*self.verifier,
         );
         let checked = match checked {

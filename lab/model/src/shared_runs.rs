@@ -62,7 +62,7 @@ impl SharedRunLog {
     }
 
     /// Logs the run if it is good. Bytes that differ from the catalogue's go through the real check, and
-    /// any other valid edition then stands for the catalogue's. `tip` is where the node's ledger stands.
+    /// any other valid edition then stands for the catalogue's. `tip` is the block whose ledger gives the names.
     pub fn check(
         &mut self,
         (id, edition): (RunId, Edition),

@@ -165,6 +165,14 @@ impl Saved {
         self.logged_from = from;
     }
 
+    /// The block whose ledger gives the names of a span's run. It counts on no layer but the snapshots.
+    fn layer_before(&self, span: Span, commons: &Commons) -> BlockId {
+        match self.tip.height() < span.first() {
+            true => self.tip.id(),
+            false => snapshot_below(&self.tip, span.first().saturating_sub(1), commons).id(),
+        }
+    }
+
     fn has_logged(&self, block: BlockId, commons: &Commons) -> bool {
         let mut tips = std::iter::once(&self.tip).chain(&self.abandoned);
         block.height >= self.logged_from && tips.any(|tip| commons.catalogue.is_on(block, tip))
@@ -260,7 +268,8 @@ impl SharedWorker {
                 return Some(self.rewind(&below, false, commons));
             }
             Job::CheckRun { run, edition, parts, hold } => {
-                let own = (self.has_blocks(run.extent()), self.saved.tip.id());
+                let own =
+                    (self.has_blocks(run.extent()), self.saved.layer_before(run.span(), commons));
                 let checked = self.saved.runs.check((run, edition), &parts, own, commons.runs());
                 let verdict = checked.err().unwrap_or_else(|| self.hold(run, hold));
                 return Some(Done::RunChecked { run, edition: Some(edition), verdict });

@@ -169,10 +169,11 @@ impl Scheduler {
             }
             let blocks = blocks_after(last, from - 1, RUN_BLOCKS as usize);
             let lacking = blocks.into_iter().filter(|block| !has(block)).map(Chain::id).collect();
-            // A ledger that is inside the span has spent some of what the run names.
-            let hoped = |run: RunId| {
-                if from > span.first() { RunId::ALL_PARTS } else { run.leading_parts() }
-            };
+            // A ledger that has followed the chain into the span usually has a layer from before it.
+            let knows_names =
+                from == span.first() || replay.held_from <= logged.needs_bundles_from(span);
+            let hoped =
+                |run: RunId| if knows_names { run.leading_parts() } else { RunId::ALL_PARTS };
             let mut row = WantedRun::new(last.id(), lacking, hoped);
             row.logged = [takes_proofs, false].into_iter().find(|it| logged.has(extent, *it));
             self.runs.insert(to, row);
