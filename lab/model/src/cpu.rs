@@ -28,9 +28,10 @@ const RUN_BYTE_NS: Nanos = 16;
 const GLOSSARY_BYTE_NS: Nanos = 16;
 /// Encoding a span's bundles as a run, for each uncompressed byte.
 const BUILD_BYTE_NS: Nanos = 8;
-/// Checking a proof of the largest size, and making one, in an ordinary build.
+/// Checking a proof of the largest size, in an ordinary build.
 const PROOF_CHECK_NS: Nanos = 27_000_000;
-const PROVING_NS: Nanos = 200_000_000_000;
+/// Making one with the release's prover on six cores, in the slowest run of `journal/prover-speed.md`.
+const PROVING_NS: Nanos = 22_500_000_000;
 /// The model's tiny proofs take so many times less.
 const TINY_PROOF_SHARE: Nanos = 100;
 const REWIND_NS: Nanos = 2_000_000;
