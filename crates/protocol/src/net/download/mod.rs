@@ -217,7 +217,7 @@ impl Scheduler {
         self.match_runs(view, out);
         let Some(fork) = replay.fork_height(target) else { return self.wanted.clear() };
         let ahead = self.lookahead().max(FRESH_BLOCKS) as usize;
-        self.tail_after = self.last_run(target);
+        self.tail_after = self.last_run(view);
         let tail = self.tail_after.map_or(Vec::new(), |last| blocks_after(target, last, ahead));
         for block in blocks_after(target, fork, ahead).into_iter().chain(tail) {
             if !self.wanted.contains_key(&block.height()) && !replay.has(block.id()) {

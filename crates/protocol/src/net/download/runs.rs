@@ -244,11 +244,11 @@ impl Scheduler {
     }
 
     /// The last height of the newest row, if the few blocks after it will have no row.
-    pub(super) fn last_run(&self, target: &Chain) -> Option<u32> {
+    pub(super) fn last_run(&self, view: &View) -> Option<u32> {
         self.runs.keys().next_back().copied().filter(|last| {
-            let next = Span::of(*last).next();
-            let is_offered = self.is_offered(next, true) || self.is_offered(next, false);
-            target.height() < if is_offered { next.last() } else { next.next().last() }
+            let (next, tip) = (Span::of(*last).next(), view.target.height());
+            let has_run = |span| self.best_extent(view, span).is_some_and(|it| it.last <= tip);
+            tip < next.next().last() && !has_run(next) && !has_run(next.next())
         })
     }
 
