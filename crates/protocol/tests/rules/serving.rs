@@ -179,7 +179,7 @@ fn a_visitor_that_disputes_a_run_gets_any_settled_block_however_new() {
     let mut provider = Provider::rationing();
     provider.fill();
     provider.full_node_reaches("a9");
-    for (block, is_served) in [("a3", true), ("a4", false)] {
+    for (block, is_served) in [("a7", true), ("a8", false)] {
         let disputer = provider.visit(Hello::default());
         assert_eq!(provider.serves(disputer, provider.whole(block)), is_served);
     }

@@ -207,3 +207,40 @@ fn a_reorganisation_into_the_span_stops_its_proof() {
     provider.give(Input::Command(Command::Proven { extent: WHOLE, front: Some("front".into()) }));
     assert!(provider.jobs.is_empty(), "{:?}", provider.jobs);
 }
+
+fn with_interim(last: u32) -> Arc<HeldRuns> {
+    Arc::new(HeldRuns { interim: vec![Extent { last }], ..(*held(&[1], &[])).clone() })
+}
+
+#[test]
+fn a_host_fetches_the_proofs_of_an_interim_run_if_it_is_settled_and_longer_than_its_own() {
+    for (offered, is_fetched) in [(64, false), (69, false), (73, false), (74, true), (79, false)] {
+        let mut provider = Provider::past_span(21, with_interim(69));
+        provider.hear(MEMBER, Message::HoldsRuns(with_interim(offered)));
+        provider.pause();
+        let is_read =
+            matches!(provider.jobs[..], [Job::ReadRunEnd { extent }] if extent.last == offered);
+        assert_eq!((is_read, provider.jobs.is_empty()), (is_fetched, !is_fetched), "{offered}");
+    }
+}
+
+#[test]
+fn the_leader_proves_each_interim_run_as_it_settles() {
+    let mut provider = proving();
+    provider.give(Input::Command(Command::Proven { extent: WHOLE, front: Some("front".into()) }));
+    provider.lists(held(&[1], &[]));
+    provider.grows_to(63 + SETTLED_BLOCKS);
+    assert_eq!(provider.proving, []);
+    provider.grows_to(64 + SETTLED_BLOCKS);
+    assert_eq!(provider.proving, [Some(Extent { last: 64 })]);
+}
+
+#[test]
+fn another_provider_proves_whole_spans_first_and_then_the_longest_interim_run_if_one_is_overdue() {
+    let cases =
+        [(held(&[], &[1]), Some(59)), (with_interim(64), Some(74)), (with_interim(69), None)];
+    for (logged, last) in cases {
+        let provider = Provider::past_span(15 + SETTLED_BLOCKS, logged);
+        assert_eq!(provider.proving, Vec::from_iter(last.map(Extent::ending_at)));
+    }
+}

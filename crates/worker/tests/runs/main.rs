@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use kestrel_chain::{
-    Bundle, Choices, Leaf, MAX_PROOF_NODES, Prover, Run, Span, Statement, TokenBlock, Txid,
+    Bundle, Choices, Extent, Leaf, MAX_PROOF_NODES, Prover, Run, Span, Statement, TokenBlock, Txid,
     Verifier,
 };
 use kestrel_ledger::Delta;
@@ -15,6 +15,7 @@ use kestrel_store::{BundleLog, Disk, LedgerView, MemoryDisk, Options, RunLog, St
 use kestrel_traffic::{Block, History, Load, Recipe, World};
 use kestrel_worker::{Cut, Namer, Observer, Runs, Worker};
 
+mod interim;
 mod names;
 
 const MARK: u8 = 0x4b;
@@ -63,6 +64,8 @@ impl Observer for Names {
 }
 
 struct Rig {
+    /// The run that its jobs are about.
+    extent: Extent,
     names: Names,
     world: World,
     /// By height, to the end of `SPAN`.
@@ -101,6 +104,7 @@ impl Rig {
             Options::new(history.params, world.genesis().clone(), blocks[1].chain.checkpoint());
         let disk = MemoryDisk::new();
         let mut rig = Self {
+            extent: SPAN.into(),
             names: Names::default(),
             worker: open(&disk, &options, true),
             world,
@@ -126,11 +130,14 @@ impl Rig {
     }
 
     fn id(&self, proven: bool) -> RunId {
-        RunId { last: self.blocks[SPAN.last() as usize].id(), proven }
+        RunId { last: self.blocks[self.extent.last as usize].id(), proven }
     }
 
     fn bundles(&self) -> Vec<Bundle> {
-        SPAN.heights().map(|height| self.blocks[height as usize].bundle(MARK).unwrap()).collect()
+        self.extent
+            .heights()
+            .map(|height| self.blocks[height as usize].bundle(MARK).unwrap())
+            .collect()
     }
 
     fn parts(&self, proven: bool) -> Vec<Bytes> {
@@ -150,7 +157,7 @@ impl Rig {
 
     /// The edition is the one that the first part names. The blocks above the ledger are held.
     fn check(&mut self, proven: bool, parts: &[Bytes]) -> RunVerdict {
-        let lacking = self.worker.resume().tip.height() + 1..=SPAN.last();
+        let lacking = self.worker.resume().tip.height() + 1..=self.extent.last;
         let chunks =
             |part: &Bytes| vec![part.slice(..part.len() / 2), part.slice(part.len() / 2..)];
         let job = Job::CheckRun {

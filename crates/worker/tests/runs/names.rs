@@ -38,13 +38,31 @@ fn a_node_that_fetched_no_glossary_replays_and_serves_the_whole_run() {
 
 #[test]
 fn a_relay_needs_no_ledger_to_check_a_whole_run_or_to_build_it_from_its_front() {
-    let parts = parts_of(&named(), true);
+    let wire = named();
+    let parts = parts_of(&wire, true);
     for (height, given) in [(1, RUN_PARTS), (SPAN.last(), PROOF_PARTS)] {
         let mut rig = Rig::at(height);
-        assert_eq!(rig.check(true, &parts[..LEADING]), RunVerdict::NeedsRest);
+        let leading = &wire[..wire.len() - Run::glossary_bytes(&wire)];
+        assert_eq!(Run::guess_glossary(leading.into(), rig.worker.store().view()), None);
+        assert!(height > 1 || rig.check(true, &parts[..LEADING]) == RunVerdict::NeedsRest);
         assert!(matches!(rig.check(true, &parts[..given]), RunVerdict::Good { .. }));
         assert_eq!(rig.served(true).as_ref(), Some(&parts));
     }
+}
+
+#[test]
+fn a_ledger_inside_the_span_reads_the_names_from_a_snapshot_below_it() {
+    let span = Span(4);
+    let history = History::new(1, 2_000, END_TIME).then(span.last(), LOAD);
+    let prover = Rig { extent: span.into(), ..Rig::of(history.clone(), span.last()) };
+    let choices = prover.names.newest.as_ref();
+    let wire = Run::encode_with_names(MARK, &prover.bundles(), &Forgeable, choices).unwrap();
+    let mut rig = Rig { extent: span.into(), ..Rig::of(history, span.first() + 15) };
+    rig.worker.run_tasks().unwrap();
+    rig.restart(true);
+    let leading = &wire[..wire.len() - Run::glossary_bytes(&wire)];
+    assert_eq!(Run::guess_glossary(leading.into(), rig.worker.store().view()), None);
+    assert!(matches!(rig.check(true, &parts_of(&wire, true)[..LEADING]), RunVerdict::Good { .. }));
 }
 
 #[test]

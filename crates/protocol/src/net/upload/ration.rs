@@ -92,13 +92,10 @@ impl Uploader {
             stocked.ration.on_member_request(cx.out.now);
         }
         let ClientRation { offered, taken } = &mut self.clients.entry(id).ration;
-        // A visitor that disputes a run's proof may need any block of the run, whatever it was offered.
-        // The run's prover may be ahead of this provider.
+        // A visitor that disputes a run's proof has had no offer, and may need any block of the run.
         let is_settled = block.height + SETTLED_BLOCKS <= cx.replay.tip.height();
-        let may_take = peer.is_member()
-            || *offered >= Some(block.height)
-            || is_settled
-            || !stocked.ration.is_new(cx.out.now);
+        let may_take =
+            peer.is_member() || *offered >= Some(block.height) || offered.is_none() && is_settled;
         taken.retain(|other, _| self.stock.contains_key(other));
         let taken = taken.entry(block).or_default();
         // The whole bundle may follow slices, because a block that the log lacks has none to give.

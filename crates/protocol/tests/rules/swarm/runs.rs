@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_chain::Span;
+use kestrel_chain::{Extent, Span};
 use kestrel_protocol::limits::{GLOSSARY_PARTS, RUN_PARTS};
 use kestrel_protocol::*;
 
@@ -31,10 +31,30 @@ fn proven(spans: impl IntoIterator<Item = u32>) -> Arc<HeldRuns> {
     Arc::new(HeldRuns { proven: spans.into_iter().map(Span).collect(), ..HeldRuns::default() })
 }
 
+/// The first span, and an interim run of the second.
+fn interim(last: u32) -> Message {
+    Message::HoldsRuns(Arc::new(HeldRuns {
+        interim: vec![Extent { last }],
+        ..(*proven([0])).clone()
+    }))
+}
+
 impl CatchUp {
     /// A leaf at `a0` that knows the headers up to height `tip`.
     fn behind(relays: u8, tip: u32) -> Self {
+        Self::at(0, relays, tip)
+    }
+
+    /// The same, if its chain ended at height `held` until now.
+    fn at(held: u32, relays: u8, tip: u32) -> Self {
         let mut leaf = Leaf::with_relays(relays, Duration::from_millis(240));
+        if held > 0 {
+            let held = format!("a{held}");
+            leaf.by_hand = false;
+            leaf.hear(0, Message::Tip { tip: leaf.blocks[&held].id(), headers: Vec::new() });
+            leaf.hear_holds(0, &held);
+            leaf.by_hand = true;
+        }
         leaf.blocks.fork("a", "a40", tip - 40);
         let tip = leaf.blocks[&format!("a{tip}")].id();
         leaf.hear(0, Message::Tip { tip, headers: Vec::new() });
@@ -107,7 +127,7 @@ impl CatchUp {
         let Job::CheckRun { run, edition, parts, hold } = self.leaf.jobs.remove(at.unwrap()) else {
             unreachable!()
         };
-        // The ledger starts inside the first span.
+        // The ledger starts inside the first span, and has no layer from before it.
         let count =
             if run.span() > Span(0) && parts.len() == LEADING { LEADING } else { RUN_PARTS };
         assert!(parts.iter().map(|(index, _)| usize::from(*index)).eq(0..count));
@@ -327,12 +347,75 @@ fn a_run_in_the_log_is_fetched_again_only_if_it_turns_out_to_be_lost() {
 }
 
 #[test]
-fn no_proof_is_taken_for_a_block_that_providers_still_ration() {
-    for (tip, takes_run) in [(44, false), (45, true)] {
-        let mut node = CatchUp::behind(2, tip);
-        node.hear(0, Message::HoldsRuns(proven([0])));
-        assert_eq!(!node.parts.is_empty(), takes_run, "with a tip at {tip}");
+fn only_a_node_that_is_far_behind_takes_proofs_of_recent_blocks_and_only_of_settled_ones() {
+    for (held, tip, takes_run) in [(0, 45, false), (0, 46, true), (29, 59, false), (29, 60, true)] {
+        let mut node = CatchUp::at(held, 2, tip);
+        node.hear(0, interim(44));
+        node.serve();
+        let is_asked = node.parts.iter().any(|it| it.1.last.height == 44);
+        assert_eq!(is_asked, takes_run, "from {held} to {tip}");
     }
+}
+
+#[test]
+fn only_the_blocks_after_an_interim_run_come_as_bundles() {
+    let mut node = CatchUp::behind(2, 50);
+    (0..2).for_each(|relay| node.hear(relay, interim(44)));
+    (0..2).for_each(|relay| node.hear_holds(relay, "a50"));
+    node.serve();
+    (0..2).for_each(|_| _ = node.judge(None));
+    assert_eq!((node.height(), node.bundles.first()), (44, Some(&45)));
+}
+
+#[test]
+fn an_interim_run_gives_way_to_a_longer_one_and_never_to_a_shorter() {
+    let mut node = CatchUp::behind(1, 55);
+    for last in [39, 49, 44] {
+        node.hear(0, interim(last));
+    }
+    node.serve();
+    assert!(node.parts.iter().all(|it| it.1.last.height == 29));
+    node.hear(0, interim(49));
+    node.serve();
+    (0..2).for_each(|_| _ = node.judge(None));
+    assert_eq!(node.height(), 49);
+}
+
+#[test]
+fn a_peer_that_has_replaced_its_interim_run_is_still_asked_for_the_others() {
+    let mut node = CatchUp::behind(1, 50);
+    node.hear(0, interim(44));
+    node.serve_with(PART_BYTES, |_, index| (index != 15).then_some(TRUE));
+    let (_, run, _) = node.owed.pop().unwrap();
+    assert!(run.extent().is_interim());
+    node.hear(0, Message::NoRun { run });
+    node.serve();
+    node.judge(Some(RunVerdict::Unusable));
+    node.hear(0, Message::Tip { tip: node.leaf.blocks["a50"].id(), headers: Vec::new() });
+    node.done(Done::Runs(RunInventory { held: proven([9]), bytes: 1, was_full: false }));
+    assert!(node.owed.iter().all(|it| it.1.last.height == 29) && !node.owed.is_empty());
+}
+
+#[test]
+fn an_interim_run_that_is_withheld_is_soon_fetched_as_bundles() {
+    let mut node = CatchUp::behind(3, 50);
+    node.hear(0, Message::HoldsRuns(proven([0])));
+    node.serve();
+    node.hear(0, interim(44));
+    node.judge(None);
+    (1..3).for_each(|relay| node.hear_holds(relay, "a44"));
+    assert_eq!(node.bundles.first(), None);
+    node.wait(3_000);
+    assert_eq!(node.bundles.first(), Some(&30));
+}
+
+#[test]
+fn an_offer_of_an_old_interim_run_does_not_hide_the_bare_run_of_its_span() {
+    let mut node = CatchUp::behind(2, 80);
+    node.hear(0, interim(44));
+    let bare = HeldRuns { bare: [Span(1)].into_iter().collect(), ..HeldRuns::default() };
+    node.hear(1, Message::HoldsRuns(Arc::new(bare)));
+    assert!(node.owed.iter().any(|(relay, run, _)| *relay == 1 && run.last.height == 59));
 }
 
 #[test]
