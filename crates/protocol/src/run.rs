@@ -204,8 +204,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_span_is_settled_once_six_blocks_follow_it() {
-        assert_eq!([64, 65].map(|tip| settled_spans(0, tip)), [0..1, 0..2]);
+    fn a_span_is_settled_once_two_blocks_follow_it() {
+        assert_eq!([60, 61].map(|tip| settled_spans(0, tip)), [0..1, 0..2]);
         assert_eq!([30, 31].map(|from| settled_spans(from, 95)), [1..3, 2..3]);
     }
 
