@@ -124,7 +124,8 @@ pub struct Outcome {
     pub monitor_reports: u64,
     /// How many blocks came in runs, to the processes that still ran at the end.
     pub blocks_from_runs: u64,
-    /// How often those went back below their proofs, and the most bundles that disputes cost any one.
+    /// How often those went back below their proofs, and the most bundles that disputes cost any one
+    /// while its convictions lasted.
     pub proof_rollbacks: u64,
     pub most_disputed_bundles: u64,
     /// The bytes of history that those of them sent that are providers, and that are lite nodes.

@@ -136,7 +136,7 @@ impl<'a> Director<'a> {
         });
         let running =
             (0..self.world.places.len()).filter_map(|id| self.engine.host(id as HostId).process());
-        let stats: Vec<_> = running.map(Process::stats).collect();
+        let stats: Vec<_> = running.clone().map(Process::stats).collect();
         let sent = |ids: std::ops::Range<usize>| -> u64 {
             let processes = ids.filter_map(|id| self.engine.host(id as HostId).process());
             processes.map(|it| it.stats().history_bytes_sent).sum()
@@ -146,7 +146,7 @@ impl<'a> Director<'a> {
             history_sent: (sent(0..providers), sent(providers..self.world.places.len())),
             blocks_from_runs: stats.iter().map(|it| it.blocks_from_runs).sum(),
             proof_rollbacks: stats.iter().map(|it| it.proof_rollbacks).sum(),
-            most_disputed_bundles: stats.iter().map(|it| it.disputed_bundles).max().unwrap_or(0),
+            most_disputed_bundles: running.map(Process::most_disputed_bundles).max().unwrap_or(0),
             hosts: hosts.collect(),
             report: Report::new(timeline, &self.checker.finish(ended)),
             breakdown: self.stopwatch.finish(timeline),

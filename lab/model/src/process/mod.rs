@@ -1,6 +1,7 @@
 //! A running node or provider: drives the real machine as the product's own driver does.
 
 mod client;
+mod disputes;
 mod market;
 mod outputs;
 mod wallet;
@@ -101,6 +102,7 @@ pub struct Process {
     pub rpc_fault: Option<RpcFault>,
     /// Counts a provider's requests for proofs. Each withdraws the one before.
     proving: u32,
+    dispute_cost: disputes::DisputeCost,
     /// When each answer that it is giving for another provider has had its share of the line.
     stand_ins: Vec<Nanos>,
     status: Option<Status>,
@@ -139,6 +141,7 @@ impl Process {
             poll_at: NEVER,
             rpc_fault: None,
             proving: 0,
+            dispute_cost: Default::default(),
             stand_ins: Vec::new(),
             status: None,
             replied: None,
@@ -155,6 +158,10 @@ impl Process {
 
     pub fn stats(&self) -> Stats {
         self.machine.stats()
+    }
+
+    pub fn most_disputed_bundles(&self) -> u64 {
+        self.dispute_cost.most_bundles(&self.machine)
     }
 
     pub fn is_synced(&self) -> bool {
@@ -265,6 +272,7 @@ impl Process {
 
     fn handle(&mut self, input: Input, host: &Hardware, context: &mut Context) {
         trace("<-", &input, context);
+        self.dispute_cost.on_input(&input, &self.machine);
         if let Input::Done(done) = &input {
             self.marks.on_done(done, context.now);
             if let Done::Applied { block, .. } = done {
