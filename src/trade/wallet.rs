@@ -8,7 +8,7 @@ use anyhow::{Context as _, ensure};
 use kestrel_ledger::trim_paste;
 use kestrel_node::api::StatusReply;
 use kestrel_wallet::api::{
-    Backup, Create, Created, History, Info, Rescan, Restore, Reveal, Unlock,
+    Backup, Create, Created, History, Info, Rescan, Restore, Reveal, Texts, Unlock, Watch,
 };
 use kestrel_wallet::{Error, Seed, backup, typed};
 use serde_json::json;
@@ -30,6 +30,16 @@ pub enum Command {
     Create(Protection),
     /// Restore a wallet from its words or a backup file, and search the chain for it
     Restore(RestoreArgs),
+    /// Follow a wallet from its descriptors, with no private keys on this computer
+    Watch {
+        /// A file with the five descriptors, `-` for standard input, or the descriptors themselves
+        #[arg(required = true)]
+        descriptors: Vec<String>,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Print the descriptors with which another node can watch this wallet
+    Descriptors,
     /// Write the seed, still encrypted, the history and the signed offers to a new file
     Backup {
         /// The file to write. It must not exist yet
@@ -108,6 +118,19 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     let info: Info = match command {
         Command::Create(protection) => return create(&protection, &client, context),
         Command::Restore(args) => restore(args, &client)?,
+        Command::Watch { descriptors, waiting } => {
+            let read = |given: String| match given.contains("tr(") {
+                true => Ok(given),
+                false => secret::read_text(given.as_ref()).map(|text| text.to_string()),
+            };
+            let descriptors =
+                Texts::List(descriptors.into_iter().map(read).collect::<Result<_, _>>()?);
+            waiting.search(&client, client.post("/v1/wallet/watch", &Watch { descriptors })?)?
+        }
+        Command::Descriptors => {
+            let Info { descriptors, .. } = client.get("/v1/wallet", &[])?;
+            return show_descriptors(&descriptors, context);
+        }
         Command::Backup { file: Some(file), .. } => return write_backup(&file, &client, context),
         Command::Backup { file: None, .. } => {
             return hand_over(&reveal(&client)?, &client, context);
@@ -133,6 +156,10 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Lock => client.post("/v1/wallet/lock", &())?,
     };
     context.show(&info, describe)
+}
+
+pub(super) fn show_descriptors(descriptors: &[String], context: &Context) -> anyhow::Result<()> {
+    context.show(&json!({ "descriptors": descriptors }), |_| descriptors.join("\n"))
 }
 
 fn create(protection: &Protection, client: &Client, context: &Context) -> anyhow::Result<()> {
@@ -185,7 +212,10 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
     let common =
         Restore { unlock_seconds: LOCKED, replace: present.is_some(), ..Restore::default() };
     let restore = if backup::is_one(&text) {
-        let sealed = backup::vault(&text)?.is_encrypted();
+        let sealed = match backup::vault(&text) {
+            Err(Error::WatchOnly) => false,
+            vault => vault?.is_encrypted(),
+        };
         let passphrase = secret::passphrase_if(sealed, "The backup's passphrase: ")?;
         Restore { backup: Some(text.to_string()), passphrase, ..common }
     } else {
@@ -220,9 +250,11 @@ fn await_restore(info: Info, waiting: &Waiting, client: &Client) -> anyhow::Resu
 
 fn write_backup(file: &Path, client: &Client, context: &Context) -> anyhow::Result<()> {
     let Backup { backup } = client.get("/v1/wallet/backup", &[])?;
-    let note = match backup::vault(&backup)?.is_encrypted() {
-        true => "Restoring it takes the wallet's passphrase.",
-        false => "Its seed is not encrypted: whoever reads it can spend.",
+    let note = match backup::vault(&backup) {
+        Err(Error::WatchOnly) => "It has no seed, and shows the history to whoever reads it.",
+        Err(error) => return Err(error.into()),
+        Ok(vault) if vault.is_encrypted() => "Restoring it takes the wallet's passphrase.",
+        Ok(_) => "Its seed is not encrypted: whoever reads it can spend.",
     };
     kestrel_network::write_private(file, &backup, false).context("the backup failed")?;
     context.show(&json!({ "file": file.to_string_lossy() }), |_| {
@@ -264,6 +296,7 @@ fn words(Created { words, has_extension, .. }: &Created) -> String {
 
 fn describe(info: &Info) -> String {
     let lock = match (info.encrypted, info.locked, info.locks_at) {
+        _ if info.watch_only => "not on this computer: the wallet is watch-only".into(),
         (false, ..) => "not encrypted".into(),
         (true, true, _) => "locked".into(),
         (true, false, Some(time)) => format!("unlocked until {}", kestrel_wallet::utc(time)),

@@ -75,6 +75,7 @@ pub fn vault(text: &str) -> Result<Vault, Error> {
 pub fn vault_in(write: &[u8]) -> Result<Vault, Error> {
     match record::decode(write)?.into_iter().next() {
         Some(Record::Born(birth)) => Ok(birth.vault),
+        Some(Record::Watched { .. }) => Err(Error::WatchOnly),
         _ => Err(Error::BadFile("it has no keys".into())),
     }
 }

@@ -1,10 +1,10 @@
-//! The seed, and the private keys for as long as the wallet is unlocked.
+//! The seed, and the private keys for as long as the wallet is unlocked. A watch-only wallet has neither.
 
 use crate::signing::Sign;
 use crate::{Error, Signer, Vault};
 
 pub(crate) struct Custody {
-    vault: Vault,
+    vault: Option<Vault>,
     signer: Option<Signer>,
     words_backed_up: bool,
     has_extension: bool,
@@ -12,20 +12,25 @@ pub(crate) struct Custody {
 
 impl Custody {
     /// It starts locked.
-    pub fn new(vault: Vault) -> Self {
+    pub fn new(vault: Option<Vault>) -> Self {
         Self { vault, signer: None, words_backed_up: false, has_extension: false }
     }
 
-    pub fn vault(&self) -> &Vault {
-        &self.vault
+    pub fn vault(&self) -> Result<&Vault, Error> {
+        self.vault.as_ref().ok_or(Error::WatchOnly)
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.vault().is_ok_and(Vault::is_encrypted)
     }
 
     pub fn signer(&self) -> Result<&dyn Sign, Error> {
+        self.vault()?;
         Ok(self.signer.as_ref().ok_or(Error::Locked)?)
     }
 
     pub fn is_locked(&self) -> bool {
-        self.signer.is_none()
+        self.vault.is_some() && self.signer.is_none()
     }
 
     pub fn unlock(&mut self, signer: Signer) {
@@ -34,7 +39,9 @@ impl Custody {
 
     /// Forgets the private keys, unless no passphrase guards them anyway.
     pub fn lock(&mut self) {
-        self.signer.take_if(|_| self.vault.is_encrypted());
+        if self.is_encrypted() {
+            self.signer = None;
+        }
     }
 
     pub fn into_signer(self) -> Option<Signer> {
@@ -51,7 +58,7 @@ impl Custody {
     }
 
     pub fn words_backed_up(&self) -> bool {
-        self.words_backed_up
+        self.words_backed_up || self.vault.is_none()
     }
 
     pub fn mark_words_backed_up(&mut self) {

@@ -1,31 +1,197 @@
-//! Output descriptors, with which other software can watch the wallet.
+//! Output descriptors, with which another node or other software can watch the wallet.
 
-use bitcoin::bip32::{KeySource, Xpub};
+use bitcoin::bip32::{Fingerprint, KeySource, Xpub};
 use miniscript::descriptor::checksum::Engine;
+use miniscript::descriptor::{DescriptorPublicKey, Wildcard};
+
+use crate::keys::{Branch, SECP, network_kind};
+use crate::typed::unwrapped;
+
+const CHECKSUM_CHARS: usize = 8;
+/// Each may take some derivations, and a wallet has five.
+const MAX_DESCRIPTORS: usize = 50;
+const MAX_KEY_CHARS: usize = 250;
+
+/// The descriptors of the five branches.
+pub(crate) fn write(
+    public: &[Xpub; 5],
+    master: Option<Fingerprint>,
+    coin_type: u32,
+) -> Vec<String> {
+    let origin = |branch: Branch| master.map(|master| (master, branch.path(coin_type)));
+    Branch::ALL.map(|branch| taproot(origin(branch), &public[branch as usize])).into()
+}
 
 /// The taproot keys under `branch`. A signer finds its private key by the `origin`.
-pub(crate) fn taproot(origin: Option<KeySource>, branch: &Xpub) -> String {
+fn taproot(origin: Option<KeySource>, branch: &Xpub) -> String {
     let origin = origin.map_or_else(String::new, |(master, path)| {
         // Hardened steps end in `h`, which needs no quoting in a shell.
         let steps: String = path.into_iter().map(|step| format!("/{step:#}")).collect();
         format!("[{master}{steps}]")
     });
-    with_checksum(&format!("tr({origin}{branch}/*)"))
+    let text = format!("tr({origin}{branch}/*)");
+    // Bitcoin Core imports no descriptor without its checksum.
+    format!("{text}#{}", checksum(&text).expect("Base58 is within the descriptors' alphabet"))
 }
 
-/// Bitcoin Core imports no descriptor without its checksum.
-fn with_checksum(text: &str) -> String {
+fn checksum(text: &str) -> Option<String> {
     let mut engine = Engine::new();
-    engine.input(text).expect("Base58 is within the descriptors' alphabet");
-    format!("{text}#{}", engine.checksum())
+    engine.input(text).ok().map(|()| engine.checksum())
+}
+
+/// One chain of keys, and where its descriptor says that it comes from.
+type Chain = (Xpub, Option<KeySource>);
+
+/// The five branches in a text, in any order and among any notes, and their master key if they name it.
+/// Fewer would give a wrong balance, so they are refused.
+pub(crate) fn read(text: &str, coin_type: u32) -> Result<([Xpub; 5], Option<Fingerprint>), String> {
+    // Editors curl apostrophes, and some JSON writers escape slashes.
+    let text = unwrapped(text).replace('’', "'").replace("\\/", "/");
+    let mut chains = Vec::new();
+    for (rest, number) in text.split("tr(").skip(1).zip(1..) {
+        if number > MAX_DESCRIPTORS {
+            return Err(format!("there are over {MAX_DESCRIPTORS}, and a wallet has five"));
+        }
+        chains.extend(chains_in(rest).map_err(|flaw| format!("descriptor {number} {flaw}"))?);
+    }
+    if chains.is_empty() {
+        return Err(
+            "none starts with `tr(`; `kestrel wallet descriptors` prints a wallet's five".into()
+        );
+    }
+    // Only the tokens' account has a third chain, which tells the accounts apart where no origin does.
+    let offers =
+        chains.iter().find(|(key, _)| key.child_number == Branch::Offer.path(coin_type)[3]);
+    let mut found = [None; 5];
+    for (key, origin) in &chains {
+        let fits = |branch: &Branch| match origin {
+            Some((_, path)) => *path == branch.path(coin_type),
+            None => {
+                let is_token =
+                    offers.is_some_and(|it| it.0.parent_fingerprint == key.parent_fingerprint);
+                key.child_number == branch.path(coin_type)[3] && is_token != branch.is_coin()
+            }
+        };
+        let branch =
+            Branch::ALL.into_iter().find(fits).filter(|_| key.network == network_kind(coin_type));
+        let branch =
+            branch.ok_or("one is for another base chain, or for keys that Kestrel does not use")?;
+        if found[branch as usize].replace(*key).is_some_and(|other| other != *key) {
+            return Err(MIXED.into());
+        }
+    }
+    let missing = NAMES.into_iter().zip(found).filter(|(_, key)| key.is_none());
+    let missing = Vec::from_iter(missing.map(|(name, _)| name)).join(", ");
+    let [Some(coin), Some(coin_change), Some(token), Some(token_change), Some(offer)] = found
+    else {
+        return Err(format!("an exact balance takes all five, and these are missing: {missing}"));
+    };
+    let mut masters = chains.iter().filter_map(|(_, origin)| Some(origin.as_ref()?.0));
+    let master = masters.next();
+    let siblings = [(coin, coin_change), (token, token_change), (token, offer)];
+    if masters.any(|other| Some(other) != master)
+        || siblings.iter().any(|(one, other)| one.parent_fingerprint != other.parent_fingerprint)
+    {
+        return Err(MIXED.into());
+    }
+    Ok(([coin, coin_change, token, token_change, offer], master))
+}
+
+const MIXED: &str = "they are of more than one wallet";
+const NAMES: [&str; 5] = ["base coin", "base-coin change", "tokens", "token change", "offers"];
+
+/// Reads what follows `tr(`. Other software writes an account's key with `/0/*` or `/<0;1>/*` after it.
+fn chains_in(text: &str) -> Result<Vec<Chain>, &'static str> {
+    const MISTYPED: &str = "is mistyped or cut short";
+    let (key, after) =
+        text.split_once(')').filter(|(key, _)| key.len() <= MAX_KEY_CHARS).ok_or(MISTYPED)?;
+    if key.rsplit(']').next().is_some_and(|key| key.get(1..4) == Some("prv")) {
+        return Err("holds a private key, which should never reach a watching node");
+    }
+    let sum = checksum(&format!("tr({key})")).ok_or(MISTYPED)?;
+    if after.strip_prefix('#').is_some_and(|given| given.get(..CHECKSUM_CHARS) != Some(&sum)) {
+        return Err("does not match its checksum, so it is mistyped or cut short");
+    }
+    let chain = |key| match key {
+        DescriptorPublicKey::XPub(key) if key.wildcard == Wildcard::Unhardened => {
+            let steps = key.derivation_path;
+            let origin = key.origin.map(|(master, path)| (master, path.extend(&steps)));
+            (usize::from(key.xkey.depth) + steps.len() == 4).then_some(())?;
+            Some((key.xkey.derive_pub(&SECP, &steps).ok()?, origin))
+        }
+        _ => None,
+    };
+    let keys = key.parse::<DescriptorPublicKey>().map_err(|_| MISTYPED)?.into_single_keys();
+    keys.into_iter()
+        .map(|key| chain(key).ok_or("is not a BIP86 chain of keys that ends in `/*`"))
+        .collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use bitcoin::bip32::{DerivationPath, Xpriv};
+
     use super::*;
+    use crate::{Seed, Signer};
+
+    fn wallet(number: u8) -> ([Xpub; 5], Option<Fingerprint>) {
+        let signer = Signer::new(&Seed::from_entropy([number; 16]), 1);
+        (signer.public(), Some(signer.fingerprint))
+    }
+
+    fn lines(number: u8) -> Vec<String> {
+        write(&wallet(number).0, wallet(number).1, 1)
+    }
+
+    fn account(number: u32) -> Xpriv {
+        let master = Xpriv::new_master(network_kind(1), &*Seed::from_entropy([1; 16]).bytes());
+        let path: DerivationPath = format!("86'/1'/{number}'").parse().unwrap();
+        master.unwrap().derive_priv(&SECP, &path).unwrap()
+    }
 
     #[test]
     fn the_checksum_is_that_of_bip380() {
-        assert_eq!(with_checksum("raw(deadbeef)"), "raw(deadbeef)#89f8spxm");
+        assert_eq!(checksum("raw(deadbeef)").unwrap(), "89f8spxm");
+    }
+
+    #[test]
+    fn descriptors_are_read_as_people_keep_them() {
+        let (lines, (public, master)) = (lines(1), wallet(1));
+        let letters = Vec::from_iter(lines.join(" ").chars());
+        let mailed = letters.chunks(70).map(|line| format!("> {}\r\n", String::from_iter(line)));
+        let by_account = [(0, "<0;1>"), (4_936_532, "<0;1;2>")].map(|(number, chains)| {
+            let key = Xpub::from_priv(&SECP, &account(number));
+            format!("tr([{}/86’/1'/{number}']{key}/{chains}/*)", master.unwrap())
+        });
+        for text in [
+            serde_json::json!({ "descriptors": lines }).to_string().replace('/', "\\/"),
+            lines.iter().rev().map(|line| format!("\u{feff}Savings: {line}\r")).collect(),
+            lines.concat().repeat(2),
+            mailed.collect(),
+            by_account.join("\n"),
+        ] {
+            assert_eq!(read(&text, 1), Ok((public, master)), "{text}");
+        }
+        let without_origins = String::from_iter(write(&public, None, 1).into_iter().rev());
+        assert_eq!(read(&without_origins, 1), Ok((public, None)));
+    }
+
+    #[test]
+    fn a_set_that_would_give_a_wrong_balance_is_refused_with_the_cause() {
+        let (own, other) = (lines(1), lines(2));
+        for (text, coin_type, cause) in [
+            (own[..4].concat(), 1, "missing: offers"),
+            (own[..2].concat() + &other[2..].concat(), 1, "more than one wallet"),
+            (own.concat() + &other[0], 1, "more than one wallet"),
+            (own.concat(), 2, "another base chain"),
+            (own.concat().replacen("/0h/1]", "/0h/0]", 1), 1, "descriptor 2 does not match"),
+            (own[0][..60].into(), 1, "cut short"),
+            (format!("tr({}/0/*)", account(0)), 1, "private key"),
+            (own.concat().repeat(11), 1, "over 50"),
+            ("legal winner".into(), 1, "none starts"),
+        ] {
+            let refusal = read(&text, coin_type).unwrap_err();
+            assert!(refusal.contains(cause) && !refusal.contains("prv"), "{cause}: {refusal}");
+        }
     }
 }

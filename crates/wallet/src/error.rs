@@ -25,6 +25,10 @@ pub enum Error {
     WalletExists,
     #[error("the wallet is locked")]
     Locked,
+    #[error("this wallet is watch-only, so the node has neither its seed nor its private keys")]
+    WatchOnly,
+    #[error("those descriptors can't be used: {0}")]
+    BadDescriptors(String),
     #[error("that is not the wallet's passphrase")]
     WrongPassphrase,
     #[error("the node is not synced, so the wallet confirms and signs nothing")]
@@ -116,6 +120,8 @@ impl Error {
             Self::NoWallet => "no_wallet",
             Self::WalletExists => "wallet_exists",
             Self::Locked => "locked",
+            Self::WatchOnly => "watch_only",
+            Self::BadDescriptors(_) => "bad_descriptors",
             Self::WrongPassphrase => "wrong_passphrase",
             Self::Unsynced | Self::BookUnknown => "unsynced",
             Self::Rescanning(_) | Self::MissedBlocks(_) => "rescanning",

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpub};
 use bitcoin::key::TapTweak;
 use bitcoin::secp256k1::{All, Secp256k1};
-use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, Txid};
+use bitcoin::{NetworkKind, OutPoint, Script, ScriptBuf, Transaction, Txid};
 use kestrel_ledger::{Entry, Owner, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -348,11 +348,7 @@ impl Keychain {
 
     /// Output descriptors for the branches, with which other software can watch the wallet.
     pub fn descriptors(&self, coin_type: u32) -> Vec<String> {
-        let descriptor = |branch: Branch| {
-            let origin = self.fingerprint.map(|master| (master, branch.path(coin_type)));
-            crate::descriptor::taproot(origin, &self.public[branch as usize])
-        };
-        Branch::ALL.map(descriptor).into()
+        crate::descriptor::write(&self.public, self.fingerprint, coin_type)
     }
 }
 
@@ -362,6 +358,11 @@ fn script_bytes(key: &OutputKey) -> [u8; 34] {
     bytes[..2].copy_from_slice(&[0x51, 32]);
     bytes[2..].copy_from_slice(key);
     bytes
+}
+
+/// Whether a base chain's extended keys are written as a test chain's.
+pub(crate) fn network_kind(coin_type: u32) -> NetworkKind {
+    if coin_type == 1 { NetworkKind::Test } else { NetworkKind::Main }
 }
 
 pub(crate) fn script(key: &OutputKey) -> ScriptBuf {

@@ -214,6 +214,11 @@ pub(crate) enum Record {
     },
     /// The cancellation that ends an offer at its lock time.
     Ending(Box<Presigned>),
+    /// The first record of a watch-only wallet, in place of `Born`.
+    Watched {
+        network: [u8; 32],
+        public: Box<[Xpub; 5]>,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -4,9 +4,9 @@ use bitcoin::bip32::{ChildNumber, Fingerprint, Xpriv, Xpub};
 use bitcoin::key::{Keypair, TapTweak};
 use bitcoin::secp256k1::{Message, schnorr};
 use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{NetworkKind, ScriptBuf, TapSighashType, Transaction, TxOut, Witness, taproot};
+use bitcoin::{ScriptBuf, TapSighashType, Transaction, TxOut, Witness, taproot};
 
-use crate::keys::{Branch, KeyId, SECP, script};
+use crate::keys::{Branch, KeyId, SECP, network_kind, script};
 use crate::{Error, Seed};
 
 /// Whatever holds the wallet's private keys.
@@ -50,7 +50,7 @@ pub struct Signer {
 
 impl Signer {
     pub fn new(seed: &Seed, coin_type: u32) -> Self {
-        let kind = if coin_type == 1 { NetworkKind::Test } else { NetworkKind::Main };
+        let kind = network_kind(coin_type);
         let master = Xpriv::new_master(kind, seed.bytes().as_ref()).expect("odds of 2^-127");
         let branches = Branch::ALL.map(|branch| {
             master.derive_priv(&SECP, &branch.path(coin_type)).expect("odds of 2^-127")

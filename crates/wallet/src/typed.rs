@@ -1,6 +1,6 @@
 //! Numbers as people type them. Every interface reads them here, so that all agree on each spelling.
 
-use kestrel_ledger::trim_paste;
+use kestrel_ledger::{trim_paste, unpaste};
 
 use crate::Error;
 
@@ -26,6 +26,13 @@ pub fn height(text: &str) -> Result<u32, Error> {
     };
     let height = digits.and_then(|digits| digits.parse().ok());
     height.ok_or_else(|| refusal(text, "is not the height of a block, such as 850000"))
+}
+
+/// A long text without the blanks, line breaks and quoting marks that mail and chat add.
+pub(crate) fn unwrapped(text: &str) -> String {
+    unpaste(&String::from_iter(
+        text.split(['\r', '\n']).map(|line| line.trim_start_matches(['>', ' '])),
+    ))
 }
 
 /// The digits on each side of a number's decimal mark.

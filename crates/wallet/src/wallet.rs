@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
+use bitcoin::bip32::Xpub;
+
 use crate::activity::{Activities, Activity};
 use crate::api::{Change, Info};
 use crate::copies::Copies;
 use crate::custody::Custody;
+use crate::descriptor;
 use crate::ending::Endings;
 use crate::entries::Entries;
 use crate::graph::Graph;
@@ -69,24 +72,38 @@ impl Wallet {
     /// A wallet that is unlocked, and yet to be saved. `vault` holds the seed of `signer`.
     pub fn create(network: Network, vault: Vault, signer: Signer, origin: Origin) -> Self {
         let birth = Birth { network: network.id, vault, public: signer.public() };
-        let mut wallet = Self::born(network, &birth);
+        let mut wallet = Self::born(network, Some(birth.vault.clone()), birth.public);
         wallet.unsaved.push(Record::Born(birth.into()));
         wallet.unlock(signer).expect("the keys are the signer's");
-        wallet.record(Record::Ringed);
-        wallet.search = match origin {
+        wallet.begun_at(origin)
+    }
+
+    /// A watch-only wallet that is yet to be saved, from any text that holds its five descriptors.
+    pub fn watch(network: Network, descriptors: &str) -> Result<Self, Error> {
+        let (public, master) =
+            descriptor::read(descriptors, network.coin_type).map_err(Error::BadDescriptors)?;
+        let mut wallet = Self::born(network, None, public);
+        wallet.unsaved.push(Record::Watched { network: network.id, public: public.into() });
+        master.into_iter().for_each(|master| wallet.record(Record::Fingerprint(master)));
+        Ok(wallet.begun_at(Origin::Restored))
+    }
+
+    fn begun_at(mut self, origin: Origin) -> Self {
+        self.record(Record::Ringed);
+        self.search = match origin {
             Origin::New { height } => {
-                wallet.reading = Reading::after(height);
+                self.reading = Reading::after(height);
                 Search::after(height)
             }
             Origin::Restored => {
                 // Words don't say which release has used them.
-                wallet.record(Record::ReachedFar);
-                wallet.record(Record::Copied);
-                Search::restoring(network.genesis_height)
+                self.record(Record::ReachedFar);
+                self.record(Record::Copied);
+                Search::restoring(self.network.genesis_height)
             }
         };
-        wallet.derive();
-        wallet
+        self.derive();
+        self
     }
 
     /// Notes the chain that a new wallet's height is of, so that its first sync can tell a fork.
@@ -108,13 +125,15 @@ impl Wallet {
     ) -> Result<Self, Error> {
         let (first, rest) = writes.split_first().ok_or(Error::NoWallet)?;
         let mut records = record::decode(first)?.into_iter();
-        let Some(Record::Born(birth)) = records.next() else {
-            return Err(Error::BadFile("it has no keys".into()));
+        let (made_for, vault, public) = match records.next() {
+            Some(Record::Born(birth)) => (birth.network, Some(birth.vault), birth.public),
+            Some(Record::Watched { network, public }) => (network, None, *public),
+            _ => return Err(Error::BadFile("it has no keys".into())),
         };
-        if birth.network != network.id {
+        if made_for != network.id {
             return Err(Error::BadFile("it belongs to another network".into()));
         }
-        let mut wallet = Self::born(network, &birth);
+        let mut wallet = Self::born(network, vault, public);
         wallet.keys.is_ring_unsearched =
             !records.as_slice().iter().any(|record| matches!(record, Record::Ringed));
         for records in [Ok(records.collect())]
@@ -132,8 +151,10 @@ impl Wallet {
         wallet.convert(earlier);
         wallet.activities.unsettle_all();
         wallet.restate();
-        if !wallet.vault().is_encrypted() {
-            wallet.unlock(Signer::new(&wallet.vault().open("")?, network.coin_type))?;
+        if let Ok(vault) = wallet.vault()
+            && !vault.is_encrypted()
+        {
+            wallet.unlock(Signer::new(&vault.open("")?, network.coin_type))?;
         }
         wallet.resend();
         Ok(wallet)
@@ -160,11 +181,11 @@ impl Wallet {
         Ok(wallet)
     }
 
-    fn born(network: Network, birth: &Birth) -> Self {
+    fn born(network: Network, vault: Option<Vault>, public: [Xpub; 5]) -> Self {
         Self {
             network,
-            custody: Custody::new(birth.vault.clone()),
-            keys: Keychain::new(birth.public, network.ring_keys, network.far_keys),
+            custody: Custody::new(vault),
+            keys: Keychain::new(public, network.ring_keys, network.far_keys),
             graph: Graph::default(),
             activities: Activities::default(),
             postings: Postings::default(),
@@ -221,7 +242,7 @@ impl Wallet {
     fn apply(&mut self, record: Record) -> Option<()> {
         self.view.take();
         match record {
-            Record::Born(_) => return None,
+            Record::Born(_) | Record::Watched { .. } => return None,
             Record::WordsBackedUp => self.custody.mark_words_backed_up(),
             Record::Extended => self.custody.note_extension(),
             Record::Renumbered { base } => self.activities.events.renumber(base)?,
@@ -359,8 +380,13 @@ impl Wallet {
     }
 
     /// Opening it is slow, so a driver does that elsewhere and then calls [`Wallet::unlock`].
-    pub fn vault(&self) -> &Vault {
+    pub fn vault(&self) -> Result<&Vault, Error> {
         self.custody.vault()
+    }
+
+    /// Whether it has a seed, and a passphrase guards that.
+    pub fn is_encrypted(&self) -> bool {
+        self.custody.is_encrypted()
     }
 
     /// Notes for good that the owner has the seed's words.
@@ -396,7 +422,8 @@ impl Wallet {
 
     pub fn info(&self) -> Info {
         Info {
-            encrypted: self.vault().is_encrypted(),
+            watch_only: self.vault().is_err(),
+            encrypted: self.is_encrypted(),
             locked: self.custody.is_locked(),
             locks_at: None,
             held: false,

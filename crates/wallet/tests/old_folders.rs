@@ -45,7 +45,7 @@ fn opens_whole_and_saves(name: &str, releases: &[&str]) {
         for _ in 0..2 {
             let mut file = WalletFile::new(Arc::new(disk.clone()), network);
             let wallet = file.wallet().unwrap();
-            assert_eq!(*wallet.vault().open("secret").unwrap().words(), shown["words"]);
+            assert_eq!(*wallet.vault().unwrap().open("secret").unwrap().words(), shown["words"]);
             for old in facts["items"].as_array().unwrap() {
                 let new = wallet.activity(old["id"].as_u64().unwrap()).unwrap();
                 let new = serde_json::to_value(new).unwrap();

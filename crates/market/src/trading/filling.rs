@@ -69,6 +69,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
             Error::Locked
+            | Error::WatchOnly
             | Error::Unsynced
             | Error::Rescanning(_)
             | Error::Storage(_)

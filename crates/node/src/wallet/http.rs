@@ -22,7 +22,8 @@ impl From<Error> for ApiError {
             BadRequest(_) | BadSeed(_) | BadAddress(_) | BadAmount(_) | BadOffer(_) => {
                 StatusCode::BAD_REQUEST
             }
-            Locked | WrongPassphrase => StatusCode::FORBIDDEN,
+            BadDescriptors(_) => StatusCode::BAD_REQUEST,
+            Locked | WatchOnly | WrongPassphrase => StatusCode::FORBIDDEN,
             NoWallet | NotFound(_) => StatusCode::NOT_FOUND,
             WalletExists | WrongState(_) | OrderHeld(_) | Changed(_) | KeyReused
             | KeyUsedElsewhere(_) | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired => {

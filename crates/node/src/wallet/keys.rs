@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use kestrel_market::limits::SWAP_TIME;
 use kestrel_wallet::api::{
-    Backup, Create, Created, Info, Lock, Nothing, Rescan, Restore, Reveal, Units, Unlock,
+    Backup, Create, Created, Info, Lock, Nothing, Rescan, Restore, Reveal, Units, Unlock, Watch,
 };
 use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, FINAL_DEPTH, SEARCH_GRACE};
 use kestrel_wallet::{Error, Ledger, Network, Origin, Seed, Signer, Vault, Wallet, backup};
@@ -37,6 +37,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
         // A backup takes several times its size in memory, so only one is read at a time.
         .layer(GlobalConcurrencyLimitLayer::new(1))
         .routes(routes!(info, create))
+        .routes(routes!(watch))
         .routes(routes!(extension))
         .routes(routes!(export))
         .routes(routes!(words))
@@ -118,8 +119,7 @@ impl Purse {
     /// Keeps the next change of the unlocking from cutting short a swap with the wallet's quotes.
     fn keep_for_swaps(&self, file: &mut WalletFile) {
         let now = self.0.handle.clock().elapsed();
-        let is_bound =
-            file.loaded().is_some_and(|it| it.vault().is_encrypted() && it.is_bound(now));
+        let is_bound = file.loaded().is_some_and(|it| it.is_encrypted() && it.is_bound(now));
         let over_by = is_bound.then_some(now + SWAP_TIME);
         self.0.unlocking.send_modify(|unlocking| unlocking.keep_for_swaps(over_by));
     }
@@ -256,6 +256,20 @@ async fn restore(
     purse.info().await
 }
 
+/// Follows a wallet from its descriptors alone, and starts to search the chain.
+#[utoipa::path(post, path = "/v1/wallet/watch", tag = "wallet", request_body = Watch, security(("token" = [])),
+    responses((status = OK, body = Info), Refusal))]
+async fn watch(State(purse): State<Purse>, Body(body): Body<Watch>) -> Reply<Info> {
+    let installer = purse.clone();
+    let watched = crate::blocking(move || {
+        let mut wallet = Wallet::watch(installer.0.network, &body.descriptors.joined())?;
+        wallet.renumber_events(installer.time());
+        installer.install(wallet, Vec::new(), false, None)
+    });
+    watched.await?;
+    purse.info().await
+}
+
 /// The wallet, and the writes that it was opened from.
 fn restored(network: Network, body: Restore) -> Result<(Wallet, Vec<Vec<u8>>), Error> {
     let extension = body.extension.unwrap_or_default();
@@ -272,12 +286,14 @@ fn restored(network: Network, body: Restore) -> Result<(Wallet, Vec<Vec<u8>>), E
     if !extension.is_empty() {
         return refuse("a backup holds its own extension, so give none");
     }
-    if !wallet.vault().is_encrypted() && !body.passphrase.is_empty() {
+    if !wallet.is_encrypted() && !body.passphrase.is_empty() {
         return refuse(
             "this backup has no passphrase, and a restore can't give it one; leave that empty, or restore from the words",
         );
     }
-    wallet.unlock(open_vault(network, wallet.vault(), &body.passphrase)?)?;
+    if let Ok(vault) = wallet.vault() {
+        wallet.unlock(open_vault(network, vault, &body.passphrase)?)?;
+    }
     Ok((wallet, writes))
 }
 
@@ -404,7 +420,7 @@ async fn unlock(
     let unlock = purse.with_file(move |purse, file| {
         let wallet = file.wallet()?;
         wallet.unlock(signer)?;
-        if wallet.vault().is_encrypted() {
+        if wallet.is_encrypted() {
             purse.keep_for_swaps(file);
             purse.grant(holder, seconds);
         }

@@ -342,7 +342,7 @@ impl Purse {
         self.lock_if_due(&mut file);
         let until = file.loaded().filter(|wallet| wallet.check_unlocked().is_ok()).map(|wallet| {
             let end = self.0.unlocking.borrow().owners_end();
-            if wallet.vault().is_encrypted() { end } else { Duration::MAX }
+            if wallet.is_encrypted() { end } else { Duration::MAX }
         });
         self.0.unlocked.send_if_modified(|last| std::mem::replace(last, until) != until);
         result

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zeroize::Zeroizing;
 
-use super::Block;
+use super::{Block, Texts};
 
 #[derive(Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -39,6 +39,13 @@ pub struct Created {
 pub struct Reveal {
     #[schema(value_type = String)]
     pub passphrase: Zeroizing<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Watch {
+    /// The five `descriptors` of `GET /v1/wallet`, in any order.
+    pub descriptors: Texts,
 }
 
 /// Give `words` or `backup`.
@@ -104,6 +111,9 @@ pub struct Rescan {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Info {
+    /// The node has only the wallet's descriptors, and so can sign nothing itself.
+    #[serde(default)]
+    pub watch_only: bool,
     pub encrypted: bool,
     pub locked: bool,
     /// When the wallet locks itself, in Unix seconds. Null if it is locked, or has no such timer.

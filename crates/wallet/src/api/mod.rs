@@ -47,6 +47,23 @@ impl<'de> Deserialize<'de> for Units {
     }
 }
 
+/// A list of texts, or all of them pasted as one.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "expected a text or a list of texts")]
+pub enum Texts {
+    List(Vec<String>),
+    One(String),
+}
+
+impl Texts {
+    pub fn joined(self) -> String {
+        match self {
+            Self::List(texts) => texts.join(",\n"),
+            Self::One(text) => text,
+        }
+    }
+}
+
 /// A base-chain block.
 #[derive(ToSchema)]
 pub struct Block {

@@ -194,7 +194,7 @@ fn the_seed_a_backup_and_the_history_need_no_write() {
     for disk in folders(&trader) {
         disk.fail_after(0);
         let mut file = file(&disk, &world);
-        assert_eq!(&file.vault().unwrap(), trader.wallet.vault());
+        assert_eq!(&file.vault().unwrap(), trader.wallet.vault().unwrap());
         assert_eq!(file.read().unwrap(), trader.writes);
         assert_eq!(file.last_saved().unwrap().history(None, 99, false).items.len(), 2);
     }
@@ -211,7 +211,7 @@ fn a_wallet_whose_later_records_are_lost_still_gives_its_seed() {
     }
     let mut file = file(&disk, &world);
     assert!(matches!(file.wallet(), Err(Error::BadFile(_))));
-    assert_eq!(&file.vault().unwrap(), trader.wallet.vault());
+    assert_eq!(&file.vault().unwrap(), trader.wallet.vault().unwrap());
 }
 
 #[test]

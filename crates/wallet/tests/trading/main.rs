@@ -51,4 +51,5 @@ mod truth;
 mod two_years;
 mod upgrading;
 mod versions;
+mod watching;
 mod world;

@@ -130,7 +130,8 @@ fn a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has
         seller.place(&mut world, dear_cancel(id));
         wait(&mut world, &mut seller, 1);
         if is_from_words {
-            let (vault, signer) = (seller.wallet.vault().clone(), Signer::new(&seller.seed(), 1));
+            let (vault, signer) =
+                (seller.wallet.vault().unwrap().clone(), Signer::new(&seller.seed(), 1));
             copy = seller.restored_unsynced(&world, 0);
             copy.wallet = Wallet::create(world.network, vault, signer, Origin::Restored);
         }

@@ -114,6 +114,16 @@ impl Trader {
         Self { first_block, ..Self::with(world, self.number, Origin::Restored) }
     }
 
+    /// Its descriptors alone, on a machine that has seen no block.
+    pub fn watched(&self, world: &mut World) -> Self {
+        let wallet =
+            Wallet::watch(world.network, &self.wallet.info().descriptors.join("\n")).unwrap();
+        let mut trader =
+            Self { wallet, writes: Vec::new(), applied: world.base.tip().clone(), ..*self };
+        trader.sync(world);
+        trader
+    }
+
     /// Its provider has every block again, which the next [`Trader::sync`] finds out.
     pub fn unprune(&mut self) {
         self.first_block = 0;

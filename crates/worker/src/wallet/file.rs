@@ -97,7 +97,7 @@ impl WalletFile {
 
     /// The seed, even if the rest of the wallet can't be read.
     pub fn vault(&mut self) -> Result<Vault, Error> {
-        self.wallet().map(|wallet| wallet.vault().clone()).or_else(|error| {
+        self.wallet().and_then(|wallet| wallet.vault().cloned()).or_else(|error| {
             // A first write whose outcome is unknown may be on the disk, and is no wallet's yet.
             let first = Journal::first_record(&*self.disk, NAME);
             backup::vault_in(&first.filter(|_| error != Error::NoWallet).ok_or(error)?)
