@@ -1,7 +1,7 @@
 //! What a wallet and its search can see of the node.
 
 use bitcoin::{BlockHash, OutPoint};
-use kestrel_chain::{BlockId, Header};
+use kestrel_chain::{BlockId, Chain, Header};
 use kestrel_ledger::{Entry, Owner, View};
 
 /// The node's ledger and headers at the block that it shows.
@@ -12,6 +12,11 @@ pub trait Ledger: View {
     /// None above [`Ledger::block`], and below the first header that the node holds.
     fn header(&self, height: u32) -> Option<Header>;
     fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)>;
+
+    /// The headers that the node has in memory. They still tell where a fork began once the ledger has left them.
+    fn recent_chain(&self) -> Option<&Chain> {
+        None
+    }
 
     fn hash_at(&self, height: u32) -> Option<BlockHash> {
         self.header(height).map(|header| header.block_hash())

@@ -214,10 +214,10 @@ impl Wallet {
             self.search.move_to(ledger, fork);
             self.resend();
         }
-        let has_skipped =
-            self.entries.changes_up_to(shown).is_none() || self.entries.block() != tip;
-        let unseen_fork = fork.filter(|_| self.entries.changes_up_to(shown).is_none());
-        self.reading.note_shown(shown.height, unseen_fork);
+        let has_seen_the_way = self.entries.changes_up_to(shown).is_some();
+        let has_skipped = !has_seen_the_way || self.entries.block() != tip;
+        let unseen_fork = self.reading.fork_height(ledger, fork).filter(|_| !has_seen_the_way);
+        self.reading.note_shown(ledger, unseen_fork);
         if self.search.tip() != Some(shown) {
             self.keep_entries();
         }

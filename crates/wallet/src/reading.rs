@@ -6,11 +6,12 @@
 
 use std::ops::RangeInclusive;
 
+use kestrel_chain::Chain;
 use serde::{Deserialize, Serialize};
 
-use crate::Wallet;
 use crate::keys::Extent;
 use crate::record::Record;
+use crate::{Ledger, Wallet};
 
 /// What the wallet's file keeps.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,12 +26,20 @@ pub(crate) struct Heights {
 pub(crate) struct Reading {
     now: Heights,
     saved: Heights,
-    /// The lowest block that was replayed since the wallet last followed the ledger.
+    way: Way,
+}
+
+/// What tells whether the wallet was shown all of a new branch. It is not saved.
+#[derive(Clone, Default)]
+struct Way {
+    /// The chain that the wallet last followed, with any blocks that the node has since stepped back from.
+    followed: Option<Chain>,
+    /// The lowest block that was replayed, of those that the wallet has yet to follow.
     replayed_from: Option<u32>,
 }
 
 /// How far a copy of a wallet had read when it could not be saved.
-pub struct Bookmark(Heights, Extent);
+pub struct Bookmark(Heights, Way, Extent);
 
 impl Reading {
     /// For a seed that no block up to `height` can have paid.
@@ -49,17 +58,30 @@ impl Reading {
     pub fn note_replayed(&mut self, height: u32) {
         self.pass(height.saturating_sub(1));
         self.now.passed = self.now.passed.max(height);
-        self.replayed_from = Some(self.replayed_from.map_or(height, |from| from.min(height)));
+        self.way.replayed_from = Some(self.way.replayed_from.unwrap_or(height).min(height));
+    }
+
+    /// Where the ledger's chain leaves the last one. The search's `estimate` is often lower, and goes by
+    /// the last save, so it would count blocks as missed that both chains share.
+    pub fn fork_height(&self, ledger: &dyn Ledger, estimate: Option<u32>) -> Option<u32> {
+        let Some((old, new)) = self.way.followed.as_ref().zip(ledger.recent_chain()) else {
+            return estimate;
+        };
+        old.fork_point(new).map_or(estimate, |shared| (shared != old).then(|| shared.height()))
     }
 
     /// Notes the block that the node shows. `unseen_fork` is where its chain leaves the last one,
     /// unless the wallet knows that it was shown the whole way.
-    pub fn note_shown(&mut self, height: u32, unseen_fork: Option<u32>) {
-        let unreplayed = self.replayed_from.take().map_or(height, |from| from.saturating_sub(1));
-        if let Some(fork) = unseen_fork {
-            self.miss(fork + 1, unreplayed);
+    pub fn note_shown(&mut self, ledger: &dyn Ledger, unseen_fork: Option<u32>) {
+        let (shown, Way { followed, replayed_from }) = (ledger.block(), &mut self.way);
+        if !followed.as_ref().is_some_and(|it| it.contains(shown)) {
+            *followed = ledger.recent_chain().cloned();
         }
-        self.pass(height);
+        let replayed_from = replayed_from.take_if(|from| *from <= shown.height);
+        if let Some(fork) = unseen_fork {
+            self.miss(fork + 1, replayed_from.map_or(shown.height, |from| from.saturating_sub(1)));
+        }
+        self.pass(shown.height);
     }
 
     fn pass(&mut self, height: u32) {
@@ -115,13 +137,13 @@ impl Wallet {
     }
 
     pub fn bookmark(&self) -> Bookmark {
-        Bookmark(self.reading.now.clone(), self.keys.extent())
+        Bookmark(self.reading.now.clone(), self.reading.way.clone(), self.keys.extent())
     }
 
     /// Goes on from an earlier copy of this file, unless its reading led to keys that this one lacks.
-    pub fn continue_reading(&mut self, Bookmark(heights, keys): Bookmark) {
+    pub fn continue_reading(&mut self, Bookmark(heights, way, keys): Bookmark) {
         if keys == self.keys.extent() {
-            self.reading.now = heights;
+            (self.reading.now, self.reading.way) = (heights, way);
         }
     }
 }

@@ -59,7 +59,7 @@ fn pay_plainly(world: &mut World, payer: &mut Trader) {
 }
 
 /// A created wallet that has yet to see the block which pays it 5 tokens past all of its keys.
-fn paid_past_its_keys() -> (World, Trader) {
+pub fn paid_past_its_keys() -> (World, Trader) {
     let (mut world, mut made, other) = market();
     pay_plainly(&mut world, &mut made);
     world.pay(&script_at(&made, TOKEN_CHAIN, 200), 1_000, 5);
@@ -69,7 +69,7 @@ fn paid_past_its_keys() -> (World, Trader) {
 }
 
 /// The token total before any search. None if it waits for one.
-fn unsearched_total(trader: &mut Trader, world: &World) -> Option<i128> {
+pub fn unsearched_total(trader: &mut Trader, world: &World) -> Option<i128> {
     match trader.wallet.balance(&world.shown()) {
         Err(Error::Rescanning(_) | Error::MissedBlocks(_)) => None,
         balance => Some(balance.unwrap().tokens.total.0),
@@ -267,6 +267,38 @@ fn tokens_wait_for_no_search_after_a_stop_a_proven_run_a_fork_or_a_rescan() {
         world.reorganise(2, Vec::new());
         trader.observe(&world, &world.shown());
         trader.wallet.rescan(0);
+        assert_eq!(unsearched_total(&mut trader, &world), Some(TOKENS.into()));
+    }
+}
+
+#[test]
+fn tokens_wait_for_a_search_after_a_deep_fork_only_if_the_wallet_missed_its_first_block() {
+    for (depth, misses) in [9, 13, 70].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, mut trader, _) = market();
+        world.mine(80);
+        trader.sync(&mut world);
+        trader.restart(&world);
+        trader.sync(&mut world);
+        world.reorganise(depth, Vec::new());
+        if misses {
+            trader.applied = world.shown_at(world.base.tip().height() - depth).at.chain.clone();
+        }
+        trader.observe(&world, &world.shown());
+        assert_eq!(unsearched_total(&mut trader, &world).is_none(), misses, "{depth}");
+    }
+}
+
+#[test]
+fn tokens_wait_for_no_search_after_a_fork_that_cannot_be_saved() {
+    let (mut world, mut trader, _) = market();
+    world.mine(60);
+    trader.sync(&mut world);
+    world.reorganise(2, Vec::new());
+    trader.observe(&world, &world.shown());
+    for _ in 0..2 {
+        let bookmark = trader.wallet.bookmark();
+        trader.restart(&world);
+        trader.wallet.continue_reading(bookmark);
         assert_eq!(unsearched_total(&mut trader, &world), Some(TOKENS.into()));
     }
 }

@@ -30,7 +30,7 @@ pub struct Trader {
     pub writes: Vec<Vec<u8>>,
     number: u8,
     /// The last block that its node applied.
-    applied: Chain,
+    pub applied: Chain,
     /// The first block that its provider has.
     first_block: u32,
 }

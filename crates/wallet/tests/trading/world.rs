@@ -68,6 +68,10 @@ impl Ledger for Shown {
         self.at.chain.ancestor(height).filter(|_| height >= 1).map(|block| *block.header())
     }
 
+    fn recent_chain(&self) -> Option<&Chain> {
+        Some(&self.at.chain)
+    }
+
     fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)> {
         let owned = self.at.ledger.entries.iter().filter(|(_, entry)| entry.owner == *owner);
         owned.map(|(outpoint, entry)| (*outpoint, *entry)).collect()

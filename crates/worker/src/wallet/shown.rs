@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use kestrel_chain::{BlockId, Header, OutPoint, TxMerkleNode};
+use kestrel_chain::{BlockId, Chain, Header, OutPoint, TxMerkleNode};
 use kestrel_ledger::{Entry, Owner, View};
 use kestrel_store::LedgerView;
 use kestrel_wallet::Ledger;
@@ -59,6 +59,10 @@ impl Ledger for Shown<'_> {
             None if height > self.block().height => None,
             None => self.read(self.ledger.header(height)),
         }
+    }
+
+    fn recent_chain(&self) -> Option<&Chain> {
+        Some(self.ledger.chain())
     }
 
     fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)> {

@@ -109,6 +109,10 @@ impl Ledger for Headers<'_> {
         self.tip.ancestor(height).map(Chain::hash)
     }
 
+    fn recent_chain(&self) -> Option<&Chain> {
+        Some(self.tip)
+    }
+
     fn entries_of(&self, _: &Owner) -> Vec<(OutPoint, Entry)> {
         Vec::new()
     }
