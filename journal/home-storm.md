@@ -43,7 +43,7 @@ What is left is the half of the relays' uplinks that stands idle. A relay's esti
 ## With one provider stopped
 
 The same storm took 37.6, 37.6 and 44.3 s, on a ledger of 50,000 entries at 22.7 KB a block. Each wallet's lookups then take 1,065 KB in place of 35 KB.
-Providers sent only 665 Mbit/s of history, against 1,185, and the median wallet was ready 7 s after its tokens. That has not been mended.
+Providers sent only 665 Mbit/s of history, against 1,185, and the median wallet was ready 7 s after its tokens. Only wallets that arrive in an outage's first 45 s [make those lookups](unhelpful-providers.md#a-provider-that-is-down).
 
 ## A full night is bound by its bytes
 

@@ -48,11 +48,3 @@ These concern bad days and the lab:
 - With metered nodes in `day-mix`, one seed of three had a median of 4.1 s after the reorganisation, against 2.1 s without them.
 - A provider that falsely says that it is busy keeps a book from hiding taken rows until the next block.
 - **A bare past flatters [names](names.md#other-catch-ups).** Bare ids spend no plain coins, so `home-weeks-away` counts about a fifth too few bytes.
-
-This concerns the wallet's search:
-
-- **Helpers also stand in for a provider that is simply down.** In a [release storm](home-storm.md) with one down, a wallet's lookups take 1,065 KB in place of 35 KB. Waiting for it to lapse would save that, and cost totals up to 45 s.
-
-The audit, with seed 8413 on a saturated machine, failed a rule, and that has not been traced to its cause:
-
-- `token_balances_need_no_search`, 14 times in 23,803. In `full_nodes` and `releases`, wallets that were never restored refused their balance with `rescanning`, as if they had missed blocks. The samples followed a full disk, and a fork of 201 blocks just after a start.

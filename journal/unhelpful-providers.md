@@ -55,6 +55,19 @@ Only relays have the bandwidth for more, and they would have to keep a night's f
 
 A node remembers who ignores wallets only in memory. Saving that would be safe, since it only starts proofs sooner, and would gain a nap 1 s. A night's catch-up already hides that second.
 
+## A provider that is down
+
+Relays keep its last commitment, so helpers stand in for it too. That looked like waste, since it will lapse. These are release storms of 300 nodes, on a ledger of 50,000 entries.
+
+| The outage | Helpers stand in for | Lookups, KB | Both totals | Tokens alone |
+|---|---|---|---|---|
+| One provider, from 1 s before the storm | Any provider, after 1 s | 1,069 | 18.4, 36.1 | 18.3, 35.8 |
+| | Only one that is heard | 32 | 43.0, 45.0 | 16.2, 33.0 |
+| Four providers, from 69 s before | Either | 26 | 18.6, 35.6 | |
+
+So the guess was wrong twice. The lookups buy a new outage 25 s, and an old outage has none, because the monitors' reports come first. Helpers therefore still stand in.
+An unheard provider now gets 5 s and not 1 s, so that the reports also come first from distant monitors.
+
 ## The late provider
 
 Promise 1 lets liars hide a payment only after 45 s in which no honest provider with the blocks was heard. So a total needs the late provider's word on the new block, or the whole block, or that wait.
@@ -82,14 +95,34 @@ The wait is long and random because one liar can start this in every wallet at o
 
 Evidence from one whole block was planned and not built. It needs the liar's signed data for that block, and a liar that signs a bare hash and answers nothing gives none. So it would convict only providers that already answer.
 Nor does a hash say in which block two indexes differ. So a silent liar looks like the only honest provider on a failing line, until the wallet has read every block.
-[A search of over 1,024 blocks](bugs/false-commitment-holds-long-search.md) still waits. None of these ways out was taken:
+[A search of over 1,024 blocks](bugs/false-commitment-holds-long-search.md) still gives no base-coin total. None of these ways out was taken:
 
 | Option | What it gives up |
 |---|---|
 | A provider forfeits if it does not open its commitment in time | An honest one on a bad line loses its say to 13 liars |
 | Read every block whole | It [was built](attempts/unlimited-whole-blocks.patch), and taken out again. One liar could make a laptop download the whole chain unasked, also on a metered line, and honest providers would have to send it. By arithmetic a restore of two years takes about 300 GB, and 29 hours at one block for each 100 ms. The wallet keeps its place across restarts |
-| Also give KST after one to two minutes, as when blocks are pruned, if most providers were searched and every entry on the far keys counts | It [was built](attempts/early-tokens.patch) on top of that, and passed its test. Liars could then hide tokens that lie over 10,000 keys out from a wallet whose honest provider is slow. The balance would say so |
+| Bisect two commitments down to one block | Each step needs the silent provider's answer. An honest one would have to broadcast its steps, against a majority that need not show it theirs |
+| Monitors ask each provider to open its commitment, and report one that won't | A liar answers the monitors alone |
+| Monitors pass a wallet's own lookups on, and return the opening or a signed refusal | This would close the bug. It trusts two monitors not to call an honest index silent, shows them wallets' lookups, and sends about 22 MB through them for each restore. It is the one to build next |
 | Chain each block's root to the last commitment, so that two statements and one block convict | It misses a liar that signs nothing, skips blocks, or lied before the wallet's first block |
+
+## KST goes on without it
+
+KST waits for missed blocks only because they [may lead to further keys](counted-keys.md#when-kst-waits). The ledger answers for any key, so a wallet with its far keys can miss only tokens that lie beyond 10,000 empty keys.
+Release 0.4.0 took that risk at every restore. Now a wallet takes it only when all of these hold, and its balance says so until the blocks are whole:
+
+- Every provider has shown the missed blocks, but for those that *obstruct* the search.
+- Each of those has failed calls for a minute without moving on, trails by over 1,024 blocks, and signs no commitment that most others share.
+- Every entry on the wallet's keys is known to count, so no hidden transaction could change their sum.
+
+Beside a provider that hangs, KST comes after one to two minutes, with no whole block read. A restart does not repeat the wait.
+A figure that is too low needs such a gap of keys, every provider that answers to hide the way there, and every honest one to fail for that minute. Liars could already do the same while the honest ones were unheard for 45 s.
+
+| Other rule | Why it lost |
+|---|---|
+| Go on once most providers are searched and one has trailed for a minute or two | It was built first. It cut off an honest provider that answered each call in 19 s, since a restore takes many calls |
+| Count only failed calls | A liar answers each call that it has pruned one more block |
+| Let tokens count only on the first 10,500 keys, so that no search matters | The heaviest wallets of 0.2.0 would open with a lower total |
 
 ## A second model's check
 

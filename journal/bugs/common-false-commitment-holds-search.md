@@ -1,11 +1,10 @@
-# common-false-commitment-holds-search: a false commitment that most providers sign holds a search
+# common-false-commitment-holds-search: a false commitment that most providers signed held a search
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_that_most_providers_sign_holds_no_search`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_that_most_providers_sign_holds_no_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::helpers_that_are_too_busy_to_open_their_own_commitment_are_waited_for`
 - **Found by:** a model that had not written the code
 
-Most providers sign one false commitment, and at least one of those answers no wallet. The wallet takes the failed openings as a sign of busy helpers, and never turns to whole blocks. A search of over 16 blocks then gives no
-current base-coin total and no CSV, and a restore gives no balance. No figure is wrong.
+Most providers signed one false commitment, and at least one of those answered no wallet. The wallet took the failed openings as a sign of busy helpers, and never turned to whole blocks. No figure was wrong.
 
-A limit on the tries would end that, but it would also turn a crowd that is waiting for openings to whole blocks, which cost helpers some 200 times as much for a night.
-The wallet could instead ask the helper that has just refused an opening for one block, since a busy one refuses both. That has not been built or measured under a crowd.
+Only a helper that has signed that commitment itself now counts as busy, and the wallet asks any other for whole blocks. So a crowd that waits for honest openings still asks honest helpers for none,
+which would cost them some 200 times as much for a night. A search of over 1,024 blocks is [another bug](false-commitment-holds-long-search.md).

@@ -42,11 +42,15 @@ pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
 
 /// How long a provider may trail most others before they are asked to prove what it has committed to.
 pub(crate) const STAND_IN_PATIENCE: Duration = Duration::from_secs(1);
+/// A provider that the node does not hear gets this much more, in which monitors may report it down.
+pub(crate) const REPORT_PATIENCE: Duration = Duration::from_secs(4);
 /// How long it may trail with nothing that others can prove, before the wallet reads whole blocks.
 /// Each wallet adds up to as much again, which spreads the fleet.
 pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
 /// The most blocks that a wallet reads whole for one provider: 18 hours', or about 300 MB.
 pub(crate) const MAX_WHOLE_BLOCKS: u32 = 1_024;
+/// How long a provider must have kept failing a longer search, before the token balance goes on without it.
+pub(crate) const OBSTRUCTION_TAKES: Duration = Duration::from_secs(60);
 /// Tries after which a commitment that few providers share counts as one that nobody can open.
 pub(crate) const OPENING_TRIES: u32 = 3;
 

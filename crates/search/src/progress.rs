@@ -84,6 +84,8 @@ pub struct Witnesses {
     pub expected: Vec<ProviderKey>,
     /// The same, until each has been searched up to this height.
     pub stuck: BTreeMap<ProviderKey, u32>,
+    /// Those of all these that keep failing, where neither proofs nor whole blocks can stand in for them.
+    pub obstructing: Vec<ProviderKey>,
 }
 
 impl Witnesses {
@@ -120,6 +122,8 @@ pub struct Search {
     pub known_before_loss: usize,
     /// The providers that answer and are not blamed.
     answering: Vec<ProviderKey>,
+    /// What the whole height would be without the witnesses that obstruct the search, if any does.
+    unobstructed: Option<u32>,
     /// The witnesses that have not been searched beyond the whole height.
     hindmost: Vec<ProviderKey>,
     /// Providers that have not moved on since a search with them failed.
@@ -399,7 +403,7 @@ impl Search {
     pub fn fall_back(&mut self, last: u32) {
         let Position { cursors, front, .. } = &mut self.position;
         let others = [front, &mut self.findings.seen_before, &mut self.completeness.whole];
-        for height in cursors.values_mut().chain(others) {
+        for height in cursors.values_mut().chain(others).chain(&mut self.unobstructed) {
             *height = last.min(*height);
         }
         self.forget_matches_above(last);
@@ -574,13 +578,24 @@ impl Search {
 
     /// Moves the whole height, up or down, to where all `witnesses` have been searched.
     pub fn complete(&mut self, witnesses: &Witnesses) {
-        let present = witnesses.present.iter().map(|key| self.cursor(key));
+        let present = witnesses.present.iter().map(|key| (key, self.cursor(key)));
         let unfinished = witnesses.stuck.iter().filter(|(key, last)| self.cursor(key) < **last);
         let others = Vec::from_iter(witnesses.expected.iter().chain(unfinished.map(|it| it.0)));
-        let expected = others.iter().map(|key| self.cursor(key).max(self.completeness.whole));
-        self.completeness.whole = present.chain(expected).fold(self.searched(), u32::min);
+        let expected =
+            others.iter().map(|&key| (key, self.cursor(key).max(self.completeness.whole)));
+        let lowest = |without: &[ProviderKey]| {
+            let heights = present.clone().chain(expected.clone());
+            let counted = heights.filter(|(key, _)| !without.contains(key));
+            counted.map(|(_, height)| height).fold(self.searched(), u32::min)
+        };
+        let obstructing = Some(&witnesses.obstructing[..]).filter(|it| !it.is_empty());
+        (self.completeness.whole, self.unobstructed) = (lowest(&[]), obstructing.map(lowest));
         let all = witnesses.present.iter().chain(others).copied();
         self.hindmost = all.filter(|key| self.cursor(key) <= self.completeness.whole).collect();
+    }
+
+    pub fn unobstructed(&self) -> Option<u32> {
+        self.unobstructed
     }
 
     /// The providers that the whole height waits for, if it is below the tip.

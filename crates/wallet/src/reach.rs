@@ -49,11 +49,15 @@ impl<'a> Reach<'a> {
         earlier.last().is_some_and(|&(_, reach)| key.index < reach)
     }
 
+    /// No search can then change the token balance of the keys that this copy has.
+    pub fn counts_every_entry(&self) -> bool {
+        self.wallet.entries.keys().all(|entry| self.counts(entry))
+    }
+
     /// Refuses unless it is known which entries count.
     pub fn check_decided(&self) -> Result<(), Error> {
-        let Wallet { search, entries, .. } = self.wallet;
-        if let Some(below) = search.lost_below()
-            && !entries.keys().all(|entry| self.counts(entry))
+        if let Some(below) = self.wallet.search.lost_below()
+            && !self.counts_every_entry()
         {
             return Err(Error::WrongState(format!(
                 "the wallet has {} outside its range of addresses, and only blocks below {below}, which the providers have pruned, can tell whether they count: run `kestrel wallet migrate`, or wait until a provider has those blocks",
@@ -105,7 +109,12 @@ impl<'a> Reach<'a> {
         let genesis = wallet.network.genesis_height;
         let older = (wallet.coverage().first)
             .map(|_| format!("base coin that these words received before block {genesis}"));
-        let further = wallet.search.lost_below().map(|_| format!("any KST over {} addresses past the last one known to be paid, which only the pruned blocks can show", wallet.network.far_keys));
+        let pruned = wallet.search.lost_below().map(|_| "the pruned blocks");
+        let silent = wallet.reading.is_obstructed().then_some("a provider that does not answer");
+        let further = pruned.or(silent).map(|source| {
+            let far = wallet.network.far_keys;
+            format!("any KST over {far} addresses past the last one known to be paid, which only {source} can show")
+        });
         let parts = Vec::from_iter(found.into_iter().chain(older).chain(further));
         (!parts.is_empty()).then(|| format!("Not counted: {}.", parts.join("; ")))
     }

@@ -3,6 +3,9 @@
 //! Only marked transactions extend the [reach](crate::reach) of tokens, and a replay shows them all.
 //! So a wallet that has been shown every block needs no search for its token balance. One that has
 //! missed a block gives none until the search has passed that block once.
+//!
+//! Where no search can end, the wallet asks the ledger about its far keys instead, and its balance says
+//! what that leaves out.
 
 use std::ops::RangeInclusive;
 
@@ -20,6 +23,8 @@ pub(crate) struct Heights {
     passed: u32,
     /// It holds every block up to there that neither a replay nor a search has shown.
     unread: Option<RangeInclusive<u32>>,
+    /// Every provider has shown those blocks, but for some that obstruct the search.
+    is_obstructed: bool,
 }
 
 #[derive(Default)]
@@ -44,7 +49,7 @@ pub struct Bookmark(Heights, Way, Extent);
 impl Reading {
     /// For a seed that no block up to `height` can have paid.
     pub fn after(height: u32) -> Self {
-        Self { now: Heights { passed: height, unread: None }, ..Self::default() }
+        Self { now: Heights { passed: height, ..Heights::default() }, ..Self::default() }
     }
 
     pub fn load(&mut self, heights: Heights) {
@@ -53,6 +58,10 @@ impl Reading {
 
     pub fn is_whole(&self) -> bool {
         self.now.unread.is_none()
+    }
+
+    pub fn is_obstructed(&self) -> bool {
+        self.now.is_obstructed
     }
 
     pub fn note_replayed(&mut self, height: u32) {
@@ -93,6 +102,7 @@ impl Reading {
         if first <= last {
             let (from, to) = self.now.unread.take().map_or((first, last), |it| it.into_inner());
             self.now.unread = Some(from.min(first)..=to.max(last));
+            self.now.is_obstructed = false;
         }
     }
 }
@@ -100,7 +110,8 @@ impl Reading {
 impl Wallet {
     /// For a new wallet whose seed nobody has seen yet: the blocks that came while it was made can't have paid it.
     pub fn begin_reading_after(&mut self, height: u32) {
-        self.reading.now = Heights { passed: self.reading.now.passed.max(height), unread: None };
+        self.reading.now =
+            Heights { passed: self.reading.now.passed.max(height), ..Heights::default() };
     }
 
     /// Stands in for [`Wallet::observe`] in a simulation, which knows that a block has nothing for this wallet.
@@ -114,15 +125,18 @@ impl Wallet {
         let (Some(unread), coverage) = (self.reading.now.unread.clone(), self.coverage()) else {
             return;
         };
-        if !self.has_entries_at_tip()
-            || Some(coverage.whole) < coverage.tip.min(Some(*unread.end()))
-        {
+        let covers = |height| Some(height) >= coverage.tip.min(Some(*unread.end()));
+        let is_whole = covers(coverage.whole);
+        let has_news = is_whole
+            || self.search.unobstructed().is_some_and(covers) && !self.reading.is_obstructed();
+        if !has_news || !self.has_entries_at_tip() {
             return;
         }
-        self.reading.now.unread = None;
+        self.reading.now.unread.take_if(|_| is_whole);
+        self.reading.now.is_obstructed = !is_whole;
         self.record_reading();
-        if self.search.lost_below() > Some(*unread.start()) {
-            // No provider can tell where those blocks led, so the ledger is asked about the far keys.
+        if !is_whole || self.search.lost_below() > Some(*unread.start()) {
+            // The search can't tell for certain where those blocks led, so the ledger is asked about the far keys.
             self.record(Record::ReachedFar);
             self.derive();
         }

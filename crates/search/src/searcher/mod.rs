@@ -8,6 +8,7 @@ mod addenda;
 mod calls;
 mod excerpts;
 mod filters;
+mod obstruction;
 mod pages;
 mod pool;
 mod stand_in;
@@ -23,6 +24,7 @@ pub use self::calls::Calls;
 use self::calls::Purpose;
 use self::excerpts::Excerpts;
 use self::filters::{FilterSearch, Filters};
+use self::obstruction::Letdowns;
 use self::pages::{NEAR_BLOCKS, Pages};
 use self::pool::Pool;
 use self::stand_in::{Helper, Pace, StandIn};
@@ -104,6 +106,7 @@ struct Lane {
     paused_until: Duration,
     /// When the search failed, and how many times in a row. Nobody waits for such a provider.
     failure: Option<(Duration, u32)>,
+    letdowns: Letdowns,
     /// When a provider that the node has not heard was first asked, if it has answered nothing since.
     silent_since: Option<Duration>,
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
@@ -158,7 +161,7 @@ impl Searcher {
         self.follow_roster(situation);
         wallet.enrol(self.lanes.keys().copied().collect());
         self.shared.calls.begin_poll();
-        let witnesses = situation.witnesses();
+        let mut witnesses = situation.witnesses();
         let goal = if is_ready { ledger.block().height } else { situation.target };
         let is_wanted = wallet.is_expecting()
             || goal.saturating_sub(wallet.progress().front()) >= IDLE_LAG_BLOCKS
@@ -190,10 +193,12 @@ impl Searcher {
                 (context.provider, context.helper) = (provider, None);
                 if context.cursor() > cursor {
                     self.stand_in.paces.entry(provider).or_default().is_quiet = true;
+                    lane.letdowns = Letdowns::default();
                     lane.drop_moot_calls(&mut context);
                 }
             }
             misled.clear();
+            witnesses.obstructing = self.obstructing(wallet, situation);
             self.conclude(wallet, situation, &witnesses);
             // A lane that has moved may have moved the front, and so let others go on.
             let cursors = self.lanes.keys().map(|provider| wallet.progress().cursor(provider));
@@ -226,6 +231,13 @@ impl Searcher {
             }
             lane.silent_since.take_if(|_| provider.heard_at.is_some());
         }
+    }
+
+    fn obstructing(&self, wallet: &dyn Subject, situation: &Situation) -> Vec<ProviderKey> {
+        let obstructs = |it: &&Provider| {
+            self.lanes[&it.key].letdowns.obstruct(it, situation, wallet.progress())
+        };
+        situation.providers.iter().filter(obstructs).map(|it| it.key).collect()
     }
 
     fn conclude(&mut self, wallet: &mut dyn Subject, situation: &Situation, witnesses: &Witnesses) {
@@ -270,11 +282,28 @@ impl Situation {
             .filter(|it| it.annex.is_some())
             .filter_map(|it| Some((it.key, it.stuck_at?)))
             .collect();
-        Witnesses { present: keys(Presence::Present), expected: keys(Presence::Expected), stuck }
+        let (present, expected) = (keys(Presence::Present), keys(Presence::Expected));
+        Witnesses { present, expected, stuck, obstructing: Vec::new() }
+    }
+
+    /// Whether most witnesses have signed the same as `provider`.
+    fn is_common<T: PartialEq>(
+        &self,
+        provider: &Provider,
+        signed: impl Fn(&Provider) -> Option<T>,
+    ) -> bool {
+        let (own, witnesses) =
+            (signed(provider), self.providers.iter().filter(|it| it.is_witness()));
+        let same = witnesses.clone().filter(|it| own.is_some() && signed(it) == own);
+        2 * same.count() > witnesses.count()
     }
 }
 
 impl Provider {
+    fn is_witness(&self) -> bool {
+        !self.is_blamed && self.presence != Presence::Lapsed
+    }
+
     /// Whether it has long been of no use and has nothing more to show, so that it is not asked.
     pub fn is_given_up(&self, wallet: &dyn Subject) -> bool {
         matches!(self.presence, Presence::Stuck | Presence::Lapsed) && self.is_exhausted(wallet)
@@ -304,7 +333,7 @@ impl Lane {
         let before = context.cursor();
         let outcome = if is_misled { Err(Setback::Lagging) } else { self.advance(context, pace) };
         if context.cursor() > before {
-            (self.setbacks, self.failure) = (0, None);
+            (self.setbacks, self.failure, self.letdowns) = Default::default();
         }
         if let Err(setback) = outcome {
             self.set_back(setback, context);
@@ -333,6 +362,10 @@ impl Lane {
         {
             pace.is_quiet &= answer.is_none();
             self.silent_since.take_if(|_| answer.is_some());
+            // A provider could otherwise claim to have pruned one more block at each call.
+            if let (Purpose::Pages(_), Some(Answer::Pruned { .. })) = (&purpose, &answer) {
+                self.letdowns.note(context.situation);
+            }
             match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
                 (Purpose::Probe | Purpose::HelpedPages(_) | Purpose::Block(_), _) => {}
@@ -402,6 +435,7 @@ impl Lane {
             self.paused_until = now + LAGGARD_PAUSE;
             return;
         }
+        self.letdowns.note(context.situation);
         let times = self.failure.map_or(0, |(_, times)| times);
         self.failure = Some((now, times.saturating_add(1)));
         self.paused_until = now + doubled(times).min(SEARCH_BACKOFF.end);

@@ -17,7 +17,8 @@ use crate::ProviderKey;
 use crate::commitment::Commitment;
 use crate::filter::Indexed;
 use crate::limits::{
-    MAX_WHOLE_BLOCKS, OPENING_TRIES, SEARCH_BACKOFF, STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
+    MAX_WHOLE_BLOCKS, OPENING_TRIES, REPORT_PATIENCE, SEARCH_BACKOFF, STAND_IN_PATIENCE,
+    WHOLE_BLOCK_PATIENCE,
 };
 use crate::query::{Answer, Query};
 
@@ -68,19 +69,8 @@ struct Job {
     paused_until: Duration,
 }
 
-fn is_witness(provider: &Provider) -> bool {
-    !provider.is_blamed && provider.presence != Presence::Lapsed
-}
-
 fn witnesses(situation: &Situation) -> impl Iterator<Item = &Provider> {
-    situation.providers.iter().filter(|it| is_witness(it))
-}
-
-/// Whether most witnesses have signed the same as the lane's provider.
-fn is_common<T: PartialEq>(context: &Context, signed: impl Fn(&Provider) -> Option<T>) -> bool {
-    let own = signed(context.listed());
-    let same = witnesses(context.situation).filter(|it| own.is_some() && signed(it) == own);
-    2 * same.count() > witnesses(context.situation).count()
+    situation.providers.iter().filter(|it| it.is_witness())
 }
 
 impl StandIn {
@@ -90,7 +80,7 @@ impl StandIn {
 
     /// Searches for the overdue provider that is furthest behind. It sets the context's provider.
     pub fn run(&mut self, context: &mut Context) {
-        for absent in context.situation.providers.iter().filter(|it| !is_witness(it)) {
+        for absent in context.situation.providers.iter().filter(|it| !it.is_witness()) {
             self.paces.insert(absent.key, Pace::default());
         }
         let overdue = witnesses(context.situation).filter_map(|it| {
@@ -142,7 +132,9 @@ impl StandIn {
         };
         let is_outrun = 2 * ahead.len() >= witnesses(situation).count();
         pace.proofs_due = is_outrun.then(|| pace.proofs_due.unwrap_or(now + patience));
-        let dues = [pace.blocks_due, pace.proofs_due].into_iter().flatten();
+        let further = context.listed().heard_at.map_or(REPORT_PATIENCE, |_| Duration::ZERO);
+        let dues =
+            [pace.blocks_due, pace.proofs_due.map(|due| due + further)].into_iter().flatten();
         dues.clone().filter(|due| *due > now).for_each(|due| context.shared.calls.wake_at(due));
         (dues.min()? <= now).then_some(ahead)
     }
@@ -175,13 +167,16 @@ impl Job {
             && left <= MAX_WHOLE_BLOCKS
             && context.listed().presence == Presence::Present;
         // Helpers that fail to open their own commitment are busy, and whole blocks would cost them more.
-        let is_hopeless =
-            self.failed_openings >= OPENING_TRIES && !is_common(context, |it| it.commitment);
+        let (situation, listed) = (context.situation, context.listed());
+        let is_own = |it: &Provider| it.key == helper && it.commitment == listed.commitment;
+        let is_busy =
+            witnesses(situation).any(is_own) && situation.is_common(listed, |it| it.commitment);
+        let is_hopeless = self.failed_openings >= OPENING_TRIES && !is_busy;
         if !(is_last_resort && is_hopeless) && self.look_up(helper, context)? {
             return Ok(());
         }
         // A filter of the provider's own could match in every wallet, and send them all to the helpers at once.
-        let is_match = pace.matched_at == Some(next) && is_common(context, |it| it.annex);
+        let is_match = pace.matched_at == Some(next) && situation.is_common(listed, |it| it.annex);
         if (is_match || is_last_resort)
             && context.is_ready
             && context.cursor() < next

@@ -10,8 +10,8 @@ use kestrel_wallet::{Action, Annex, Archive, Ledger};
 
 use super::{SECOND, failing, is_current, missed, pass};
 use crate::providers::{Line, Provider};
-use crate::reach::script_at;
-use crate::trader::{Trader, market};
+use crate::reach::{paid_past_its_keys, script_at, unsearched_total};
+use crate::trader::{TOKENS, Trader, market};
 use crate::world::{Shown, World};
 
 type Forgery = fn(&World, &Query, &mut Answer);
@@ -46,6 +46,14 @@ fn liar(forge: Forgery) -> Provider {
 
 fn hider() -> Provider {
     liar(|_, _, _| {})
+}
+
+/// Lets time pass while the node hears every provider, and asks the wallet for no figure.
+fn listen(line: &mut Line, world: &World, trader: &mut Trader, seconds: u32) {
+    for _ in 0..seconds {
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+        line.run((world, &world.shown()), &mut trader.wallet, SECOND, |_| {});
+    }
 }
 
 fn whole_blocks(line: &Line) -> usize {
@@ -266,16 +274,95 @@ fn a_restore_ends_though_a_silent_provider_commits_to_nothing() {
     );
 }
 
+/// It signs a false commitment, which it opens for nobody.
+fn commit_falsely(liar: &mut Provider) {
+    liar.commitment = liar.commitment.map(|honest| Commitment { hash: [7; 16], ..honest });
+}
+
 #[test]
-#[should_panic(expected = "open bug common-false-commitment-holds-search")]
 fn a_false_commitment_that_most_providers_sign_holds_no_search() {
-    let (world, mut trader) = missed(false, 40);
-    let mut line = signing(&world, [Provider::honest(), hanging(), hanging()]);
-    for liar in &mut line.providers[1..] {
-        liar.commitment = liar.commitment.map(|honest| Commitment { hash: [7; 16], ..honest });
+    for ally in [hanging(), busy()] {
+        let (world, mut trader) = missed(false, 40);
+        let mut line = signing(&world, [Provider::honest(), ally, hanging()]);
+        line.providers[1..].iter_mut().for_each(commit_falsely);
+        pass(&mut line, &world, &mut trader, ALL, 300);
+        assert!(is_current(&world, &mut trader));
     }
-    pass(&mut line, &world, &mut trader, ALL, 1_800);
-    assert!(is_current(&world, &mut trader), "open bug common-false-commitment-holds-search");
+}
+
+/// It answers for itself, and has used up its ration of help.
+fn busy() -> Provider {
+    Provider::new(|world, query| world.answer(query).filter(|_| !query.is_for_stand_in()))
+}
+
+#[test]
+fn helpers_that_are_too_busy_to_open_their_own_commitment_are_waited_for() {
+    for blocks in [40, 1_100] {
+        let (world, mut trader) = missed(false, blocks);
+        let mut line = signing(&world, [busy(), busy(), hanging()]);
+        pass(&mut line, &world, &mut trader, ALL, 300);
+        assert_eq!((whole_blocks(&line), unsearched_total(&mut trader, &world)), (0, None));
+    }
+}
+
+#[test]
+fn no_provider_holds_the_tokens_of_a_wallet_with_a_long_search() {
+    let ever_more_pruned = || {
+        Provider::new(|_, query| match query {
+            Query::Lookup(lookup) => Some(Answer::Pruned { first: lookup.first + 1 }),
+            _ => None,
+        })
+    };
+    let slowly_pruning = || Provider { delay: 19 * SECOND, ..ever_more_pruned() };
+    let liars: [&dyn Fn() -> Provider; 3] = [&hanging, &failing, &slowly_pruning];
+    for (case, liar) in liars.into_iter().enumerate() {
+        let (mut world, mut away) = paid_past_its_keys();
+        world.mine(1_100);
+        away.skip(&world);
+        for mut trader in [away.restored_unsynced(&world, 0), away] {
+            let mut line = signing(&world, [Provider::honest(), Provider::honest(), liar()]);
+            commit_falsely(&mut line.providers[2]);
+            listen(&mut line, &world, &mut trader, 59);
+            assert_eq!(unsearched_total(&mut trader, &world), None, "{case}");
+            listen(&mut line, &world, &mut trader, 60);
+            trader.save();
+            trader.restart(&world);
+            let balance = trader.wallet.balance(&world.shown()).unwrap();
+            assert_eq!(balance.tokens.total.0, i128::from(TOKENS) + 5, "{case}");
+            assert!(balance.not_counted.unwrap().contains("any KST over"));
+            assert!(!is_current(&world, &mut trader) && whole_blocks(&line) == 0);
+
+            let mut line = signing(&world, [(); 3].map(|()| Provider::honest()));
+            listen(&mut line, &world, &mut trader, 5);
+            let caveat = trader.wallet.balance(&world.shown()).unwrap().not_counted;
+            assert!(caveat.is_none_or(|it| !it.contains("any KST over")));
+        }
+    }
+}
+
+#[test]
+fn tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers() {
+    let (mut world, lost) = paid_past_its_keys();
+    world.mine(1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+    let mut line = Line::to([slow, Provider::hiding(), Provider::hiding(), failing()]);
+    let first = (0..1_000).find_map(|second| {
+        listen(&mut line, &world, &mut trader, 1);
+        Some((second > 60, unsearched_total(&mut trader, &world)?))
+    });
+    assert_eq!(first, Some((true, i128::from(TOKENS) + 5)));
+}
+
+#[test]
+fn nobody_stands_in_for_an_unheard_provider_until_monitors_have_had_time_to_report_it() {
+    let (world, mut trader) = missed(false, 600);
+    let mut line = signing(&world, [Provider::honest(), Provider::honest(), hanging()]);
+    line.providers[2].heard_at = None;
+    pass(&mut line, &world, &mut trader, &[0, 1], 4);
+    assert_eq!(line.count(Query::is_for_stand_in), 0);
+    pass(&mut line, &world, &mut trader, &[0, 1], 4);
+    assert!(is_current(&world, &mut trader));
 }
 
 /// A trie with no hits. With a `shift`, its last block is not the chain's at that height.
@@ -340,10 +427,7 @@ fn a_whole_block_is_read_again_for_what_it_makes_the_wallet_watch() {
         })
     };
     let mut line = Line::to([only_blocks(), only_blocks(), hanging()]);
-    for _ in 0..130 {
-        line.providers.iter_mut().for_each(|provider| provider.heard_at = Some(line.now));
-        line.run((&world, &world.shown()), &mut trader.wallet, SECOND, |_| {});
-    }
+    listen(&mut line, &world, &mut trader, 130);
     copy.sync(&mut world);
     assert!(is_current(&world, &mut trader));
     assert_eq!(trader.balance(&world).coin.total, copy.balance(&world).coin.total);

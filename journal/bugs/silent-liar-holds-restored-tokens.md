@@ -1,0 +1,8 @@
+# silent-liar-holds-restored-tokens: one silent provider kept a restored wallet from giving its KST
+
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::no_provider_holds_the_tokens_of_a_wallet_with_a_long_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers`
+- **Found by:** a model, while it designed the commitment
+
+A wallet that had missed blocks gave no balance until they were whole, and [one provider can prevent that](false-commitment-holds-long-search.md). Release 0.4.0 gave the KST.
+KST now [goes on without a provider that obstructs the search](../unhelpful-providers.md#kst-goes-on-without-it).
