@@ -154,14 +154,20 @@ fn traders_swap_in_the_home_world_beside_the_other_wallets() {
     assert_eq!([&report["waits"]["main"]["count"], &report["waits"]["main"]["never"]], [8, 0]);
 }
 
-#[test]
-fn a_laptop_that_returns_buys_from_the_book() {
+/// A folder with a scenario in which one laptop returns and buys from the book.
+fn purchase() -> TempDir {
     let folder = tempfile::tempdir().unwrap();
     let steps = "[homes]\n[[fleet]]\n[[fleet]]\nname = 'absent'\nshare = 0.125\n\
         start = { away = { blocks = 60 } }\n\
         [[step]]\nat_s = 1\ndo = 'start'\nnodes = 'absent'\nwith_purchase = 'main'";
     let world = WORLD.replace("[world]", "[world]\noffers = 200");
     fs::write(folder.path().join("test.toml"), world + steps).unwrap();
+    folder
+}
+
+#[test]
+fn a_laptop_that_returns_buys_from_the_book() {
+    let folder = purchase();
     let report = report(
         folder.path(),
         lab(folder.path(), "run test.toml --out out --proofs off").output().unwrap(),
@@ -337,7 +343,7 @@ fn machines_play_their_shares_and_only_all_their_records_make_a_report() {
     assert_eq!(report["waits"]["main"]["count"], 8);
     assert_eq!(report["waits"]["main"]["never"], 0);
 
-    let figures = std::fs::read(machines.folder.path().join("out/machines.json")).unwrap();
+    let figures = fs::read(machines.folder.path().join("out/machines.json")).unwrap();
     let figures: Value = serde_json::from_slice(&figures).unwrap();
     let waits_on = |machine: usize| figures["machines"][machine]["waits"]["main"]["count"].as_u64();
     assert_eq!([0, 1, 2].map(waits_on), [None, Some(4), Some(4)]);
@@ -349,6 +355,19 @@ fn machines_play_the_home_world() {
     let machines = Machines::playing(scenario(HOMES), 20, "--wait 25 --proofs off");
     [0, 1, 2].map(|index| machines.start(index, "")).into_iter().for_each(succeed);
     check_homes(&report(machines.folder.path(), machines.merge(".")));
+}
+
+#[test]
+fn providers_on_other_machines_than_the_base_chain_have_the_book() {
+    let folder = purchase();
+    let file = folder.path().join("test.toml");
+    let text = fs::read_to_string(&file).unwrap();
+    fs::write(file, text.replace("count = 3", "count = 1")).unwrap();
+    let machines = Machines::playing(folder, 20, "--wait 25 --proofs off --servers 2");
+    [0, 1, 2].map(|index| machines.start(index, "")).into_iter().for_each(succeed);
+    let report = report(machines.folder.path(), machines.merge("."));
+    let waits = &report["waits"]["main"];
+    assert_eq!([&waits["count"], &waits["never"]], [1, 0], "{report:#}");
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! `kestrel lab merge`
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use kestrel_runner::{OutsideFaults, OutsidePartition, merge};
+use kestrel_runner::{OutsideFaults, OutsidePartition, merge, parse_machines};
 
 use crate::cli::Context;
 
@@ -25,9 +26,9 @@ pub struct Args {
     /// Check the other nodes although some machines left no record; the run still fails
     #[arg(long)]
     partial: bool,
-    /// Also give the waits of the nodes on the last this many machines
-    #[arg(long, default_value_t = 0, value_name = "N")]
-    sample: u32,
+    /// Also give the waits of the nodes on these machines, as in 18-21
+    #[arg(long, value_name = "MACHINES", value_parser = parse_machines)]
+    sample: Option<RangeInclusive<u32>>,
 }
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {

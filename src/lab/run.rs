@@ -72,7 +72,7 @@ struct SpreadArgs {
     /// The first this many machines share the base chain, the providers and the monitors
     #[arg(long, requires = "hosts", default_value_t = 1, value_name = "N")]
     servers: usize,
-    /// The last this many machines each play a twentieth of another's nodes, as a timed sample
+    /// The next this many machines each play a twentieth of another's nodes, as a timed sample
     #[arg(long, requires = "hosts", default_value_t = 0, value_name = "N")]
     sample: usize,
     /// How long to go on after the timeline's end [default: the scenario's give_up_s]

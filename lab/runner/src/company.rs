@@ -140,15 +140,12 @@ impl Company {
     async fn try_settle(&mut self) -> Result<()> {
         let providers: Vec<_> = self.stage.layout.my_servers().collect();
         self.fleet.start(providers.clone()).await;
-        let mut offers = Vec::new();
         if let Some(chain) = &self.chain {
             holders::fund(&self.stage, &self.timeline, chain).await?;
-            offers = purchases::stock(&self.stage, self.timeline.world.offers, chain).await?;
+            purchases::stock(&self.stage, self.timeline.world.offers, chain).await?;
         }
         self.await_synced(&providers).await?;
-        for provider in providers.iter().filter(|_| !offers.is_empty()) {
-            let _ = self.fleet.members[provider].cue(Cue::List(offers.clone())).await;
-        }
+        self.list_offers(&providers).await?;
 
         let spec = |&node: &u32| self.timeline.nodes[node as usize];
         let mut nodes: Vec<_> = self.stage.layout.my_nodes().collect();
@@ -166,6 +163,19 @@ impl Company {
         }
         if self.timeline.world.offers > 0 {
             purchases::let_book_spread(&self.stage).await;
+        }
+        Ok(())
+    }
+
+    async fn list_offers(&self, servers: &[Host]) -> Result<()> {
+        let count = self.timeline.world.offers;
+        if count == 0 || servers.is_empty() {
+            return Ok(());
+        }
+        let (offers, block) = purchases::offers(&self.stage, count).await?;
+        for &server in servers {
+            self.fleet.synced(server, Some(block)).await?;
+            let _ = self.fleet.members[&server].cue(Cue::List(offers.clone())).await;
         }
         Ok(())
     }

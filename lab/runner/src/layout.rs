@@ -42,7 +42,7 @@ pub struct Machines {
     pub hosts: Vec<String>,
     /// The first this many play no lite nodes, but for traders on the very first.
     pub servers: usize,
-    /// The last this many have cores to spare, so that their nodes can be timed.
+    /// The next this many have cores to spare, so that their nodes can be timed.
     pub sample: usize,
 }
 
@@ -50,8 +50,8 @@ impl Machines {
     fn first_nodes(&self, Cast { nodes, at_home, .. }: Cast) -> Vec<u32> {
         let count = self.hosts.len();
         let shares_before = |machine: usize| {
-            let sampled = machine.saturating_sub(count - self.sample);
-            let crowded = (machine - sampled).saturating_sub(self.servers);
+            let sampled = machine.saturating_sub(self.servers).min(self.sample);
+            let crowded = machine.saturating_sub(self.servers + self.sample);
             crowded as u64 * SAMPLE_DIVISOR + sampled as u64
         };
         let first = |machine| {
@@ -298,7 +298,7 @@ mod tests {
             let layout = Layout::spread(&machines, me, cast).unwrap();
             (layout.my_servers().count(), layout.my_nodes().len())
         };
-        let shares = [(0, 0), (1, 0), (1, 0), (1, 0), (0, 200), (0, 200), (0, 10), (0, 10)];
+        let shares = [(0, 0), (1, 0), (1, 0), (1, 0), (0, 10), (0, 10), (0, 200), (0, 200)];
         assert_eq!(Vec::from_iter((0..8).map(share)), shares);
     }
 

@@ -44,4 +44,4 @@ mod world;
 
 pub use layout::Machines;
 pub use merge::{Merged, merge, observations};
-pub use verdict::{OutsideFaults, OutsidePartition};
+pub use verdict::{OutsideFaults, OutsidePartition, parse_machines};

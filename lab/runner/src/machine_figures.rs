@@ -1,7 +1,7 @@
 //! `machines.json`: how loaded each machine was beside its nodes' waits, and what providers sent.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::RangeInclusive;
 
 use kestrel_scenario::{Report, Seen, WaitFigures};
 use rayon::prelude::*;
@@ -32,7 +32,7 @@ pub fn all(evidence: &Evidence, sample: &EventWaits) -> Value {
 }
 
 /// The waits of the nodes on these machines. An event in which they had none is left out.
-pub fn waits_on(evidence: &Evidence, machines: Range<u32>) -> EventWaits {
+pub fn waits_on(evidence: &Evidence, machines: RangeInclusive<u32>) -> EventWaits {
     let heads = evidence.records.iter().map(|record| &record.head);
     let shares = heads.filter(|head| machines.contains(&head.machine)).map(|it| it.nodes.clone());
     let nodes = shares.reduce(|first, last| first.start..last.end);
@@ -46,7 +46,7 @@ pub fn waits_on(evidence: &Evidence, machines: Range<u32>) -> EventWaits {
 fn machine(evidence: &Evidence, records: &[Record]) -> Value {
     let head = &records[0].head;
     let loads: Vec<_> = records.iter().flat_map(loads).map(|(_, busy)| busy).collect();
-    let mut waits = waits_on(evidence, head.machine..head.machine + 1);
+    let mut waits = waits_on(evidence, head.machine..=head.machine);
     for waits in waits.values_mut() {
         (waits.by_line, waits.by_router) = Default::default();
     }

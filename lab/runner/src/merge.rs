@@ -1,6 +1,7 @@
 //! `kestrel lab merge` and `kestrel lab record`: from the files of a run to its report.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -17,13 +18,13 @@ pub struct Merged {
     pub sample: EventWaits,
 }
 
-/// Checks the records found at or under `paths`, and writes the report into `out`. The last
+/// Checks the records found at or under `paths`, and writes the report into `out`. The
 /// `sample` machines are also timed apart.
 pub fn merge(
     scenario: &Path,
     paths: &[PathBuf],
     outside: &OutsideFaults,
-    sample: u32,
+    sample: Option<RangeInclusive<u32>>,
     out: &Path,
 ) -> Result<Merged> {
     let mut records = Vec::new();
@@ -34,14 +35,9 @@ pub fn merge(
     let run = records.first().context("no record was found there")?.head.run.clone();
     let mut timeline = load(scenario, Some(run.nodes), run.seed, Some(run.size))?;
     ensure!(digest(&timeline)? == run.digest, "these records are not of {}", scenario.display());
-    ensure!(
-        sample < run.machines,
-        "the sample has {sample} machines, and the run {}",
-        run.machines
-    );
     let evidence = Evidence::gather(&mut timeline, records, outside)?;
     let report = Report::new(evidence.timeline, &evidence.judge());
-    let sample = machine_figures::waits_on(&evidence, run.machines - sample..run.machines);
+    let sample = sample.map(|it| machine_figures::waits_on(&evidence, it)).unwrap_or_default();
     let machines = machine_figures::all(&evidence, &sample);
     fs::create_dir_all(out)
         .and_then(|()| report.write(out))

@@ -154,7 +154,7 @@ impl Plan {
         }
         remove_empty_files(&self.out.join("logs"));
         let record = played?;
-        let alone = || merge(&self.scenario, &[record], &OutsideFaults::default(), 0, &self.out);
+        let alone = || merge(&self.scenario, &[record], &OutsideFaults::default(), None, &self.out);
         Ok(self.spread.is_none().then(alone).transpose()?.map(|merged| merged.report))
     }
 

@@ -25,6 +25,13 @@ pub struct OutsideFaults {
     pub partial: bool,
 }
 
+/// Reads `FIRST-LAST`, or one machine's number.
+pub fn parse_machines(text: &str) -> Result<RangeInclusive<u32>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let parse = || Some(first.trim().parse().ok()?..=last.trim().parse().ok()?);
+    parse().filter(|machines| !machines.is_empty()).context("write the machines as in 4-7")
+}
+
 /// `FIRST-LAST@FROM-TO`: these machines were cut off from the rest between those seconds.
 #[derive(Clone, Debug, PartialEq)]
 pub struct OutsidePartition {
@@ -38,14 +45,13 @@ impl FromStr for OutsidePartition {
     fn from_str(text: &str) -> Result<Self> {
         let parse = || {
             let (machines, seconds) = text.trim().split_once('@')?;
-            let (first, last) = machines.split_once('-').unwrap_or((machines, machines));
             let (from, to) = seconds.split_once('-')?;
             Some(Self {
-                machines: first.parse().ok()?..=last.parse().ok()?,
+                machines: parse_machines(machines).ok()?,
                 during: millis(from.parse().ok()?)..millis(to.parse().ok()?),
             })
         };
-        let found = parse().filter(|cut| !cut.machines.is_empty() && !cut.during.is_empty());
+        let found = parse().filter(|cut| !cut.during.is_empty());
         found.context("write the machines and the seconds, as in 4-7@30-75")
     }
 }

@@ -4,20 +4,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use bitcoin::consensus::deserialize;
 use bitcoin::hashes::Hash as _;
+use bitcoin::{Block, OutPoint};
+use kestrel_basechain::{Client, Credentials};
 use kestrel_market::api::Traded;
 use kestrel_scenario::{Hash, Seen};
 use kestrel_traders::{Stock, pay_out, purchased};
 use kestrel_wallet::Offer;
-use tokio::task::spawn_blocking;
+use serde_json::json;
+use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
 use crate::chain::BaseChain;
-use crate::desk::Desk;
-use crate::holders;
+use crate::desk::{Desk, POLL};
 use crate::member::{Cue, Member};
 use crate::readiness::{confirmed, gap_after};
 use crate::stage::Stage;
+use crate::{holders, product};
 
 /// The reference knows the sellers' wallet by a number that no node has.
 const SELLERS: u32 = u32::MAX;
@@ -25,28 +29,53 @@ const SELLERS: u32 = u32::MAX;
 const SPREADING: Duration = Duration::from_secs(5);
 const SPREADING_PER_NODE: Duration = Duration::from_millis(100);
 
-/// Pays the sellers, and signs their offers.
-pub async fn stock(stage: &Stage, count: u32, chain: &BaseChain) -> Result<Vec<Offer>> {
+/// Pays the sellers their lots.
+pub async fn stock(stage: &Stage, count: u32, chain: &BaseChain) -> Result<()> {
     if count == 0 {
-        return Ok(Vec::new());
+        return Ok(());
     }
-    let (stock, client, network) =
-        (Stock::new(stage.seed), chain.client(), holders::network(stage)?);
+    let (stock, client) = (Stock::new(stage.seed), chain.client());
     chain.enrol(SELLERS, vec![stock.descriptor()]).await?;
-    let sign = move || {
-        let lots = pay_out(&vec![stock.lot(); count as usize], |batches| {
+    let pay = move || {
+        pay_out(&vec![stock.lot(); count as usize], |batches| {
             let txids =
                 batches.into_iter().map(|batch| client.faucet(batch)).collect::<Result<_, _>>()?;
             client.mine(&kestrel_basechain::Order::default())?;
             Ok(txids)
-        })?;
-        Ok(lots
-            .iter()
-            .enumerate()
-            .map(|(nth, &(lot, _))| stock.offer(&network, nth, lot))
-            .collect())
+        })
     };
-    spawn_blocking(sign).await?
+    spawn_blocking(pay).await?.map(drop)
+}
+
+/// Signs the sellers' offers once their lots are mined, and names the last block that has any.
+/// Machine 0 pays the lots, so a provider's machine learns of them only from the chain.
+pub async fn offers(stage: &Stage, count: u32) -> Result<(Vec<Offer>, Hash)> {
+    let (stock, network) = (Stock::new(stage.seed), holders::network(stage)?);
+    let client = Client::new(stage.layout.full_node_address(0), &Credentials::default());
+    let block_at = |height: u32| {
+        let hash = client.call("getblockhash", json!([height]))?;
+        anyhow::Ok(deserialize::<Block>(&client.raw_block(&hash)?)?)
+    };
+    let (mut offers, mut height) = (Vec::new(), stage.world.history.height() + 1);
+    let script = stock.lot().script;
+    loop {
+        let Ok(block) = block_in_place(|| block_at(height)) else {
+            sleep(POLL).await;
+            continue;
+        };
+        for transaction in &block.txdata {
+            let txid = transaction.compute_txid();
+            for (vout, _) in
+                (0..).zip(&transaction.output).filter(|it| it.1.script_pubkey == script)
+            {
+                offers.push(stock.offer(&network, offers.len(), OutPoint { txid, vout }));
+            }
+        }
+        if offers.len() >= count as usize {
+            return Ok((offers, product::hash(block.block_hash())));
+        }
+        height += 1;
+    }
 }
 
 pub async fn let_book_spread(stage: &Stage) {
