@@ -38,8 +38,12 @@ impl<const WORDS: usize> LinearMap<WORDS> {
     }
 }
 
+/// For fewer products than this, tables cost more to make than they save.
+const FEW_PRODUCTS: usize = 512;
+
 /// Multiplies by one element.
 pub enum Factor {
+    Library(Element),
     Tables(LinearMap<3>),
     #[cfg(target_arch = "x86_64")]
     Carryless(Carryless),
@@ -47,11 +51,16 @@ pub enum Factor {
 
 impl Factor {
     pub fn new(factor: Element) -> Self {
+        Self::for_products(factor, usize::MAX)
+    }
+
+    /// The quickest for so many `products`.
+    pub fn for_products(factor: Element, products: usize) -> Self {
         #[cfg(target_arch = "x86_64")]
         if let Some(carryless) = Carryless::new(factor) {
             return Self::Carryless(carryless);
         }
-        Self::by_tables(factor)
+        if products < FEW_PRODUCTS { Self::Library(factor) } else { Self::by_tables(factor) }
     }
 
     fn by_tables(factor: Element) -> Self {
@@ -65,11 +74,57 @@ impl Factor {
 
     #[inline]
     pub fn times(&self, other: Element) -> Element {
+        let mut product = Element::ZERO;
+        self.times_each(std::iter::once((other, ())), |it, ()| product = it);
+        product
+    }
+
+    /// Gives `take` each product, with the tag that its element came with. It is several times as
+    /// quick as a loop around [`Factor::times`].
+    #[inline]
+    pub fn times_each<T>(
+        &self,
+        others: impl Iterator<Item = (Element, T)>,
+        mut take: impl FnMut(Element, T),
+    ) {
         match self {
-            Self::Tables(tables) => tables.apply(other.coefficients().map(Packed::to_bits)),
+            Self::Library(factor) => others.for_each(|(other, tag)| take(*factor * other, tag)),
+            Self::Tables(tables) => others.for_each(|(other, tag)| {
+                take(tables.apply(other.coefficients().map(Packed::to_bits)), tag)
+            }),
             #[cfg(target_arch = "x86_64")]
-            Self::Carryless(carryless) => carryless.times(other),
+            Self::Carryless(carryless) => carryless.times_each(others, take),
         }
+    }
+}
+
+/// An element's powers, from the first. They are made in batches, so that no product waits for the last.
+pub struct Powers {
+    batch: [Element; Self::BATCH],
+    taken: usize,
+    step: Factor,
+}
+
+impl Powers {
+    const BATCH: usize = 64;
+
+    pub fn new(base: Element) -> Self {
+        let mut power = Element::ONE;
+        let batch = std::array::from_fn(|_| {
+            power *= base;
+            power
+        });
+        Self { batch, taken: 0, step: Factor::new(power) }
+    }
+
+    #[inline]
+    pub fn take(&mut self) -> Element {
+        if self.taken == Self::BATCH {
+            self.step.times_each(self.batch.iter_mut().map(|it| (*it, it)), |next, it| *it = next);
+            self.taken = 0;
+        }
+        self.taken += 1;
+        self.batch[self.taken - 1]
     }
 }
 
@@ -78,6 +133,13 @@ mod tests {
     use p3_field::Field;
 
     use super::*;
+
+    #[test]
+    fn powers_are_the_fields_across_batches() {
+        let base = Element::GENERATOR.exp_u64(0x9e37_79b9_7f4a_7c15);
+        let mut powers = Powers::new(base);
+        assert!(base.powers().skip(1).take(3 * Powers::BATCH + 1).all(|it| it == powers.take()));
+    }
 
     #[test]
     fn a_factor_multiplies_as_the_field_does() {

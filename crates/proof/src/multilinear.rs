@@ -5,15 +5,6 @@ use p3_field::PrimeCharacteristicRing;
 use crate::Element;
 use crate::linear::Factor;
 
-/// For fewer products than this, a [`Factor`] costs more to make than it saves.
-const FEW_PRODUCTS: usize = 512;
-
-/// Multiplies by `factor`, in the way that is quickest for so many `products`.
-fn times(factor: Element, products: usize) -> impl Fn(Element) -> Element {
-    let tables = (products >= FEW_PRODUCTS).then(|| Factor::new(factor));
-    move |other| tables.as_ref().map_or_else(|| factor * other, |tables| tables.times(other))
-}
-
 /// The polynomial that is 1 where two strings of bits are equal, and 0 at all others.
 pub fn eq(x: &[Element], y: &[Element]) -> Element {
     x.iter().zip(y).map(|(&x, &y)| Element::ONE + x + y).product()
@@ -23,11 +14,9 @@ pub fn eq(x: &[Element], y: &[Element]) -> Element {
 pub fn eq_table(point: &[Element]) -> Vec<Element> {
     let mut table = vec![Element::ONE; 1 << point.len()];
     for (done, &r) in point.iter().rev().enumerate() {
-        let (times_r, (low, high)) = (times(r, 1 << done), table.split_at_mut(1 << done));
-        for (low, high) in low.iter_mut().zip(high) {
-            *high = times_r(*low);
-            *low += *high;
-        }
+        let (r, (low, high)) = (Factor::for_products(r, 1 << done), table.split_at_mut(1 << done));
+        let pairs = low.iter_mut().zip(high).map(|pair| (*pair.0, pair));
+        r.times_each(pairs, |product, (low, high)| (*low, *high) = (*low + product, product));
     }
     table
 }
@@ -35,8 +24,9 @@ pub fn eq_table(point: &[Element]) -> Vec<Element> {
 /// Sets the first variable to `r`, which halves the table.
 pub fn fold(table: &mut Vec<Element>, r: Element) {
     let half = table.len() / 2;
-    let (times_r, (low, high)) = (times(r, half), table.split_at_mut(half));
-    low.iter_mut().zip(high).for_each(|(low, high)| *low += times_r(*low + *high));
+    let (r, (low, high)) = (Factor::for_products(r, half), table.split_at_mut(half));
+    let differences = low.iter_mut().zip(high).map(|(low, high)| (*low + *high, low));
+    r.times_each(differences, |product, low| *low += product);
     table.truncate(half);
 }
 

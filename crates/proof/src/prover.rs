@@ -83,7 +83,7 @@ pub(crate) fn prove_trace(
     let beta = draw(transcript, &[gate_value]);
     let gamma = draw_point(transcript, LOG_SLOT_BITS);
     let folding = Folding::new(beta, &gamma);
-    let mut tables = [folding.fold(statement).0, slot_values(&wired, log_rows, &folding)];
+    let mut tables = [folding.fold(statement).0.concat(), slot_values(&wired, log_rows, &folding)];
     inspect(Step::Wires, &mut tables);
     let wires = sumcheck::prove(tables, |[weight, value]| weight * value, transcript);
     transcript.observe_algebra_element(wires.values[1]);

@@ -9,7 +9,6 @@ use p3_field::{Field, PrimeCharacteristicRing};
 use crate::challenges::Challenges;
 use crate::circuit::{self, GATES, Gates, LOG_COLUMNS, LOG_SLOTS};
 use crate::format::Proof;
-use crate::linear::Factor;
 use crate::multilinear::{eq, eq_table, evaluate};
 use crate::sumcheck::reduce;
 use crate::wiring::Folding;
@@ -76,7 +75,9 @@ fn check(statement: &Statement, proof: &Proof) -> Result<(), ProofError> {
     // 5. All wires become another value of the trace.
     let (weights, total) = Folding::new(beta, &gamma).fold(statement);
     let summand = reduce(total, &proof.wires, &slot_and_row).ok_or(Wires)?;
-    require(summand == evaluate(weights, &slot_and_row) * proof.wire_value, Wires)?;
+    let (slot, wired_row) = slot_and_row.split_at(LOG_SLOTS);
+    let by_slot = weights.map(|by_row| evaluate(by_row, wired_row));
+    require(summand == evaluate(by_slot.into(), slot) * proof.wire_value, Wires)?;
 
     // 6. Both values are the committed trace's.
     let points = commitment::points((&column, &row), &gamma, &slot_and_row);
@@ -94,11 +95,10 @@ fn powers_at(alpha: Element, point: &[Element]) -> Element {
 
 /// The multilinear extension of each column's coefficient in each gate's `a + rho·b + rho²·c`.
 fn coefficient(gate: &[Element], column: &[Element], rho: Element) -> Element {
-    let (rho, mut by_gate) = (Factor::new(rho), vec![Element::ZERO; 1 << LOG_COLUMNS]);
-    read_operands(&eq_table(column), |gate, [a, b, c]| {
-        by_gate[gate] = a + rho.times(b + rho.times(c));
-    });
-    evaluate(by_gate, gate)
+    let [mut a, mut b, mut c] = std::array::from_fn(|_| vec![Element::ZERO; 1 << LOG_COLUMNS]);
+    read_operands(&eq_table(column), |gate, operands| [a[gate], b[gate], c[gate]] = operands);
+    let [a, b, c] = [a, b, c].map(|by_gate| evaluate(by_gate, gate));
+    a + rho * (b + rho * c)
 }
 
 /// Gives `read` the operands of each gate's error `a·b + c`, if the columns have these values. A

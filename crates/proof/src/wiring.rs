@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use p3_field::PrimeCharacteristicRing;
 
 use crate::circuit::{LOG_SLOTS, Slot, flag, slot_bits};
-use crate::linear::{Factor, LinearMap};
+use crate::linear::{LinearMap, Powers};
 use crate::multilinear::eq_table;
 use crate::{Element, Hash, Statement};
 
@@ -63,28 +63,28 @@ pub struct Folding {
     /// Folds a slot's bits into one value.
     pub slot_value: LinearMap<4>,
     /// Successive wires are weighted by its powers.
-    beta: Factor,
+    beta: Element,
 }
 
 impl Folding {
     pub fn new(beta: Element, gamma: &[Element]) -> Self {
         let bit_weights = eq_table(gamma);
-        Self { slot_value: LinearMap::new(|bit| bit_weights[bit]), beta: Factor::new(beta) }
+        Self { slot_value: LinearMap::new(|bit| bit_weights[bit]), beta }
     }
 
-    /// The weight of each slot of each row, and what the weighted slots must add up to.
-    pub fn fold(&self, statement: &Statement) -> (Vec<Element>, Element) {
-        let log_rows = statement.log_rows();
-        let index = |slot: Slot, row: usize| (slot as usize) << log_rows | row;
-        let mut weights = vec![Element::ZERO; 1 << (LOG_SLOTS + log_rows)];
-        let (mut weight, mut total) = (Element::ONE, Element::ZERO);
+    /// For each slot, its weight in each row; and what the weighted slots must add up to.
+    ///
+    /// A single table would be too large for the heap, and each check would fault its pages in anew.
+    pub fn fold(&self, statement: &Statement) -> ([Vec<Element>; 1 << LOG_SLOTS], Element) {
+        let mut weights = std::array::from_fn(|_| vec![Element::ZERO; 1 << statement.log_rows()]);
+        let (mut powers, mut total) = (Powers::new(self.beta), Element::ZERO);
         // Flags have few values, so each is multiplied once, by the sum of its weights.
         let mut by_flags = BTreeMap::<u32, Element>::new();
         wires(statement, |Wire { row, slot, source }| {
-            weight = self.beta.times(weight);
-            weights[index(slot, row)] += weight;
+            let weight = powers.take();
+            weights[slot as usize][row] += weight;
             match source {
-                Source::Node(child) => weights[index(Slot::Parent, child)] += weight,
+                Source::Node(child) => weights[Slot::Parent as usize][child] += weight,
                 Source::Known(hash) => total += weight * self.slot_value.apply(slot_bits(&hash)),
                 Source::Flags(flags) => *by_flags.entry(flags).or_default() += weight,
             }
