@@ -183,6 +183,8 @@ pub const STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// The time to pass a new roster on, before the change to it ends every connection.
 pub const ROSTER_HANDOVER: Duration = Duration::from_secs(2);
 
+/// While a block is on its way, annexes that only repeat one that the search has wait this long for its next turn.
+pub const REPEATED_ANNEX_WAIT: Duration = Duration::from_millis(500);
 /// How long an order waits for a search that an absence has left far behind.
 pub const ORDER_SEARCH_WAIT: Duration = Duration::from_secs(20);
 /// A bare key that has waited this long for providers' lists has the node test its own line.

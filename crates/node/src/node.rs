@@ -81,7 +81,7 @@ impl Node {
         services::attach(&mut setup, transport.clone())?;
         attach(&mut setup)?;
         let market = setup.market();
-        let Setup { routes, mut tasks, observers, mailboxes, source, .. } = setup;
+        let Setup { routes, mut tasks, network_tasks, observers, mailboxes, source, .. } = setup;
 
         let ledger = Ledger::open(&handle, &disk, Observers(observers))?;
         handle.0.board.get_or_init(|| Board::new(ledger.view()));
@@ -93,6 +93,8 @@ impl Node {
 
         let network = runtime("check", handle.config().threads.max(1))?;
         let services = runtime("service", SERVICE_THREADS)?;
+        let mut running = JoinSet::new();
+        network_tasks.into_iter().for_each(|task| _ = running.spawn_on(task, network.handle()));
         let mut node = Self {
             handle: handle.clone(),
             market,
@@ -113,7 +115,7 @@ impl Node {
             })?;
         }
         node.spawn("services", services, move |runtime| {
-            runtime.block_on(run_services(handle, tasks))
+            runtime.block_on(run_services(handle, tasks, running))
         })?;
         if let Some(address) = api_address {
             node.folder.announce(address);
@@ -230,14 +232,24 @@ async fn run_mapper(handle: Handle, mapper: Mapper) {
     handle.stopping().await;
 }
 
-async fn run_services(handle: Handle, tasks: Vec<Task>) -> Result<(), Error> {
+/// `running` has the tasks of other threads, whose panics stop the node too.
+async fn run_services(
+    handle: Handle,
+    tasks: Vec<Task>,
+    mut running: JoinSet<()>,
+) -> Result<(), Error> {
     crate::tuning::prefer_short_turns();
-    let mut running = JoinSet::from_iter(tasks);
+    running.extend(tasks);
     loop {
         tokio::select! {
             () = handle.stopping() => return Ok(()),
             () = handle.board().watch_lease(handle.clock(), crate::alarm::new) => {}
-            Some(ended) = running.join_next() => ended.map_err(|_| Error::Crashed("services"))?,
+            Some(ended) = running.join_next() => {
+                // The network thread cancels its tasks when it ends.
+                if ended.is_err_and(|error| error.is_panic()) {
+                    return Err(Error::Crashed("services"));
+                }
+            }
         }
     }
 }

@@ -24,6 +24,7 @@ pub struct Setup {
     disk: Arc<dyn Disk>,
     pub(crate) routes: Sections,
     pub(crate) tasks: Vec<Task>,
+    pub(crate) network_tasks: Vec<Task>,
     pub(crate) observers: Vec<Box<dyn Observer + Send>>,
     pub(crate) mailboxes: BTreeMap<Service, fair::Sender<Mail>>,
     pub(crate) source: Option<mpsc::Sender<SourceLink>>,
@@ -32,8 +33,18 @@ pub struct Setup {
 
 impl Setup {
     pub(crate) fn new(handle: Handle, disk: Arc<dyn Disk>) -> Self {
-        let (routes, tasks, observers, mailboxes, source) = Default::default();
-        Self { handle, disk, routes, tasks, observers, mailboxes, source, market: None }
+        let (routes, tasks, network_tasks, observers, mailboxes, source) = Default::default();
+        Self {
+            handle,
+            disk,
+            routes,
+            tasks,
+            network_tasks,
+            observers,
+            mailboxes,
+            source,
+            market: None,
+        }
     }
 
     /// Its views exist only once tasks and routes run.
@@ -69,6 +80,15 @@ impl Setup {
     /// node stops.
     pub fn spawn(&mut self, task: impl Future<Output = ()> + Send + 'static) {
         self.tasks.push(Box::pin(task));
+    }
+
+    /// The same on the machine's thread, where a task's reports, calls and mail wake no other thread.
+    /// Every connection waits while it runs.
+    pub(crate) fn spawn_on_network_thread(
+        &mut self,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        self.network_tasks.push(Box::pin(task));
     }
 
     /// Shows `observer` every applied block and rewind, on the ledger's thread. The next block waits for it.

@@ -31,6 +31,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::api::ApiError;
+use crate::blocking::SerialQueue;
 use crate::limits::{
     BALANCE_PATIENCE, ORDER_SEARCH_WAIT, PULSE, SURVEY_PROOF_AFTER, UNREAD_BUNDLE_BYTES,
 };
@@ -47,6 +48,8 @@ struct Shared {
     network: Network,
     run: RunId,
     file: Mutex<WalletFile>,
+    /// All that tasks do with the file.
+    file_work: SerialQueue,
     exists: AtomicBool,
     /// The height of the block that was applied last, also while there is no wallet to read it.
     applied: AtomicU32,
@@ -97,12 +100,15 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
     let exists = file.may_exist();
     let (parcels, outgoing) = mpsc::unbounded_channel();
     let (swarm, questions) = mpsc::unbounded_channel();
+    let (file_work, working) = SerialQueue::new();
+    setup.spawn(working);
     let purse = Purse(Arc::new(Shared {
         attended: handle.clock().elapsed().as_secs().into(),
         handle,
         network,
         run: crate::platform::random().expect("the system gives random bytes"),
         file: Mutex::new(file),
+        file_work,
         exists: exists.into(),
         applied: AtomicU32::default(),
         unread: Mutex::default(),
@@ -125,11 +131,11 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
     // A provider answers wallets from its full node.
     if purse.0.handle.config().provider_key.is_none() {
         let mailbox = setup.mailbox(Service::Wallet);
-        setup.spawn(relay::serve(purse.clone(), mailbox, questions));
+        setup.spawn_on_network_thread(relay::serve(purse.clone(), mailbox, questions));
     }
     setup.spawn(purse.clone().follow());
     setup.spawn(purse.clone().lock_when_due());
-    setup.spawn(search::run(purse.clone()));
+    setup.spawn_on_network_thread(search::run(purse.clone()));
     setup.spawn(submit::run(purse.clone(), outgoing));
     Ok(purse)
 }
@@ -331,7 +337,7 @@ impl Purse {
         work: impl FnOnce(&Self, &mut WalletFile) -> T + Send + 'static,
     ) -> T {
         let purse = self.clone();
-        crate::blocking(move || purse.use_file(|file| work(&purse, file))).await
+        self.0.file_work.run(move || purse.use_file(|file| work(&purse, file))).await
     }
 
     /// It blocks. No work sees keys whose time has run out, however late the timer is.

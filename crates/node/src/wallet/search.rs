@@ -1,10 +1,12 @@
 //! Drives the wallet's [`Searcher`]: it makes the calls, and tells it the time and who is there.
 
-use kestrel_wallet::searcher::Searcher;
+use kestrel_wallet::searcher::{Provider, Searcher, Situation};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Purse;
+use crate::limits::REPEATED_ANNEX_WAIT;
 
 pub(super) async fn run(purse: Purse) {
     purse.created().await;
@@ -12,10 +14,8 @@ pub(super) async fn run(purse: Purse) {
     let (handle, mut providers) = (&purse.0.handle, purse.0.handle.provider_changes());
     loop {
         providers.mark_unchanged();
-        let look = purse.look(|outlook, reports| {
-            outlook.for_search(reports, purse.attended_at(), handle.view().attendance.online_since)
-        });
-        let Some(situation) = look.await else { return };
+        let Some(situation) = look(&purse).await else { return };
+        let seen = situation.providers.clone();
         let (target, scanned) = (situation.target, purse.0.scanned.clone());
         let poll = purse.with(move |wallet, ledger| {
             let requests = searcher.poll(wallet, ledger, &situation);
@@ -35,7 +35,7 @@ pub(super) async fn run(purse: Purse) {
         let pause = searcher.deadline().map(|due| due.saturating_sub(handle.clock().elapsed()));
         tokio::select! {
             () = purse.0.search.notified() => {}
-            _ = providers.changed() => {}
+            () = await_providers(&purse, &mut providers, &seen) => {}
             _ = handle.wait_for(|view| view.target.height != target) => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
             Some(ended) = calls.join_next() => {
@@ -44,6 +44,63 @@ pub(super) async fn run(purse: Purse) {
                     searcher.answer(id, answer);
                 }
             }
+        }
+    }
+}
+
+async fn look(purse: &Purse) -> Option<Situation> {
+    let look = purse.look(|outlook, reports| {
+        let online_since = purse.0.handle.view().attendance.online_since;
+        outlook.for_search(reports, purse.attended_at(), online_since)
+    });
+    look.await
+}
+
+/// Returns when a change among the providers is worth a turn of the search.
+///
+/// Providers sign the same annex for a new block, one after another. The first has the search fetch the
+/// filter. The others can wait for the turn that comes when the block is shown.
+async fn await_providers(purse: &Purse, changes: &mut watch::Receiver<()>, seen: &[Provider]) {
+    let _ = changes.changed().await;
+    let repeats = async {
+        while let Some(now) = look(purse).await
+            && now.target > purse.0.handle.view().block().height
+            && only_repeat_annexes(&now.providers, seen)
+            && changes.changed().await.is_ok()
+        {}
+    };
+    let _ = timeout(REPEATED_ANNEX_WAIT, repeats).await;
+}
+
+/// Whether each provider stands as it did, and has at most moved on to an annex that another had signed.
+fn only_repeat_annexes(now: &[Provider], seen: &[Provider]) -> bool {
+    let standing =
+        |it: &Provider| (it.key, it.is_blamed, it.presence, it.stuck_at, it.annex.is_some());
+    now.iter().map(standing).eq(seen.iter().map(standing))
+        && now.iter().all(|it| seen.iter().any(|earlier| earlier.annex == it.annex))
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_messages::Annex;
+
+    use super::*;
+
+    #[test]
+    fn only_a_move_to_a_known_annex_can_wait() {
+        let block = crate::fixtures::network().genesis.block;
+        let signed = |digest: Option<u8>| Provider {
+            annex: digest.map(|it| Annex { block, digest: [it; _] }),
+            ..Provider::default()
+        };
+        for (before, after, can_wait) in [
+            (Some(1), signed(Some(2)), true),
+            (Some(1), signed(Some(3)), false),
+            (None, signed(Some(2)), false),
+            (Some(1), Provider { stuck_at: Some(5), ..signed(Some(1)) }, false),
+        ] {
+            let (seen, now) = ([signed(Some(2)), signed(before)], [signed(Some(2)), after]);
+            assert_eq!(only_repeat_annexes(&now, &seen), can_wait, "from {before:?}");
         }
     }
 }

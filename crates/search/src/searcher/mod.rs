@@ -54,7 +54,7 @@ pub struct Situation {
 }
 
 /// What the search reads of a row in the table of providers.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Provider {
     pub key: ProviderKey,
     pub is_blamed: bool,
