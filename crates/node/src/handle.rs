@@ -11,7 +11,7 @@ use kestrel_chain::{BlockId, Extent};
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{
     Annex, Callee, CatchUp, Command, Done, Event, Frontier, Observations, PeerId, ProviderReport,
-    ProviderSet, Reach, Service, Stats, Target,
+    ProviderSet, Reach, Reason, Service, Stats, Target,
 };
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -180,10 +180,15 @@ impl Handle {
         self.board().wait(self.clock(), accept).await
     }
 
+    /// The first view whose reason and block `accept` takes. Other changes do not wake the task.
+    pub(crate) async fn wait_for_shown(&self, accept: impl Fn(Reason, BlockId) -> bool) -> View {
+        self.board().wait_shown(self.clock(), accept).await
+    }
+
     /// The first view with another block or reason than `seen`. A node that has stopped has no
     /// further view, so wait for [`Handle::stopping`] beside it.
     pub async fn changed(&self, seen: &View) -> View {
-        self.wait_for(|view| (view.reason, view.block()) != (seen.reason, seen.block())).await
+        self.wait_for_shown(|reason, block| (reason, block) != (seen.reason, seen.block())).await
     }
 
     /// Reads logged bundles and recent views. `None` while the ledger is being reopened.

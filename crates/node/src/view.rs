@@ -54,6 +54,9 @@ impl Lease {
 /// The driver writes here, and everyone else reads.
 pub(crate) struct Board {
     latest: watch::Sender<(Status, LedgerView)>,
+    /// Marked along with `latest`, unless only the target or the attendance has changed. Those change
+    /// several times for each block, and the API's thread sleeps through that.
+    shown: watch::Sender<()>,
     lease: Mutex<Lease>,
     /// Rings by the end of the lease. The driver keeps putting it off, so its thread sleeps on.
     lapse: OnceLock<Box<dyn Alarm>>,
@@ -63,6 +66,7 @@ impl Board {
     pub fn new(ledger: LedgerView) -> Self {
         Self {
             latest: watch::Sender::new((starting(&ledger), ledger)),
+            shown: watch::Sender::default(),
             lease: Mutex::default(),
             lapse: OnceLock::new(),
         }
@@ -84,7 +88,7 @@ impl Board {
             // The ledger thread has run on past that block, so another status is on its way.
             status.reason = Reason::CatchingUp;
         }
-        let mut other = (status, ledger);
+        let (block, mut other) = (ledger.block(), (status, ledger));
         self.latest.send_if_modified(|latest| {
             std::mem::swap(latest, &mut other);
             // A later expiry changes no view, unless the last one has already passed.
@@ -92,6 +96,14 @@ impl Board {
                 && other.0.reason_at(clock.elapsed()) == Reason::Current;
             !only_lasts_longer
         });
+        let (old, old_ledger) = other;
+        // A waiter may have read the old status before its expiry, or after.
+        if [old.reason, old.reason_at(clock.elapsed()), status.reason_at(clock.elapsed())]
+            != [status.reason; 3]
+            || old_ledger.block() != block
+        {
+            self.shown.send_replace(());
+        }
     }
 
     /// Swaps the shown ledger for the store's present view of the same block, so that the old one's memory is freed.
@@ -109,6 +121,7 @@ impl Board {
     /// Confirms nothing more until the next status.
     pub fn withdraw(&self) {
         self.latest.send_modify(|(status, ledger)| *status = starting(ledger));
+        self.shown.send_replace(());
     }
 
     /// Call it only once every status up to `at` is published.
@@ -123,7 +136,7 @@ impl Board {
         }
         if old.left(now).is_zero() {
             // Someone may have seen the old lease run out, and be waiting for a change.
-            self.latest.send_modify(|_| {});
+            self.wake_all();
         }
     }
 
@@ -165,11 +178,16 @@ impl Board {
         loop {
             let left = self.lease().left(now(clock));
             if left.is_zero() {
-                self.latest.send_modify(|_| {});
+                self.wake_all();
             }
             lapse.set(Instant::now() + if left.is_zero() { LEASE } else { left });
             poll_fn(|cx| lapse.poll(cx)).await;
         }
+    }
+
+    fn wake_all(&self) {
+        self.latest.send_modify(|_| {});
+        self.shown.send_replace(());
     }
 
     fn lease(&self) -> MutexGuard<'_, Lease> {
@@ -177,8 +195,26 @@ impl Board {
     }
 
     /// The first view that `accept` takes. It is asked again whenever the view may have changed.
-    pub async fn wait(&self, clock: &dyn Clock, mut accept: impl FnMut(&View) -> bool) -> View {
-        let mut changes = self.latest.subscribe();
+    pub async fn wait(&self, clock: &dyn Clock, accept: impl FnMut(&View) -> bool) -> View {
+        self.wait_on(self.latest.subscribe(), clock, accept).await
+    }
+
+    /// The same, for a test of only the reason and the shown block.
+    pub async fn wait_shown(
+        &self,
+        clock: &dyn Clock,
+        accept: impl Fn(Reason, BlockId) -> bool,
+    ) -> View {
+        self.wait_on(self.shown.subscribe(), clock, move |view| accept(view.reason, view.block()))
+            .await
+    }
+
+    async fn wait_on<T>(
+        &self,
+        mut changes: watch::Receiver<T>,
+        clock: &dyn Clock,
+        mut accept: impl FnMut(&View) -> bool,
+    ) -> View {
         loop {
             let view = self.read(clock);
             if accept(&view) {
@@ -246,7 +282,10 @@ mod tests {
             watcher.0.watch_lease(&watcher.1, || Box::new(RuntimeAlarm::new())).await
         });
         let poll = tokio::spawn(async move {
-            poller.0.wait(&poller.1, |view| !view.is_synced()).await;
+            tokio::join!(
+                poller.0.wait(&poller.1, |view| !view.is_synced()),
+                poller.0.wait_shown(&poller.1, |reason, _| reason != Reason::Current),
+            );
             poller.1.elapsed()
         });
         for _ in 0..10 {
@@ -260,11 +299,27 @@ mod tests {
     async fn a_later_expiry_wakes_those_who_wait_only_if_the_last_one_had_passed() {
         let (board, clock) = synced();
         for (now, until, wakes) in [(0, 10, false), (9, 20, false), (20, 30, true)] {
-            let changes = board.latest.subscribe();
+            let (changes, shown) = (board.latest.subscribe(), board.shown.subscribe());
             let status = Status { valid_until: Duration::from_secs(until), ..changes.borrow().0 };
             clock.1.store(now, Ordering::Relaxed);
             board.publish(status, &clock, |_| None);
             assert_eq!(changes.has_changed().unwrap(), wakes, "at {now} s");
+            assert_eq!(shown.has_changed().unwrap(), wakes, "at {now} s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_what_is_shown_sleeps_through_a_new_target_and_nothing_else() {
+        let before = synced().0.latest.borrow().0;
+        for (status, wakes) in [
+            (Status { target: BlockId { height: 999, ..before.target }, ..before }, false),
+            (Status { reason: Reason::CatchingUp, ..before }, true),
+            (Status { valid_until: Duration::ZERO, ..before }, true),
+        ] {
+            let (board, clock) = synced();
+            let shown = board.shown.subscribe();
+            board.publish(status, &clock, |_| None);
+            assert_eq!(shown.has_changed().unwrap(), wakes, "{status:?}");
         }
     }
 

@@ -62,9 +62,8 @@ impl Poll {
     async fn view(self, handle: &Handle) -> View {
         if let Some(after) = self.after {
             let wait = self.wait.unwrap_or(USUAL_POLL).min(LONGEST_POLL);
-            if let Ok(view) =
-                tokio::time::timeout(wait, handle.wait_for(|view| cursor(view) != after)).await
-            {
+            let changed = handle.wait_for_shown(|reason, block| cursor(reason, block) != after);
+            if let Ok(view) = tokio::time::timeout(wait, changed).await {
                 return view;
             }
         }

@@ -53,7 +53,7 @@ impl From<&View> for Condition {
             state: view.state(),
             reason: view.reason.to_string(),
             code: view.reason,
-            cursor: cursor(view),
+            cursor: cursor(view.reason, view.block()),
         }
     }
 }
@@ -73,8 +73,8 @@ impl fmt::Display for Condition {
 }
 
 /// Changes with the reason, and with the block only while synced: catching up wakes no long poll.
-pub(super) fn cursor(view: &View) -> String {
-    if view.is_synced() { view.block().hash.to_string() } else { format!("{:?}", view.reason) }
+pub(super) fn cursor(reason: Reason, shown: BlockId) -> String {
+    if reason.state() == State::Synced { shown.hash.to_string() } else { format!("{reason:?}") }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use crate::api::Update;
 use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, STRANDED_AFTER};
 use crate::platform::random;
-use crate::{Handle, Mail, Mailbox, Setup, View, blocking};
+use crate::{Handle, Mail, Mailbox, Setup, blocking};
 use book::{Book, Forged, Notices};
 
 const FILE: &str = "roster.notices";
@@ -238,9 +238,11 @@ impl Keeper {
     async fn ask_when_stranded(self: Arc<Self>) {
         let mut turn = random().map_or(0, |[byte]| usize::from(byte));
         loop {
-            self.handle.wait_for(is_stuck).await;
+            let until_stuck_is =
+                |stuck| self.handle.wait_for_shown(move |it, _| is_stuck(it) == stuck);
+            until_stuck_is(true).await;
             let mut patience = STRANDED_AFTER;
-            while timeout(patience, self.handle.wait_for(|view| !is_stuck(view))).await.is_err() {
+            while timeout(patience, until_stuck_is(false)).await.is_err() {
                 turn += 1;
                 let provider = (turn % self.handle.roster().providers.len()) as ProviderId;
                 self.clone().compare(Callee::Provider(provider)).await;
@@ -263,6 +265,6 @@ impl Keeper {
     }
 }
 
-fn is_stuck(view: &View) -> bool {
-    !matches!(view.reason, Reason::Current | Reason::CatchingUp)
+fn is_stuck(reason: Reason) -> bool {
+    !matches!(reason, Reason::Current | Reason::CatchingUp)
 }
