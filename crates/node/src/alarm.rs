@@ -6,9 +6,12 @@
 use std::pin::Pin;
 use std::sync::{Mutex, PoisonError};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::limits::ALARM_STEP;
 
 pub trait Alarm: Send + Sync {
     /// Replaces the last time. A task that is waiting need not poll again.
@@ -25,6 +28,38 @@ pub fn new() -> Box<dyn Alarm> {
         return Box::new(alarm);
     }
     Box::new(RuntimeAlarm::new())
+}
+
+/// One task's alarm. Its times are rounded up to whole steps, so that close ones share a wake-up.
+pub struct Deadline {
+    alarm: Box<dyn Alarm>,
+    began: Instant,
+    set_for: Option<Instant>,
+}
+
+impl Default for Deadline {
+    /// It joins the current runtime.
+    fn default() -> Self {
+        Self { alarm: new(), began: Instant::now(), set_for: None }
+    }
+}
+
+impl Deadline {
+    /// Has the task woken soon after `due`, in place of any earlier time.
+    pub fn wake_at(&mut self, due: Instant, cx: &mut Context) {
+        if self.set_for.is_some() && self.alarm.poll(cx).is_ready() {
+            self.set_for = None;
+        }
+        let spare = (due - self.began).as_nanos() % ALARM_STEP.as_nanos();
+        let due = due + ALARM_STEP - Duration::from_nanos(spare as u64);
+        if self.set_for.replace(due) != Some(due) {
+            self.alarm.set(due);
+            if self.alarm.poll(cx).is_ready() {
+                self.set_for = None;
+                cx.waker().wake_by_ref();
+            }
+        }
+    }
 }
 
 pub struct RuntimeAlarm {
@@ -61,7 +96,6 @@ impl Alarm for RuntimeAlarm {
 mod linux {
     use std::io;
     use std::task::ready;
-    use std::time::Duration;
 
     use rustix::time::{
         Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
@@ -106,7 +140,6 @@ mod linux {
 #[cfg(test)]
 mod tests {
     use std::future::poll_fn;
-    use std::time::Duration;
 
     use super::*;
 

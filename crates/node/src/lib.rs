@@ -35,6 +35,7 @@ mod tuning;
 mod view;
 mod wallet;
 
+pub use alarm::Deadline;
 pub use blocking::{blocking, finished};
 pub use clock::{Clock, SystemClock};
 pub use config::{Config, DEFAULT_PORT, ProverCommand};

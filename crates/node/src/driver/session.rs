@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_network::Roster;
@@ -25,8 +24,9 @@ use super::links::Links;
 use super::ports::Ports;
 use super::readiness::Readiness;
 use super::{Cause, Driver};
+use crate::alarm::Deadline;
 use crate::handle::Request;
-use crate::limits::{ALARM_STEP, CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
+use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
 use crate::platform::random;
 use crate::services::{blame, recent_block};
 use crate::{Call, Error, Mail, Peer, clock};
@@ -123,13 +123,13 @@ impl Session {
         });
         let (handle, engine) = (self.driver.handle.clone(), self.engine.clone());
         let mut stopping = pin!(handle.stopping());
-        let (alarm, began) = (crate::alarm::new(), Instant::now());
-        let mut alarm_at = None;
+        let mut deadline = Deadline::default();
         let [alarm_bell, mail_bell] =
             [Cause::Alarm, Cause::Mail].map(|cause| self.bells.add(cause));
         alarm_bell.wake_by_ref();
         mail_bell.wake_by_ref();
         loop {
+            self.ports.quic.iter().for_each(|quic| quic.begin_turn());
             for _ in 0..CAUSES_PER_TURN {
                 match self.bells.next() {
                     None => break,
@@ -137,11 +137,7 @@ impl Session {
                     Some(Cause::Datagrams) => self.links.receive_datagrams(),
                     Some(Cause::Callers) => self.links.receive_callers(),
                     Some(Cause::CaughtUp(peer)) => engine.handle(Input::CaughtUp { peer }),
-                    Some(Cause::Input) => {}
-                    Some(Cause::Alarm) => {
-                        let _ = alarm.poll(&mut Context::from_waker(&alarm_bell));
-                        alarm_at = None;
-                    }
+                    Some(Cause::Input | Cause::Alarm) => {}
                     Some(Cause::Mail) => {
                         let cx = &mut Context::from_waker(&mail_bell);
                         if stopping.as_mut().poll(cx).is_ready() {
@@ -159,14 +155,7 @@ impl Session {
             let due = engine.deadline().min(self.ports.location.borrow().deadline());
             let due = now + due.saturating_sub(engine.elapsed()).min(PULSE);
             let due = self.links.deadline().map_or(due, |links| links.min(due));
-            let spare = (due - began).as_nanos() % ALARM_STEP.as_nanos();
-            let due = due + ALARM_STEP - Duration::from_nanos(spare as u64);
-            if alarm_at.replace(due) != Some(due) {
-                alarm.set(due);
-                if alarm.poll(&mut Context::from_waker(&alarm_bell)).is_ready() {
-                    alarm_bell.wake_by_ref();
-                }
-            }
+            deadline.wake_at(due, &mut Context::from_waker(&alarm_bell));
             self.links.drop_stalled(now);
             self.bells.rung().await;
         }

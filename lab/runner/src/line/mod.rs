@@ -21,12 +21,11 @@ use std::collections::HashSet;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
 
-use kestrel_node::Datagrams;
+use kestrel_node::{Datagrams, Deadline};
 use kestrel_scenario::Router;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
@@ -167,15 +166,10 @@ impl Line {
     }
 
     async fn pump(self) {
-        let mut timer = pin!(sleep(Duration::ZERO));
+        let mut deadline = Deadline::default();
         poll_fn(|cx| {
-            while let Some(at) = { self.wire().pump(cx) } {
-                if timer.deadline() != at {
-                    timer.as_mut().reset(at);
-                }
-                if timer.as_mut().poll(cx).is_pending() {
-                    break;
-                }
+            if let Some(at) = self.wire().pump(cx) {
+                deadline.wake_at(at, cx);
             }
             Poll::Pending
         })

@@ -42,6 +42,8 @@ pub struct Connection {
     heard_at: Instant,
     /// A keep-alive has been sent since then.
     is_pinged: bool,
+    /// When the last delayed acknowledgement was to leave.
+    ack_due: Option<Instant>,
     /// The owner was last told that more than a small frame's worth is held.
     owner_saw_much: bool,
     /// How many packets have been lost, and until when the last of them may leave a gap.
@@ -71,6 +73,7 @@ impl Connection {
             written: 0,
             heard_at: now,
             is_pinged: false,
+            ack_due: None,
             owner_saw_much: false,
             losses: (0, now),
             doubted_until: None,
@@ -115,12 +118,25 @@ impl Connection {
         (self.doubted_until, self.heard_at, self.is_pinged) = (None, now, false);
         self.guarded(|it| {
             it.quic.handle_event(event);
-            // The library has no other way to acknowledge at once than to end its delay early.
-            if was_quiet && it.quic.poll_timeout() == Some(now + ACK_DELAY) {
-                it.quic.handle_timeout(now + ACK_DELAY);
+            if it.quic.poll_timeout() == Some(now + ACK_DELAY) {
+                it.ack_due = Some(now + ACK_DELAY);
             }
             it.settle(now);
         });
+        if was_quiet {
+            self.hasten_ack();
+        }
+    }
+
+    /// Ends the delay of an acknowledgement, if that is the next timer. Returns whether it is.
+    pub fn hasten_ack(&mut self) -> bool {
+        let hasten = |it: &mut Self| {
+            let due = it.ack_due.filter(|&due| it.quic.poll_timeout() == Some(due))?;
+            // The library has no other way to acknowledge at once than to run that timer early.
+            it.quic.handle_timeout(due);
+            it.ack_due.take()
+        };
+        self.guarded(hasten).flatten().is_some()
     }
 
     /// Sends a keep-alive if this end dialled, and the peer has been silent for so long. Returns whether it does.

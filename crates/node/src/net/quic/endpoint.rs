@@ -17,7 +17,9 @@ use super::knocks::{KNOCK, Knocks};
 use super::pauses::Pauses;
 use super::unproven::Unproven;
 use crate::hooks::{Batch, Datagrams};
-use crate::limits::{DATAGRAMS_PER_BATCH, DATAGRAMS_PER_TURN, EARLIEST_KEEP_ALIVE, KEEP_ALIVE};
+use crate::limits::{
+    ACK_DELAY, DATAGRAMS_PER_BATCH, DATAGRAMS_PER_TURN, EARLIEST_KEEP_ALIVE, KEEP_ALIVE,
+};
 use crate::net::tls::Identity;
 
 pub struct Endpoint {
@@ -41,6 +43,8 @@ pub struct Endpoint {
     scratch: Vec<u8>,
     /// Asks the driver for a turn.
     pub waker: Waker,
+    /// A turn has begun and has yet to transmit, so a change needs no further turn.
+    pub is_in_turn: bool,
 }
 
 impl Endpoint {
@@ -62,6 +66,7 @@ impl Endpoint {
             blocked: None,
             scratch: Vec::new(),
             waker: Waker::noop().clone(),
+            is_in_turn: false,
         }
     }
 
@@ -182,10 +187,12 @@ impl Endpoint {
 
     /// Runs the timers that are due, and sends one turn's share of datagrams.
     pub fn transmit(&mut self, now: Instant) {
+        self.is_in_turn = false;
         if self.drops_initials != self.pauses.covers_all(now) {
             self.drops_initials = !self.drops_initials;
             self.socket.drop_initials(self.drops_initials);
         }
+        self.gather_acks(now);
         while let Some(&(due, handle)) = self.timers.first()
             && due <= now
         {
@@ -218,6 +225,19 @@ impl Endpoint {
             count += self.send_batch(now, handle);
             if count >= DATAGRAMS_PER_TURN {
                 return self.waker.wake_by_ref();
+            }
+        }
+    }
+
+    /// Once one delayed acknowledgement is due, all leave, and so they cost one wake-up in each delay.
+    fn gather_acks(&mut self, now: Instant) {
+        let Some(&(_, first)) = self.timers.first().filter(|(due, _)| *due <= now) else { return };
+        if self.connection(first).hasten_ack() {
+            let soon = self.timers.iter().take_while(|(due, _)| *due <= now + ACK_DELAY);
+            for (_, handle) in Vec::from_iter(soon.copied()) {
+                if self.connection(handle).hasten_ack() {
+                    self.enqueue(handle);
+                }
             }
         }
     }
@@ -287,7 +307,7 @@ impl Endpoint {
 
     /// The connection's owner has changed something, which the next turn must send.
     pub fn note_changed(&mut self, handle: ConnectionHandle) {
-        if self.enqueue(handle) {
+        if self.enqueue(handle) && !self.is_in_turn {
             self.waker.wake_by_ref();
         }
     }

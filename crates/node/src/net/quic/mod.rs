@@ -56,6 +56,11 @@ impl Quic {
         self.0.borrow_mut().waker = waker;
     }
 
+    /// Promises a call of [`Quic::transmit`] before the driver next sleeps.
+    pub fn begin_turn(&self) {
+        self.0.borrow_mut().is_in_turn = true;
+    }
+
     /// Reads one turn's share of datagrams, wakes their streams, and returns the new callers.
     pub fn receive(&self) -> Vec<Caller> {
         let callers = self.0.borrow_mut().receive();

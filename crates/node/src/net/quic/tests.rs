@@ -318,6 +318,23 @@ fn keep_alives_leave_together_and_are_acknowledged_at_once() {
 }
 
 #[test]
+fn delayed_acknowledgements_leave_with_the_first_that_is_due() {
+    simulate(async |net| {
+        let (caller, mut first, mut second) = (net.host(1), net.host(2), net.host(3));
+        let mut pairs = [caller.call(&mut first).await, caller.call(&mut second).await];
+        sleep(10 * DELAY).await;
+        caller.line(|line| line.sent.clear());
+        for [_, far] in &mut pairs {
+            far.write_u8(0).await.unwrap();
+            sleep(ACK_DELAY / 2).await;
+        }
+        sleep(10 * DELAY).await;
+        let sent = caller.line(|line| line.sent.clone());
+        assert!(matches!(sent[..], [(one, _), (other, _)] if one == other), "{sent:?}");
+    });
+}
+
+#[test]
 fn a_provider_that_restarts_resets_the_connections_of_its_last_run() {
     simulate(async |net| {
         let (caller, mut provider) = (net.host(1), net.host(2));
