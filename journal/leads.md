@@ -48,3 +48,4 @@ These concern bad days and the lab:
 - With metered nodes in `day-mix`, one seed of three had a median of 4.1 s after the reorganisation, against 2.1 s without them.
 - A provider that falsely says that it is busy keeps a book from hiding taken rows until the next block.
 - **A bare past flatters [names](names.md#other-catch-ups).** Bare ids spend no plain coins, so `home-weeks-away` counts about a fifth too few bytes.
+- **The model's processor is kinder than [measured](wake-ups.md#a-second-pass).** [A patch](attempts/measured-costs.patch) charges wake-ups, bytes and names as the profiles do. The model's tests have not run with it.

@@ -3,7 +3,7 @@
 ## The problem
 
 A following node used six to eleven times the CPU that its work needs. The aim was 0.35 of release a42652a4's when idle, and half for a block, with no longer lease and no slower block.
-**Both were missed.** An idle minute now costs two thirds of what it did, and a block about the same.
+**Both were missed.** An idle minute now costs two thirds of what it did, and a block about the same. [A second pass](#a-second-pass) has the latest figures.
 
 ## Method
 
@@ -69,8 +69,53 @@ A wake-up costs 150 to 230 µs here with all that it leads to, and a block still
 acknowledgements, and the lab's line adds a timer to what is sent. Halving that needs fewer messages on each link, and the one way that we tried made blocks slower. We had guessed that acknowledgements
 were a larger part.
 
+## A second pass
+
+A trace of 100 real nodes gave these means for one node and one mean block:
+
+| | |
+|---|---|
+| Messages received | 52 `Have`, 18 batches of statements, 17 slices, 13 `Tip` and 13 `Holds` |
+| Small datagrams sent | 86 with messages, and 49 bare acknowledgements |
+| Turns of the wallet's search | 11. Each went from the network's thread to the API's, back for a report, and on to a blocking thread |
+
+The API's and the wallet's threads had a quarter of that block's CPU, of which the search itself was 5 points. So this pass removed hand-offs and timers, and changed no message.
+
+| Change | Why |
+|---|---|
+| The search's loop and the relaying of filters run on the network's thread | A report, a call or a peer's question then wakes no thread. The wallet's own work stays off it |
+| One lasting thread does all that tasks do with the wallet's file | One lock ordered that work anyway, and a block used to start threads for it |
+| An annex that repeats a known one waits for the search's next turn | The first has the filter fetched, and the search runs anyway when the block is shown |
+| Long polls and services sleep through a new target or attendance | They wait only for another reason or shown block |
+| A read or a write inside a turn asks for no further turn | The turn ends by transmitting |
+| All delayed acknowledgements leave with the first that is due | None leaves later than it did |
+| The lab's line has the driver's kind of timer | **This gain is the lab's alone.** A laptop has no such line |
+
+Each cell has milliseconds of CPU and wake-ups. A seed's columns ran at the same time, with 40 nodes each.
+
+| | 0.4.0, seed 2 | Before | After |
+|---|---|---|---|
+| An idle minute | 71.7; 498 | 53.7; 312 | **46.7**; 248 |
+| A mean block | 25.5; 153 | 27.2; 126 | **22.7**; 81 |
+| A full block | 73.0; 206 | 80.8; 215 | **73.1**; 148 |
+| A reorganisation | 75.4; 235 | 100.4; 318 | **81.1**; 163 |
+| A start | 654; 1,542 | 563; 1,432 | **485**; 1,251 |
+
+So the pass gained 10 to 19%, and every target is still missed. Private memory was 8.7 MB. Our nodes sent 39% more packets than 0.4.0's in the two large events, and we have not traced why.
+Two runs gave nothing, at loads of 500 to 900. In one the sampler probably fell behind, so that blocks landed in the wrong windows. The other was to give the gain of each group of changes, and it lost packets.
+**No change has been measured alone.**
+
+A mean block lost 45 wake-ups and 4.5 ms, which suggests 100 µs for each. What is left is then about 8 ms of wake-ups, 8 ms for 330 packets, and 6 ms for signatures, the ledger, the wallet and the API.
+A node with no wake-ups at all would still miss half of the release's figure, so the target needs fewer packets as well.
+
+| Not kept | Why |
+|---|---|
+| Keep-alives after 12 s, so that links with heartbeats need none ([the patch](attempts/later-keep-alives.patch)) | An idle minute sent 91 packets in place of 110. But a router that has forgotten a flow is noticed 2 s later, which a fault test refused |
+| A `Have` that says that all slices have been asked for, so that peers announce less | Not built. A node makes 3 requests for its 52 announcements, but it races a slow peer by the later ones. We estimate 4% |
+| A longer delay of acknowledgements | Not built. A lost last packet would be repeated that much later |
+
 These are untried:
 
-- The wallet's search makes a round trip to the network thread, and another to a blocking one, at each batch of statements.
+- A `Holds` to a peer that already holds the block could wait for the next message on that link. That is about 6 packets, 6 acknowledgements and their wake-ups for each block.
 - The UDP socket is also watched for room to write, so each send ends a wait.
 - A notice of route changes from the system would let the pulse be longer.
