@@ -62,6 +62,7 @@ class Story:
         self._linger()
         self._keep_shop()
         self._restart_a_maker()
+        self._order_with_limits()
 
     def item(self, call: str, number: int) -> Json:
         return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
@@ -138,7 +139,7 @@ class Story:
                 {"txid": sent, "to": address(PAYEE), **self._mined(3)},
             ),
             ("sell", "signed", -100, 5000, 170, {"offer": offer}),
-            ("buy", "final", 50, -2000, 170, {"txid": bought, **self._mined(5)}),
+            ("buy", "final", 50, -2000, 170, {"txid": bought, "part_of": 9, **self._mined(5)}),
             ("sell", "final", -20, 1000, 0, {"txid": sold, **self._mined(6)}),
             ("buy", "cancelled", 10, -100, 0, {}),
             ("buy", "conflicted", 10, -100, 0, {"txid": "22" * 32}),
@@ -298,6 +299,18 @@ class Story:
             self.call("maker's wallet", 501, "/v1/wallet/balance", empty),
         ):
             call.host = "maker"
+
+    def _order_with_limits(self) -> None:
+        """The purchase is also all of a limit order. All blocks have the time 0, which is after -1."""
+        reply: Json = {"tokens": "0", "price": "0", "fills": [], "order": {"id": 9}}
+        body = {"tokens": "50", "limit": "2000", "rest": {"kind": "standing"}}
+        for name, at in (("limit", 21), ("limit again", 22)):
+            self.call(name, at, "/v1/market/buy", reply, body=body, key="limit")
+        cancelled = {"id": 9, "order": {"parts": [4]}}
+        self.call("cancel limit", 23, "/v1/wallet/history/9/cancel", cancelled, 200, {}, "cancel")
+        offer = {"text": None, "open": False, "outpoint": f"{'33' * 32}:0", "ends": -1}
+        self.item("copy's last history", 6)["offer"] = offer
+        self.call("lone limit", 190, "/v1/market/sell", reply, 200, body, "lone").host = "maker"
 
     def _linger(self) -> None:
         self.lines.append(record.Played("everything", 0, 500, None))

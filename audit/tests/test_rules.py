@@ -290,7 +290,26 @@ def copied_item(number: int, **fields: object) -> Forgery:
     return forge
 
 
+def limit_order(**terms: str) -> Forgery:
+    """The purchase comes from the limit order alone, which had these terms."""
+
+    def forge(story: Story) -> None:
+        story.lines.remove(story.calls["buy"])
+        story.calls["limit"].body.update(terms)
+
+    return forge
+
+
 FORGERIES: dict[str, list[Forgery]] = {
+    "limit_orders_keep_to_amount_and_limit": [
+        limit_order(tokens="49"),
+        limit_order(limit="1999"),
+        item(5, part_of=9),
+    ],
+    "lone_limit_orders_hold_on_every_fork": [limit_order(tokens="49"), limit_order(limit="1999")],
+    "keys_give_the_same_limit_order": [reply("limit again", "order", id=10)],
+    "cancelled_orders_gain_no_part": [item(7, part_of=9)],
+    "offers_end": [lambda story: story.item("last history", 3)["offer"].update(ends=-1)],
     "blocks_are_real": [
         reply("served", "block", hash="00" * 32),
         reply("history", "block", height=12),

@@ -51,6 +51,8 @@ class View:
     tip: Link
     held: Holdings
     items: dict[int, Json]
+    # The items of limit orders themselves, which move nothing and are not among `items`.
+    orders: dict[int, Json]
 
     def mined(self) -> Iterator[Json]:
         return (item for item in self.items.values() if item["state"] in MINED)
@@ -216,7 +218,8 @@ class Case:
                 purse.orders[call.key].append(call)
         if is_whole_history(call) and (tip := self.tree.find(call.reply["block"])):
             items = {item["id"]: item for item in call.reply["items"]}
-            purse.views.append(View(call, tip, self.held(purse, tip), items))
+            orders = {n: items.pop(n) for n in list(items) if items[n]["kind"] == "order"}
+            purse.views.append(View(call, tip, self.held(purse, tip), items, orders))
 
 
 def figures(call: Call) -> Json:
@@ -238,8 +241,17 @@ def is_whole_history(call: Call) -> bool:
     return is_history and "open=" not in call.path and call.reply["next"] is None
 
 
+def is_limit_order(call: Call) -> bool:
+    return isinstance(call.body, dict) and "rest" in call.body
+
+
 def placed_items(call: Call) -> list[Json]:
-    """The history's items that an order's reply names."""
+    """The history's items that an order's reply names.
+
+    A limit order gains parts after its reply, so it has rules of its own.
+    """
+    if call.reply.get("order"):
+        return []
     if "fills" in call.reply:
         return [fill["item"] for fill in call.reply["fills"]]
     items: list[Json] = call.reply.get("items", [call.reply])

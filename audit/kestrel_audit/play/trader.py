@@ -67,14 +67,15 @@ class Trader:
             self._quote: 3,
             self._resume: 1.5,
             self._hit: 5,
+            self._order_with_limit: 2,
             self._amend: 5,
             self._repeat: 3,
-            self._repeat_lost: 3 * self._forgetful,
+            self.repeat_lost: 3 * self._forgetful,
             self._declare_only_copy: 0.2 * self._forgetful,
             self._be_paid: 1,
             self._detach: 0.4,
             self._reattach: 1,
-            self._lose_wallet: 0.6 * self._forgetful,
+            self.lose_wallet: 0.6 * self._forgetful,
             self.owner.back_up: 0.6 * self._forgetful,
         }
         while not closing.is_set():
@@ -132,8 +133,10 @@ class Trader:
 
     async def _list(self) -> None:
         tokens, price = self._terms(1000, 1300)
-        body = {"tokens": str(tokens), "price": str(price)}
+        body: Json = {"tokens": str(tokens), "price": str(price)}
         command = ["sell", str(tokens), "--for", _coins(price)]
+        if self._dice.random() < 0.3:
+            body, command = body | {"seconds": 60}, [*command, "--minutes=1"]
         await self._place_rashly(Order("/v1/wallet/sell", body, command))
 
     async def _take(self) -> None:
@@ -173,6 +176,15 @@ class Trader:
         await self.place(Order(f"/v1/market/{side}", body, command))
         await self._client.call("/v1/market/trades?limit=20")
 
+    async def _order_with_limit(self) -> None:
+        await self.owner.unlock()
+        side, kind = self._dice.choice([("buy", "live"), ("sell", "live"), ("sell", "standing")])
+        tokens, limit = self._terms(850, 1200)
+        rest = {"kind": kind, "seconds": 60}
+        body = {"tokens": str(tokens), "limit": str(limit), "rest": rest}
+        command = [side, str(tokens), "--for", _coins(limit), "--rest", "--minutes=1"]
+        await self.place(Order(f"/v1/market/{side}", body, command + ["--live"] * (kind == "live")))
+
     async def _place_rashly(self, order: Order) -> None:
         """Sometimes thinks better of the order at once, while it can still be changed."""
         call = await self.place(order)
@@ -197,7 +209,7 @@ class Trader:
         if self._placed:
             await self._attempt(self._dice.choice(self._placed))
 
-    async def _repeat_lost(self) -> None:
+    async def repeat_lost(self) -> None:
         """The newest orders are the likeliest to be unmined, and so unknown to the new copy."""
         if self._lost:
             order = self._dice.choice(self._lost[self._dice.choice([0, -_NEWEST_ORDERS]) :])
@@ -226,7 +238,7 @@ class Trader:
     async def _reattach(self) -> None:
         await self.place(Order("/v1/wallet/reattach", {}, ["reattach"]))
 
-    async def _lose_wallet(self) -> None:
+    async def lose_wallet(self) -> None:
         origins: list[Origin] = ["words", "backup", "old_folder"]
         self._lost += self._placed
         self._placed.clear()

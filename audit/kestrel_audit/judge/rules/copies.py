@@ -6,7 +6,7 @@ from itertools import chain
 
 from ...bitcoin import shown, unshown
 from ...record import Call
-from ..case import MINED, SIGNING, Case, Purse, placed_items
+from ..case import MINED, SIGNING, Case, Purse, is_limit_order, placed_items
 from ..rule import Check
 from ..terms import QUOTES, lot, quote_terms
 from ..tree import Link
@@ -59,17 +59,18 @@ def key_refusals_are_true(case: Case) -> Iterator[Check]:
 
 
 def _is_old_quotes(case: Case, purse: Purse, order: Call) -> bool:
-    """Whether it posts, changes or cancels a quote, with the key of an earlier run's preview."""
+    """Whether it is about a quote or a limit order, with the key of an earlier run's preview."""
     started = case.timeline.lives[order.host].last_start(order.got)
     previews = (c for c in purse.answers(order.route) if c.body and c.body.get("dry_run"))
     cancellations = (
         f"/v1/wallet/history/{number}/cancel"
         for view in purse.views
-        for number, item in view.items.items()
-        if item["state"] == "negotiating"
+        for number, item in (view.items | view.orders).items()
+        if item["state"] == "negotiating" or number in view.orders
     )
     posted = [f"/v1/wallet/history/{number}/cancel" for number in quote_terms(purse)]
     is_quotes = order.route.startswith(QUOTES) or order.route in chain(posted, cancellations)
+    is_quotes |= is_limit_order(order)
     return is_quotes and any(c.reply.get("key") == order.key and c.sent < started for c in previews)
 
 

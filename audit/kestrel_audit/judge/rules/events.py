@@ -43,7 +43,7 @@ def events_tell_the_history(case: Case) -> Iterator[Check]:
                 }
                 wrong = [
                     (told.get(n), item)
-                    for n, item in view.items.items()
+                    for n, item in (view.items | view.orders).items()
                     if told.get(n) != item["state"]
                 ]
                 yield Check(not wrong, view.call, (purse.wallet.origin, number, wrong))

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from ...bitcoin import Tx, shown, unshown
 from ...record import Call, Json
-from ..case import MINED, Case, placed_items
+from ..case import MINED, Case, is_limit_order, placed_items
 from ..rule import Check
 from ..terms import is_fair, legs, lot, quote_terms
 
@@ -34,7 +34,7 @@ def fills_keep_to_the_limit(case: Case) -> Iterator[Check]:
 def fills_add_up(case: Case) -> Iterator[Check]:
     """An order or its preview has at most 8 swaps, and the sums of those that have not failed.
 
-    A sum is unknown if one of its parts is.
+    A sum is unknown if one of its parts is. A limit order may go on with more swaps.
     """
     for call in _market_orders(case):
         items = _fills(call)
@@ -45,7 +45,8 @@ def fills_add_up(case: Case) -> Iterator[Check]:
             # An item's coin includes a fee that is unknown, so its price is unknown too.
             sums[1] = None
         stated = [call.reply["tokens"], call.reply["price"]]
-        yield Check(len(items) <= _MOST_FILLS and stated == sums, call, call.reply)
+        is_short = len(items) <= _MOST_FILLS or is_limit_order(call)
+        yield Check(is_short and stated == sums, call, call.reply)
 
 
 def quotes_are_few(case: Case) -> Iterator[Check]:
@@ -85,7 +86,11 @@ def other_swaps_fill_quotes(case: Case) -> Iterator[Check]:
         for view in purse.views[-1:] if purse.is_original else ():
             for side in ("buy", "sell"):
                 terms = [term for term in quotes if term.side == side]
-                fills = [i for i in view.mined() if i["kind"] == side and i["id"] not in ordered]
+                fills = [
+                    i
+                    for i in view.mined()
+                    if i["kind"] == side and i["id"] not in ordered and not i.get("part_of")
+                ]
                 for item in fills:
                     yield Check(any(term.allows(item) for term in terms), view.call, item)
                 if fills:
@@ -219,7 +224,7 @@ def _price(item: Json) -> Json:
 def _fills(call: Call) -> list[Json]:
     """An order's items, or those that a dry run would make."""
     if not call.body.get("dry_run"):
-        return placed_items(call)
+        return [fill["item"] for fill in call.reply["fills"]]
     side = call.route.rpartition("/")[2]
     sign = 1 if side == "buy" else -1
     return [

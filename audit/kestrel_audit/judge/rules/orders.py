@@ -5,7 +5,7 @@ from math import inf
 
 from ...address import script_of
 from ...record import PASSING_CODES, UNSURE_CODES, Call, Json
-from ..case import MINED, SIGNING, Case, placed_items
+from ..case import MINED, SIGNING, Case, Purse, is_limit_order, placed_items
 from ..rule import Check
 from ..terms import quote_of
 
@@ -64,7 +64,8 @@ def backups_revive_no_quotes(case: Case) -> Iterator[Check]:
         posted = {number for call in purse.acknowledged() for number in _ids(call)}
         for view in purse.views if purse.wallet.origin == "backup" else ():
             live = [item for item in view.items.values() if item["state"] == "negotiating"]
-            yield Check(all(quote_of(item) in posted for item in live), view.call, live)
+            origins = {item.get("part_of") or quote_of(item) for item in live}
+            yield Check(origins <= posted | _limit_orders(purse), view.call, live)
 
 
 def restores_sign_nothing_early(case: Case) -> Iterator[Check]:
@@ -157,10 +158,15 @@ def nothing_is_done_unasked(case: Case) -> Iterator[Check]:
     """Every payment and standing offer of an unrestored wallet is an acknowledged order."""
     for purse in case.purses:
         ordered = {number for call in purse.acknowledged() for number in _ids(call)}
+        ordered |= _limit_orders(purse)
         for view in purse.views[-1:] if purse.is_original else ():
             for item in view.items.values():
                 if item["to"] or item["offer"]:
-                    yield Check(item["id"] in ordered, view.call, item)
+                    yield Check((item.get("part_of") or item["id"]) in ordered, view.call, item)
+
+
+def _limit_orders(purse: Purse) -> set[int]:
+    return {call.reply["order"]["id"] for call in purse.acknowledged() if is_limit_order(call)}
 
 
 def _ids(call: Call) -> list[int]:

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from math import inf
 
 from ...record import UNSURE_CODES, Call, Json
-from ..case import Case, Purse, View
+from ..case import Case, Purse, View, is_limit_order
 from ..rule import Check
 from ..terms import QUOTES, Term, legs, quote_of, quote_terms
 
@@ -94,6 +94,12 @@ def no_fee_is_paid_for_nothing(case: Case) -> Iterator[Check]:
     The record does not say who the maker was, so every wallet with a quote must have been at work.
     """
     makers = [(purse, _quoting(purse)) for purse in case.purses if quote_terms(purse)]
+    makers += [
+        (purse, (call.sent, call.got + call.body["rest"].get("seconds", inf) + _OLD_PRICE_S))
+        for purse in case.purses
+        for call in purse.calls
+        if call.key and is_limit_order(call) and call.body["rest"].get("kind") != "standing"
+    ]
     for purse in case.purses:
         for call in purse.acknowledged():
             asked = purse.orders[call.key or ""][0].sent

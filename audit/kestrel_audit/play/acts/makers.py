@@ -59,7 +59,7 @@ class _Market:
         await stage.await_service()
         self.maker, *self.takers = (Trader(o, stage.chain, forgetful=False) for o in owners)
         # A node refuses a listing until it has heard the book.
-        await must("the maker to know the book", partial(_knows_the_book, self.maker.owner))
+        await must("the maker to know the book", partial(knows_the_book, self.maker.owner))
         await self._post(amount)
         for taker in self.takers:
             await must("the quote to be listed", partial(_sees_a_quote, taker.owner, sells))
@@ -162,7 +162,7 @@ class _Ladder(_Market):
         }
 
 
-async def _knows_the_book(owner: Owner) -> bool:
+async def knows_the_book(owner: Owner) -> bool:
     book = await owner.client.call(_BOOK)
     return book.ok and book.reply["complete"]
 
@@ -287,7 +287,7 @@ async def book_is_fetched(stage: Stage) -> None:
         for _ in range(3):
             for relay in stage.fleet.lying_relays:
                 relay.lie(["drop-swaps"])
-            has_it_all = partial(_knows_the_book, reader)
+            has_it_all = partial(knows_the_book, reader)
             await must(f"{reader.host.name} to know the whole book", has_it_all)
             for _ in range(10):
                 await has_it_all()
