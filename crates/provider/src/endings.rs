@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bitcoin::OutPoint;
+use itertools::Itertools;
 use kestrel_messages::Ending;
 use kestrel_messages::limits::MAX_PARCEL_TRANSACTIONS;
 use kestrel_node::{Market, Setup, blocking};
@@ -24,6 +25,8 @@ pub struct Endings {
 
 struct Shelf {
     journal: Journal,
+    /// How many of the journal's records have been dropped since it was last written anew.
+    dropped: usize,
     held: BTreeMap<OutPoint, Held>,
 }
 
@@ -31,6 +34,8 @@ struct Held {
     ending: Ending,
     /// The height since which the ledger has lacked the offer's tokens.
     absent_since: Option<u32>,
+    /// The offer's tokens at the last block.
+    tokens: u64,
 }
 
 pub fn attach(setup: &mut Setup, base: BaseNode) -> Endings {
@@ -39,7 +44,9 @@ pub fn attach(setup: &mut Setup, base: BaseNode) -> Endings {
     });
     let shelf = opened.ok().map(|(journal, records)| {
         let endings = records.iter().filter_map(|raw| Ending::decode(raw));
-        Arc::new(Mutex::new(Shelf { journal, held: endings.map(Held::new).collect() }))
+        // Until the ledger has been read, these outrank whatever comes new.
+        let held = endings.map(|ending| Held::new(ending, u64::MAX)).collect();
+        Arc::new(Mutex::new(Shelf { journal, dropped: 0, held }))
     });
     let (handle, endings) = (setup.handle(), Endings { shelf, market: setup.market() });
     let sender = endings.clone();
@@ -50,8 +57,8 @@ pub fn attach(setup: &mut Setup, base: BaseNode) -> Endings {
             last = Some(view.block());
             let due = sender.with(move |shelf| {
                 let chain = view.ledger.chain();
-                let has_tokens = |lot: &OutPoint| !matches!(view.ledger.entry(lot), Ok(None));
-                Some(shelf.review(chain.height(), chain.median_time().into(), has_tokens))
+                let tokens_on = |lot: &OutPoint| Some(view.ledger.entry(lot).ok()??.amount.0);
+                Some(shelf.review(chain.height(), chain.median_time().into(), tokens_on))
             });
             sender.send(&base, due.await.unwrap_or_default()).await;
         }
@@ -65,7 +72,9 @@ impl Endings {
         if self.with(|shelf| Some(shelf.held.len() >= MAX_ENDINGS)).await? {
             let mut offered = self.market.offers().await;
             offered.extend(self.market.expected().await);
-            return self.with(move |shelf| shelf.make_room(&offered).add(ending)).await;
+            return self
+                .with(move |shelf| shelf.make_room(&offered, MAX_ENDINGS / 16).add(ending))
+                .await;
         }
         self.with(|shelf| shelf.add(ending)).await
     }
@@ -93,8 +102,8 @@ impl Endings {
 }
 
 impl Held {
-    fn new(ending: Ending) -> (OutPoint, Self) {
-        (ending.lot(), Self { ending, absent_since: None })
+    fn new(ending: Ending, tokens: u64) -> (OutPoint, Self) {
+        (ending.lot(), Self { ending, absent_since: None, tokens })
     }
 }
 
@@ -105,14 +114,17 @@ impl Shelf {
             return (held.ending == ending).then_some(());
         }
         self.journal.append(&ending.encode()).ok()?;
-        self.held.extend([Held::new(ending)]);
+        self.held.extend([Held::new(ending, 0)]);
         Some(())
     }
 
-    /// Drops the endings of all outputs but the `offered` ones. The book is smaller than the shelf, so
-    /// no flood can crowd out the ending of a listed offer.
-    fn make_room(&mut self, offered: &BTreeSet<OutPoint>) -> &mut Self {
-        self.retain(|lot, _| offered.contains(lot));
+    /// Drops `count` endings whose outputs are not `offered`. The book is smaller than the shelf, so no
+    /// flood can crowd out those. The smallest go first, since a book may not yet be whole.
+    fn make_room(&mut self, offered: &BTreeSet<OutPoint>, count: usize) -> &mut Self {
+        let unlisted = self.held.iter().filter(|(lot, _)| !offered.contains(lot));
+        let smallest = unlisted.sorted_by_key(|(_, held)| held.tokens).take(count);
+        let dropped = BTreeSet::from_iter(smallest.map(|(lot, _)| *lot));
+        self.retain(|lot, _| !dropped.contains(lot));
         self
     }
 
@@ -121,10 +133,11 @@ impl Shelf {
         &mut self,
         height: u32,
         median_time: u64,
-        has_tokens: impl Fn(&OutPoint) -> bool,
+        tokens_on: impl Fn(&OutPoint) -> Option<u64>,
     ) -> Vec<Vec<u8>> {
         self.retain(|lot, held| {
-            held.absent_since = held.absent_since.or(Some(height)).filter(|_| !has_tokens(lot));
+            held.tokens = tokens_on(lot).unwrap_or(0);
+            held.absent_since = held.absent_since.or(Some(height)).filter(|_| held.tokens == 0);
             held.absent_since.is_none_or(|since| height < since + ENDING_GRACE_BLOCKS)
                 && median_time < held.ending.time() + ENDING_TRIED_SECONDS
         });
@@ -136,7 +149,9 @@ impl Shelf {
     fn retain(&mut self, keep: impl FnMut(&OutPoint, &mut Held) -> bool) {
         let before = self.held.len();
         self.held.retain(keep);
-        if self.held.len() < before {
+        self.dropped += before - self.held.len();
+        if self.dropped > self.held.len() / 4 {
+            self.dropped = 0;
             let kept = Vec::from_iter(self.held.values().map(|held| held.ending.encode()));
             // If this fails, the old records are read again at the next start, and dropped again.
             let _ = self.journal.rewrite(&kept);
@@ -164,7 +179,7 @@ mod tests {
 
     fn shelf_with(endings: u32) -> Shelf {
         let (journal, _) = Journal::open(Arc::new(MemoryDisk::default()), JOURNAL).unwrap();
-        let mut shelf = Shelf { journal, held: BTreeMap::new() };
+        let mut shelf = Shelf { journal, dropped: 0, held: BTreeMap::new() };
         (0..endings).for_each(|vout| shelf.add(ending(vout)).unwrap());
         shelf
     }
@@ -172,7 +187,9 @@ mod tests {
     #[test]
     fn an_ending_is_due_after_its_time_and_again_if_a_fork_reopens_its_offer() {
         let mut shelf = shelf_with(1);
-        let mut due = |height, time, is_open| shelf.review(height, time, |_| is_open).len();
+        let mut due = |height, time, is_open: bool| {
+            shelf.review(height, time, |_| is_open.then_some(9)).len()
+        };
         assert_eq!([due(1, END, true), due(2, END + 1, true)], [0, 1]);
         assert_eq!([due(3, END + 2, false), due(9, END + 3, true)], [0, 1]);
         due(10, END + 4, false);
@@ -181,9 +198,10 @@ mod tests {
     }
 
     #[test]
-    fn a_full_shelf_keeps_the_endings_of_listed_offers() {
-        let mut shelf = shelf_with(3);
-        shelf.make_room(&[ending(1).lot()].into());
-        assert_eq!(shelf.journal.read().unwrap(), [ending(1).encode()]);
+    fn a_full_shelf_keeps_the_endings_of_listed_offers_and_then_of_large_ones() {
+        let mut shelf = shelf_with(4);
+        shelf.review(1, 0, |lot| Some([5, 1, 9, 7][lot.vout as usize]));
+        shelf.make_room(&[ending(1).lot()].into(), 2);
+        assert_eq!(shelf.journal.read().unwrap(), [ending(1).encode(), ending(2).encode()]);
     }
 }

@@ -195,7 +195,10 @@ impl Wallet {
     /// after its last fill took over its item, gets a new item. A refusal is enough for that only
     /// once a block has gone by without the fill, since a liar's may come before the honest answers.
     pub(crate) fn review_quotes(&mut self) {
-        let outdated = self.postings.running().filter(|(_, posted)| self.is_outdated(posted));
+        let outdated = self
+            .postings
+            .running()
+            .filter(|(_, posted)| self.is_outdated(posted) || self.has_lost_line(posted.item));
         for quote in outdated.map(|(quote, _)| quote).collect::<Vec<_>>() {
             self.close_quote(quote);
         }

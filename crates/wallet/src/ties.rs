@@ -139,6 +139,9 @@ impl Wallet {
 
     /// A replacement has the coin that it is tied to among the inputs that it keeps.
     pub(crate) fn tied_fee(&self, ties: &Ties, fees: FeeLimit) -> Result<Fee, Error> {
+        if ties.order.is_some_and(|order| !self.is_working(order)) {
+            return Err(Error::OrderHeld("it has been stopped"));
+        }
         let key_coin = match (self.key_coin(ties.new_key())?, ties.parent()) {
             _ if let (Some(order), None) = (ties.order, ties.replaces) => {
                 Some(self.line_coin(order)?)

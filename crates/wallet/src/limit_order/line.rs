@@ -70,8 +70,7 @@ impl Wallet {
 
     /// The coin that the order's next swap or lot must spend.
     pub(crate) fn line_coin(&self, order: u64) -> Result<OutPoint, Error> {
-        let tip = self.tip_of(order).filter(|_| self.is_working(order));
-        let coin = tip.ok_or(Error::OrderHeld("it has been stopped"))?.coin;
+        let coin = self.tip_of(order).ok_or(Error::OrderHeld("its coin is gone"))?.coin;
         find(&Coins::of(self).for_trade(), coin).map(|_| coin).ok_or(COIN_IS_BUSY)
     }
 
@@ -104,6 +103,11 @@ impl Wallet {
     /// version of one of that order's swaps.
     pub(crate) fn left_for_quote(&self, item: u64) -> Option<Tokens> {
         Some(self.link_of_quote(item)?.map_or(Tokens::ZERO, |link| link.left))
+    }
+
+    /// Whether a quote has an order whose line has ended.
+    pub(crate) fn has_lost_line(&self, item: u64) -> bool {
+        matches!(self.link_of_quote(item), Some(None))
     }
 
     /// The output that a quote's next fill must spend, if it has an order. It refuses unless that is in `stock`.

@@ -33,7 +33,7 @@ impl Wallet {
     }
 
     /// Whatever has ended one of an order's quotes has also stopped the order.
-    pub(super) fn is_working(&self, order: u64) -> bool {
+    pub(crate) fn is_working(&self, order: u64) -> bool {
         let has_ended = |(part, _)| self.postings.get(part).is_some() && self.has_ended(part);
         self.limit_orders.working.contains(&order) && !self.parts(order).any(has_ended)
     }

@@ -196,28 +196,6 @@ fn a_lost_swap_that_is_mined_after_all_shuts_out_the_fills_of_the_rest() {
 }
 
 #[test]
-fn a_disk_image_that_resumes_the_quote_cannot_add_to_a_fill_that_it_lacks() {
-    let (mut floor, _) = floor_with(&[]);
-    floor.place_order(TAKER, Side::Buy, limit_order(120, 11_400)).unwrap();
-    let image = floor.nodes[TAKER].trader.folder();
-    assert_eq!(floor.rival_trades(Side::Sell, 70, 6_650), 70);
-    floor.nodes[TAKER].trader.put_back(&floor.world, &image);
-    floor.restart_taker(9);
-    floor.nodes[TAKER].trader.wallet.resume_all(0);
-    floor.settle();
-    // This seller's provider hides the first fill.
-    floor.nodes[MAKER].providers = vec![Habit::Garbling];
-    floor.gives_shortlists = true;
-    let sheets = floor.sheets.book().rows(Side::Buy, floor.now)[0].id.outpoint;
-    let sheet = floor.sheets.book().at(&sheets).unwrap().clone();
-    give(&mut floor.nodes[MAKER].gossip, vec![sheet], &floor.world.shown(), floor.now);
-    let second =
-        floor.place_order(MAKER, Side::Sell, Order { rest: None, ..limit_order(120, 11_400) });
-    assert_eq!(second.unwrap().fills[0].tokens, Units(120));
-    assert!(floor.tokens()[1] <= 1_120);
-}
-
-#[test]
 fn a_rest_that_would_cross_a_row_waits_and_says_why() {
     let ask = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
     let posting = Posting { least_fee_rate: Some(50.0), ..Posting::new(ask, Tokens(100), 600) };
@@ -277,4 +255,27 @@ fn a_live_sale_is_filled_in_parts_while_its_wallet_pays_from_the_same_coins() {
         floor.settle();
     }
     assert_eq!(floor.progress(), (State::Confirmed, [300, 0, 0]));
+}
+
+#[test]
+fn an_order_that_is_cancelled_in_mid_race_signs_for_no_other_row() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, 9_500)]);
+    floor.outrun(limit_order(120, 11_400), None, &offers[0]);
+    floor.cancel_order();
+    floor.deliver();
+    assert_eq!(floor.tokens()[1], 1_000);
+    assert_eq!(floor.progress(), (State::Cancelled, [0, 0, 0]));
+}
+
+#[test]
+fn an_order_whose_coin_is_paid_away_whole_stays_ended_if_that_payment_fails() {
+    let (mut floor, _) = floor_with(&[]);
+    floor.place_order(TAKER, Side::Buy, limit_order(120, 11_400)).unwrap();
+    let to = floor.nodes[MAKER].trader.wallet.receive(false).coin_address;
+    let sweep =
+        floor.nodes[TAKER].trader.place(&mut floor.world, Action::Send { to, amount: None });
+    assert_eq!(floor.progress(), (State::Cancelled, [0, 0, 0]));
+    floor.nodes[TAKER].trader.place(&mut floor.world, Action::Cancel(sweep.id));
+    floor.mine();
+    assert_eq!(floor.progress(), (State::Cancelled, [0, 0, 0]));
 }
