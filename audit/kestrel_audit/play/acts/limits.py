@@ -78,6 +78,13 @@ async def limit_orders_meet(stage: Stage) -> None:
                 await dice.choice(limiters).lose_wallet()
             depth = dice.choice([0, 0, 0, 1, 2])
             await stage.chain.mine(depth + 1, LIGHT, replace=depth, mempool=dice.random() < 0.8)
+    for trader in limiters:
+        await stage.await_synced(trader.owner.host, has_wallet=True)
+        await trader.owner.unlock()
+        history = await trader.owner.client.call("/v1/wallet/history?open=true&fold=true")
+        for item in history.reply["items"]:
+            if item["order"]:
+                await trader.place(Order(f"/v1/wallet/history/{item['id']}/cancel", {}))
 
 
 async def offer_ends_while_its_seller_is_away(stage: Stage) -> None:
