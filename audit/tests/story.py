@@ -301,7 +301,7 @@ class Story:
             call.host = "maker"
 
     def _order_with_limits(self) -> None:
-        """The purchase is also all of a limit order. All blocks have the time 0, which is after -1."""
+        """The purchase is also a limit order. An offer ends before 0, the time of all blocks."""
         reply: Json = {"tokens": "0", "price": "0", "fills": [], "order": {"id": 9}}
         body = {"tokens": "50", "limit": "2000", "rest": {"kind": "standing"}}
         for name, at in (("limit", 21), ("limit again", 22)):

@@ -37,7 +37,7 @@ export function limitOrders(world, browser) {
     await tab.order("Sell");
     await tab.page.getByLabel("How").selectOption("limit");
     await tab.page.getByLabel("The rest stays").selectOption("standing 86400");
-    await tab.fill({ Amount: "80", Price: "0.002" });
+    await tab.fill({ Amount: "80", "Lowest price": "0.002" });
     await tab.review("limit-form");
     await tab.press("Preview");
     await tab.sees("80 KST for 0.16 coin, as 4 standing lots", tab.dialog);
@@ -58,7 +58,7 @@ export function limitOrders(world, browser) {
   it("leaves a purchase as a bid, and cancels it for free", async () => {
     await tab.order("Buy");
     await tab.page.getByLabel("How").selectOption("limit");
-    await tab.fill({ Amount: "20", Price: "0.0000003" });
+    await tab.fill({ Amount: "20", "Highest price": "0.0000003" });
     await tab.press("Preview");
     await tab.sees("as a live quote", tab.dialog);
     await tab.confirm("Order placed");
