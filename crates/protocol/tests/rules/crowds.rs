@@ -141,3 +141,22 @@ fn a_node_that_hears_nobody_dials_in_every_way() {
     bench.wait(120);
     assert!(bench.dialled.len() > 100 && !bench.dialled.iter().any(|(.., sparing)| *sparing));
 }
+
+#[test]
+fn a_fleet_spreads_its_first_dials_over_the_roster() {
+    let (mut blocks, mut firsts) = (Blocks::new(), [0; 14]);
+    for seed in 0..=u8::MAX {
+        blocks.seed = seed;
+        let mut machine = blocks.machine(Role::Leaf, 14);
+        machine.handle(at(START), Input::Tick);
+        let dials = std::iter::from_fn(|| machine.poll()).filter_map(|output| match output {
+            Output::Dial { target: Target::Provider(provider), .. } => Some(usize::from(provider)),
+            _ => None,
+        });
+        let mut dials: Vec<_> = dials.collect();
+        firsts[dials[0]] += 1;
+        dials.sort_unstable();
+        assert_eq!(dials, Vec::from_iter(0..14));
+    }
+    assert!(firsts.iter().all(|count| (1..=2 * 256 / 14).contains(count)), "{firsts:?}");
+}

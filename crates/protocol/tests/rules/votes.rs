@@ -96,6 +96,8 @@ fn repaired_providers_hold_a_block_back_while_they_are_still_blamed() {
         let mut bench = Bench::synced(5);
         bench.change(1..5, |script| (script.tip, script.wrong_ledger) = ("a2".into(), true));
         bench.reach(0..1, "a2");
+        // A false statement from the very instant at which a round opens may count as its answer.
+        bench.wait(1);
         bench.change(1..5, |it| (it.wrong_ledger, it.dissent) = (false, dissent.map(Into::into)));
         bench.reach(0..1, tip);
         assert_stays(&mut bench, 30, shown);

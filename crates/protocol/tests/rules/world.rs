@@ -85,6 +85,7 @@ pub struct Blocks {
     /// The setting of the machines that are built from now on.
     pub takes_proofs: bool,
     pub monitors: u8,
+    pub seed: u8,
     pub release: Option<kestrel_protocol::SignedRelease>,
     named: BTreeMap<String, Chain>,
 }
@@ -105,6 +106,7 @@ impl Blocks {
             params,
             takes_proofs: true,
             monitors: 0,
+            seed: 1,
             release: None,
             named: BTreeMap::from([("a0".into(), genesis)]),
         };
@@ -205,7 +207,7 @@ impl Blocks {
             role,
             upload_rate: Some(1 << 20),
             max_inbound: None,
-            seed: [1; 32],
+            seed: [self.seed; 32],
             records,
             takes_proofs: self.takes_proofs,
             history: HistoryPolicy::default(),

@@ -41,6 +41,9 @@ pub(super) struct ProviderVisits {
     pub wanted_calls: usize,
     /// How long a provider may go unheard. It is drawn once, so that a fleet does not act in step.
     ask_delay: Duration,
+    /// The provider that this node dials first. The first to answer is asked for the headers, and names
+    /// the node's first relays, so a fleet that began with one provider would load and trust it alone.
+    first: ProviderId,
 }
 
 fn connections<'a>(view: &View<'a>, provider: ProviderId) -> impl Iterator<Item = &'a Peer> {
@@ -60,8 +63,10 @@ pub(crate) fn seems_down(roster: &Roster, now: Duration, provider: ProviderId) -
 
 impl ProviderVisits {
     pub fn new(rng: &mut impl Rng, providers: usize) -> Self {
-        let ask_delay = ASK_DIRECTLY + ASK_JITTER.mul_f64(rng.random());
-        Self { providers: vec![AT_START; providers], wanted_calls: 0, ask_delay }
+        let phase: f64 = rng.random();
+        let ask_delay = ASK_DIRECTLY + ASK_JITTER.mul_f64(phase);
+        let first = (phase * providers as f64) as ProviderId;
+        Self { providers: vec![AT_START; providers], wanted_calls: 0, ask_delay, first }
     }
 
     pub fn on_wake(&mut self) {
@@ -87,7 +92,7 @@ impl ProviderVisits {
     }
 
     pub fn plan(&mut self, view: &View, plan: &mut Plan) {
-        for provider in view.roster.ids() {
+        for provider in (self.first..view.roster.ids().end).chain(0..self.first) {
             if matches!(view.needs, Needs::Provider { id, .. } if id == provider) {
                 continue;
             }
