@@ -29,6 +29,16 @@ pub struct Position {
     first: Option<u32>,
 }
 
+impl Position {
+    /// The file does not name the chain on which a wallet was made, so its first sync steps back.
+    fn front_once_placed(&self, genesis: u32) -> u32 {
+        match self.trail.is_empty() && self.first.is_none() {
+            true => self.front.saturating_sub(FINAL_DEPTH).max(genesis),
+            false => self.front,
+        }
+    }
+}
+
 /// What the wallet has concluded about the blocks behind its position. It is saved too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
@@ -375,11 +385,7 @@ impl Search {
         if position.trail.is_empty() {
             fork = fork_of(&self.made_on, ledger);
             position.front = position.front.min(height);
-            if position.first.is_none() {
-                // The file does not name the chain on which the wallet was made.
-                let front = position.front.saturating_sub(FINAL_DEPTH);
-                position.front = front.max(ledger.genesis_height());
-            }
+            position.front = position.front_once_placed(ledger.genesis_height());
         }
         position.trail = trail_of(ledger);
         self.completeness.whole = self.completeness.whole.min(position.front);
@@ -454,6 +460,12 @@ impl Search {
 
     pub fn cursor(&self, provider: &ProviderKey) -> u32 {
         self.position.cursors.get(provider).copied().unwrap_or(self.position.front)
+    }
+
+    /// The cursor as it will be after the wallet's first sync. What is fetched before that is of use only if it starts there.
+    pub(crate) fn cursor_once_placed(&self, provider: &ProviderKey, genesis: u32) -> u32 {
+        let front = self.position.front_once_placed(genesis).min(self.position.front);
+        self.position.cursors.get(provider).copied().unwrap_or(front)
     }
 
     /// The heights that can be searched with `provider` now.

@@ -460,7 +460,7 @@ impl<'a> Context<'a> {
     }
 
     fn cursor(&self) -> u32 {
-        self.wallet.progress().cursor(&self.provider)
+        self.wallet.progress().cursor_once_placed(&self.provider, self.ledger.genesis_height())
     }
 
     fn ask(&mut self, query: Query, purpose: Purpose) {

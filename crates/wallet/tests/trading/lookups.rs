@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_wallet::api::Units;
 use kestrel_wallet::lookup::{Hit, Listing};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Action, Archive, Ledger};
+use kestrel_wallet::{Action, Archive, Ledger, Origin};
 
 use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::restoring::veteran;
@@ -73,6 +73,23 @@ fn a_night_is_searched_during_the_catch_up_and_is_whole_the_moment_that_the_ledg
     assert_whole(&world, &mut away);
     assert_eq!(line.count(|_| true), asked);
     assert_eq!(line.count(is_proofs), 4, "each block's proofs come from one provider");
+}
+
+#[test]
+fn a_wallet_that_has_never_been_synced_keeps_what_it_fetched_during_the_catch_up() {
+    let mut world = World::new();
+    world.mine(10);
+    let origin = Origin::New { height: world.height() };
+    let mut away = Trader::with(&world, 1, origin);
+    let stale = Shown { synced: false, ..world.shown() };
+    world.pay(&away.wallet.receive(true).coin_script, 7_000, 0);
+    world.mine(20);
+    let mut line = Line::to(honest(3));
+    line.run((&world, &stale), &mut away.wallet, 4 * ROUND_TRIP, |_| {});
+    let asked = line.count(|_| true);
+    search(&mut line, &world, &mut away, Duration::ZERO);
+    assert_eq!(line.count(|_| true), asked);
+    assert_whole(&world, &mut away);
 }
 
 #[test]
