@@ -225,6 +225,8 @@ impl Machine {
             if is_provider {
                 self.out.send(id, Message::GetPeers);
             }
+        } else if peer.is_joining_relay() && self.is_back_from_nap() {
+            self.ask_with_hello(id);
         }
         self.calls.send(&mut self.out, id);
         if self.exchanges.is_using(id) {

@@ -7,9 +7,9 @@ use kestrel_chain::BlockId;
 use super::download::{DownloadEvent, News, Portion, Scheduler, Supplier, View};
 use super::peer::Kind;
 use super::upload::Uploader;
-use crate::limits::{FAR_BEHIND_BLOCKS, STARVED_AFTER};
+use crate::limits::{FAR_BEHIND_BLOCKS, MAX_LAG, STARVED_AFTER};
 use crate::outbox::Outbox;
-use crate::{Evidence, Job, Machine, PeerId, Reach, SliceSet};
+use crate::{Evidence, Feed, Job, Machine, Message, PeerId, Reach, SliceSet};
 
 impl Machine {
     /// Gives the scheduler an input, and carries out what follows from it.
@@ -67,12 +67,21 @@ impl Machine {
     /// The same, but a provider takes this peer too, and asks it for nothing but runs for its log.
     pub(crate) fn enlist_for_runs(&mut self, id: PeerId) {
         let Some(peer) = self.peers.get(&id) else { return };
-        // The greeting has taken one round trip, another for a dial, and another over TCP.
-        let trips = 1 + u32::from(peer.dialled.is_some()) + u32::from(!peer.is_quic());
+        // A greeting takes one round trip, a dial another, and TCP another.
+        let steps = [peer.is_greeted(), peer.dialled.is_some(), !peer.is_quic()];
+        let trips = steps.map(u32::from).iter().sum::<u32>().max(1);
         let round_trip = (self.out.now - peer.since) / trips;
         let mut supplier = Supplier::new(peer.kind, peer.is_member(), round_trip);
         supplier.gives_only_runs = peer.is_source() != self.signer.is_some();
         self.downloads.enlist(id, supplier);
+    }
+
+    /// Has requests for blocks follow the `Hello` to a relay, which saves a round trip. The relay is to
+    /// offer its other blocks even if it has no place for this node.
+    pub(crate) fn ask_with_hello(&mut self, id: PeerId) {
+        self.out.send(id, Message::Subscribe(Feed::Nothing));
+        self.enlist_for_runs(id);
+        self.fetch(|it, view, _| it.presume_holdings(view, id));
     }
 
     pub(crate) fn on_holds(&mut self, id: PeerId, from: u32, to: BlockId) {
@@ -107,6 +116,12 @@ impl Machine {
     /// Whether the node lacks blocks, but so few that round trips decide how long they take.
     pub(crate) fn is_a_little_behind(&self) -> bool {
         self.replay.tip != self.target && !self.is_far_behind()
+    }
+
+    /// Whether the providers are several blocks ahead, but not far. Their headers may have yet to come.
+    pub(crate) fn is_back_from_nap(&self) -> bool {
+        let lacked = self.expected_height().saturating_sub(self.replay.tip.height());
+        (MAX_LAG + 1..=FAR_BEHIND_BLOCKS).contains(&lacked)
     }
 
     /// Since when the node has waited in vain for a block, or for any provider to sign it.

@@ -246,6 +246,9 @@ impl Machine {
             self.make_member(id);
         } else if errand == Errand::Join {
             self.dialler.on_turned_away(&self.peers[&id]);
+            if self.downloads.supplier(id).is_some() {
+                self.peers.update(id, |peer| peer.errand = Errand::Fetch);
+            }
         } else if errand == Errand::Rescue {
             self.enlist_visited(id);
             // A provider must hear of a branch before it can dissent from it.
@@ -265,11 +268,12 @@ impl Machine {
         let may_introduce = !admitted
             && provider.is_none()
             && self.peers.get(&id).is_some_and(|peer| peer.said.reach == Reach::Punched);
-        let linger = if matches!(errand, Errand::Call | Errand::Lookup(_)) || may_introduce {
-            VISIT_LINGER
-        } else {
-            Duration::ZERO
-        };
+        // A wallet that has been paid meanwhile asks every provider for the proof.
+        let signed = welcome.fresh.as_ref().filter(|_| provider.is_some());
+        let may_be_asked = signed
+            .is_some_and(|it| it.claim.block.height > self.replay.tip.height())
+            || matches!(errand, Errand::Call | Errand::Lookup(_));
+        let linger = if may_be_asked || may_introduce { VISIT_LINGER } else { Duration::ZERO };
         self.peers.keep_until(id, self.out.now + linger);
         if let Some(provider) =
             provider.filter(|_| matches!(errand, Errand::Fetch | Errand::Lookup(_)))

@@ -10,8 +10,9 @@ use super::landmarks::{Landmarks, Progress, Search};
 use super::tree::{Tree, blocks_after};
 use crate::check::roster::Roster;
 use crate::limits::{
-    HEADER_READ_EFFORT, HEADERS_AHEAD, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER, MAX_HEADERS,
-    MAX_LOCATOR, MAX_TIP_HEADERS, PROOF_OF_WORK_EFFORT, SOURCE_HEADERS_TIMEOUT, WANTED_PER_PEER,
+    FAR_BEHIND_BLOCKS, HEADER_READ_EFFORT, HEADERS_AHEAD, HEADERS_BEHIND, HEADERS_TIMEOUT,
+    HEDGE_AFTER, MAX_HEADERS, MAX_LOCATOR, MAX_TIP_HEADERS, PROOF_OF_WORK_EFFORT,
+    SOURCE_HEADERS_TIMEOUT, WANTED_PER_PEER,
 };
 use crate::net::effort::Effort;
 use crate::net::peers::Peers;
@@ -352,8 +353,12 @@ impl HeaderSync {
             let Some(peer) = cx.peers.get_mut(&id) else { continue };
             let Some(&want) = peer.headers.wanted.last() else { continue };
             let asked = || open.iter().filter(|(block, _)| *block == want).map(|(_, at)| *at);
+            // A nap's headers fit a packet or two, and all else waits for them, so two providers send them.
+            let is_short =
+                (1..=FAR_BEHIND_BLOCKS).contains(&want.height.saturating_sub(cx.target.height()));
+            let spare = usize::from(is_short && peer.provider().is_some());
             if let Some(first) = asked().min().filter(|_| !peer.is_source()) {
-                let next_hedge = first + patience * (asked().count() as u32).div_ceil(3);
+                let next_hedge = first + patience * ((asked().count() - spare) as u32).div_ceil(3);
                 if !self.alarm.reached(now, next_hedge) {
                     continue;
                 }

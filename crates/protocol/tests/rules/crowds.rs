@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_protocol::*;
 
-use crate::bench::Bench;
+use crate::bench::{Bench, Script};
 use crate::world::{Blocks, NETWORK, START, at, key};
 
 const ROUND_TRIP: Duration = Duration::from_millis(80);
@@ -159,4 +159,27 @@ fn a_fleet_spreads_its_first_dials_over_the_roster() {
         assert_eq!(dials, Vec::from_iter(0..14));
     }
     assert!(firsts.iter().all(|count| (1..=2 * 256 / 14).contains(count)), "{firsts:?}");
+}
+
+#[test]
+fn two_providers_are_asked_for_a_naps_headers_and_one_for_a_nights() {
+    for (blocks, copies) in [(10, 2), (100, 1)] {
+        let mut bench = Bench::new(5);
+        bench.fork("b", "a0", blocks);
+        let (tip, answer_takes) = (format!("b{blocks}"), Duration::from_millis(100));
+        bench.providers.fill(Script { tip, answer_takes, ..Script::default() });
+        bench.wait(1);
+        let asked = bench.sent.iter().filter(|it| matches!(it, Message::GetHeaders { .. }));
+        assert_eq!(asked.count(), copies);
+    }
+}
+
+#[test]
+fn a_question_just_after_a_nap_needs_no_second_visit() {
+    let mut bench = Bench::new(5);
+    bench.providers[4].full = true;
+    bench.wait(1);
+    let (to, service, body) = (Callee::Provider(4), Service::Wallet, Default::default());
+    bench.give(Input::Command(Command::Ask { call: 1, to, service, body }));
+    assert_eq!(bench.dialled.len(), 5);
 }

@@ -28,6 +28,10 @@ struct Leaf {
     by_hand: bool,
     /// What its provider grants it.
     admission: Admission,
+    /// What its relays grant it. Without it they never answer.
+    place: Option<Admission>,
+    /// The block that its provider signs.
+    signed: &'static str,
     /// How many relays its provider names, and how long joining them takes.
     referrals: u8,
     joining: Duration,
@@ -56,33 +60,39 @@ impl Leaf {
     }
 
     fn build(role: Role, admission: Admission, referrals: u8, joining: Duration) -> Self {
-        let mut blocks = Blocks::new();
-        blocks.fork("a", "a20", 20);
         let most = if matches!(role, Role::Metered) {
             kestrel_protocol::limits::METERED_RELAYS
         } else {
             usize::MAX
         };
+        let mut leaf = Self { admission, joining, ..Self::unstarted(role, referrals) };
+        leaf.give(Input::Tick);
+        assert_eq!(leaf.relays.len(), usize::from(referrals).min(most));
+        leaf
+    }
+
+    fn unstarted(role: Role, referrals: u8) -> Self {
+        let mut blocks = Blocks::new();
+        blocks.fork("a", "a20", 20);
         let machine = blocks.machine(role, 1);
-        let mut leaf = Self {
+        Self {
             machine,
             blocks,
             now: START,
             relays: Vec::new(),
             sent: Vec::new(),
             by_hand: false,
-            admission,
+            admission: Admission::Visitor,
+            place: Some(Admission::Admitted),
+            signed: "a0",
             referrals,
-            joining,
+            joining: Duration::ZERO,
             are_alive: false,
             rescues: 0,
             jobs: Vec::new(),
             closed: Vec::new(),
             feeds: Vec::new(),
-        };
-        leaf.give(Input::Tick);
-        assert_eq!(leaf.relays.len(), usize::from(referrals).min(most));
-        leaf
+        }
     }
 
     /// Returns what it sends because of this.
@@ -218,7 +228,7 @@ impl Leaf {
                 let (admission, referrals) = match self.relays.contains(&peer) {
                     true => {
                         self.now += std::mem::take(&mut self.joining);
-                        (Admission::Admitted, Vec::new())
+                        (self.place?, Vec::new())
                     }
                     false => {
                         let relays = (1..=self.referrals).map(|it| ([11, it, 0, 1], 7413).into());
@@ -226,7 +236,7 @@ impl Leaf {
                     }
                 };
                 let (block, time_ms) =
-                    (self.blocks["a0"].id(), at(self.now).unix.as_millis() as u64);
+                    (self.blocks[self.signed].id(), at(self.now).unix.as_millis() as u64);
                 let (ledger, dissents, nonce) = (Some(true_ledger(block)), Vec::new(), hello.nonce);
                 let claim =
                     Claim { provider: 0, block, ledger, time_ms, dissents, nonce, annex: None };

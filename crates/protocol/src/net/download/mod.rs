@@ -160,7 +160,8 @@ impl Scheduler {
 
     /// Pieces may be asked of this peer from now on.
     pub fn enlist(&mut self, id: PeerId, supplier: Supplier) {
-        self.suppliers.entry(id).or_insert_with(|| Box::new(supplier));
+        let is_member = supplier.is_member;
+        self.suppliers.entry(id).or_insert_with(|| Box::new(supplier)).is_member = is_member;
         self.alarm.ring();
     }
 
@@ -182,7 +183,14 @@ impl Scheduler {
 
     pub fn on_holds(&mut self, view: &View, id: PeerId, from: u32, to: BlockId) {
         let Some(supplier) = self.supplier_mut(id).filter(|it| !it.gives_only_runs) else { return };
-        supplier.holds = Some((from, to));
+        (supplier.holds, supplier.is_presumed) = (Some((from, to)), false);
+        supplier.measure_reach(view);
+    }
+
+    /// Until this relay says what it has, it is taken to follow the target.
+    pub fn presume_holdings(&mut self, view: &View, id: PeerId) {
+        let Some(supplier) = self.supplier_mut(id) else { return };
+        supplier.is_presumed = true;
         supplier.measure_reach(view);
     }
 

@@ -11,7 +11,9 @@ use super::flows::Flow;
 use super::pieces::Pieces;
 use super::wanted_run::WantedRun;
 use super::{News, View};
-use crate::limits::{FRESH_BLOCKS, HEDGE_AFTER, MAX_STRAYS, OPEN_PIECES, STRIKE_GAP};
+use crate::limits::{
+    FRESH_BLOCKS, HEDGE_AFTER, MAX_STRAYS, OPEN_PIECES, SETTLED_BLOCKS, STRIKE_GAP,
+};
 use crate::net::history_item::HistoryItem;
 use crate::net::peer::Kind;
 use crate::{HeldRuns, SliceSet};
@@ -25,6 +27,8 @@ pub(crate) struct Supplier {
     /// This node is a provider, and takes blocks only from its full node.
     pub gives_only_runs: bool,
     pub holds: Option<(u32, BlockId)>,
+    /// That is only a guess, since the relay has yet to speak.
+    pub(super) is_presumed: bool,
     pub runs: Arc<HeldRuns>,
     /// The height up to which its history is on the target's branch.
     reach: u32,
@@ -90,6 +94,11 @@ impl Supplier {
     }
 
     pub(super) fn measure_reach(&mut self, View { target, tree, .. }: &View) {
+        if self.is_presumed {
+            // The tip may not have reached it yet, and older blocks may be shorter as a run.
+            let from = (target.height() + 1).saturating_sub(SETTLED_BLOCKS);
+            self.holds = target.iter().nth(1).map(|parent| (from, parent.id()));
+        }
         let Some((_, to)) = self.holds else { return };
         self.reach = match tree.find(to) {
             Some(to) => target.fork_point(to).map_or(0, Chain::height),

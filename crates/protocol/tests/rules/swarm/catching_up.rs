@@ -203,3 +203,24 @@ fn large_questions_leave_one_by_one_in_a_short_catch_up_until_one_is_answered() 
     assert_eq!(asked(&leaf.run_for(Duration::from_millis(30), PROMPT)), 1);
     assert_eq!(asked(&leaf.hear(0, Message::Answer { call: 0, body: None })), 3);
 }
+
+#[test]
+fn a_nap_asks_relays_for_blocks_before_their_welcome_and_a_night_does_not() {
+    for (signed, asked) in [("a12", &[7, 8, 9, 10, 11][..]), ("a40", &[])] {
+        let unstarted = Leaf::unstarted(Role::Leaf, 8);
+        let mut leaf = Leaf { signed, place: None, by_hand: true, ..unstarted };
+        leaf.give(Input::Tick);
+        assert_eq!(bundles(leaf.sent), asked);
+    }
+}
+
+#[test]
+fn relays_that_have_no_place_still_supply_a_nap_and_are_then_left() {
+    let unstarted = Leaf::unstarted(Role::Leaf, 2);
+    let mut leaf = Leaf { signed: "a12", place: Some(Admission::Visitor), ..unstarted };
+    leaf.give(Input::Tick);
+    leaf.hear_holds(0, "a12");
+    assert_eq!((leaf.machine.stats().applied_height, leaf.rescues), (12, 0));
+    leaf.run_for(Duration::from_secs(3), PROMPT);
+    assert!(leaf.relays[..2].iter().all(|relay| leaf.closed.contains(relay)));
+}
