@@ -463,6 +463,8 @@ pub(crate) const AHEAD_BLOCKS: usize = 256;
 pub(crate) const TURNS_PER_REPLY: u32 = 4;
 pub(crate) const READ_BYTES_PER_TURN: usize = 13_000;
 pub(crate) const TURNS_PER_DIAL: u32 = 16;
+/// The same for a full block to cross a swarm of such nodes.
+pub(crate) const TURNS_PER_BLOCK: u32 = 256;
 /// A node that is on average later than this is short of processor time.
 pub(crate) const CHRONIC_LATENESS: Duration = ms(25);
 /// The most that one missed deadline counts for, on a node that was punctual and on any.

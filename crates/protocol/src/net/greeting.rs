@@ -161,11 +161,19 @@ impl Machine {
             return Admission::Visitor;
         }
         let seat = self.seat_for(id, needy.is_some());
+        // A new member takes the new blocks too, and a slow swarm's members come and go.
+        let takes_blocks = seat != Seat::Provider;
+        if takes_blocks && !self.serve(|it, cx| it.has_copy_to_spare(cx)) {
+            return Admission::Visitor;
+        }
         // A member that calls again has lost its connection, perhaps with its old address.
         twin.into_iter().for_each(|twin| self.close(twin));
         let Some(members) = &mut self.host else { return Admission::Visitor };
         let (admission, displaced) = members.admit(&Applicant { id, seat, ip: from.ip(), needy });
         displaced.into_iter().for_each(|member| self.close(member));
+        if takes_blocks && admission != Admission::Visitor {
+            self.serve(|it, cx| it.count_guest(cx));
+        }
         admission
     }
 

@@ -243,3 +243,16 @@ fn a_member_that_joins_after_a_block_does_not_keep_it_new() {
     provider.wait(2);
     assert_eq!(provider.offer(false).1, "a2");
 }
+
+#[test]
+fn members_that_come_and_go_get_no_more_copies_of_a_new_block_than_visitors_would() {
+    let mut provider = Provider::rationing();
+    let mut last = provider.fill()[0];
+    let served = [0, 0, 0, 0, 0, 6].map(|seconds| {
+        provider.wait(seconds);
+        provider.give(Input::Closed { peer: last, reason: CloseReason::Reset });
+        last = provider.visit(Hello { join: true, ..Hello::default() });
+        provider.serves(last, provider.whole("a2"))
+    });
+    assert_eq!(served, [true, true, true, false, false, true]);
+}

@@ -11,7 +11,7 @@ use super::{Action, AddressBook, Plan, Progress, View};
 use crate::Target;
 use crate::limits::{
     EXTRA_SUPPLIERS, EXTRA_TCP_SUPPLIERS, LONGEST_NEW, LONGEST_RETRY, MAX_REFERRALS, NEW_FOR,
-    REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL, TURNS_PER_DIAL,
+    REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL, TURNS_PER_BLOCK, TURNS_PER_DIAL,
 };
 use crate::net::peer::{Errand, Peer};
 use crate::timing::{Backoff, jitter};
@@ -131,7 +131,10 @@ impl Rescue {
             (now, RESCUE_AFTER)
         } else if let Some(since) = stuck_since {
             // Leaves are many, and relays that are rescued first may yet supply them.
-            let due = since + self.delay * if relays { 1 } else { 2 };
+            let patience = self.delay * if relays { 1 } else { 2 };
+            // A node that is short of processor time gains little from a quicker source.
+            let due = since
+                + view.lateness.stretch(patience, TURNS_PER_BLOCK).min(LONGEST_NEW + self.delay);
             (due.min(self.deserted_at(view, plan, since)), LONGEST_RETRY)
         } else {
             if has_supplier {

@@ -19,7 +19,7 @@ pub(super) struct BlockRation {
     /// When the block came.
     since: Duration,
     new_until: Duration,
-    /// Visitors that it has been offered to while it was new.
+    /// Visitors and later members that it has been offered to while it was new.
     guests: u8,
 }
 
@@ -52,19 +52,32 @@ impl Uploader {
         self.clients.0.get(&id).is_some_and(|client| client.ration.offered.is_some())
     }
 
+    /// The blocks that are being rationed, lowest first.
+    fn rationed(&mut self, cx: &Context) -> impl Iterator<Item = (BlockId, &mut BlockRation)> {
+        let (now, is_rationing) = (cx.out.now, cx.duty.is_rationing());
+        let rations = self.stock.iter_mut().map(|(block, stocked)| (*block, &mut stocked.ration));
+        rations.filter(move |(_, ration)| is_rationing && ration.is_new(now))
+    }
+
+    /// Whether one more peer may have the new blocks.
+    pub fn has_copy_to_spare(&mut self, cx: &Context) -> bool {
+        self.rationed(cx).all(|(_, ration)| ration.guests < GUESTS_PER_BLOCK)
+    }
+
+    pub fn count_guest(&mut self, cx: &Context) {
+        self.rationed(cx).for_each(|(_, ration)| ration.guests += 1);
+    }
+
     /// The highest block to offer this peer. The first few visitors are offered the new ones too.
     pub(super) fn ration_offer(&mut self, cx: &Context, id: PeerId) -> BlockId {
-        let (tip, is_rationing) = (&cx.replay.tip, cx.duty.is_rationing());
+        let tip = &cx.replay.tip;
         let mut offer = tip.id();
         let Some(peer) = cx.peers.get(&id).filter(|peer| !peer.is_member()) else {
             return offer;
         };
-        let stock = self.stock.iter_mut();
-        let mut new: Vec<_> =
-            stock.filter(|(_, it)| is_rationing && it.ration.is_new(cx.out.now)).collect();
-        if peer.asked_to_join && new.iter().all(|(_, it)| it.ration.guests < GUESTS_PER_BLOCK) {
-            new.iter_mut().for_each(|(_, it)| it.ration.guests += 1);
-        } else if let Some((first, _)) = new.first() {
+        if peer.asked_to_join && self.has_copy_to_spare(cx) {
+            self.count_guest(cx);
+        } else if let Some((first, _)) = self.rationed(cx).next() {
             offer = tip.ancestor(first.height.saturating_sub(1)).map_or(offer, Chain::id);
         }
         self.clients.entry(id).ration.offered = Some(offer.height);
