@@ -30,7 +30,7 @@ impl Witnesses {
 }
 
 impl Machine {
-    /// Tells a member, if there is anything to tell.
+    /// Tells a peer, if there is anything to tell.
     pub(crate) fn announce_false_proof(&mut self, id: PeerId) {
         if self.check.proofs().evidence().is_some() {
             self.out.send(id, Message::HasFalseProof { version: Run::VERSION });
@@ -39,7 +39,7 @@ impl Machine {
 
     pub(crate) fn on_has_false_proof(&mut self, id: PeerId, version: u8) {
         let witnesses = &mut self.witnesses;
-        let Some(peer) = self.peers.get(&id).filter(|peer| peer.is_member()) else { return };
+        let Some(peer) = self.peers.get(&id).filter(|peer| !peer.is_visiting()) else { return };
         let is_new = !witnesses.unasked.contains(&id) && !witnesses.is_awaited(id);
         if version == Run::VERSION && self.check.proofs().evidence().is_none() && is_new {
             // Callers may be many, and must not keep the peers of the node's own choice waiting.
@@ -48,6 +48,7 @@ impl Machine {
             let place = if peer.dialled.is_some() { chosen } else { witnesses.unasked.len() };
             witnesses.unasked.insert(place, id);
             self.alarms.witnesses.ring();
+            self.linger(id);
         }
     }
 

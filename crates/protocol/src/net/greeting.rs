@@ -135,6 +135,10 @@ impl Machine {
 
         if admission == Admission::Visitor {
             self.peers.update(id, |peer| peer.phase = Phase::Visitor);
+            // The evidence is large, so a provider leaves it to the relays once there are enough.
+            if hello.nonce.is_some() && !self.knows_many_relays() {
+                self.announce_false_proof(id);
+            }
         } else {
             self.door.forget(id);
             self.make_member(id);

@@ -11,10 +11,9 @@ impl Machine {
     /// Gives the uploader an input, and carries out what follows from it.
     pub(crate) fn serve<T>(&mut self, input: impl FnOnce(&mut Uploader, &mut Context) -> T) -> T {
         let duty = match &self.signer {
-            Some(signer) => Duty::Provider {
-                source: signer.source,
-                is_rationing: self.directory.len() >= RATION_FROM_RELAYS * self.max_members(),
-            },
+            Some(signer) => {
+                Duty::Provider { source: signer.source, is_rationing: self.knows_many_relays() }
+            }
             None if self.host.is_some() => Duty::Relay,
             None if self.reach.listens() => Duty::Payback,
             None => Duty::Nothing,
@@ -32,6 +31,11 @@ impl Machine {
             }
         }
         result
+    }
+
+    /// Whether this provider can leave it to the swarm to reach every node.
+    pub(crate) fn knows_many_relays(&self) -> bool {
+        self.directory.len() >= RATION_FROM_RELAYS * self.max_members()
     }
 
     pub(crate) fn send_reply(&mut self, id: PeerId, message: Message) {

@@ -338,6 +338,15 @@ fn evidence_ends_proofs_for_a_node_that_was_not_deceived_and_survives_a_restart(
 }
 
 #[test]
+fn evidence_is_taken_from_a_provider_that_the_node_only_visits() {
+    let mut bench = returning();
+    (bench.providers[13].full, bench.providers[13].evidence) = (true, Some(EVIDENCE));
+    bench.wait(1);
+    bench.relay(13, Message::HasFalseProof { version: Run::VERSION });
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+}
+
+#[test]
 fn agreeing_with_blocks_that_are_undone_does_not_count_for_the_proofs_that_replace_them() {
     let mut bench = returning();
     bench.ledger.heights = Some(Heights { from: 10, to: 500 });
