@@ -290,7 +290,7 @@ impl Machine {
         if let Some(provider) =
             provider.filter(|_| matches!(errand, Errand::Fetch | Errand::Lookup(_)))
         {
-            self.dialler.on_visit_served(provider);
+            self.dialler.on_visit_served(self.out.now, provider);
         }
         if let (Some(provider), Some(nonce), Some(fresh)) = (provider, nonce, welcome.fresh) {
             let signed = fresh.claim.block;

@@ -48,7 +48,7 @@ impl Machine {
             self.refuse_statement(from);
             return false;
         }
-        self.dialler.on_visit_served(provider);
+        self.dialler.on_visit_served(self.out.now, provider);
         self.check.on_answer(self.out.now, asked_at, statement);
         if let Some(latest) = &self.check.roster[provider].latest {
             self.want_header(from, latest.claim.block);

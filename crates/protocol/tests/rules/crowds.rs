@@ -135,6 +135,20 @@ fn a_dead_provider_is_dialled_sparingly_and_seldom_and_is_still_heard_soon_after
 }
 
 #[test]
+fn a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbeat() {
+    let mut bench = Bench::synced(5);
+    bench.change(4..5, |it| (it.refuses, it.full, it.is_unrelayed) = (true, true, true));
+    bench.hang_up(4);
+    bench.wait(120);
+    bench.dialled.clear();
+    bench.change(4..5, |script| script.refuses = false);
+    bench.wait(100);
+    let dials = Vec::from_iter(bench.dialled.iter().filter(|(_, provider, _)| *provider == 4));
+    let mut gaps = dials.array_windows().map(|[one, next]| (next.0 - one.0).as_secs());
+    assert!(dials.len() > 2 && gaps.all(|gap| gap <= 17), "{dials:?}");
+}
+
+#[test]
 fn a_node_that_hears_nobody_dials_in_every_way() {
     let mut bench = Bench::new(5);
     bench.change(0..5, |script| script.refuses = true);

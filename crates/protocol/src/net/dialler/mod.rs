@@ -228,8 +228,8 @@ impl Dialler {
     }
 
     /// A provider has given what it was visited for.
-    pub fn on_visit_served(&mut self, provider: ProviderId) {
-        self.providers.on_served(provider);
+    pub fn on_visit_served(&mut self, now: Duration, provider: ProviderId) {
+        self.providers.on_served(now, provider);
     }
 
     /// This many providers should be visited, so that they call this node back.

@@ -87,8 +87,11 @@ impl ProviderVisits {
         }
     }
 
-    pub fn on_served(&mut self, provider: ProviderId) {
-        self.providers[usize::from(provider)].backoff.succeeded();
+    pub fn on_served(&mut self, now: Duration, provider: ProviderId) {
+        let backoff = &mut self.providers[usize::from(provider)].backoff;
+        backoff.succeeded();
+        // The wait that a dead provider had earned must not outlast its next heartbeat, which relays may hide.
+        backoff.next = backoff.next.min(now + ASK_DIRECTLY);
     }
 
     pub fn plan(&mut self, view: &View, plan: &mut Plan) {
