@@ -96,6 +96,8 @@ pub const DOUBT_TIMEOUT: Duration = Duration::from_secs(1);
 pub const BOUNCES: usize = 64;
 /// A lost first packet is sent again after three of these.
 pub const INITIAL_RTT: Duration = Duration::from_millis(100);
+/// For this long, which covers a nap's catch-up, a connection spends packets to notice losses sooner.
+pub const YOUNG_CONNECTION: Duration = Duration::from_secs(3);
 /// The least time between two stateless resets.
 pub const RESET_INTERVAL: Duration = Duration::from_millis(1);
 /// The most that every IPv6 path must carry.

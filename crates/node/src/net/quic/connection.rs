@@ -14,7 +14,9 @@ use quinn_proto::{
     TransportErrorCode, WriteError,
 };
 
-use crate::limits::{ACK_DELAY, DOUBT_TIMEOUT, QUIET_CONNECTION, SMALL_FRAME_BYTES, UNSENT_BYTES};
+use crate::limits::{
+    ACK_DELAY, DOUBT_TIMEOUT, QUIET_CONNECTION, SMALL_FRAME_BYTES, UNSENT_BYTES, YOUNG_CONNECTION,
+};
 use crate::net::Flow;
 
 /// RFC 9000, section 14.1.
@@ -39,6 +41,10 @@ pub struct Connection {
     waiting: Bytes,
     held: Arc<AtomicUsize>,
     written: u64,
+    /// Until then a ping follows each flight of data.
+    young_until: Instant,
+    /// How many frames of data the last such ping followed.
+    followed_frames: u64,
     heard_at: Instant,
     /// A keep-alive has been sent since then.
     is_pinged: bool,
@@ -71,6 +77,8 @@ impl Connection {
             waiting: Bytes::new(),
             held: Arc::default(),
             written: 0,
+            young_until: now + YOUNG_CONNECTION,
+            followed_frames: 0,
             heard_at: now,
             is_pinged: false,
             ack_due: None,
@@ -93,7 +101,8 @@ impl Connection {
         bytes: &mut Vec<u8>,
     ) -> Option<Transmit> {
         if self.is_established || self.quic.side().is_client() {
-            return self.quic.poll_transmit(now, most, bytes);
+            let transmit = self.quic.poll_transmit(now, most, bytes);
+            return transmit.or_else(|| self.poll_trailing_ping(now, bytes));
         }
         // The library's count leaves out the first datagram.
         let allowance = 3 * (LEAST_FIRST_DATAGRAM_BYTES + self.quic.stats().udp_rx.bytes);
@@ -105,6 +114,15 @@ impl Connection {
                 return Some(transmit);
             }
         }
+    }
+
+    /// Only a later packet shows that a flight's last one is lost. Without one the sender waits for a probe
+    /// time-out, which is about three round trips until it has measured several.
+    fn poll_trailing_ping(&mut self, now: Instant, bytes: &mut Vec<u8>) -> Option<Transmit> {
+        let frames = (now < self.young_until).then(|| self.quic.stats().frame_tx.stream)?;
+        (std::mem::replace(&mut self.followed_frames, frames) < frames)
+            .then(|| self.quic.ping())?;
+        self.quic.poll_transmit(now, 1, bytes)
     }
 
     pub fn fail(&mut self, kind: io::ErrorKind, cause: impl ToString) {

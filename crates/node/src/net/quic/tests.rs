@@ -207,6 +207,21 @@ fn each_end_learns_only_a_key_that_the_other_holds() {
     });
 }
 
+#[test]
+fn a_new_connection_repeats_a_lost_last_packet_after_about_one_round_trip() {
+    simulate(async |net| {
+        let (leaf, mut relay) = (net.host(1), net.host(2));
+        let [mut near, mut far] = leaf.call(&mut relay).await;
+        sleep(4 * DELAY).await;
+        let began = Instant::now();
+        far.write_u8(7).await.unwrap();
+        sleep(DELAY / 2).await;
+        leaf.line(|line| line.arriving.pop_first()).unwrap();
+        assert_eq!(near.read_u8().await.unwrap(), 7);
+        assert!(began.elapsed() < DELAY * 7 / 2, "{:?}", began.elapsed());
+    });
+}
+
 /// One relay's share of a night's blocks, at 20 Mbit/s and 80 ms. Gives the seconds that it takes,
 /// and the share of the datagrams that overflow the line's buffer.
 fn download(lost: u64, holds_back: bool) -> (f64, f64) {
