@@ -80,6 +80,12 @@ impl Members {
         self.places_for(seat, None).saturating_sub(self.count(seat))
     }
 
+    /// The places that no lite node has, of whatever kind.
+    pub fn vacancies(&self) -> usize {
+        let Occupancy { places, leaves, relays } = self.occupancy();
+        places.saturating_sub(leaves + relays)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.by_seat.iter().all(Shares::is_empty)
     }

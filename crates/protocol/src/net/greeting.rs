@@ -10,6 +10,7 @@ use super::address::canonical;
 use super::admission::{Applicant, Members, Seat};
 use super::peer::{Errand, Kind, Phase};
 use super::reach::{Report, Reporter};
+use super::upload::Uploader;
 use crate::limits::{
     FRESH_BLOCKS, KEPT_PROVIDERS, MAX_LISTED_RANGES, MAX_REFERRALS, PUNCHED_RELAYS, RESCUE_RELAYS,
     VISIT_LINGER,
@@ -167,7 +168,7 @@ impl Machine {
         let seat = self.seat_for(id, needy.is_some());
         // A new member takes the new blocks too, and a slow swarm's members come and go.
         let takes_blocks = seat != Seat::Provider;
-        if takes_blocks && !self.serve(|it, cx| it.has_copy_to_spare(cx)) {
+        if takes_blocks && !self.serve(Uploader::has_copy_for_member) {
             return Admission::Visitor;
         }
         // A member that calls again has lost its connection, perhaps with its old address.
@@ -176,7 +177,7 @@ impl Machine {
         let (admission, displaced) = members.admit(&Applicant { id, seat, ip: from.ip(), needy });
         displaced.into_iter().for_each(|member| self.close(member));
         if takes_blocks && admission != Admission::Visitor {
-            self.serve(|it, cx| it.count_guest(cx));
+            self.serve(Uploader::on_admitted);
         }
         admission
     }

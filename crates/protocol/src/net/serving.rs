@@ -2,6 +2,7 @@
 
 use kestrel_chain::Chain;
 
+use super::admission::Members;
 use super::peer::Kind;
 use super::upload::{Context, Duty, UploadEvent, Uploader};
 use crate::limits::RATION_FROM_RELAYS;
@@ -11,9 +12,11 @@ impl Machine {
     /// Gives the uploader an input, and carries out what follows from it.
     pub(crate) fn serve<T>(&mut self, input: impl FnOnce(&mut Uploader, &mut Context) -> T) -> T {
         let duty = match &self.signer {
-            Some(signer) => {
-                Duty::Provider { source: signer.source, is_rationing: self.knows_many_relays() }
-            }
+            Some(signer) => Duty::Provider {
+                source: signer.source,
+                free_places: self.host.as_ref().map_or(0, Members::vacancies),
+                is_rationing: self.knows_many_relays(),
+            },
             None if self.host.is_some() => Duty::Relay,
             None if self.reach.listens() => Duty::Payback,
             None => Duty::Nothing,

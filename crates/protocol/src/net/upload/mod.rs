@@ -62,6 +62,7 @@ pub(crate) enum Duty {
     Provider {
         source: Option<PeerId>,
         is_rationing: bool,
+        free_places: usize,
     },
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
-use super::{Context, UploadEvent, Uploader};
+use super::{Context, Duty, UploadEvent, Uploader};
 use crate::limits::{GUESTS_PER_BLOCK, LONGEST_NEW, NEW_FOR, SETTLED_BLOCKS};
 use crate::{PeerId, Piece};
 
@@ -21,11 +21,15 @@ pub(super) struct BlockRation {
     new_until: Duration,
     /// Visitors and later members that it has been offered to while it was new.
     guests: u8,
+    /// Places that were free when it came. Members that take those count as no guests.
+    free_places: usize,
 }
 
 impl BlockRation {
-    pub fn new(now: Duration) -> Self {
-        Self { since: now, new_until: now + NEW_FOR, guests: 0 }
+    pub fn new(now: Duration, duty: Duty) -> Self {
+        let free_places =
+            if let Duty::Provider { free_places, .. } = duty { free_places } else { 0 };
+        Self { since: now, new_until: now + NEW_FOR, guests: 0, free_places }
     }
 
     fn is_new(&self, now: Duration) -> bool {
@@ -59,13 +63,18 @@ impl Uploader {
         rations.filter(move |(_, ration)| is_rationing && ration.is_new(now))
     }
 
-    /// Whether one more peer may have the new blocks.
-    pub fn has_copy_to_spare(&mut self, cx: &Context) -> bool {
-        self.rationed(cx).all(|(_, ration)| ration.guests < GUESTS_PER_BLOCK)
+    /// Whether one more member may have the new blocks.
+    pub fn has_copy_for_member(&mut self, cx: &mut Context) -> bool {
+        self.rationed(cx).all(|(_, it)| it.free_places > 0 || it.guests < GUESTS_PER_BLOCK)
     }
 
-    pub fn count_guest(&mut self, cx: &Context) {
-        self.rationed(cx).for_each(|(_, ration)| ration.guests += 1);
+    pub fn on_admitted(&mut self, cx: &mut Context) {
+        for (_, ration) in self.rationed(cx) {
+            match ration.free_places {
+                0 => ration.guests += 1,
+                _ => ration.free_places -= 1,
+            }
+        }
     }
 
     /// The highest block to offer this peer. The first few visitors are offered the new ones too.
@@ -75,8 +84,8 @@ impl Uploader {
         let Some(peer) = cx.peers.get(&id).filter(|peer| !peer.is_member()) else {
             return offer;
         };
-        if peer.asked_to_join && self.has_copy_to_spare(cx) {
-            self.count_guest(cx);
+        if peer.asked_to_join && self.rationed(cx).all(|(_, it)| it.guests < GUESTS_PER_BLOCK) {
+            self.rationed(cx).for_each(|(_, ration)| ration.guests += 1);
         } else if let Some((first, _)) = self.rationed(cx).next() {
             offer = tip.ancestor(first.height.saturating_sub(1)).map_or(offer, Chain::id);
         }

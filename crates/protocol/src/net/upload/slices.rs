@@ -71,7 +71,7 @@ impl Uploader {
     /// The worker now has these of a block's slices.
     pub fn on_gained(&mut self, cx: &mut Context, block: BlockId, all: SliceSet, have: SliceSet) {
         if block.height + FRESH_BLOCKS > cx.target.height() {
-            let (version, ration) = (self.announce_soon(cx), BlockRation::new(cx.out.now));
+            let (version, ration) = (self.announce_soon(cx), BlockRation::new(cx.out.now, cx.duty));
             let new = StockedBlock { all, have, version, sent: 0, ration };
             let stocked = self.stock.entry(block).or_insert(new);
             (stocked.have, stocked.version) = (have, version);

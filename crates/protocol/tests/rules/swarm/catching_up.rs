@@ -228,7 +228,11 @@ fn relays_that_have_no_place_still_supply_a_nap_and_are_then_left() {
 #[test]
 fn a_node_that_runs_late_gives_live_relays_half_a_minute_before_it_turns_to_a_provider() {
     for (lateness, is_early) in [(PROMPT, true), (STARVED, false)] {
-        let mut leaf = Leaf { are_alive: true, signed: "a1", ..Leaf::behind("a1", lateness) };
+        let mut leaf = Leaf { are_alive: true, ..Leaf::unstarted(Role::Leaf, 2) };
+        leaf.give(Input::Tick);
+        leaf.run_for(Duration::from_secs(8), lateness);
+        leaf.signed = "a1";
+        leaf.hear(0, Message::Tip { tip: leaf.blocks["a1"].id(), headers: Vec::new() });
         leaf.run_for(Duration::from_secs(25), lateness);
         assert_eq!(leaf.rescues > 0, is_early);
         leaf.run_for(Duration::from_secs(15), lateness);
