@@ -11,9 +11,7 @@ use super::flows::Flow;
 use super::pieces::Pieces;
 use super::wanted_run::WantedRun;
 use super::{News, View};
-use crate::limits::{
-    FRESH_BLOCKS, HEDGE_AFTER, MAX_STRAYS, OPEN_PIECES, SETTLED_BLOCKS, STRIKE_GAP,
-};
+use crate::limits::{FRESH_BLOCKS, HEDGE_AFTER, MAX_STRAYS, OPEN_PIECES, STRIKE_GAP};
 use crate::net::history_item::HistoryItem;
 use crate::net::peer::Kind;
 use crate::{HeldRuns, SliceSet};
@@ -96,7 +94,7 @@ impl Supplier {
     pub(super) fn measure_reach(&mut self, View { target, tree, .. }: &View) {
         if self.is_presumed {
             // The tip may not have reached it yet, and older blocks may be shorter as a run.
-            let from = (target.height() + 1).saturating_sub(SETTLED_BLOCKS);
+            let from = (target.height() + 1).saturating_sub(FRESH_BLOCKS);
             self.holds = target.iter().nth(1).map(|parent| (from, parent.id()));
         }
         let Some((_, to)) = self.holds else { return };

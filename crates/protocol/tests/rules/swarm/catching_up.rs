@@ -206,7 +206,7 @@ fn large_questions_leave_one_by_one_in_a_short_catch_up_until_one_is_answered() 
 
 #[test]
 fn a_nap_asks_relays_for_blocks_before_their_welcome_and_a_night_does_not() {
-    for (signed, asked) in [("a12", &[7, 8, 9, 10, 11][..]), ("a40", &[])] {
+    for (signed, asked) in [("a12", &[1, 2, 3, 4, 5, 6, 7, 8][..]), ("a40", &[])] {
         let unstarted = Leaf::unstarted(Role::Leaf, 8);
         let mut leaf = Leaf { signed, place: None, by_hand: true, ..unstarted };
         leaf.give(Input::Tick);
