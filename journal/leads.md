@@ -43,8 +43,6 @@ These concern laptops' networks:
 
 These concern bad days and the lab:
 
-- **Evidence of a false proof may spread poorly in a small swarm.** With [another order of dials](bad-days.md), 15 of the 20 nodes of `forged-proof` rolled back. None showed a wrong balance.
-- **A block is slower among 20,000 nodes with one provider stopped:** its p99 is 1.29 s, against about 0.8 s in small runs. It has not been traced.
 - With metered nodes in `day-mix`, one seed of three had a median of 4.1 s after the reorganisation, against 2.1 s without them.
 - A provider that falsely says that it is busy keeps a book from hiding taken rows until the next block.
 - **A bare past flatters [names](names.md#other-catch-ups).** Bare ids spend no plain coins, so `home-weeks-away` counts about a fifth too few bytes.
