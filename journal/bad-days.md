@@ -31,14 +31,22 @@ Hosts now first serve the peers whose lowest request is within 32 blocks of the 
 
 Both rows had the rotation that is described below. Release storms were not timed with the new order, and the full size has not been run.
 
+## A first provider for each node
+
+Every node dialled the roster in order, so the first provider usually answered first. It was then asked for the headers, and named the node's first relays. At 1,100 modelled arrivals a second it sent headers to two in five,
+which is about 29 Mbit/s, and among 20,000 real nodes it used 40% more CPU than the others. Each node now begins with a random provider. The gain at scale has not been measured.
+
+With that change alone, 15 of the 20 nodes of `forged-proof` took the false run, where under 10 may. None showed a wrong balance. That scenario's one honest provider is the first, and nodes stay with the first two that admit them.
+The honest one told every node that it admitted of the evidence, but a node listened only to its lasting peers. A node now also listens to the hosts that it visits, and the test passes again.
+
+## Why a block is slower among 20,000 nodes
+
+In `day-stopped` a block's p99 was 1.29 among 20,000 nodes, and about 0.8 in small runs. We guessed that waking nodes had filled the tail. But the median had moved too: it was 0.84, where the same run's first block had a median of 0.47 and a p99 of 0.80.
+
+Every waking node buys. So 6,000 swaps are made in 70 s, and by arithmetic two of the three timed blocks hold about 2,570 each, where a mean block has 140 and a full one 3,000. Full blocks take 1.52 at that size.
+The miss is therefore that of a nearly full block, and only quicker full blocks would end it. The run was not repeated without purchases.
+
 ## Tried and left
-
-**A first provider for each node** ([the patch](attempts/first-provider.patch)). Every node dials the roster in order, so the first provider usually answers first. It is then asked for the headers, and names the node's first relays.
-At 1,100 arrivals a second it sent headers to two in five, which is about 29 Mbit/s. The patch has each node begin elsewhere. Its gain was not measured, and it broke two tests:
-
-- One test of votes signs a statement in the instant at which a round opens, and passes for only two of the five orders. The patch mends that test.
-- In `forged-proof`, 15 of 20 nodes took the false run, where under 10 may. None showed a wrong balance. That scenario's one honest provider is the first, and nodes stay with the first two that admit them.
-  So **in a small swarm, evidence of a false proof may spread well only if an early provider is honest.** That should be traced and mended first, and the patch then applied.
 
 **The node's own line in races for slices** ([the patch](attempts/slices-own-queue.patch)). These days' reorganisation mines no transaction again, so a node fetches 0.8 MB. A traced mobile line was full for most of a second,
 and about 30 of its slices came twice. The patch counts that line's queue against a second copy, as the scheduler does for bundles.
@@ -51,4 +59,8 @@ and about 30 of its slices came twice. The patch counts that line's queue agains
 
 ## Open
 
-In `day-mix` with 600 nodes, one provider counted 21 copies of a block, for a limit of 20. At most 16 left in the block's first 30 s, so the others went to nodes that came later. They were not traced.
+A reorganisation's floor on a mobile line is 0.82: 0.09 for the header, 0.14 for a round trip and 0.59 for 0.7 MB. The median there is 1.34. In a second trace the relays had most of the blocks only after 0.6 to 0.8 s.
+One relay's stream then stood still twice for 0.3 s, probably after lost packets, so its whole stripe came twice.
+
+In `day-mix` with 600 nodes, one provider counted 21 copies of a block, for a limit of 20, and a later build gave 20. At most 16 left in the block's first 30 s.
+The others probably go to nodes that wake and get a free place, which is rare in a large swarm: `day-stopped` counted 16.6 among 20,000 nodes.

@@ -30,5 +30,38 @@ With both changes, `day-good` took 2.18 s at 2,000 nodes in a fresh seed, so the
 A fixed pace suits only the slowest line. Ending it at the first answer makes it last one round trip, which is short on the lines that are fast.
 Putting moves off changed no wait in `full-block`, `home-block` or `crowd`, at 500 nodes. A long catch-up still moves at once, since there an idle relay is worth more than the bytes that are lost.
 
-Five round trips come before the first block: two to a provider, two to a relay and the request. Saving relays' addresses across restarts could remove two, less the one for the headers, and was not built.
-The rest is slow start, loss and the bundles' bytes.
+## On real processes
+
+Real naps took 3.3 to 3.6 s at worst, for a target of 3, where the model gave 2.3. We printed every input, output and datagram of 11 mobile nodes that lacked 15 blocks, among 100 real ones.
+We had expected eight relays to overflow the line's buffer, which the model leaves out. They did, by 140 KB, but the ledger was synced after 2.2 s, much as modelled. The wallet took 1.1 s more.
+
+We first read its 14 late calls as requests for a payment's proof, and designed a way to send those early. They were lookups, which [a wallet's first sync made again](bugs/first-sync-discards-lookups.md). The lab's real wallets have never been synced when they wake.
+
+A paid wallet needs three answers in turn, and two of those rounds ask all 14 providers. With 2.5% loss each way, nearly every wake loses the last packet of some flight. Only a probe time-out then repairs it, which is about three round trips on a new connection.
+A ping after each flight shows the gap in one.
+
+| Step before the first block | Before | Now |
+|---|---|---|
+| The handshake with a provider | 1 | 1 |
+| Its welcome, which names relays | 1 | 1 |
+| The handshake with a relay, while the headers come | 1 | 1 |
+| Its welcome | 1 | With the request |
+| The request | 1 | 1 |
+
+Four round trips take 0.56 s on a mobile line, and 1.27 MB take 1.07 s, so **the floor is 1.63 s**. The monitors' reports and the cross-check run beside the download.
+
+| Real processes, one run each | Load on 32 cores | Mobile lines: median | Slowest | Fibre: median |
+|---|---|---|---|---|
+| Before | 168 | 3.12 | 4.28 | 0.73 |
+| The wallet keeps its lookups, and requests follow the `Hello` | 79 | 2.54 | 3.37 | 0.60 |
+| **And a ping follows each flight for 3 s** | 67 | 2.14 | 2.56 | 0.61 |
+
+The first row ran on a busier machine, which the fibre column puts at about 0.1 s. The ping's cost to a provider's processor was not measured, and the model does not play it.
+
+In the model, with 800 nodes of which 320 return, three changes to the swarm together took the p99 from 2.19 to 1.96, and the mobile median from 1.96 to 1.86. The p99 on cable rose from 1.42 to 1.59. They were not measured apart:
+
+- A request for a block follows the `Hello` to a relay.
+- A relay that has no place still supplies the nap. In one trace, four of the first eight had none.
+- Two providers are asked for the headers. One lost packet there had cost 0.4 s.
+
+Saving relays' addresses across restarts, with headers in the welcome, could remove one more round trip. It was not built. A node without UDP still loses 1 s to a lost SYN, because the round waits for every provider.

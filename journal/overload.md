@@ -57,7 +57,23 @@ A provider that returns is promised its say within 55 s, even if every relay hid
 
 A provider's line greets 6,600 a second over TCP, so it can now take the fleet's dials as they come, if its processor can. The knock is there for networks that pass only UDP, and for providers so far away that TCP's extra round trip would be too slow.
 
+When a provider dies, the whole fleet dials it within 2 s, and about five more times in the next half minute. The first wave must stay, because promise 2 allows news only 20 s, whatever relays hide.
+We tried [one more dial at a random time, and then the long wait](attempts/fewer-dials.patch). A node then showed an invalid block in 8 of the 690 splits of `no_split_early_in_a_dissent_round_lets_lost_backers_win`,
+probably because it found the honest providers again too late. So the waves remain.
+
 The dials could stop if monitors' reports were passed on by relays, dated by a clock that each node has anchored. A node that got none would dial as now. That was not built.
+
+## A swarm that is short of processor time
+
+Among 20,000 real nodes on saturated machines, a full block took 22 s, and providers sent 19 to 71 copies of one block. Reading the code showed two ways past the ration. Neither fix has been measured at that size.
+
+| Way | Fix |
+|---|---|
+| Each member that left made room for another, who took the block too | Later members count among the three guests, once the places that were free are taken |
+| A node turned to the providers after 2 to 8 s however late it ran itself, and the ration ends after about 6 s | It waits 256 times its own lateness, up to about 30 s |
+
+A provider that kept to 20 copies for good would let hostile relays starve every other node, which promise 2 forbids. One that always rationed for 30 s would triple the wait in `no-good-relay`.
+So a punctual node behind slow relays still draws a copy, and so does any node whose block is over 30 s late.
 
 ## What an arrival costs
 
