@@ -47,3 +47,7 @@ These concern bad days and the lab:
 - A provider that falsely says that it is busy keeps a book from hiding taken rows until the next block.
 - **A bare past flatters [names](names.md#other-catch-ups).** Bare ids spend no plain coins, so `home-weeks-away` counts about a fifth too few bytes.
 - **The model's processor is kinder than [measured](wake-ups.md#a-second-pass).** [A patch](attempts/measured-costs.patch) charges wake-ups, bytes and names as the profiles do. The model's tests have not run with it.
+
+This concerns the wallet's search:
+
+- **While a new false dissenter holds the tip back, wallets get no base-coin total at the shown block.** In the model each node then asked relays for about four addenda a second, and got none. Tokens took 64 s, and both totals 127 s. It has not been traced.
