@@ -52,7 +52,7 @@ They took **2.92 to 3.17 ms** a block without the proofs' checks, and a check ad
 | The wallet's look-up of every key | 0.12 | 0 | |
 | Signatures | 0 | 0 | A replay checks none, and a start checks a few dozen |
 
-The floors add up to 0.7 ms, so the target needs nearly every row near its floor, and three new formats. At 3.7 ms and 19 KB a block, four of these cores fill about 170 Mbit/s. Even 1 ms would fill only 600.
+The floors add up to 0.7 ms, so the target needs nearly every row near its floor, and three new formats. The whole has not been timed since the change below. At 3.7 ms and 19 KB a block, four of these cores fill about 170 Mbit/s. Even 1 ms would fill only 600.
 
 | Change | Before | After | |
 |---|---|---|---|
