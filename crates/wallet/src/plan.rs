@@ -59,7 +59,11 @@ impl Wallet {
             },
             Action::Sell { tokens, price, seconds } => {
                 let ends = seconds.map(|seconds| end_after(time, seconds)).transpose()?;
-                self.plan_sell(amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?, ends, fee)
+                let lot = (amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?);
+                let (coins, plan) =
+                    (Coins::of(self), |funds| self.plan_sell(lot, ends, funds, fee));
+                // An offer that is lost with the purchase of its tokens costs nothing, and nobody can have taken it.
+                plan(coins.for_payment()).or_else(|_| plan(coins.for_trade()))
             }
             Action::Take(offer) => self.plan_take(ledger, offer, fee),
             Action::Reattach => self.plan_reattach(ledger, fee),
@@ -130,21 +134,15 @@ impl Wallet {
 
     pub(crate) fn plan_sell(
         &self,
-        tokens: u64,
-        price: u64,
+        (tokens, price): (u64, u64),
         ends: Option<u64>,
+        funds: Funds,
         fee: Fee,
     ) -> Result<Plan, Error> {
-        let lot = self.offer_output();
-        let fund = |funds: Funds| {
-            let mut draft = Draft::default();
-            draft.pay_tokens(lot.clone(), tokens);
-            self.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
-            self.fund(draft, funds.coin, fee)
-        };
-        // An offer that is lost with the purchase of its tokens costs nothing, and nobody can have taken it.
-        let coins = Coins::of(self);
-        let funded = fund(coins.for_payment()).or_else(|_| fund(coins.for_trade()))?;
+        let mut draft = Draft::default();
+        draft.pay_tokens(self.offer_output(), tokens);
+        self.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
+        let funded = self.fund(draft, funds.coin, fee)?;
         let plan = Plan::new(Kind::Sell, None, funded, 0, 0);
         let (offer, warnings) = (Some((Tokens(tokens), price)), vec![self.offer_warning(ends)]);
         Ok(Plan { role: Role::Split, offer, ends, warnings, ..plan })

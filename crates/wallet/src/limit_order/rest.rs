@@ -137,7 +137,8 @@ impl Wallet {
         let most = ties.order.map_or(mandate.max_fee, |order| self.fees_left(order));
         let fees = FeeLimit { rate: mandate.fee_rate, most };
         let fee = self.tied_fee(ties, fees)?;
-        let mut plan = self.plan_sell(lot.tokens.0, lot.price, mandate.ends, fee)?;
+        let funds = Coins::of(self).for_trade();
+        let mut plan = self.plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;
         fees.check(plan.funded.fee)?;
         self.check_line(ties.order, &plan.funded.psbt.unsigned_tx, lot.tokens)?;
         self.tag_plan(&mut plan, ties.new_key(), fee.key_coin)?;

@@ -108,6 +108,13 @@ fn a_purchase_takes_the_rows_within_its_limit_and_bids_for_the_rest_until_it_is_
 #[test]
 fn a_sale_rests_as_lots_that_sell_apart_and_one_step_cancels_the_others() {
     let mut floor = floor_with_bid();
+    // With these, a free choice would open the lots without the swap's change.
+    let to = floor.nodes[TAKER].trader.wallet.receive(false);
+    for _ in 0..2 {
+        floor.world.pay(&to.coin_script, 500_000, 0);
+        floor.world.pay(&to.token_script, 546, 1_000);
+    }
+    floor.mine();
     let dry_run = Order { dry_run: true, ..limit_order(800, 720_000) };
     let max_fee = floor.place_order(TAKER, Side::Sell, dry_run).unwrap().max_fee;
     floor.place_order(TAKER, Side::Sell, Order { max_fee, ..limit_order(800, 720_000) }).unwrap();
@@ -120,7 +127,7 @@ fn a_sale_rests_as_lots_that_sell_apart_and_one_step_cancels_the_others() {
     assert_eq!(floor.progress(), (State::Cancelling, [450, 0, 0]));
     floor.mine();
     assert_eq!(floor.progress(), (State::Confirmed, [450, 0, 0]));
-    assert_eq!(floor.nodes[TAKER].trader.balance(&floor.world).tokens.spendable, Units(550));
+    assert_eq!(floor.nodes[TAKER].trader.balance(&floor.world).tokens.spendable, Units(2_550));
     floor.nodes[TAKER].trader.audit(&mut floor.world);
 }
 
