@@ -86,6 +86,11 @@ enum Command {
     Outputs(trade::outputs::Args),
     /// Recover tokens whose output was spent as plain coin
     Reattach(trade::reattach::Args),
+    /// List a watch-only wallet's unsigned orders, and submit their signed PSBTs
+    #[command(subcommand)]
+    Psbt(trade::psbt::Command),
+    /// Keep a wallet's keys and sign its PSBTs, on a machine with no network
+    Signer(trade::signer::Args),
     /// Set up, check and run a provider
     #[command(subcommand)]
     Provider(Box<provider::Command>),
@@ -147,6 +152,8 @@ fn main() -> ExitCode {
         Command::Cancel(amend) => amend.run("cancel", &context),
         Command::Outputs(args) => trade::outputs::run(args, &context),
         Command::Reattach(args) => trade::reattach::run(args, &context),
+        Command::Psbt(command) => trade::psbt::run(command, &context),
+        Command::Signer(args) => trade::signer::run(args, &context),
         Command::Provider(command) => provider::run(*command, &context),
         Command::Monitor(command) => monitor::run(*command, &context),
         Command::Token(command) => launch::token::run(*command, &context),

@@ -12,6 +12,18 @@ pub fn network_file() -> Option<PathBuf> {
     Some(program.ok()?.with_file_name(NETWORK_FILE)).filter(|file| file.exists())
 }
 
+/// For a command that needs no node: the `named` file, or else the data folder's, or else the shipped one.
+pub fn trusted_network(
+    named: Option<PathBuf>,
+    context: &crate::cli::Context,
+) -> anyhow::Result<Network> {
+    let kept = Some(context.folder()?.join(NETWORK_FILE)).filter(|file| file.exists());
+    let file = named.or(kept).or_else(network_file).context(
+        "found no network file; name your node's folder with --data-dir, or a file that you trust with --network",
+    )?;
+    Ok(Network::read(&file)?)
+}
+
 /// The shipped file, if the folder is new or its own copy is older. An error says why the shipped file is
 /// left aside, and need not stop a node that has a copy.
 pub fn network_file_for(folder: &Path) -> anyhow::Result<Option<PathBuf>> {

@@ -5,10 +5,8 @@ mod verify;
 
 use std::path::PathBuf;
 
-use anyhow::Context as _;
 use kestrel_network::{Announcement, Network, Signed, allowed_signer, program_version};
 use kestrel_node::api::PublishedNotice;
-use kestrel_node::folder::NETWORK_FILE;
 use serde_json::json;
 
 use crate::cli::{Context, parse};
@@ -43,11 +41,7 @@ pub struct Trusted {
 
 impl Trusted {
     fn read(self, context: &Context) -> anyhow::Result<Network> {
-        let kept = Some(context.folder()?.join(NETWORK_FILE)).filter(|file| file.exists());
-        let file = self.network.or(kept).or_else(shipped::network_file).context(
-            "found no network file; name your node's folder with --data-dir, or a file that you trust with --network",
-        )?;
-        Ok(Network::read(&file)?)
+        shipped::trusted_network(self.network, context)
     }
 }
 

@@ -18,6 +18,9 @@ pub struct Args {
     /// Show each row's id, for `buy --row` and `sell --now --row`
     #[arg(long)]
     ids: bool,
+    /// Show each standing offer's text, for `offer take`
+    #[arg(long)]
+    texts: bool,
 }
 
 pub fn run(args: &Args, context: &Context) -> anyhow::Result<()> {
@@ -34,13 +37,13 @@ pub fn run(args: &Args, context: &Context) -> anyhow::Result<()> {
         format!(
             "The book at {}\n{notes}{}{}",
             text::block(book.block),
-            side("Selling", &book.asks, book.ask_count, args.ids),
-            side("Buying", &book.bids, book.bid_count, args.ids),
+            side("Selling", &book.asks, book.ask_count, args),
+            side("Buying", &book.bids, book.bid_count, args),
         )
     })
 }
 
-fn side(title: &str, rows: &[Row], count: usize, ids: bool) -> String {
+fn side(title: &str, rows: &[Row], count: usize, args: &Args) -> String {
     if rows.is_empty() {
         return format!("\n{title}: {}\n", if count == 0 { "nobody" } else { "no more rows" });
     }
@@ -52,7 +55,7 @@ fn side(title: &str, rows: &[Row], count: usize, ids: bool) -> String {
             RowKind::Standing => "whole lot".into(),
             RowKind::Live => format!("live, any part from {}", row.least.decimal(Asset::TOKEN)),
         };
-        let id = if ids { format!("  {}", row.id) } else { String::new() };
+        let id = if args.ids { format!("  {}", row.id) } else { String::new() };
         let rate =
             row.least_fee_rate.map_or(String::new(), |rate| format!(", fee rate {rate} or more"));
         let how = format!("{how}{rate}{}{id}", if row.own { " (yours)" } else { "" });
@@ -61,7 +64,11 @@ fn side(title: &str, rows: &[Row], count: usize, ids: bool) -> String {
             &row.tokens.decimal(Asset::TOKEN),
             &row.price.decimal(Asset::COIN),
             &how,
-        )
+        ) + &row
+            .offer
+            .as_ref()
+            .filter(|_| args.texts)
+            .map_or(String::new(), |text| format!("    {text}\n"))
     };
     let rows: Vec<_> = rows.iter().map(row).collect();
     format!(

@@ -4,7 +4,7 @@ use std::io::{IsTerminal, Write, stderr, stdin};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{bail, ensure};
-use kestrel_wallet::api::{Activity, Advice, Info, Lock, Options, Preview, Unlock};
+use kestrel_wallet::api::{Advice, Info, Lock, Options, Outcome, Placement, Preview, Unlock};
 use kestrel_wallet::{Asset, Error, PreviewKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -55,8 +55,13 @@ impl Consent {
             key = preview.key;
         }
         let body = body(Options { dry_run: false, ..options });
-        let place = || self.order::<Activity>(&client, path, key, &body);
-        show_placed(context, &unlocked(&client, place)?, text::item);
+        match unlocked(&client, || self.order(&client, path, key, &body))? {
+            Placement::Unsigned(order) => super::psbt::hand_out(&order, context)?,
+            Placement::Done(outcome) => match *outcome {
+                Outcome::Placed(item) => show_placed(context, &item, text::item),
+                Outcome::Preview(_) => bail!("the node answered an order with a preview"),
+            },
+        }
         Ok(())
     }
 
@@ -108,25 +113,26 @@ impl Consent {
             return Ok(None);
         }
         let preview = preview?;
-        self.confirm(&describe(&preview))?;
+        confirm(&describe(&preview), self.yes)?;
         Ok(Some(preview))
     }
+}
 
-    fn confirm(&self, preview: &str) -> anyhow::Result<()> {
-        eprint!("{preview}");
-        if self.yes {
-            return Ok(());
-        }
-        if !stdin().is_terminal() {
-            bail!("nothing was signed; add --yes to sign without a terminal");
-        }
-        eprint!("Sign this? [y/N] ");
-        stderr().flush()?;
-        let mut answer = String::new();
-        stdin().read_line(&mut answer)?;
-        ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was signed");
-        Ok(())
+/// Shows what would be signed, and asks for consent unless `yes` has given it.
+pub fn confirm(preview: &str, yes: bool) -> anyhow::Result<()> {
+    eprint!("{preview}");
+    if yes {
+        return Ok(());
     }
+    if !stdin().is_terminal() {
+        bail!("nothing was signed; add --yes to sign without a terminal");
+    }
+    eprint!("Sign this? [y/N] ");
+    stderr().flush()?;
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was signed");
+    Ok(())
 }
 
 pub fn is_refusal(error: &anyhow::Error, kind: &Error) -> bool {

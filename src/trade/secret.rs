@@ -95,6 +95,12 @@ const MAX_TEXT_BYTES: u64 = 1 << 20;
 
 /// The text of a file, or of standard input for `-`.
 pub fn read_text(path: &Path) -> anyhow::Result<Zeroizing<String>> {
+    let text = text::decode(&read_bytes(path)?).map(|text| text.into_owned().into());
+    text.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The same before it is decoded.
+pub fn read_bytes(path: &Path) -> anyhow::Result<Zeroizing<Vec<u8>>> {
     let read = || {
         let source: Box<dyn Read> =
             if path == Path::new("-") { Box::new(stdin()) } else { Box::new(File::open(path)?) };
@@ -108,7 +114,7 @@ pub fn read_text(path: &Path) -> anyhow::Result<Zeroizing<String>> {
             );
             source.into_inner().read_to_end(&mut bytes)?;
         }
-        Ok(Zeroizing::new(text::decode(&bytes)?.into_owned()))
+        Ok(bytes)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
 }

@@ -183,12 +183,16 @@ fn reveal(client: &Client) -> anyhow::Result<Created> {
 
 /// The node reminds the owner of the words until they have been printed.
 fn hand_over(seed: &Created, client: &Client, context: &Context) -> anyhow::Result<()> {
-    let text = if context.json { serde_json::to_string_pretty(seed)? } else { words(seed) };
-    // Unlike other output, this has failed if its reader has gone.
-    writeln!(stdout(), "{text}").context("cannot write the words")?;
+    print_words(seed, context)?;
     // A wallet whose disk is failing can't note it, and only goes on reminding.
     let _ = client.post::<Info>("/v1/wallet/words/backed-up", &());
     Ok(())
+}
+
+pub(super) fn print_words(seed: &Created, context: &Context) -> anyhow::Result<()> {
+    let text = if context.json { serde_json::to_string_pretty(seed)? } else { words(seed) };
+    // Unlike other output, this has failed if its reader has gone.
+    writeln!(stdout(), "{text}").context("cannot write the words")
 }
 
 fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
@@ -205,10 +209,7 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
     let is_empty =
         || anyhow::Ok(present.as_ref().is_some_and(|it| it.restored) && is_unused(client)?);
     ensure!(present.is_none() || is_empty()?, Error::WalletExists);
-    let text = match file {
-        None if stdin().is_terminal() => secret::words(secret::hidden, kestrel_os::is_pasting)?,
-        file => secret::read_text(&file.unwrap_or("-".into()))?,
-    };
+    let text = read_words_or_backup(file)?;
     let common =
         Restore { unlock_seconds: LOCKED, replace: present.is_some(), ..Restore::default() };
     let restore = if backup::is_one(&text) {
@@ -219,9 +220,6 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
         let passphrase = secret::passphrase_if(sealed, "The backup's passphrase: ")?;
         Restore { backup: Some(text.to_string()), passphrase, ..common }
     } else {
-        // The file may be what `wallet create --json` printed.
-        let printed = serde_json::from_str::<Created>(trim_paste(&text));
-        let text = printed.map_or(text, |created| words(&created).into());
         let extension = extension.then(secret::extension).transpose()?;
         Seed::from_words(&text, extension.as_ref().map_or("", |text| text))?;
         let passphrase = protection.new_passphrase()?;
@@ -232,6 +230,17 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
         eprintln!("The empty wallet is kept in the data folder, as replaced-TIME.backup.");
     }
     await_restore(info, &waiting, client)
+}
+
+/// The text of a file, or without one the words that the owner types.
+pub(super) fn read_words_or_backup(file: Option<PathBuf>) -> anyhow::Result<Zeroizing<String>> {
+    let text = match file {
+        None if stdin().is_terminal() => secret::words(secret::hidden, kestrel_os::is_pasting)?,
+        file => secret::read_text(&file.unwrap_or("-".into()))?,
+    };
+    // The file may be what `wallet create --json` printed.
+    let printed = serde_json::from_str::<Created>(trim_paste(&text));
+    Ok(printed.map_or(text, |created| words(&created).into()))
 }
 
 fn is_unused(client: &Client) -> anyhow::Result<bool> {

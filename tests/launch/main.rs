@@ -8,6 +8,8 @@ mod crowd;
 mod issue;
 mod limit_orders;
 mod makers;
+#[cfg(target_os = "linux")]
+mod outside_signers;
 #[path = "../programs/mod.rs"]
 mod programs;
 mod replacing;

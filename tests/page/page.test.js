@@ -10,6 +10,7 @@ import { making } from "./making.js";
 import { oddReplies } from "./odd-replies.js";
 import { secrets } from "./secrets.js";
 import { slips } from "./slips.js";
+import { watching } from "./watching.js";
 import { World } from "./world.js";
 
 // The parts have wallets of their own and mostly wait for blocks, so with cores to spare they run side by side.
@@ -28,5 +29,6 @@ describe("the page", { concurrency }, () => {
   describe("guards the secrets", inOrder, () => secrets(world, browser));
   describe("serves a maker", inOrder, () => making(world, browser));
   describe("places limit orders", inOrder, () => limitOrders(world, browser));
+  describe("serves an outside signer", inOrder, () => watching(world, browser));
   describe("given replies that the demo can't produce", inOrder, () => oddReplies(world, browser));
 });

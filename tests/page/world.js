@@ -31,7 +31,7 @@ export async function eventually(attempt) {
 }
 
 /** @param {string[]} args */
-async function kestrel(...args) {
+export async function kestrel(...args) {
   return (await promisify(execFile)(BINARY, args)).stdout;
 }
 

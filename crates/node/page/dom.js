@@ -127,3 +127,17 @@ export function saveFile(name, text) {
   link.click();
   URL.revokeObjectURL(link.href);
 }
+
+/**
+ * Unlike `file.text()`, this honours a byte-order mark, and so reads what PowerShell saves.
+ * @param {File} file
+ * @returns {Promise<string>}
+ */
+export function readText(file) {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(/** @type {string} */ (reader.result));
+    reader.onerror = () => reject(new Error(`${file.name} can't be read.`));
+    reader.readAsText(file);
+  });
+}

@@ -4,10 +4,11 @@ import { get, post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
 import { amount, duration } from "./format.js";
-import { canTrade, feeds, itemFeed } from "./state.js";
+import { canTrade, feeds, isWatchOnly, itemFeed } from "./state.js";
 import { explain, problem, Task } from "./task.js";
 import { isAnyUnderWay, track } from "./unsettled.js";
 import { describeState, figures, legs, titleOf } from "./views/states.js";
+import { showUnsigned } from "./views/unsigned.js";
 import { refresh } from "./watch.js";
 import { badge, button, facts, field, form, note, submitButton, unknown } from "./widgets.js";
 
@@ -121,7 +122,8 @@ export async function review(order, onPlaced, outdated) {
     try {
       const reply = await submit(passphrase).finally(() => (tracked.isUnderWay = false));
       track(tracked, false);
-      showReceipt(plan.receipt(reply));
+      if (reply.unsigned) showUnsigned(reply, (item) => showReceipt(plan.receipt(item)));
+      else showReceipt(plan.receipt(reply));
       onPlaced?.();
     } catch (cause) {
       const code = cause instanceof Refusal ? cause.code : "";
@@ -197,7 +199,7 @@ function consent(task, label, neededS = 0) {
         { role: "alert" },
         "Trading is off until the node and the wallet are up to date.",
       ),
-    submitButton("Confirm and sign", task, canTrade()),
+    submitButton(isWatchOnly() ? "Confirm and get the PSBT" : "Confirm and sign", task, canTrade()),
   ];
 }
 
@@ -219,7 +221,7 @@ function redrawn(terms) {
 }
 
 /** @param {Receipt} receipt */
-function showReceipt({ title, items, terms, notes }) {
+export function showReceipt({ title, items, terms, notes }) {
   const followed = items.map(itemFeed);
   let known = items;
   const current = () => (known = followed.map((feed, at) => feed.value ?? known[at]));

@@ -104,6 +104,8 @@ export const feeds = {
   ),
   /** @type {Feed<{ items: Activity[] }>} */
   quotes: new Feed(() => "/v1/market/quotes"),
+  /** @type {Feed<{ orders: UnsignedOrder[] }>} */
+  unsigned: new Feed(() => "/v1/wallet/unsigned"),
   /** @type {Feed<Book>} */
   book: new Feed(
     () => `/v1/market/book?limit=${BOOK_ROWS}&offset=${state.bookPage * BOOK_ROWS}`,
@@ -148,7 +150,11 @@ export function confirmedBalance() {
 export function foundNothing() {
   const isEmpty =
     feeds.recent.value?.items.length === 0 && confirmedBalance()?.tokens.total === "0";
-  return isEmpty && feeds.wallet.value?.restored;
+  return isEmpty && feeds.wallet.value?.restored && !isWatchOnly();
+}
+
+export function isWatchOnly() {
+  return feeds.wallet.value?.watch_only === true;
 }
 
 /** The tokens are known during a search of the chain too, but nothing is signed until it ends. */

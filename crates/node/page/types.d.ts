@@ -51,7 +51,19 @@ interface Providers {
   providers: Provider[];
 }
 
+interface UnsignedOrder {
+  unsigned: number;
+  title: string;
+  tokens: Units;
+  coin: Units;
+  fee: Units;
+  to: string | null;
+  psbts: string[];
+  stale: string | null;
+}
+
 interface WalletInfo {
+  watch_only: boolean;
   encrypted: boolean;
   locked: boolean;
   locks_at: number | null;
@@ -183,6 +195,7 @@ interface Activities {
 
 interface BookRow {
   id: string;
+  offer: string | null;
   kind: "standing" | "live";
   tokens: Units;
   least: Units;

@@ -14,7 +14,7 @@ const FEEDS_OF_VIEW = {
   trade: [feeds.recent, feeds.book, feeds.trades],
   history: [feeds.history],
   network: [feeds.providers],
-  wallet: [feeds.recent, feeds.outputs],
+  wallet: [feeds.recent, feeds.outputs, feeds.unsigned],
 };
 
 /** All that the present view and its dialog show, but for the wallet's own description. */

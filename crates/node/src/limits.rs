@@ -210,6 +210,8 @@ pub const HEARING_TIMEOUT: Duration = Duration::from_secs(30);
 pub const BACKUP_BYTES: usize = (3_usize << 30).saturating_mul(2);
 /// The body of any other request to the API.
 pub const API_BODY_BYTES: usize = 256 << 10;
+/// Room for the PSBTs of the largest order, in hex and from two signers.
+pub const PSBT_BODY_BYTES: usize = 2 << 20;
 /// A request's line and headers. A query for 500 balances takes 36 KB.
 pub const API_HEAD_BYTES: usize = 64 << 10;
 pub const API_CONNECTIONS: usize = 512;

@@ -98,7 +98,7 @@ impl Wallet {
         if threat.lot.is_none() && unanswered.iter().any(is_left) {
             warnings.push(format!(
                 "Another version of item {id} rests on what a reorganisation removed. If that comes \
-                 back, it takes a second cancellation, which is signed now and has its own fee."
+                 back, it takes a second cancellation, which {} and has its own fee.", if self.vault().is_ok() { "is signed now" } else { "you must then order" }
             ));
         }
         let funded = self.fund_cancellation(draft, price)?;
@@ -264,7 +264,7 @@ impl Wallet {
         later?.1.activity
     }
 
-    fn draft_to_self(&self, inputs: Vec<(TxIn, TxOut)>, tokens: u64) -> Draft {
+    pub(crate) fn draft_to_self(&self, inputs: Vec<(TxIn, TxOut)>, tokens: u64) -> Draft {
         let mut draft = Draft { inputs, ..Draft::default() };
         if tokens > 0 {
             draft.pay_tokens(self.carrier(Branch::TokenChange), tokens);
@@ -329,9 +329,13 @@ impl Wallet {
         }
         if !redone.is_empty() {
             warnings.push(format!(
-                "This also stops the cancellation of {}, whose fee came from item {id}. That is \
-                 signed anew, at the usual fee rate.",
-                items(&redone)
+                "This also stops the cancellation of {}, whose fee came from item {id}. {}",
+                items(&redone),
+                if self.vault().is_ok() {
+                    "That is signed anew, at the usual fee rate."
+                } else {
+                    "Order that again."
+                }
             ));
         }
         if !slowed.is_empty() {

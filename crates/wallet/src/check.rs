@@ -22,7 +22,7 @@ use crate::tags::tag_in;
 use crate::{Error, Ledger, Wallet};
 
 /// A change in the wallet's holdings, fee included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Net {
     pub tokens: i128,
     pub coin: i128,

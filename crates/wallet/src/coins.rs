@@ -143,7 +143,9 @@ impl Coins {
             _ => line,
         };
         let listed = wallet.listed_inputs().map(|it| it.from);
-        let wanted = BTreeSet::from_iter(listed.chain(wallet.racing_inputs()));
+        let wanted = BTreeSet::from_iter(
+            listed.chain(wallet.racing_inputs()).chain(wallet.waiting.inputs()),
+        );
         let is_promised = |at: &OutPoint| wallet.postings.is_promised(at) || wanted.contains(at);
 
         let height = wallet.entries.block().map_or(0, |block| block.height);

@@ -1,11 +1,13 @@
 //! The seed, and the private keys for as long as the wallet is unlocked. A watch-only wallet has neither.
 
+use crate::outside::Signatures;
 use crate::signing::Sign;
 use crate::{Error, Signer, Vault};
 
 pub(crate) struct Custody {
     vault: Option<Vault>,
     signer: Option<Signer>,
+    lent: Option<Signatures>,
     words_backed_up: bool,
     has_extension: bool,
 }
@@ -13,7 +15,7 @@ pub(crate) struct Custody {
 impl Custody {
     /// It starts locked.
     pub fn new(vault: Option<Vault>) -> Self {
-        Self { vault, signer: None, words_backed_up: false, has_extension: false }
+        Self { vault, signer: None, lent: None, words_backed_up: false, has_extension: false }
     }
 
     pub fn vault(&self) -> Result<&Vault, Error> {
@@ -25,8 +27,16 @@ impl Custody {
     }
 
     pub fn signer(&self) -> Result<&dyn Sign, Error> {
+        if let Some(signatures) = &self.lent {
+            return Ok(signatures);
+        }
         self.vault()?;
         Ok(self.signer.as_ref().ok_or(Error::Locked)?)
+    }
+
+    /// Has an outside signer's signatures stand in for the keys, or ends that.
+    pub fn lend(&mut self, signatures: Option<Signatures>) {
+        self.lent = signatures;
     }
 
     pub fn is_locked(&self) -> bool {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::absolute::LockTime;
 use bitcoin::sighash::SighashCache;
-use bitcoin::{OutPoint, Transaction, TxOut};
+use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
 use kestrel_ledger::find_nonce;
 use kestrel_messages::Ending;
 
@@ -20,7 +20,7 @@ use crate::graph::Made;
 use crate::limits::OFFER_SECONDS;
 use crate::record::Record;
 use crate::reserve::Presigned;
-use crate::{Error, Ledger, Wallet, utc};
+use crate::{Error, Ledger, Offer, Wallet, utc};
 
 /// Whether the owner of `lot` has signed an ending, and that pays a fee which full nodes relay.
 pub fn is_valid_ending(ending: &Ending, lot: TxOut) -> bool {
@@ -109,20 +109,24 @@ impl Wallet {
         }
     }
 
-    /// Signs the ending of a new offer.
-    pub(crate) fn sign_ending(
-        &mut self,
-        ledger: &dyn Ledger,
-        lot: OutPoint,
-        end: u64,
-    ) -> Result<(), Error> {
-        let mut funded = self.spend_reserve(lot).ok_or(Error::BadOffer("it has no reserve"))?;
-        let tx = &mut funded.psbt.unsigned_tx;
+    /// The ending of a new offer, whose opening the wallet need not hold yet.
+    pub(crate) fn draft_ending(&self, offer: &Offer, end: u64) -> Result<Psbt, Error> {
+        let draft =
+            self.draft_to_self(vec![(self.input(offer.outpoint), offer.prevout())], offer.tokens.0);
+        let (mut psbt, _) =
+            self.pay_from_reserve(draft).ok_or(Error::BadOffer("it has no reserve"))?;
+        let tx = &mut psbt.unsigned_tx;
         tx.lock_time = LockTime::from_consensus(end.try_into().map_err(Error::unsafe_because)?);
         find_nonce(tx, self.network.mark).map_err(Error::unsafe_because)?;
-        let least = Net::default().after_fee(funded.fee);
-        let checked = self.check_signed(ledger, funded.psbt, Vec::new(), |_| true, least)?;
-        let (tx, made) = (self.sign(ledger, &checked)?, checked.made(funded.fee, funded.change));
+        Ok(psbt)
+    }
+
+    /// Checks, signs and keeps an ending.
+    pub(crate) fn enter_ending(&mut self, ledger: &dyn Ledger, psbt: Psbt) -> Result<(), Error> {
+        let fee = psbt.fee().map_err(Error::unsafe_because)?.to_sat();
+        let least = Net::default().after_fee(fee);
+        let checked = self.check_signed(ledger, psbt, Vec::new(), |_| true, least)?;
+        let (tx, made) = (self.sign(ledger, &checked)?, checked.made(fee, true));
         self.issue_paid_keys(&tx);
         self.record(Record::Ending(Presigned { tx, made, moved: checked.moved }.into()));
         Ok(())

@@ -25,10 +25,22 @@ pub enum Error {
     WalletExists,
     #[error("the wallet is locked")]
     Locked,
-    #[error("this wallet is watch-only, so the node has neither its seed nor its private keys")]
+    #[error(
+        "this wallet is watch-only, so the node has no seed to show or unlock, and none for market orders, limit orders or live quotes; trade by `kestrel offer take` and standing offers"
+    )]
     WatchOnly,
     #[error("those descriptors can't be used: {0}")]
     BadDescriptors(String),
+    #[error("that PSBT can't be used: {0}")]
+    BadPsbt(String),
+    #[error("nothing was sent, because that PSBT was altered: {0}")]
+    AlteredPsbt(String),
+    #[error("nothing was sent, because that PSBT is stale: {0}")]
+    StalePsbt(String),
+    #[error("nothing was sent, because that PSBT belongs to another order: {0}")]
+    OtherOrder(String),
+    #[error("unsigned order {0} is placed or discarded, or never existed")]
+    NoUnsignedOrder(u64),
     #[error("that is not the wallet's passphrase")]
     WrongPassphrase,
     #[error("the node is not synced, so the wallet confirms and signs nothing")]
@@ -122,6 +134,10 @@ impl Error {
             Self::Locked => "locked",
             Self::WatchOnly => "watch_only",
             Self::BadDescriptors(_) => "bad_descriptors",
+            Self::BadPsbt(_) => "bad_psbt",
+            Self::AlteredPsbt(_) => "altered_psbt",
+            Self::StalePsbt(_) => "stale_psbt",
+            Self::OtherOrder(_) => "other_order",
             Self::WrongPassphrase => "wrong_passphrase",
             Self::Unsynced | Self::BookUnknown => "unsynced",
             Self::Rescanning(_) | Self::MissedBlocks(_) => "rescanning",
@@ -138,7 +154,7 @@ impl Error {
             Self::Crossed(_) => "crossed",
             Self::Unsafe(_) => "unsafe",
             Self::NoFreshAddress { .. } => "no_fresh_address",
-            Self::NotFound(_) => "not_found",
+            Self::NotFound(_) | Self::NoUnsignedOrder(_) => "not_found",
             Self::WrongState(_) | Self::OrderHeld(_) => "wrong_state",
             Self::KeyReused => "key_reused",
             Self::KeyUsedElsewhere(_) => "key_used_elsewhere",

@@ -113,3 +113,8 @@ pub const MAX_LOTS: u32 = 8;
 /// For how long a limit order makes up for parts that fail. What fails later lapses, so that no old
 /// file signs for an order that its owner has forgotten.
 pub const WORKING_SECONDS: u64 = 3_600;
+
+/// How many orders may wait for an outside signer.
+pub const MAX_UNSIGNED_ORDERS: usize = 50;
+/// How many PSBTs one text may hold. An order has up to three, and each account may have its own signer.
+pub(crate) const MAX_PSBTS: usize = 20;

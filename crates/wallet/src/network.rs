@@ -87,7 +87,18 @@ impl Network {
     }
 
     pub(crate) fn coin_address(&self, taproot: &Script) -> String {
-        segwit::encode_v1(self.prefix, &taproot.as_bytes()[2..]).expect("a 32-byte program")
+        self.address_of(taproot).expect("a witness program")
+    }
+
+    /// The base-coin address of any script that has one.
+    pub(crate) fn address_of(&self, script: &Script) -> Option<String> {
+        let bytes = script.as_bytes();
+        let legacy = |kind: u8, hash: &[u8]| base58::encode_check(&[&[kind], hash].concat());
+        match script.witness_version() {
+            Some(version) => segwit::encode(self.prefix, version.to_fe(), &bytes[2..]).ok(),
+            None if script.is_p2pkh() => Some(legacy(self.legacy[0], &bytes[3..23])),
+            None => script.is_p2sh().then(|| legacy(self.legacy[1], &bytes[2..22])),
+        }
     }
 
     /// Reads an address as it was typed or pasted.
@@ -169,6 +180,8 @@ mod tests {
         {
             let script =
                 text.parse::<bitcoin::Address<_>>().unwrap().assume_checked().script_pubkey();
+            let network = Network::new([0; 32], "bc", 0x4b, 0).unwrap();
+            assert_eq!(network.address_of(&script).unwrap(), text);
             assert_eq!(read(&format!(" \"{text}\"\r\n")), Ok(Destination::Coin(script)));
         }
         assert_eq!(read(&TAPROOT.to_uppercase()), read(TAPROOT));

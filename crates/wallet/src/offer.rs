@@ -8,7 +8,9 @@ use bitcoin::bech32::{self, Bech32m, Hrp};
 use bitcoin::key::Keypair;
 use bitcoin::secp256k1::Message;
 use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{Amount, OutPoint, Sequence, TapSighashType, Transaction, TxIn, TxOut, Witness};
+use bitcoin::{
+    Amount, OutPoint, Psbt, Sequence, TapSighashType, Transaction, TxIn, TxOut, Witness,
+};
 use kestrel_ledger::{Tokens, View, unpaste};
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +155,17 @@ impl Offer {
     /// All that the signature covers.
     fn alone(&self, network: &Network) -> Transaction {
         transaction(vec![self.input(network)], vec![self.payout()])
+    }
+
+    /// The same for an outside signer. The `opening` shows it how many tokens the output holds.
+    pub(crate) fn psbt(&self, network: &Network, opening: &Transaction) -> Psbt {
+        let mut tx = self.alone(network);
+        tx.input[0].witness.clear();
+        let mut psbt = Psbt::from_unsigned_tx(tx).expect("it has no signature");
+        let input = &mut psbt.inputs[0];
+        (input.witness_utxo, input.sighash_type) = (Some(self.prevout()), Some(SIGHASH.into()));
+        input.non_witness_utxo = Some(opening.clone());
+        psbt
     }
 
     fn digest(&self, network: &Network) -> Message {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_ledger::Tokens;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::activity::Role;
 use crate::api::{Advice, Agreed, Holding, Kind, Outcome, Preview, Purpose, Units};
@@ -12,7 +12,7 @@ use crate::check::Checked;
 use crate::draft::Funded;
 use crate::error::items;
 use crate::graph::{Made, Moved, spends};
-use crate::keys::Branch;
+use crate::keys::{Branch, KeyId};
 use crate::limits::FEE_RATE_KVB;
 use crate::naming::Funding;
 use crate::network::tidy_address;
@@ -21,7 +21,7 @@ use crate::plan::Plan;
 use crate::record::Record;
 use crate::{Asset, Destination, Error, Ledger, Network, Offer, PreviewKey, Wallet};
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
     /// Without an amount, sends all that can be spent.
     Send {
@@ -58,7 +58,7 @@ pub enum Action {
 
 impl Action {
     /// The same however its address was pasted.
-    fn tidied(&self) -> Self {
+    pub(crate) fn tidied(&self) -> Self {
         match self {
             Self::Send { to, amount } => Self::Send { to: tidy_address(to), amount: *amount },
             other => other.clone(),
@@ -66,7 +66,7 @@ impl Action {
     }
 
     /// What its new item is for if that stays within the wallet, and the item whose fee it raises.
-    fn purpose(&self) -> Option<(Purpose, Option<u64>)> {
+    pub(crate) fn purpose(&self) -> Option<(Purpose, Option<u64>)> {
         match self {
             Self::Split { .. } => Some((Purpose::Split, None)),
             Self::Merge { .. } => Some((Purpose::Merge, None)),
@@ -116,6 +116,7 @@ impl From<Action> for Order {
 }
 
 /// The item that a transaction will belong to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Item {
     New { kind: Kind, to: Option<String> },
     Old(u64),
@@ -248,7 +249,7 @@ impl Wallet {
 
     /// A plan that spends the coin of `key`, and has its tag. If the key has no coin, the plan spends the
     /// `wanted` one where it can.
-    fn plan_for_key(
+    pub(crate) fn plan_for_key(
         &self,
         ledger: &dyn Ledger,
         (time, action): (u64, &Action),
@@ -256,15 +257,7 @@ impl Wallet {
         key: Option<&str>,
         wanted: Option<OutPoint>,
     ) -> Result<Funding<Plan>, Error> {
-        if let Action::Send { to, .. } = action {
-            match self.network.destination(to)? {
-                Destination::Coin(script) => self.require_no_untagged_payment(key, &script)?,
-                Destination::Tokens(owner) => {
-                    self.require_no_untagged_payment(key, owner.script())?
-                }
-            }
-        }
-        let coin = self.key_coin(key.filter(|_| !action.is_amendment()))?;
+        let coin = self.coin_of_order(action, key)?;
         // Another coin would change what a split or a merge makes, and those pay nobody.
         let pays = matches!(action, Action::Send { .. } | Action::Sell { .. } | Action::Take(_));
         let wanted = wanted.filter(|_| pays);
@@ -284,6 +277,23 @@ impl Wallet {
         }
         self.tag_plan(&mut plan, key, coin)?;
         Ok(Funding { fee: plan.funded.fee, coin: named, order: plan })
+    }
+
+    /// The coin that an order with `key` must spend. It refuses a key that may have been used.
+    pub(crate) fn coin_of_order(
+        &self,
+        action: &Action,
+        key: Option<&str>,
+    ) -> Result<Option<OutPoint>, Error> {
+        if let Action::Send { to, .. } = action {
+            match self.network.destination(to)? {
+                Destination::Coin(script) => self.require_no_untagged_payment(key, &script)?,
+                Destination::Tokens(owner) => {
+                    self.require_no_untagged_payment(key, owner.script())?
+                }
+            }
+        }
+        self.key_coin(key.filter(|_| !action.is_amendment()))
     }
 
     /// Gives a plan its key's tag. A new offer gets one in any case, or two copies would open offers
@@ -315,7 +325,7 @@ impl Wallet {
         self.check(ledger, plan.funded.psbt.clone(), Vec::new(), |_| true, least)
     }
 
-    fn preview(
+    pub(crate) fn preview(
         &self,
         ledger: &dyn Ledger,
         action: &Action,
@@ -355,7 +365,7 @@ impl Wallet {
         preview
     }
 
-    fn sign_plan(
+    pub(crate) fn sign_plan(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
@@ -364,13 +374,13 @@ impl Wallet {
     ) -> Result<u64, Error> {
         let made = checked.made(funded.fee, funded.change);
         let id = self.commit(ledger, time, item, role, checked, made)?;
-        if let Some((tokens, price)) = offer {
-            let lot = OutPoint::new(checked.psbt().unsigned_tx.compute_txid(), 0);
-            match ends.map_or(Ok(()), |end| self.sign_ending(ledger, lot, end)) {
-                Ok(()) => self.sign_offer(id, checked, tokens, price),
-                // An offer that is to end is never signed without its ending.
-                Err(_) => self.record(Record::Listed { id, outpoint: lot, offer: None }),
-            }
+        if let Some(terms @ (tokens, _)) = offer {
+            assert!(checked.moved.created.contains(&(0, tokens)), "a split pays its offer first");
+            let payee = self.keys.next(Branch::CoinChange);
+            let offer = self.offer_on(&checked.psbt().unsigned_tx, terms, payee);
+            let ending = ends
+                .map_or(Ok(()), |end| self.enter_ending(ledger, self.draft_ending(&offer, end)?));
+            self.list(id, offer, ending.is_ok());
         }
         if is_sweep {
             self.record(Record::Swept { id });
@@ -494,21 +504,25 @@ impl Wallet {
         }
     }
 
-    /// Signs away the split's first output. The check has shown that it gets exactly `tokens`.
-    fn sign_offer(&mut self, id: u64, split: &Checked, tokens: Tokens, price: u64) {
-        assert!(split.moved.created.contains(&(0, tokens)), "a split pays its offer first");
-        let tx = &split.psbt().unsigned_tx;
-        let outpoint = OutPoint::new(tx.compute_txid(), 0);
-        let payee = self.keys.next(Branch::CoinChange);
-        self.issue(payee);
-        let offer = Offer::new(
-            &self.network,
-            (outpoint, &tx.output[0]),
-            tokens,
-            price,
-            &self.keys.script(payee),
-        );
-        let key = self.own_key(&outpoint).zip(self.custody.signer().ok());
+    /// The offer of a split's first output, still without its signature.
+    pub(crate) fn offer_on(
+        &self,
+        split: &Transaction,
+        (tokens, price): (Tokens, u64),
+        payee: KeyId,
+    ) -> Offer {
+        let lot = (OutPoint::new(split.compute_txid(), 0), &split.output[0]);
+        Offer::new(&self.network, lot, tokens, price, &self.keys.script(payee))
+    }
+
+    /// Signs an offer, and gives it to its item. One that is to end is never signed without its ending.
+    pub(crate) fn list(&mut self, id: u64, offer: Offer, may_sign: bool) {
+        let outpoint = offer.outpoint;
+        self.keys
+            .owner(&offer.payout().script_pubkey)
+            .into_iter()
+            .for_each(|payee| self.issue(payee));
+        let key = self.own_key(&outpoint).zip(self.custody.signer().ok()).filter(|_| may_sign);
         let offer = key.and_then(|(key, signer)| offer.signed_by(&self.network, signer, key));
         self.record(Record::Listed { id, outpoint, offer });
         // A higher fee leaves the state as it was, but the market and clients must learn of the new text.

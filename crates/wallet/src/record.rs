@@ -219,6 +219,10 @@ pub(crate) enum Record {
         network: [u8; 32],
         public: Box<[Xpub; 5]>,
     },
+    /// An order waits for an outside signer, under the next number.
+    Prepared(Box<crate::outside::Prepared>),
+    /// That order is placed or discarded.
+    Unprepared(u64),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -4,12 +4,12 @@
 //! or fork can take its fee away. One that must pay more than the reserve adds a coin, and can be
 //! lost with that coin. The wallet then also signs one that pays just the reserve, and keeps it back.
 
-use bitcoin::{OutPoint, Transaction, TxOut};
+use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Role;
 use crate::coins::Coins;
-use crate::draft::{Fee, Funded, output};
+use crate::draft::{Draft, Fee, Funded, output};
 use crate::graph::{Made, Moved, spends};
 use crate::keys::Branch;
 use crate::limits::{
@@ -42,13 +42,18 @@ impl Wallet {
         output(self.network.dust + reserve, self.next_script(Branch::Offer))
     }
 
-    /// The dearest cancellation of the offer on `lot` that needs no other coin.
-    pub(crate) fn spend_reserve(&self, lot: OutPoint) -> Option<Funded> {
-        let (draft, dust) = (self.draft_withdrawal(lot), self.network.dust);
-        let fee = self.graph.output(&lot)?.value.to_sat().checked_sub(2 * dust)?;
+    /// Finishes a draft that takes back an offer's output, with all of its reserve as the fee.
+    pub(crate) fn pay_from_reserve(&self, draft: Draft) -> Option<(Psbt, u64)> {
+        let ((_, lot), dust) = (draft.inputs.first()?, self.network.dust);
+        let fee = lot.value.to_sat().checked_sub(2 * dust)?;
         let change = output(dust, self.next_script(Branch::CoinChange));
         let draft = Some(draft).filter(|draft| !draft.amounts.is_empty())?;
-        let psbt = draft.finish(Some(change), self.network.mark).ok()?;
+        Some((draft.finish(Some(change), self.network.mark).ok()?, fee))
+    }
+
+    /// The dearest cancellation of the offer on `lot` that needs no other coin.
+    pub(crate) fn spend_reserve(&self, lot: OutPoint) -> Option<Funded> {
+        let (psbt, fee) = self.pay_from_reserve(self.draft_withdrawal(lot))?;
         // An order that names this rate must cost no more. It pays for an unmined opening too, and rounds up twice.
         let (paid, vbytes) = self.graph.weigh(&ancestry(&self.graph, [lot.txid]));
         let with_parents =

@@ -121,6 +121,9 @@ impl Wallet {
             Ok(()) if self.read(activity).has_lost_cancellation() => {
                 "its cancellation was lost, and is made again as soon as the wallet can sign and pay for one"
             }
+            Err(Error::WatchOnly) if self.read(activity).has_lost_cancellation() => {
+                "its cancellation was lost, and a watch-only wallet can't sign another; cancel it again"
+            }
             Err(_) if self.read(activity).has_lost_cancellation() => {
                 "its cancellation was lost, and is made again once the wallet is unlocked"
             }

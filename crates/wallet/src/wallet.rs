@@ -17,6 +17,7 @@ use crate::idempotency::Requests;
 use crate::keys::{DerivedKeys, KeyId, Keychain};
 use crate::limit_order::LimitOrders;
 use crate::outbox::Outbox;
+use crate::outside::Waiting;
 use crate::postings::{Part, Postings};
 use crate::reading::Reading;
 use crate::record::{self, Birth, Record};
@@ -49,6 +50,7 @@ pub struct Wallet {
     pub(crate) limit_orders: LimitOrders,
     pub(crate) endings: Endings,
     pub(crate) requests: Requests,
+    pub(crate) waiting: Waiting,
     pub(crate) survey: Survey,
     pub(crate) copies: Copies,
     pub(crate) verdicts: Verdicts,
@@ -196,6 +198,7 @@ impl Wallet {
             reviewed: None,
             is_ringed: false,
             requests: Requests::default(),
+            waiting: Waiting::default(),
             survey: Survey::default(),
             copies: Copies::default(),
             entries: Entries::default(),
@@ -346,6 +349,8 @@ impl Wallet {
                 self.limit_orders.stop_all();
             }
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
+            Record::Prepared(prepared) => self.waiting.push(*prepared),
+            Record::Unprepared(number) => self.waiting.remove(number)?,
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {
                 self.activities.set_state(id, state)?;

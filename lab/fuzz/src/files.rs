@@ -131,6 +131,7 @@ pub const TEXT: Target = Target {
         assert_round_trip::<kestrel_wallet::Offer>(text);
         let _ = Seed::from_words(text, "");
         let _ = kestrel_wallet::backup::vault(text);
+        let _ = kestrel_wallet::read_psbts(text);
         let _ = kestrel_wallet::Network::new([0; 32], "bc", MARK, 0).unwrap().destination(text);
         let _ = (kestrel_wallet::typed::fee_rate(text), kestrel_wallet::typed::height(text));
         for asset in [Asset::TOKEN, Asset::COIN] {

@@ -4,9 +4,9 @@ import { get, readAmount } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { alignedCoin, amount, count, decimal, grouped, unitPrice } from "../format.js";
-import { amendment, marketOrder } from "../orders.js";
+import { amendment, marketOrder, walletOrder } from "../orders.js";
 import { review, reviewFromButton } from "../review.js";
-import { canTrade, feeds, itemFeed, pagesOf, state } from "../state.js";
+import { canTrade, feeds, isWatchOnly, itemFeed, pagesOf, state } from "../state.js";
 import { Task } from "../task.js";
 import {
   button,
@@ -77,14 +77,17 @@ function line(side, row) {
   const verb = side === "buy" ? "Buy" : "Sell";
   const isWhole = row.least === row.tokens;
   const take = () =>
-    isWhole
-      ? reviewFromButton(
-          marketOrder(side, { tokens: row.tokens }, { row: row.id, fee_rate: feeRateFor(row) }),
-        )
-      : askPart(side, verb, row);
+    isWatchOnly()
+      ? reviewFromButton(walletOrder("Take an offer", "/v1/wallet/take", { offer: row.offer }))
+      : isWhole
+        ? reviewFromButton(
+            marketOrder(side, { tokens: row.tokens }, { row: row.id, fee_rate: feeRateFor(row) }),
+          )
+        : askPart(side, verb, row);
   const cancel = () => reviewFromButton(async () => amendment("cancel", await itemOf(row))(false));
   const terms = `${isWhole ? "" : "up to "}${amount(row.tokens, "token")} for ${amount(row.price, "coin")}`;
-  const attributes = { class: "small", disabled: !canTrade() };
+  // A live quote gives its taker only seconds to sign.
+  const attributes = { class: "small", disabled: !canTrade() || (isWatchOnly() && !row.offer) };
   return h(
     "tr",
     { key: row.id },

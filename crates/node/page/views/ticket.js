@@ -6,7 +6,7 @@ import { amount, ASSET_NAMES } from "../format.js";
 import { limitOrder } from "../limit-orders.js";
 import { anyRowOrder, liveQuote, marketOrder, walletOrder } from "../orders.js";
 import { review } from "../review.js";
-import { canTrade, confirmedBalance, redraw } from "../state.js";
+import { canTrade, confirmedBalance, isWatchOnly, redraw } from "../state.js";
 import { Task } from "../task.js";
 import { button, choice, field, form, segments, submitButton } from "../widgets.js";
 import {
@@ -89,7 +89,7 @@ function orderForm(read, ...fields) {
 /** @param {Side} side */
 function trade(side) {
   const methods = methodsOf(side);
-  const { hint, fields, read } = methods[method[side]];
+  const { hint, fields, read } = methods[method[side]] ?? Object.values(methods)[0];
   const labels = Object.fromEntries(
     Object.entries(methods).map(([name, { label }]) => [name, label]),
   );
@@ -110,6 +110,9 @@ function trade(side) {
  * @returns {Record<string, Method>}
  */
 function methodsOf(side) {
+  /** Only these can wait for an outside signer. @type {Record<string, Method>} */
+  const byOffer = side === "sell" ? { standing: STANDING } : { pasted: PASTED };
+  if (isWatchOnly()) return byOffer;
   return {
     now: {
       label: "Now, at the best price",
@@ -147,7 +150,7 @@ function methodsOf(side) {
           ...(await readQuoteSettings(values)),
         }),
     },
-    ...(side === "sell" ? { standing: STANDING } : { pasted: PASTED }),
+    ...byOffer,
   };
 }
 

@@ -3,6 +3,7 @@
 import { get, post, readNumber } from "../api.js";
 import { h, saveFile } from "../dom.js";
 import { dateTime, sentence } from "../format.js";
+import { showReceipt } from "../review.js";
 import { feeds, foundNothing, state } from "../state.js";
 import { Task } from "../task.js";
 import { refresh } from "../watch.js";
@@ -10,6 +11,7 @@ import {
   badge,
   card,
   choice,
+  copyButton,
   field,
   form,
   heightField,
@@ -21,6 +23,7 @@ import {
 import { outputsCard } from "./outputs.js";
 import { quotesCard } from "./quotes.js";
 import { extensionFields, readExtension, seedCard } from "./seed.js";
+import { unsignedCard } from "./unsigned.js";
 import { wordsForm } from "./welcome.js";
 
 const UNLOCK_TIMES = { 900: "15 minutes", 3600: "1 hour", always: "Until the node stops" };
@@ -40,10 +43,12 @@ export function walletView() {
     "div.stack.narrow",
     {},
     foundNothing() && retry(info),
-    urgentFirst,
-    quotesCard(),
+    info.watch_only
+      ? unsignedCard((item) => showReceipt({ title: "Order placed", items: [item] }))
+      : [urgentFirst, quotesCard()],
     outputsCard(),
     backup(info),
+    descriptorsCard(info),
     info.other_copy && otherCopies(info.other_copy),
     rescan(info),
   );
@@ -134,12 +139,27 @@ function lock({ encrypted, locked, held, locks_at: locksAt }) {
 }
 
 /** @param {WalletInfo} info */
-function backup({ encrypted }) {
+function descriptorsCard({ descriptors }) {
+  return card(
+    "Descriptors",
+    copyButton("descriptors", descriptors.join("\n")),
+    h(
+      "p",
+      {},
+      "With these, another node can watch this wallet. Whoever has them sees all of its balances and history, and can spend nothing.",
+    ),
+  );
+}
+
+/** @param {WalletInfo} info */
+function backup({ encrypted, watch_only: isWatchOnly }) {
   const save = async () =>
     saveFile("kestrel-wallet.backup", (await get("/v1/wallet/backup")).backup);
-  const secrecy = encrypted
-    ? "The keys in it are under your passphrase; the history is not."
-    : "Whoever has it can spend from the wallet.";
+  const secrecy = isWatchOnly
+    ? "This one has no private keys."
+    : encrypted
+      ? "The keys in it are under your passphrase; the history is not."
+      : "Whoever has it can spend from the wallet.";
   return card(
     "Backup",
     null,

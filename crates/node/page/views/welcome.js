@@ -1,7 +1,7 @@
 // What comes before trading: the token, and a new or restored wallet.
 
 import { adoptToken, post } from "../api.js";
-import { h } from "../dom.js";
+import { h, readText } from "../dom.js";
 import { feeds } from "../state.js";
 import { Task } from "../task.js";
 import { refresh } from "../watch.js";
@@ -10,7 +10,12 @@ import { extensionFields, readExtension, seedStep, showSeed } from "./seed.js";
 
 /** @typedef {Record<string, string>} Values */
 
-const WAYS = { create: "New wallet", words: "From seed words", file: "From a backup" };
+const WAYS = {
+  create: "New wallet",
+  words: "From seed words",
+  file: "From a backup",
+  watch: "Watch only",
+};
 /** A browser may have no room for a longer text, and would then read an empty one. */
 const BACKUP_MIB = 256;
 
@@ -64,7 +69,7 @@ function setUp() {
       "Hold KST and swap it for base coin with other traders. Your keys stay on this computer, and your node checks every balance itself.",
     ),
     segments("Wallet", WAYS, way, choose),
-    { create: createForm, words: wordsForm, file: fileForm }[way](task),
+    { create: createForm, words: wordsForm, file: fileForm, watch: watchForm }[way](task),
   );
 }
 
@@ -133,20 +138,6 @@ export function wordsForm(task, replace = false) {
   );
 }
 
-/**
- * Unlike `file.text()`, this honours a byte-order mark, and so reads what PowerShell saves.
- * @param {File} file
- * @returns {Promise<string>}
- */
-function readText(file) {
-  return new Promise((resolve, reject) => {
-    const reader = new FileReader();
-    reader.onload = () => resolve(/** @type {string} */ (reader.result));
-    reader.onerror = () => reject(new Error(`${file.name} can't be read.`));
-    reader.readAsText(file);
-  });
-}
-
 /** @param {Task} task */
 function fileForm(task) {
   const submit = async (
@@ -169,5 +160,26 @@ function fileForm(task) {
     field("Its passphrase, if it has one", "secret", { type: "password", required: false }),
     task.problem(),
     submitButton("Restore", task),
+  );
+}
+
+/** @param {Task} task */
+function watchForm(task) {
+  const submit = async (/** @type {Values} */ { descriptors }) => {
+    await post("/v1/wallet/watch", { descriptors });
+    await refresh();
+  };
+  return form(
+    "watch",
+    task,
+    submit,
+    field("Descriptors", "descriptors", { tag: "textarea", rows: 5, placeholder: "tr([…" }),
+    h(
+      "p.hint",
+      {},
+      "Paste all five, from the other node’s Wallet view or from “kestrel signer descriptors”. The private keys stay where they are, and sign each order as a PSBT.",
+    ),
+    task.problem(),
+    submitButton("Watch this wallet", task),
   );
 }

@@ -10,6 +10,7 @@ mod routes;
 mod trades;
 mod trading;
 mod under_way;
+mod unsigned;
 mod vetting;
 
 use std::collections::BTreeSet;
@@ -86,7 +87,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
     let mailbox = setup.mailbox(Service::Market);
     setup.private_routes(
         routes::routes()
-            .merge(orders::routes())
+            .merge(orders::routes().merge(unsigned::routes()))
             .merge(quotes::routes())
             .merge(ladder::routes())
             .with_state(market.clone()),

@@ -4,9 +4,13 @@
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, Path};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use kestrel_market::BestRows;
-use kestrel_wallet::api::{Merge, Options, Outcome, Sell, Send, Split, Take};
+use kestrel_wallet::api::{
+    Merge, Options, Outcome, Placement, Sell, Send, Split, Take, UnsignedOrder,
+};
 use kestrel_wallet::{Action, Order, Side, Terms};
 use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
@@ -15,7 +19,7 @@ use utoipa_axum::routes;
 use super::Market;
 use crate::api::ApiError;
 use crate::limits::HEARING_TIMEOUT;
-use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
+use crate::wallet::{Body, Keyed, Refusal, bad_request, idempotency_key};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new()
@@ -46,30 +50,48 @@ impl FromRequestParts<Market> for Desk {
     }
 }
 
+/// An order that waits for an outside signer has the status 202.
+struct Placed(Placement);
+
+impl IntoResponse for Placed {
+    fn into_response(self) -> Response {
+        let is_done = matches!(self.0, Placement::Done(_));
+        (if is_done { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(self.0)).into_response()
+    }
+}
+
+impl Market {
+    /// Whether an order is a trade, and no provider answers in time. A market order and a maker ask
+    /// providers about the other side's coins, which serves as well.
+    pub(super) async fn is_unheard(&self, action: &Action) -> bool {
+        matches!(action, Action::Sell { .. } | Action::Take(_))
+            && timeout(HEARING_TIMEOUT, self.0.handle.hear_provider()).await.is_err()
+    }
+}
+
 impl Desk {
-    async fn place(self, action: Action, options: Options) -> Reply<Outcome> {
+    async fn place(self, action: Action, options: Options) -> Result<Placed, ApiError> {
         let (Self { market, key, rows }, Options { fee_rate, dry_run, agreed }) = (self, options);
         let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
         purse.let_search_catch_up().await;
         let key = order.key.clone().filter(|_| !dry_run);
         purse.admit_key(key, Some(order.action.clone())).await?;
-        // A market order and a maker ask providers about the other side's coins, which serves as well.
-        let is_unheard = matches!(order.action, Action::Sell { .. } | Action::Take(_))
-            && !dry_run
-            && timeout(HEARING_TIMEOUT, market.0.handle.hear_provider()).await.is_err();
+        let is_unheard = !dry_run && market.is_unheard(&order.action).await;
         // Such an order is only tried, so that a fault of its own is named first.
         let order = Order { dry_run: dry_run || is_unheard, ..order };
         let time = purse.time();
         let key = order.key.clone().filter(|_| !order.dry_run);
         let place = purse.reply_to_order(key, move |wallet, ledger| {
             let (Some(rows), &Action::Sell { tokens, price, .. }) = (&rows, &order.action) else {
-                return wallet.place(ledger, time, &order);
+                return wallet.place_or_prepare(ledger, time, &order, true);
             };
             if !order.dry_run && wallet.item_of_key(&order)?.is_none() {
                 rows.check_offer(wallet, Terms::new(Side::Sell, tokens, price)?)?;
             }
-            Ok(match wallet.place(ledger, time, &order)? {
-                Outcome::Preview(preview) => rows.advise(wallet, preview),
+            Ok(match wallet.place_or_prepare(ledger, time, &order, false)? {
+                Placement::Done(ref outcome) if let Outcome::Preview(preview) = &**outcome => {
+                    rows.advise(wallet, preview.clone()).into()
+                }
                 placed => placed,
             })
         });
@@ -77,14 +99,17 @@ impl Desk {
         if is_unheard {
             return Err(kestrel_wallet::Error::Unsynced.into());
         }
-        Ok(Json(market.advised(outcome.0).await))
+        Ok(Placed(match outcome.0 {
+            Placement::Done(outcome) => market.advised(*outcome).await.into(),
+            unsigned => unsigned,
+        }))
     }
 }
 
 /// Pays tokens or base coin.
 #[utoipa::path(post, path = "/v1/wallet/send", tag = "wallet", request_body = Send, params(Keyed), security(("token" = [])),
-    responses((status = OK, body = Outcome), Refusal))]
-async fn send(desk: Desk, Body(body): Body<Send>) -> Reply<Outcome> {
+    responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn send(desk: Desk, Body(body): Body<Send>) -> Result<Placed, ApiError> {
     if body.all == body.amount.is_some() {
         return Err(bad_request("give either `amount` or `all`"));
     }
@@ -99,8 +124,8 @@ async fn send(desk: Desk, Body(body): Body<Send>) -> Reply<Outcome> {
 ///
 /// With `seconds`, it also signs a cancellation that providers send after that time.
 #[utoipa::path(post, path = "/v1/wallet/sell", tag = "wallet", request_body = Sell, params(Keyed), security(("token" = [])),
-    responses((status = OK, body = Outcome), Refusal))]
-async fn sell(desk: Desk, Body(body): Body<Sell>) -> Reply<Outcome> {
+    responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn sell(desk: Desk, Body(body): Body<Sell>) -> Result<Placed, ApiError> {
     let action = Action::Sell { tokens: body.tokens, price: body.price, seconds: body.seconds };
     desk.market.0.purse.let_search_catch_up().await;
     if !body.allow_crossing && !body.dry_run {
@@ -117,8 +142,8 @@ async fn sell(desk: Desk, Body(body): Body<Sell>) -> Reply<Outcome> {
 
 /// Buys all of a standing offer.
 #[utoipa::path(post, path = "/v1/wallet/take", tag = "wallet", request_body = Take, params(Keyed), security(("token" = [])),
-    responses((status = OK, body = Outcome), Refusal))]
-async fn take(desk: Desk, Body(body): Body<Take>) -> Reply<Outcome> {
+    responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn take(desk: Desk, Body(body): Body<Take>) -> Result<Placed, ApiError> {
     desk.place(
         Action::Take(body.offer.parse()?),
         Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },
@@ -128,30 +153,30 @@ async fn take(desk: Desk, Body(body): Body<Take>) -> Reply<Outcome> {
 
 /// Recovers the largest detached entry that is old enough.
 #[utoipa::path(post, path = "/v1/wallet/reattach", tag = "wallet", request_body = Options, params(Keyed), security(("token" = [])),
-    responses((status = OK, body = Outcome), Refusal))]
-async fn reattach(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {
+    responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn reattach(desk: Desk, Body(body): Body<Options>) -> Result<Placed, ApiError> {
     desk.place(Action::Reattach, body).await
 }
 
 /// Moves what lies on keys outside the wallet's rings into them.
 #[utoipa::path(post, path = "/v1/wallet/migrate", tag = "wallet", request_body = Options, params(Keyed), security(("token" = [])),
-    responses((status = OK, body = Outcome), Refusal))]
-async fn migrate(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {
+    responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn migrate(desk: Desk, Body(body): Body<Options>) -> Result<Placed, ApiError> {
     desk.place(Action::Migrate, body).await
 }
 
 /// Divides one output into several, with a payment to the wallet itself.
 #[utoipa::path(post, path = "/v1/wallet/outputs/split", tag = "wallet", request_body = Split, params(Keyed), security(("token" = [])),
-    responses((status = OK, body = Outcome), Refusal))]
-async fn split(desk: Desk, Body(body): Body<Split>) -> Reply<Outcome> {
+    responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn split(desk: Desk, Body(body): Body<Split>) -> Result<Placed, ApiError> {
     let Split { asset, parts, output, fee_rate, dry_run, agreed } = body;
     desk.place(Action::Split { asset, output, parts }, Options { fee_rate, dry_run, agreed }).await
 }
 
 /// Joins several outputs into one, with a payment to the wallet itself.
 #[utoipa::path(post, path = "/v1/wallet/outputs/merge", tag = "wallet", request_body = Merge, params(Keyed), security(("token" = [])),
-    responses((status = OK, body = Outcome), Refusal))]
-async fn merge(desk: Desk, Body(body): Body<Merge>) -> Reply<Outcome> {
+    responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn merge(desk: Desk, Body(body): Body<Merge>) -> Result<Placed, ApiError> {
     let Merge { asset, outputs, fee_rate, dry_run, agreed } = body;
     desk.place(Action::Merge { asset, outputs }, Options { fee_rate, dry_run, agreed }).await
 }
@@ -162,11 +187,12 @@ pub(super) type Id = Result<Path<u64>, PathRejection>;
 ///
 /// A live quote ends as by its `withdraw`. A limit order stops, and all of its quotes and lots end.
 #[utoipa::path(post, path = "/v1/wallet/history/{id}/cancel", tag = "wallet", request_body = Options,
-    params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
-async fn cancel(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome> {
+    params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn cancel(desk: Desk, id: Id, Body(body): Body<Options>) -> Result<Placed, ApiError> {
     let market = desk.market.clone();
     let outcome = desk.place(Action::Cancel(id.map_err(bad_request)?.0), body).await?;
-    if matches!(&outcome.0, Outcome::Placed(item) if item.expires.is_some() || item.order.is_some())
+    if let Placement::Done(done) = &outcome.0
+        && matches!(&**done, Outcome::Placed(item) if item.expires.is_some() || item.order.is_some())
     {
         market.drain().await;
     }
@@ -175,7 +201,7 @@ async fn cancel(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome>
 
 /// Replaces an item's unconfirmed transaction with one that pays more.
 #[utoipa::path(post, path = "/v1/wallet/history/{id}/bump", tag = "wallet", request_body = Options,
-    params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
-async fn bump(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome> {
+    params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn bump(desk: Desk, id: Id, Body(body): Body<Options>) -> Result<Placed, ApiError> {
     desk.place(Action::Bump(id.map_err(bad_request)?.0), body).await
 }

@@ -22,14 +22,16 @@ impl From<Error> for ApiError {
             BadRequest(_) | BadSeed(_) | BadAddress(_) | BadAmount(_) | BadOffer(_) => {
                 StatusCode::BAD_REQUEST
             }
-            BadDescriptors(_) => StatusCode::BAD_REQUEST,
+            BadDescriptors(_) | BadPsbt(_) => StatusCode::BAD_REQUEST,
             Locked | WatchOnly | WrongPassphrase => StatusCode::FORBIDDEN,
-            NoWallet | NotFound(_) => StatusCode::NOT_FOUND,
+            NoWallet | NotFound(_) | NoUnsignedOrder(_) => StatusCode::NOT_FOUND,
             WalletExists | WrongState(_) | OrderHeld(_) | Changed(_) | KeyReused
             | KeyUsedElsewhere(_) | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired => {
                 StatusCode::CONFLICT
             }
-            NoFreshAddress { .. } | Crossed(_) => StatusCode::CONFLICT,
+            NoFreshAddress { .. } | Crossed(_) | StalePsbt(_) | OtherOrder(_) => {
+                StatusCode::CONFLICT
+            }
             EventsExpired => StatusCode::GONE,
             OfferUnknown
             | InsufficientTokens { .. }
@@ -37,6 +39,7 @@ impl From<Error> for ApiError {
             | NoCoinToBump { .. }
             | TooManyInputs
             | Unsafe(_)
+            | AlteredPsbt(_)
             | BadFile(_) => StatusCode::UNPROCESSABLE_ENTITY,
             Unsynced | BookUnknown | Rescanning(_) | MissedBlocks(_) => {
                 StatusCode::SERVICE_UNAVAILABLE

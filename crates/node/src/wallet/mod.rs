@@ -271,12 +271,15 @@ impl Purse {
     }
 
     /// The same without waiting for the search.
-    async fn consult<T: Send + 'static>(
+    pub(crate) async fn consult<T: Send + 'static>(
         &self,
-        read: impl Fn(&Wallet, Option<&Error>) -> Result<T, Error> + Copy + Send + 'static,
+        read: impl Fn(&Wallet, Option<&Error>) -> Result<T, Error> + Clone + Send + 'static,
     ) -> Result<T, Error> {
-        let result = match self.serve(move |wallet, _| read(wallet, None)).await {
-            Err(Error::Unsynced) => self.with_file(move |_, file| read(file.saved()?, None)).await,
+        let (read_current, read_saved) = (read.clone(), read.clone());
+        let result = match self.serve(move |wallet, _| read_current(wallet, None)).await {
+            Err(Error::Unsynced) => {
+                self.with_file(move |_, file| read_saved(file.saved()?, None)).await
+            }
             result => result,
         };
         match result {

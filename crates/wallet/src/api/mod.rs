@@ -8,6 +8,7 @@ mod holdings;
 mod keys;
 mod ladder;
 mod orders;
+mod outside;
 
 use std::fmt;
 
@@ -20,6 +21,7 @@ pub use self::holdings::*;
 pub use self::keys::*;
 pub use self::ladder::*;
 pub use self::orders::*;
+pub use self::outside::*;
 use crate::amount::excerpt;
 
 /// A whole number of the smallest unit, as a string. It is negative for what leaves the wallet.

@@ -1,8 +1,87 @@
 //! Watch-only wallets, and the orders that an outside signer signs for them.
 
-use kestrel_wallet::{Action, Error};
+use bitcoin::bip32::Xpriv;
+use bitcoin::key::Secp256k1;
+use bitcoin::{Amount, NetworkKind, Psbt, Sequence, TapSighashType};
+use kestrel_ledger::{Payload, find_nonce};
+use kestrel_wallet::api::{Activity, Holding, Outcome, Placement, State, Units, UnsignedOrder};
+use kestrel_wallet::limits::MAX_UNSIGNED_ORDERS;
+use kestrel_wallet::{Action, Error, Order, Returned, Review, Signer, read_psbts};
 
-use crate::trader::{figures, market, send};
+use crate::trader::{COIN, TOKENS, Trader, figures, market, offer_of, sell, send};
+use crate::world::{MARK, World};
+
+const NOW: u64 = 1_800_000_000;
+
+/// A watch-only wallet, its original, and another trader.
+fn watched_market() -> (World, Trader, Trader, Trader) {
+    let (mut world, owner, other) = market();
+    let watcher = owner.watched(&mut world);
+    (world, watcher, owner, other)
+}
+
+impl Trader {
+    fn ask(&mut self, world: &World, order: impl Into<Order>) -> Result<Placement, Error> {
+        let placement = self.wallet.place_or_prepare(&world.shown(), NOW, &order.into(), true);
+        self.save();
+        placement
+    }
+
+    #[track_caller]
+    fn prepare(&mut self, world: &World, order: impl Into<Order>) -> UnsignedOrder {
+        let Placement::Unsigned(unsigned) = self.ask(world, order).unwrap() else {
+            panic!("placed")
+        };
+        unsigned
+    }
+
+    fn sign(&self, world: &World, order: &UnsignedOrder) -> Vec<Psbt> {
+        let (signer, mut psbts) = (Signer::new(&self.seed(), 1), psbts_of(order));
+        psbts.iter_mut().for_each(|psbt| signer.sign_psbt(&world.network, psbt).unwrap());
+        psbts
+    }
+
+    fn signed(&mut self, world: &World, order: impl Into<Order>) -> Vec<Psbt> {
+        let unsigned = self.prepare(world, order);
+        self.sign(world, &unsigned)
+    }
+
+    fn submit(&mut self, world: &mut World, psbts: &[Psbt]) -> Result<Activity, Error> {
+        let outcome = match self.wallet.identify(psbts, None, None)? {
+            Returned::Placed(id) => return self.wallet.activity(id),
+            Returned::Waiting { number, .. } => {
+                self.wallet.place_signed(&world.shown(), NOW + 60, number, psbts)
+            }
+        };
+        self.flush(world);
+        let Outcome::Placed(item) = outcome? else { panic!("a preview") };
+        self.wallet.activity(item.id).inspect(|item| assert_eq!(item.rejected, None))
+    }
+
+    /// The node restarts while the signer has the order.
+    fn place_outside(&mut self, world: &mut World, order: impl Into<Order>) -> Activity {
+        let psbts = self.signed(world, order);
+        self.restart(world);
+        self.sync(world);
+        self.submit(world, &psbts).unwrap()
+    }
+}
+
+fn psbts_of(order: &UnsignedOrder) -> Vec<Psbt> {
+    read_psbts(&order.psbts.join("\n")).unwrap()
+}
+
+fn timed_offer(seconds: u32) -> Action {
+    Action::Sell { tokens: Units(50), price: Units(7_000), seconds: Some(seconds) }
+}
+
+#[track_caller]
+fn assert_refused<T>(result: Result<T, Error>, code: &str, cause: &str) {
+    let error = result.err().expect(cause);
+    assert!(error.code() == code && error.to_string().contains(cause), "{cause}: {error:?}");
+}
+
+type Tampering = fn(&mut Psbt);
 
 #[test]
 fn a_watch_only_wallet_has_the_balances_of_its_original_and_no_seed() {
@@ -25,5 +104,277 @@ fn a_watch_only_wallet_has_the_balances_of_its_original_and_no_seed() {
         assert_eq!(watcher.wallet.info().descriptors, owner.wallet.info().descriptors);
         assert_eq!(watcher.wallet.vault(), Err(Error::WatchOnly));
         assert_eq!(watcher.order(&mut world, send(&to.token_address, 1)), Err(Error::WatchOnly));
+    }
+}
+
+#[test]
+fn every_kind_of_order_is_signed_outside() {
+    let (mut world, mut watcher, mut owner, mut other) = watched_market();
+    let (world, to) = (&mut world, other.wallet.receive(false));
+    let (_, offer) = other.list(world, 100, 9_000);
+    watcher.sync(world);
+    let split = Action::Split { asset: Holding::Coin, output: None, parts: 3 };
+    let merge = Action::Merge { asset: Holding::Coin, outputs: Vec::new() };
+    let orders = [
+        send(&to.token_address, 70),
+        send(&to.coin_address, 5_000),
+        Action::Take(offer),
+        split,
+        merge,
+        sell(30, 4_000),
+        timed_offer(600),
+    ];
+    let [.., sold, timed] = orders.map(|order| {
+        let first = watcher.place_outside(world, order);
+        let bumped = watcher.place_outside(world, Action::Bump(first.id));
+        assert!(bumped.id == first.id && bumped.fee > first.fee);
+        world.mine(1);
+        watcher.sync(world);
+        bumped
+    });
+    other.sync(world);
+    other.place(world, Action::Take(offer_of(&sold)));
+    let ending = watcher.wallet.open_endings().pop().unwrap();
+    let cancelled = [sell(20, 4_000), send(&to.token_address, 1)].map(|order| {
+        let id = watcher.place_outside(world, order).id;
+        watcher.place_outside(world, Action::Cancel(id));
+        world.mine(10);
+        watcher.sync(world);
+        id
+    });
+    world.send(ending.transaction().clone()).unwrap();
+    world.mine(1);
+    owner.sync(world);
+    watcher.sync(world);
+    assert_eq!(
+        [cancelled[0], cancelled[1], timed.id].map(|id| watcher.state(id)),
+        [State::Cancelled; 3]
+    );
+    assert_eq!(watcher.balance(world).tokens.spendable, TOKENS.into());
+    assert_eq!(figures(watcher.balance(world)), owner.balance(world));
+}
+
+#[test]
+fn an_altered_or_unsigned_psbt_is_refused_and_loses_nothing() {
+    let (mut world, mut watcher, _, mut other) = watched_market();
+    let unsigned = watcher.prepare(&world, sell(70, 9_000));
+    let (good, sent) = (watcher.sign(&world, &unsigned), world.offered.len());
+    let tamperings: [(usize, Tampering, &str); 9] = [
+        (
+            0,
+            |psbt| psbt.unsigned_tx.output[3].value -= Amount::ONE_SAT,
+            "output 3 has another amount",
+        ),
+        (0, |psbt| psbt.unsigned_tx.output.swap(0, 1), "output 0 pays another address"),
+        (
+            0,
+            |psbt| psbt.unsigned_tx.output[2].script_pubkey.as_mut_bytes()[8] ^= 1,
+            "token amounts",
+        ),
+        (0, |psbt| psbt.unsigned_tx.input[0].previous_output.vout += 7, "other coins"),
+        (0, |psbt| psbt.unsigned_tx.input[0].sequence = Sequence::MAX, "sequence"),
+        (0, |psbt| psbt.inputs[1].witness_utxo = psbt.inputs[0].witness_utxo.clone(), "misstates"),
+        (
+            0,
+            |psbt| psbt.inputs[1].tap_key_sig = psbt.inputs[0].tap_key_sig,
+            "input 1 of PSBT 1 is not this",
+        ),
+        (1, |psbt| psbt.unsigned_tx.output[0].value = Amount::ONE_SAT, "another amount"),
+        (
+            1,
+            |psbt| psbt.inputs[0].tap_key_sig.as_mut().unwrap().sighash_type = TapSighashType::All,
+            "PSBT 2",
+        ),
+    ];
+    for (at, tamper, cause) in tamperings {
+        let mut psbts = good.clone();
+        tamper(&mut psbts[at]);
+        assert_refused(watcher.submit(&mut world, &psbts), "altered_psbt", cause);
+    }
+    let mut wrong_type = good.clone();
+    let input = &mut wrong_type[0].inputs[0];
+    (input.tap_key_sig, input.sighash_type) = (None, Some(TapSighashType::None.into()));
+    let master = Xpriv::new_master(NetworkKind::Test, &*watcher.seed().bytes()).unwrap();
+    wrong_type[0].sign(&master, &Secp256k1::new()).unwrap();
+    assert_refused(watcher.submit(&mut world, &wrong_type), "altered_psbt", "was asked for");
+    assert_refused(watcher.submit(&mut world, &psbts_of(&unsigned)), "bad_psbt", "is not signed");
+    assert_refused(watcher.submit(&mut world, &good[..1]), "bad_psbt", "number 2 is missing");
+    assert_refused(other.submit(&mut world, &good), "other_order", "no unsigned order");
+    let second = watcher.prepare(&world, sell(71, 9_000)).unsigned;
+    assert_refused(watcher.wallet.identify(&good, Some(second), None), "other_order", "not for 2");
+    assert_eq!(world.offered.len(), sent);
+    watcher.submit(&mut world, &good).unwrap();
+    assert_refused(
+        watcher.wallet.identify(&good, Some(second), None),
+        "other_order",
+        "has placed item",
+    );
+}
+
+#[test]
+fn a_psbt_outlasts_blocks_deposits_and_orders_on_other_coins() {
+    let (mut world, mut watcher, _, mut other) = watched_market();
+    let to = other.wallet.receive(false).coin_address;
+    let first = watcher.signed(&world, send(&to, 5_000));
+    for coin in [COIN / 10, 2 * COIN] {
+        world.pay(&watcher.wallet.receive(false).coin_script, coin, 0);
+    }
+    world.mine(20);
+    watcher.sync(&mut world);
+    let second = watcher.signed(&world, send(&to, COIN / 2));
+    for psbts in [second, first] {
+        assert_eq!(watcher.submit(&mut world, &psbts).unwrap().state, State::Pending);
+    }
+}
+
+#[test]
+fn a_stale_psbt_is_refused_with_the_cause() {
+    let (mut world, mut watcher, mut owner, mut other) = watched_market();
+    let (world, to) = (&mut world, other.wallet.receive(false).coin_address);
+    let stale = |watcher: &mut Trader, world: &mut World, psbts: &[Psbt], cause| {
+        watcher.sync(world);
+        assert_refused(watcher.submit(world, psbts), "stale_psbt", cause);
+        assert!(world.transaction(psbts[0].unsigned_tx.compute_txid()).is_none());
+    };
+    let (listed, offer) = other.list(world, 100, 9_000);
+    watcher.sync(world);
+    let [purchase, ended, rival] = [Action::Take(offer), timed_offer(30), send(&to, 6_000)]
+        .map(|order| watcher.signed(world, order));
+    other.place(world, Action::Cancel(listed));
+    world.mine(1);
+    stale(&mut watcher, world, &purchase, "taken, cancelled");
+    stale(&mut watcher, world, &ended, "was to end");
+
+    let payment = watcher.place_outside(world, send(&to, 5_000)).id;
+    stale(&mut watcher, world, &rival, "would now replace");
+    let child = watcher.signed(world, send(&to, 7_000));
+    watcher.place_outside(world, Action::Bump(payment));
+    stale(&mut watcher, world, &child, "has been replaced");
+    world.mine(1);
+    watcher.sync(world);
+    let payment = watcher.place_outside(world, send(&to, 5_000)).id;
+    let [bump, cancellation] =
+        [Action::Bump(payment), Action::Cancel(payment)].map(|order| watcher.signed(world, order));
+    watcher.place_outside(world, send(&to, 8_000));
+    stale(&mut watcher, world, &cancellation, "would now replace");
+    world.mine(1);
+    stale(&mut watcher, world, &bump, "is mined");
+
+    let overtaken = watcher.signed(world, send(&to, 9_000));
+    owner.sync(world);
+    owner.place(world, send(&to, 10_000));
+    world.mine(1);
+    stale(&mut watcher, world, &overtaken, "is mined");
+}
+
+#[test]
+fn a_key_holds_before_and_after_the_signature_and_in_the_original() {
+    let (mut world, mut watcher, mut owner, mut other) = watched_market();
+    let to = other.wallet.receive(true);
+    let payment = Order::from(send(&to.coin_address, 5_000));
+    let preview =
+        watcher.wallet.place(&world.shown(), NOW, &Order { dry_run: true, ..payment.clone() });
+    let Ok(Outcome::Preview(preview)) = preview else { panic!("{preview:?}") };
+    watcher.wallet.declare_only_copy(&world.shown()).unwrap();
+    for key in [preview.key.unwrap().to_string(), "rent".into()] {
+        let order = Order { key: Some(key), ..payment.clone() };
+        let unsigned = watcher.prepare(&world, order.clone());
+        watcher.restart(&world);
+        watcher.sync(&mut world);
+        assert_eq!(watcher.prepare(&world, order.clone()), unsigned);
+        let another = Order { action: send(&to.coin_address, 5_001), ..order.clone() };
+        assert_eq!(watcher.ask(&world, another), Err(Error::KeyReused));
+        let psbts = watcher.sign(&world, &unsigned);
+        let item = watcher.submit(&mut world, &psbts).unwrap();
+        assert_eq!(watcher.submit(&mut world, &psbts), Ok(item.clone()));
+        assert_eq!(watcher.ask(&world, order), Ok(Outcome::Placed(item).into()));
+        world.mine(1);
+        watcher.sync(&mut world);
+    }
+    owner.sync(&mut world);
+    owner.place(&mut world, Order { key: preview.key.map(String::from), ..payment });
+    world.mine(1);
+    assert_eq!(world.payments_to(&to.coin_script), 2);
+}
+
+#[test]
+fn only_so_many_orders_wait_and_a_discarded_one_is_not_placed() {
+    let (mut world, mut watcher, ..) = watched_market();
+    let first = watcher.signed(&world, sell(1, 9_000));
+    for tokens in 2..=MAX_UNSIGNED_ORDERS as u64 {
+        watcher.prepare(&world, sell(tokens, 9_000));
+    }
+    assert_refused(watcher.ask(&world, sell(99, 9_000)), "wrong_state", "discard some");
+    watcher.wallet.discard_unsigned(1).unwrap();
+    assert_refused(watcher.submit(&mut world, &first), "stale_psbt", "order 1 was discarded");
+    watcher.prepare(&world, sell(99, 9_000));
+}
+
+#[test]
+fn the_signer_shows_what_a_lying_node_hides_or_refuses_it() {
+    let (world, mut watcher, _, mut other) = watched_market();
+    let (signer, to) = (Signer::new(&watcher.seed(), 1), other.wallet.receive(false));
+    let review = |psbt: &Psbt| signer.review(&world.network, psbt);
+    let leaving = |psbt: &Psbt| {
+        let Ok(Review::Transaction { outputs, fee, .. }) = review(psbt) else { panic!("refused") };
+        (
+            Vec::from_iter(
+                outputs
+                    .into_iter()
+                    .filter(|paid| !paid.own)
+                    .map(|paid| (paid.address, paid.tokens.0)),
+            ),
+            fee,
+        )
+    };
+    let unsigned = watcher.prepare(&world, send(&to.token_address, 70));
+    let payment = psbts_of(&unsigned).remove(0);
+    assert_eq!(leaving(&payment), (vec![(to.token_address.clone(), 70)], unsigned.fee));
+    let mut false_change = payment.clone();
+    false_change.unsigned_tx.output[1].script_pubkey = to.token_script;
+    find_nonce(&mut false_change.unsigned_tx, MARK).unwrap();
+    assert_eq!(leaving(&false_change).0[1], (to.token_address, 930));
+
+    let offer = psbts_of(&watcher.prepare(&world, sell(30, 4_000))).remove(1);
+    assert!(matches!(
+        review(&offer),
+        Ok(Review::Offer { tokens: Units(30), price: Units(4_000), .. })
+    ));
+    let give_remainder: Tampering = |psbt| {
+        let amounts = vec![(1, kestrel_ledger::Tokens(1))];
+        psbt.unsigned_tx.output[2].script_pubkey =
+            Payload::Transfer { amounts, remainder: 0 }.script(0);
+        find_nonce(&mut psbt.unsigned_tx, MARK).unwrap();
+    };
+    let tamperings: [(&Psbt, Tampering, &str); 8] = [
+        (&payment, give_remainder, "would leave this wallet"),
+        (&payment, |psbt| _ = find_nonce(&mut psbt.unsigned_tx, !MARK), "mark"),
+        (&payment, |psbt| psbt.unsigned_tx.output[2].value = Amount::ONE_SAT, "burns"),
+        (
+            &payment,
+            |psbt| psbt.inputs[0].tap_key_origins.clear(),
+            "neither this wallet's nor signed",
+        ),
+        (
+            &payment,
+            |psbt| psbt.inputs[0].sighash_type = Some(TapSighashType::None.into()),
+            "kind of signature",
+        ),
+        (
+            &offer,
+            |psbt| psbt.unsigned_tx.output[0].script_pubkey.as_mut_bytes()[9] ^= 1,
+            "would not go to this wallet",
+        ),
+        (
+            &offer,
+            |psbt| psbt.inputs[0].non_witness_utxo.as_mut().unwrap().input.clear(),
+            "how many tokens",
+        ),
+        (&offer, |psbt| psbt.inputs[0].tap_key_origins.clear(), "none of its inputs"),
+    ];
+    for (psbt, tamper, cause) in tamperings {
+        let mut psbt = psbt.clone();
+        tamper(&mut psbt);
+        assert_refused(signer.sign_psbt(&world.network, &mut psbt), "unsafe", cause);
     }
 }

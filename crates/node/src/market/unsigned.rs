@@ -1,0 +1,93 @@
+//! A watch-only wallet's unsigned orders over HTTP, and the PSBTs that come back for them.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use kestrel_wallet::api::{Activity, Nothing, Outcome, SignedOrder, UnsignedOrders};
+use kestrel_wallet::{Action, Error, Returned, Side, Terms, read_psbts};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Market;
+use super::orders::Id;
+use crate::limits::PSBT_BODY_BYTES;
+use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
+
+pub(super) fn routes() -> OpenApiRouter<Market> {
+    OpenApiRouter::new().routes(routes!(unsigned)).routes(routes!(discard)).routes(routes!(signed))
+}
+
+/// The orders that wait for an outside signer, with their PSBTs.
+#[utoipa::path(get, path = "/v1/wallet/unsigned", tag = "wallet", security(("token" = [])),
+    responses((status = OK, body = UnsignedOrders), Refusal))]
+async fn unsigned(State(market): State<Market>) -> Reply<UnsignedOrders> {
+    let (purse, time) = (&market.0.purse, market.0.purse.time());
+    purse.reply(move |wallet, ledger| wallet.unsigned_orders(ledger, time)).await
+}
+
+/// Forgets an unsigned order, and gives those that are left. A PSBT that is already signed stays valid on the chain.
+#[utoipa::path(post, path = "/v1/wallet/unsigned/{id}/discard", tag = "wallet", params(("id" = u64, Path)),
+    security(("token" = [])), responses((status = OK, body = UnsignedOrders), Refusal))]
+async fn discard(
+    State(market): State<Market>,
+    id: Id,
+    _: Body<Option<Nothing>>,
+) -> Reply<UnsignedOrders> {
+    let (Path(number), time) = (id.map_err(bad_request)?, market.0.purse.time());
+    let discard = market.0.purse.reply(move |wallet, ledger| {
+        wallet.ready_to_sign(ledger)?;
+        wallet.discard_unsigned(number)?;
+        wallet.unsigned_orders(ledger, time)
+    });
+    discard.await
+}
+
+/// Places an unsigned order with the signatures in its PSBTs, after checking it again at the present block.
+///
+/// Repeating the call gives the same item. It refuses with `bad_psbt`, `altered_psbt`, `stale_psbt` or `other_order`.
+#[utoipa::path(post, path = "/v1/wallet/signed", tag = "wallet", request_body = SignedOrder, params(Keyed),
+    security(("token" = [])), responses((status = OK, body = Activity), Refusal))]
+async fn signed(
+    State(market): State<Market>,
+    headers: HeaderMap,
+    Body(SignedOrder { psbts, unsigned, allow_crossing }): Body<SignedOrder, PSBT_BODY_BYTES>,
+) -> Reply<Outcome> {
+    let (purse, key) = (&market.0.purse, idempotency_key(&headers)?);
+    let psbts = read_psbts(&psbts.joined())?;
+    purse.let_search_catch_up().await;
+    let identify = {
+        let psbts = psbts.clone();
+        move |wallet: &kestrel_wallet::Wallet| wallet.identify(&psbts, unsigned, key.as_deref())
+    };
+    let first_look = identify.clone();
+    // These two need no write, so a repeat gets its item even if the disk has failed since.
+    let (order, may_cross) = match purse.consult(move |wallet, _| first_look(wallet)).await? {
+        Returned::Placed(id) => {
+            return Ok(Json(Outcome::Placed(
+                purse.consult(move |wallet, _| wallet.activity(id)).await?,
+            )));
+        }
+        Returned::Waiting { order, may_cross, .. } => (order, may_cross || allow_crossing),
+    };
+    purse.admit_key(order.key.clone(), Some(order.action.clone())).await?;
+    let compared = match order.action {
+        Action::Sell { tokens, price, .. } if !may_cross => {
+            market.await_book().await;
+            Some((market.best_rows().await, Terms::new(Side::Sell, tokens, price)?))
+        }
+        _ => None,
+    };
+    if market.is_unheard(&order.action).await {
+        return Err(Error::Unsynced.into());
+    }
+    let time = purse.time();
+    // Another call may have placed it meanwhile.
+    let place = purse.reply(move |wallet, ledger| match identify(wallet)? {
+        Returned::Placed(id) => wallet.activity(id).map(Outcome::Placed),
+        Returned::Waiting { number, .. } => {
+            compared.map_or(Ok(()), |(rows, terms)| rows.check_offer(wallet, terms))?;
+            wallet.place_signed(ledger, time, number, &psbts)
+        }
+    });
+    place.await
+}

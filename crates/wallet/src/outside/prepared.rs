@@ -1,0 +1,226 @@
+//! What the wallet saves of an order while that is with its signer.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Psbt, Transaction, Txid};
+use serde::{Deserialize, Serialize};
+
+use super::stale::Footing;
+use crate::activity::Role;
+use crate::api::{Preview, Units, UnsignedOrder};
+use crate::check::Net;
+use crate::draft::Funded;
+use crate::graph::spends;
+use crate::order::Item;
+use crate::plan::Plan;
+use crate::{Action, Error, Network, Offer, Order, PreviewKey};
+
+/// The unsigned orders, by their numbers.
+#[derive(Default)]
+pub(crate) struct Waiting {
+    orders: BTreeMap<u64, Prepared>,
+    /// The transactions of those that wait no more, so that a refusal can name the true cause.
+    ended: BTreeMap<Txid, u64>,
+    newest: u64,
+}
+
+impl Waiting {
+    pub fn push(&mut self, prepared: Prepared) {
+        self.newest += 1;
+        self.orders.insert(self.newest, prepared);
+    }
+
+    pub fn remove(&mut self, number: u64) -> Option<()> {
+        self.ended.insert(self.orders.remove(&number)?.transaction().compute_txid(), number);
+        Some(())
+    }
+
+    pub fn ended(&self, txid: &Txid) -> Option<u64> {
+        self.ended.get(txid).copied()
+    }
+
+    pub fn newest(&self) -> u64 {
+        self.newest
+    }
+
+    pub fn get(&self, number: u64) -> Result<&Prepared, Error> {
+        self.orders.get(&number).ok_or(Error::NoUnsignedOrder(number))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &Prepared)> {
+        self.orders.iter().map(|(number, prepared)| (*number, prepared))
+    }
+
+    /// The one order that has an idempotency key.
+    pub fn under(&self, key: Option<&str>) -> Option<(u64, &Prepared)> {
+        self.iter().find(|(_, prepared)| key.is_some() && prepared.key.as_deref() == key)
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = OutPoint> {
+        self.orders.values().flat_map(|prepared| spends(prepared.transaction()))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Prepared {
+    time: u64,
+    action: SavedAction,
+    fee_rate: Option<f64>,
+    key: Option<String>,
+    pub(super) may_cross: bool,
+    /// The tokens and the coin of its preview.
+    legs: [Units; 2],
+    item: Item,
+    role: Role,
+    psbt: SavedPsbt,
+    fee: u64,
+    rate: u64,
+    change: bool,
+    least: Net,
+    is_sweep: bool,
+    stops: Vec<u64>,
+    pub(super) footing: Footing,
+    /// It has no signature yet.
+    pub(super) offer: Option<Offer>,
+    ending: Option<SavedPsbt>,
+}
+
+impl Prepared {
+    pub(super) fn new(
+        (time, order, may_cross): (u64, &Order, bool),
+        (plan, preview, footing): (Plan, &Preview, Footing),
+        offer: Option<Offer>,
+        ending: Option<Psbt>,
+    ) -> Self {
+        let Plan {
+            item,
+            role,
+            funded: Funded { psbt, fee, rate, change },
+            least,
+            is_sweep,
+            stops,
+            ..
+        } = plan;
+        Self {
+            time,
+            action: SavedAction(order.action.tidied()),
+            fee_rate: order.fee_rate,
+            key: order.key.clone(),
+            may_cross,
+            legs: [preview.tokens, preview.coin],
+            item,
+            role,
+            psbt: SavedPsbt(psbt),
+            fee,
+            rate,
+            change,
+            least,
+            is_sweep,
+            stops,
+            footing,
+            offer,
+            ending: ending.map(SavedPsbt),
+        }
+    }
+
+    pub(super) fn order(&self) -> Order {
+        Order { fee_rate: self.fee_rate, key: self.key.clone(), ..self.action.0.clone().into() }
+    }
+
+    /// Whether an order with its key is a repeat. A key that names a coin holds at any fee.
+    pub(super) fn is_for(&self, order: &Order) -> bool {
+        Vec::from(self.action.clone()) == Vec::from(SavedAction(order.action.tidied()))
+            && (self.fee_rate == order.fee_rate
+                || PreviewKey::binding_of(self.key.as_deref()).is_some())
+    }
+
+    /// The plan of its transaction, without the offer that rests on that.
+    pub(super) fn plan(&self) -> Plan {
+        let Self { fee, rate, change, least, is_sweep, .. } = *self;
+        let funded = Funded { psbt: self.psbt.0.clone(), fee, rate, change };
+        Plan {
+            least,
+            is_sweep,
+            stops: self.stops.clone(),
+            ..Plan::of(self.item.clone(), self.role, funded)
+        }
+    }
+
+    pub(super) fn transaction(&self) -> &Transaction {
+        &self.psbt.0.unsigned_tx
+    }
+
+    pub(super) fn spends(&self, coin: &OutPoint) -> bool {
+        spends(self.transaction()).any(|from| from == *coin)
+    }
+
+    pub(super) fn ending(&self) -> Option<Psbt> {
+        self.ending.clone().map(|ending| ending.0)
+    }
+
+    /// All that its signer must sign.
+    pub(super) fn psbts(&self, network: &Network) -> Vec<Psbt> {
+        let offer = self.offer.as_ref().map(|offer| offer.psbt(network, self.transaction()));
+        [self.psbt.0.clone()].into_iter().chain(offer).chain(self.ending()).collect()
+    }
+
+    pub(super) fn describe(
+        &self,
+        unsigned: u64,
+        psbts: Vec<String>,
+        stale: Option<String>,
+    ) -> UnsignedOrder {
+        let title = match self.action.0 {
+            Action::Send { .. } => "payment".into(),
+            Action::Sell { .. } => "offer".into(),
+            Action::Take(_) => "purchase".into(),
+            Action::Reattach => "recovery".into(),
+            Action::Cancel(id) => format!("cancellation of item {id}"),
+            Action::Bump(id) => format!("higher fee for item {id}"),
+            Action::Migrate => "migration".into(),
+            Action::Split { .. } => "split".into(),
+            Action::Merge { .. } => "merge".into(),
+        };
+        let to = if let Item::New { to, .. } = &self.item { to.clone() } else { None };
+        let (time, [tokens, coin], fee) = (self.time, self.legs, self.fee.into());
+        UnsignedOrder { unsigned, time, title, tokens, coin, fee, to, psbts, stale }
+    }
+}
+
+/// It is saved as BIP174's bytes, which no upgrade of a library changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "Vec<u8>", try_from = "Vec<u8>")]
+struct SavedPsbt(Psbt);
+
+impl From<SavedPsbt> for Vec<u8> {
+    fn from(SavedPsbt(psbt): SavedPsbt) -> Self {
+        psbt.serialize()
+    }
+}
+
+impl TryFrom<Vec<u8>> for SavedPsbt {
+    type Error = bitcoin::psbt::Error;
+
+    fn try_from(bytes: Vec<u8>) -> Result<Self, Self::Error> {
+        Psbt::deserialize(&bytes).map(Self)
+    }
+}
+
+/// An offer with no end encodes without its last field, so a `None` follows every action.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "Vec<u8>", try_from = "Vec<u8>")]
+struct SavedAction(Action);
+
+impl From<SavedAction> for Vec<u8> {
+    fn from(SavedAction(action): SavedAction) -> Self {
+        postcard::to_stdvec(&(action, None::<u32>)).expect("plain data always encodes")
+    }
+}
+
+impl TryFrom<Vec<u8>> for SavedAction {
+    type Error = postcard::Error;
+
+    fn try_from(bytes: Vec<u8>) -> Result<Self, Self::Error> {
+        postcard::from_bytes(&bytes).map(Self)
+    }
+}

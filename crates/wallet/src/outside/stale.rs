@@ -1,0 +1,93 @@
+//! Whether a saved order still does what its owner agreed to. New blocks, deposits and fee estimates
+//! change nothing of that, so a signer may take days.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{Transaction, Txid};
+use serde::{Deserialize, Serialize};
+
+use super::Prepared;
+use crate::check::Checked;
+use crate::coins::{Coins, Line};
+use crate::graph::spends;
+use crate::order::fee_rate;
+use crate::{Action, Error, Ledger, Wallet, utc};
+
+/// What a transaction was meant to replace, and the doubtful ones that it was meant to rest on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Footing {
+    evicted: BTreeSet<Txid>,
+    doubts: BTreeSet<Txid>,
+}
+
+impl Wallet {
+    pub(super) fn footing(&self, tx: &Transaction) -> Footing {
+        Footing {
+            evicted: self.graph.evicted_by(spends(tx)).into_iter().collect(),
+            doubts: self.view().doubts(spends(tx).map(|from| from.txid)),
+        }
+    }
+
+    /// Passes a saved transaction through the gate at the present block, if its order could still be placed.
+    pub(super) fn check_again(
+        &self,
+        ledger: &dyn Ledger,
+        time: u64,
+        prepared: &Prepared,
+    ) -> Result<Checked, Error> {
+        let order = prepared.order();
+        self.check_footing(prepared, &order.action).map_err(Error::WrongState)?;
+        let end =
+            prepared.ending().map(|psbt| psbt.unsigned_tx.lock_time.to_consensus_u32().into());
+        if let Some(end) = end.filter(|&end| end <= time) {
+            return Err(Error::WrongState(format!("the offer was to end at {}", utc(end))));
+        }
+        self.coin_of_order(&order.action, order.key.as_deref())?;
+        if let Action::Take(offer) = &order.action {
+            self.draft_take(ledger, offer)?;
+        } else if order.action.is_amendment() {
+            self.plan(
+                ledger,
+                (time, &order.action),
+                order.fee_rate.map(fee_rate).transpose()?,
+                None,
+            )?;
+        }
+        self.check_plan(ledger, &prepared.plan())
+    }
+
+    fn check_footing(&self, prepared: &Prepared, action: &Action) -> Result<(), String> {
+        let (tx, then) = (prepared.transaction(), &prepared.footing);
+        let name = |txid: Txid| {
+            let item = self.graph.txs[&txid].activity;
+            item.map_or(format!("transaction {txid}"), |id| format!("item {id}"))
+        };
+        if let Some((txid, _)) = spends(tx).find_map(|from| self.graph.mined_spender(&from)) {
+            return Err(format!("{} is mined, and has spent one of its coins", name(txid)));
+        }
+        let now = self.footing(tx);
+        if let Some(&txid) = now.evicted.difference(&then.evicted).next() {
+            return Err(format!("it would now replace a later transaction, of {}", name(txid)));
+        }
+        let is_dead = |from: bitcoin::OutPoint| {
+            self.graph.txs.get(&from.txid).is_some_and(|parent| parent.dead)
+        };
+        if spends(tx).any(is_dead) || !now.doubts.is_subset(&then.doubts) {
+            return Err("it spends from a transaction that has been replaced or refused".into());
+        }
+        let worst = match action {
+            Action::Cancel(_) | Action::Bump(_) => return Ok(()),
+            Action::Sell { .. } | Action::Take(_) => Line::Contested,
+            _ => Line::Spendable,
+        };
+        let coins = Coins::of(self);
+        match coins
+            .outputs()
+            .iter()
+            .any(|(coin, line)| *line > worst && prepared.spends(&coin.outpoint))
+        {
+            true => Err("one of its coins now waits for a block".into()),
+            false => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! PSBTs as signers write them and people paste them.
+
+use bitcoin::base64::Engine;
+use bitcoin::base64::alphabet::STANDARD;
+use bitcoin::base64::engine::general_purpose::{GeneralPurpose, NO_PAD};
+use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::hex::FromHex;
+use bitcoin::{Psbt, Transaction};
+
+use crate::Error;
+use crate::limits::MAX_PSBTS;
+use crate::typed::unwrapped;
+
+/// How every PSBT starts, in each encoding.
+const BASE64_MAGIC: &str = "cHNidP8";
+const HEX_MAGIC: &str = "70736274ff";
+/// Letters of a note may follow a PSBT. They decode to bytes after its end, which nothing reads.
+const BASE64: GeneralPurpose =
+    GeneralPurpose::new(&STANDARD, NO_PAD.with_decode_allow_trailing_bits(true));
+
+/// Every PSBT in a text, in base64 or hex, however its lines are broken and whatever notes surround it. A
+/// finished transaction in hex, which some signers give, counts as its PSBT.
+pub fn read_psbts(text: &str) -> Result<Vec<Psbt>, Error> {
+    let text = unwrapped(text).replace("\\/", "/");
+    let lower = text.to_ascii_lowercase();
+    let base64 = runs(&text, BASE64_MAGIC, |c| c.is_ascii_alphanumeric() || "+/".contains(c))
+        .map(|run| BASE64.decode(&run[..run.len() - usize::from(run.len() % 4 == 1)]).ok());
+    let hex = runs(&lower, HEX_MAGIC, |c| c.is_ascii_hexdigit())
+        .map(|run| Vec::from_hex(&run[..run.len() / 2 * 2]).ok());
+    let psbts = base64.chain(hex).map(|bytes| Psbt::deserialize(&bytes?).ok());
+    let finished = text.split(',').filter_map(|part| deserialize_hex(part).ok()).map(from_finished);
+    let refusal = |cause: &str| Err(Error::BadPsbt(cause.into()));
+    match psbts.chain(finished).take(MAX_PSBTS + 1).collect::<Option<Vec<_>>>() {
+        None => refusal("it is damaged or cut short, or is not of PSBT version 0"),
+        Some(psbts) if psbts.is_empty() => {
+            refusal("there is none in this text; in base64 a PSBT starts with cHNidP8")
+        }
+        Some(psbts) if psbts.len() > MAX_PSBTS => {
+            refusal(&format!("give at most {MAX_PSBTS} at a time"))
+        }
+        Some(psbts) => Ok(psbts),
+    }
+}
+
+/// The parts of a text that start with `magic`, and go on in its alphabet.
+fn runs(text: &str, magic: &str, is_digit: fn(char) -> bool) -> impl Iterator<Item = String> {
+    let run =
+        move |rest: &str| magic.chars().chain(rest.chars().take_while(|&c| is_digit(c))).collect();
+    text.split(magic).skip(1).map(run)
+}
+
+fn from_finished(mut tx: Transaction) -> Option<Psbt> {
+    let witnesses =
+        Vec::from_iter(tx.input.iter_mut().map(|input| std::mem::take(&mut input.witness)));
+    let mut psbt = Psbt::from_unsigned_tx(tx).ok()?;
+    for (input, witness) in psbt.inputs.iter_mut().zip(witnesses) {
+        input.final_script_witness = Some(witness);
+    }
+    Some(psbt)
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::consensus::encode::serialize_hex;
+    use bitcoin::{OutPoint, Witness};
+
+    use super::*;
+    use crate::draft::{input, output, transaction};
+
+    #[test]
+    fn psbts_are_read_as_people_keep_them() {
+        // Each length ends its base64 differently.
+        for bytes in 40..43 {
+            let mut tx = transaction(
+                vec![input(OutPoint::null())],
+                vec![output(1, vec![0xff; bytes].into())],
+            );
+            tx.input[0].witness = Witness::from_slice(&[[1; 64]]);
+            let psbt = from_finished(tx.clone()).unwrap();
+            let letters = Vec::from_iter(psbt.to_string().chars());
+            let mailed =
+                letters.chunks(64).map(|line| format!("> {}\r\n", String::from_iter(line)));
+            for (text, count) in [
+                (format!("\u{feff}\"{psbt}\"\n"), 1),
+                (format!("Here it is:\n{}\nBest wishes", String::from_iter(mailed)), 1),
+                (psbt.serialize_hex().to_uppercase() + "\ndone", 1),
+                (serialize_hex(&tx), 1),
+                (format!("{psbt}\n{psbt}"), 2),
+                (format!(r#"{{"psbts": ["{psbt}", "{psbt}"]}}"#).replace('/', "\\/"), 2),
+            ] {
+                assert_eq!(read_psbts(&text), Ok(vec![psbt.clone(); count]), "{text}");
+            }
+            let (text, cause) =
+                (psbt.to_string(), |text: &str| read_psbts(text).unwrap_err().to_string());
+            assert!(cause(&text[..text.len() - 20]).contains("cut short"));
+            assert!(cause(&text[1..]).contains("none in this text"));
+            assert!(cause(&text.repeat(MAX_PSBTS + 1)).contains("at most"));
+        }
+    }
+}
