@@ -436,6 +436,8 @@ pub(crate) const USUAL_BUNDLE_BYTES: usize = 100_000;
 pub(crate) const FIRST_RATE: u64 = 500_000;
 /// The bytes a second that a node's own line is assumed to carry until it has carried more.
 pub(crate) const SLOWEST_LINE: u64 = 125_000;
+/// A sample of that line's rate has the bytes of at least this many messages.
+pub(crate) const MESSAGES_PER_SAMPLE: u64 = 16;
 /// The least that is asked of a peer at once, however slow it seems.
 pub(crate) const LEAST_WINDOW_BYTES: usize = 32_000;
 /// A second copy of a piece is asked for only if it should save at least this much time.
@@ -539,11 +541,15 @@ pub const MAX_RUN_PART_BYTES: usize =
 /// Ranges of spans, of each form, in one `HoldsRuns`.
 pub const MAX_OFFERED_RANGES: usize = 128;
 /// The size assumed for a part until a run has come.
-pub(crate) const USUAL_RUN_PART_BYTES: usize = 26_000;
+pub(crate) const USUAL_RUN_PART_BYTES: usize = 30_000;
 /// What a bare run, and a proven one, usually takes of its bundles' bytes.
 pub(crate) const RUN_BYTES_PERCENT: [u32; 2] = [92, 30];
 /// How many runs the download may be ahead of the ledger, within `AHEAD_BYTES`.
-pub(crate) const AHEAD_RUNS: usize = 16;
+pub(crate) const AHEAD_RUNS: usize = 20;
+/// However long runs are, it may be one ahead for every so many suppliers, within these bounds. Each
+/// supplier needs parts of its own to send.
+pub(crate) const SUPPLIERS_PER_RUN: usize = 10;
+pub(crate) const LEAST_AHEAD_RUNS: [usize; 2] = [2, 5];
 /// How many of those are read from the node's own log before their turn.
 pub(crate) const LOADED_AHEAD_RUNS: u32 = 3;
 /// Parts of runs that are not complete. Honest peers never bring this many.

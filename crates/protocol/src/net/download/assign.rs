@@ -117,7 +117,7 @@ impl Scheduler {
         // Runs go further ahead of the ledger than bundles do, and the line must not fall idle after the last.
         let is_in_tail = |height: u32| self.tail_after.is_some_and(|last| height > last);
         whole.retain(|height| *height <= last.min(fork + self.lookahead()) || is_in_tail(*height));
-        whole.extend(self.runs.keys());
+        whole.extend(self.runs_within_memory());
         whole.sort_unstable();
         whole.dedup();
         heights.extend(whole);
@@ -129,7 +129,7 @@ impl Scheduler {
         let urgent_to = newest.map_or(0, |(height, _)| height.saturating_sub(self.lookahead() / 2));
         let asked_runs = self.runs.iter().rev().find(|(_, it)| it.requests().next().is_some());
         let urgent_to = asked_runs.map_or(urgent_to, |(last, _)| {
-            last.saturating_sub(self.runs_ahead() / 3 * RUN_BLOCKS).max(urgent_to)
+            last.saturating_sub(self.runs_ahead().div_ceil(3) * RUN_BLOCKS).max(urgent_to)
         });
         let is_idle = self.alarm.reached(out.now, self.downlink.full_until);
         for race_to in [urgent_to].into_iter().chain(is_idle.then_some(u32::MAX)) {

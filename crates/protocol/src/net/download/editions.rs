@@ -92,11 +92,18 @@ impl Editions {
         })
     }
 
-    /// The mean size of the leading edition's parts.
+    pub fn leading_bytes(&self) -> usize {
+        self.leading_part_sizes().sum()
+    }
+
+    fn leading_part_sizes(&self) -> impl Iterator<Item = usize> {
+        let parts = self.leading().into_iter().flat_map(|edition| self.parts[&edition].values());
+        parts.map(|(_, chunks)| chunks.iter().map(Bytes::len).sum())
+    }
+
+    /// The size of the leading edition's longest part. Its first parts have proofs, and can be far shorter.
     pub fn part_bytes(&self) -> Option<usize> {
-        let leading = self.leading()?;
-        let (_, bytes) = self.sizes().find(|(edition, _)| *edition == leading)?;
-        bytes.checked_div(self.parts[&leading].len())
+        self.leading_part_sizes().max()
     }
 
     /// Drops these parts of an edition, and returns their senders.

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use crate::limits::{FIRST_RATE, HEDGE_AFTER, LEAST_WINDOW_BYTES, SLOWEST_LINE, USUAL_SLICE_BYTES};
+use crate::limits::{
+    FIRST_RATE, HEDGE_AFTER, LEAST_WINDOW_BYTES, MESSAGES_PER_SAMPLE, SLOWEST_LINE,
+    USUAL_SLICE_BYTES,
+};
 
 /// Recent bytes over the time that they took. Each sample leaves three quarters of the past.
 ///
@@ -100,6 +103,7 @@ pub(super) struct Downlink {
     bytes: u64,
     busy: Duration,
     delivered_at: Duration,
+    longest_message: usize,
     /// The line counts as full until then, when the next part would be well overdue.
     pub full_until: Duration,
 }
@@ -108,12 +112,15 @@ impl Downlink {
     pub fn on_delivery(&mut self, now: Duration, due: Duration, bytes: usize) {
         self.busy += now.saturating_sub(due.max(self.delivered_at));
         (self.bytes, self.delivered_at) = (self.bytes + bytes as u64, now);
-        if self.busy >= HEDGE_AFTER {
+        self.longest_message = self.longest_message.max(bytes);
+        // Messages count only once they are whole, so a few long ones that end together look like a quick line.
+        let is_even = self.bytes >= bytes as u64 * MESSAGES_PER_SAMPLE;
+        if self.busy >= HEDGE_AFTER && (is_even || self.bytes_per_second == 0) {
             let rate = self.bytes * 1_000 / self.busy.as_millis() as u64;
             self.bytes_per_second = self.bytes_per_second.max(rate);
             (self.bytes, self.busy) = (0, Duration::ZERO);
         }
-        self.full_until = now + self.time_for(bytes) * 2;
+        self.full_until = now + self.time_for(self.longest_message) * 3;
     }
 
     pub fn time_for(self, bytes: usize) -> Duration {

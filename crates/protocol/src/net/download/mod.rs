@@ -29,8 +29,8 @@ pub(crate) use self::supplier::Supplier;
 use self::wanted::Wanted;
 use self::wanted_run::WantedRun;
 use crate::limits::{
-    AHEAD_BLOCKS, AHEAD_BYTES, DELIVERY_TIMEOUT, FRESH_BLOCKS, MAX_STRIKES, POOL_BLOCKS, POOL_TIME,
-    RUN_PARTS, USUAL_BUNDLE_BYTES, USUAL_RUN_PART_BYTES,
+    AHEAD_BLOCKS, AHEAD_BYTES, DELIVERY_TIMEOUT, FRESH_BLOCKS, GLOSSARY_PARTS, MAX_STRIKES,
+    POOL_BLOCKS, POOL_TIME, RUN_PARTS, USUAL_BUNDLE_BYTES, USUAL_RUN_PART_BYTES,
 };
 use crate::outbox::Outbox;
 use crate::sync::replay::Replay;
@@ -107,7 +107,7 @@ impl Scheduler {
     pub fn new() -> Self {
         Self {
             bundle_bytes: USUAL_BUNDLE_BYTES,
-            run_bytes: USUAL_RUN_PART_BYTES * RUN_PARTS,
+            run_bytes: USUAL_RUN_PART_BYTES * (RUN_PARTS - GLOSSARY_PARTS),
             part_bytes: USUAL_RUN_PART_BYTES,
             ..Self::default()
         }

@@ -31,7 +31,7 @@ impl Scheduler {
         let Some(row) = Self::row_at(&mut self.runs, &mut self.stocking, height) else { return };
         for proven in [true, false] {
             let attempt = row.attempt_mut(proven);
-            let bytes = attempt.editions.part_bytes().unwrap_or(self.part_bytes);
+            let bytes = attempt.editions.part_bytes().unwrap_or(0).max(self.part_bytes);
             for request in &mut attempt.requests {
                 if let Some(supplier) = self.suppliers.get_mut(&request.to) {
                     request.enqueue(now, supplier, request.pieces.len(), bytes);
@@ -57,7 +57,7 @@ impl Scheduler {
         };
         let Some(proven) = row.favoured else { return false };
         let (now, run, is_stocked) = (out.now, row.id(proven), row.lacking.is_empty());
-        let bytes = row.attempt(proven).editions.part_bytes().unwrap_or(self.part_bytes);
+        let bytes = row.attempt(proven).editions.part_bytes().unwrap_or(0).max(self.part_bytes);
         let owed: usize = self.suppliers.values().map(|it| it.backlog.bytes).sum();
         let own_queue = self.downlink.time_for(owed.saturating_sub(bytes));
         let margin = race_margin(out, bytes);
@@ -146,6 +146,16 @@ impl Scheduler {
         }
         self.on_progress(out.now, None);
         self.bound_unchecked_bytes();
+    }
+
+    /// The last heights of the rows whose parts may be asked for. Rows are made before the length of runs is
+    /// known, and a first one that is late must not let the others grow until they are dropped.
+    pub(super) fn runs_within_memory(&self) -> impl Iterator<Item = u32> {
+        self.runs.iter().scan(0, |held, (&last, row)| {
+            let fits = *held <= UNCHECKED_RUN_BYTES / 2;
+            *held += row.favoured.map_or(0, |proven| row.attempt(proven).editions.leading_bytes());
+            fits.then_some(last)
+        })
     }
 
     /// Liars could each fill memory with an edition of their own that they never complete.

@@ -12,8 +12,9 @@ use super::supplier::Supplier;
 use super::wanted_run::{Check, WantedRun};
 use super::{DownloadEvent, Scheduler, View};
 use crate::limits::{
-    AHEAD_BYTES, AHEAD_RUNS, FAR_BEHIND_BLOCKS, FRESH_BLOCKS, HEDGE_AFTER, LEAST_GAIN,
-    LOADED_AHEAD_RUNS, PART_BYTES, RUN_BYTES_PERCENT, RUN_PARTS, SETTLED_BLOCKS,
+    AHEAD_BYTES, AHEAD_RUNS, FAR_BEHIND_BLOCKS, FRESH_BLOCKS, HEDGE_AFTER, LEAST_AHEAD_RUNS,
+    LEAST_GAIN, LOADED_AHEAD_RUNS, PART_BYTES, RUN_BYTES_PERCENT, RUN_PARTS, SETTLED_BLOCKS,
+    SUPPLIERS_PER_RUN,
 };
 use crate::outbox::Outbox;
 use crate::sync::tree::blocks_after;
@@ -130,7 +131,10 @@ impl Scheduler {
 
     /// How many runs the download may run ahead of the ledger.
     pub fn runs_ahead(&self) -> u32 {
-        (AHEAD_BYTES / self.run_bytes).clamp(2, AHEAD_RUNS) as u32
+        let suppliers =
+            self.suppliers.values().filter(|supplier| !supplier.is_on_standby()).count();
+        let least = (suppliers / SUPPLIERS_PER_RUN).clamp(LEAST_AHEAD_RUNS[0], LEAST_AHEAD_RUNS[1]);
+        (AHEAD_BYTES / self.run_bytes).clamp(least, AHEAD_RUNS) as u32
     }
 
     /// Makes the table match what the ledger lacks, and what peers and the node's own log have.
