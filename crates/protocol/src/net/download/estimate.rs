@@ -127,3 +127,19 @@ impl Downlink {
         Duration::from_millis(bytes as u64 * 1_000 / self.bytes_per_second.max(SLOWEST_LINE))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_messages_that_end_together_do_not_pass_for_a_quick_line() {
+        // Ten flows share 1 MB/s, so their messages end within half a second in every 1.6 s.
+        let mut downlink = Downlink::default();
+        for message in 0..100 {
+            let now = Duration::from_millis(message / 10 * 1_600 + 1_150 + message % 10 * 50);
+            downlink.on_delivery(now, Duration::ZERO, 160_000);
+        }
+        assert!((900_000..1_500_000).contains(&downlink.bytes_per_second), "{downlink:?}");
+    }
+}

@@ -284,6 +284,15 @@ fn editions_that_are_never_completed_cannot_fill_memory() {
 }
 
 #[test]
+fn long_runs_wait_for_a_late_first_one_and_are_not_fetched_only_to_be_dropped() {
+    let mut node = CatchUp::behind(1, 600);
+    node.hear(0, Message::HoldsRuns(proven(4..19)));
+    let calls = std::cell::Cell::new(0);
+    node.serve_with(500_000, |_, _| (calls.replace(calls.get() + 1) < 300).then_some(TRUE));
+    assert!((2 * LEADING..128).contains(&node.parts.len()), "{} parts", node.parts.len());
+}
+
+#[test]
 fn a_run_that_is_withheld_is_soon_fetched_as_bundles() {
     let mut node = CatchUp::behind(3, 50);
     node.hear(0, Message::HoldsRuns(proven([0])));
