@@ -40,6 +40,18 @@ In a storm of 150 nodes with 5 providers, rules like the chosen ones took cable'
 
 What is left is the half of the relays' uplinks that stands idle. A relay's estimate is 70 to 80% of its line, and it can serve only those few neighbours that are behind it.
 
+A later count, at a quarter of the rate, showed whose uplinks those are. Punched relays with over 200 blocks sent 61% of their lines. Those with fewer sent 13%, and they had over half of the capacity. So the idle lines
+belong to newcomers that have nothing to give yet. [Two more options](attempts/storm-steering.patch) gained nothing. These runs have 375 nodes and 200,000 entries, and [interim runs](interim-runs.md), at about 18.2 KB a block.
+
+| Option | Cable's median | p99 on cable, DSL and mobile |
+|---|---|---|
+| No change | 10.6 | 15.4, 19.3, 28.4 |
+| An introducer draws six relays, and prefers one that has caught up | 12.2 | 17.2, 17.7, 31.7 |
+| **[Fewer second copies](interim-runs.md#second-copies)** | 10.9 | 16.3, 18.6, 31.2 |
+| Nearly that, and nodes with over 40 Mbit/s of uplink claim 15 s more of waiting | 10.7 | 17.8, 19.0, 31.4 |
+
+The third row may be slightly worse than the first, which one run cannot show. It was kept for the full night. The storm has not been run again at its full rate.
+
 ## With one provider stopped
 
 The same storm took 37.6, 37.6 and 44.3 s, on a ledger of 50,000 entries at 22.7 KB a block. Each wallet's lookups then take 1,065 KB in place of 35 KB.
@@ -47,10 +59,18 @@ Providers sent only 665 Mbit/s of history, against 1,185, and the median wallet 
 
 ## A full night is bound by its bytes
 
-`full-night` at 200 nodes takes 37.6, 38.4 and 111 s, against a target of 10, 26 and 75 s. A node receives 139 MB, which takes the three lines 11, 37 and 111 s.
+`full-night` at 200 nodes took 37.6, 38.4 and 111 s, against a target of 10, 26 and 75 s. A node receives 139 MB, which takes the three lines 11, 37 and 111 s.
 Cable's median is 13 s. Its p99 is the one node without UDP: a TCP flow carries about 1.8 Mbit/s at that loss, and the fleet has only 20 dialable relays.
 
-Of the 139 MB, runs are 85 MB, bundles 39 MB, and 15 MB are never used. Names gain nothing, since full blocks replace a ledger of 50,000 entries within a run. The bundles and the unused bytes are the next step, and we have not traced them.
+Of the 139 MB, runs are 85 MB, bundles 39 MB, and 15 MB are never used. Names gain nothing, since full blocks replace a ledger of 50,000 entries within a run.
+
+| `full-night`, 200 nodes, mean MB | Runs | Bundles | Unused | Cable's median | Slowest on cable, DSL and mobile |
+|---|---|---|---|---|---|
+| Before | 84.7 | 38.9 | 14.1 | 12.8 s | 37, 38, 109 s |
+| [Interim runs](interim-runs.md) | 92.9 | 19.8 | 13.3 | 11.7 s | 31, 35, 97 s |
+| **That, and fewer second copies** | 93.2 | 15.1 | 7.9 | 10.8 s | 23, 32, 95 s |
+
+The runs alone take the three lines 7.5, 25 and 75 s, so the target leaves room for nothing else. Most of the bundles are the 22 blocks after the release. Their span has the token's genesis, and so has no run.
 
 With 80 dialable relays and 250 blocks, cable without UDP took up to 16.7 s, where the median was 6.4 s. About half of that went on the bundles at the two ends, since each comes whole over one flow.
 Four times the lookahead, with all 48 further hosts in use, gave 13.8 s. It was not kept, for its memory.

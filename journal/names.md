@@ -89,6 +89,7 @@ These are mean KB for one node, from `kestrel lab model scenarios/home-wake.toml
 
 **So a night misses 18 KB, and its two ends bound it.** About 50 blocks come without proofs, and take 4.4 MB where proven runs would take 0.8 MB. Without that waste a night would cost 18.2 KB a block.
 From reading the code, there are two causes. A node takes no proof within 16 blocks of the tip, and relays that started from the release have no run of its span. A node that starts inside a proven span also fetches that glossary.
+[Interim runs](interim-runs.md) have since removed most of that.
 
 ## Other catch-ups
 
@@ -104,7 +105,7 @@ These are single modelled runs with names, at full size. In the smaller fleets, 
 The first row is of a later build, and its nodes took 3.6 MB of bundles in place of 1.9 MB. That has not been traced. The weekend's slowest cable node had no UDP, and cable's median was 6.0 s.
 
 **The last row flatters names.** The model leaves the unmarked transactions out of all but the last 4,096 blocks. Every coin in the older ones therefore comes from a token transaction, whose txid has a name.
-At the weekend's bytes for a run, that row would be about 17 KB, and 42, 133 and 400 s.
+At the weekend's bytes for a run, that row would be about 17 KB, and 42, 133 and 400 s. The model has since been [corrected](interim-runs.md#the-bare-past).
 
 On real processes with real proofs, four of 20 nodes returned after 360 blocks, and received 23.0 KB a block before and 14.5 KB after. That world had 200,000 entries, and only 100 other transactions
 in a block, to shorten the proving. The machine was saturated, so its waits say nothing. On the folders that the build without names had made, the build with names served and took their runs, at 22.7 KB a block.
