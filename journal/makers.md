@@ -17,6 +17,10 @@ A first version sent that ping with every request, which gained nothing and gave
 Commands preview first, and would have waited twice. Remembering who was silent would bring back the old fault, that the taker's own outage hides the best makers. So the next order inherits only the pings that are still open,
 which say that a maker is silent up to this moment.
 
+`cargo test --test launch makers -- --ignored --nocapture --test-threads 1` measures this and the next section on real processes. On loopback, on a saturated machine, six purchases took 0.07 to 0.14 s,
+and 1.48 to 1.53 s past three frozen makers, by the API or by a command with its preview. In the model's home world a live swap has a p50 of 0.60 s and a p99 of 1.14 s. Sleepers were not played there.
+The sum suggests that the slowest lines are near the target of 2.5 s, less the connection that the ping has opened.
+
 ## Keeping chains apart
 
 Six takers got 62 to 79 fills from a maker with 12 outputs, and then all of its stock was `waiting`. The first guess was one taker with a long chain. That is real, but the simulated floor
@@ -31,11 +35,13 @@ gave the same figures with no such taker, once each had several coins.
 
 Each coin of a taker can pay for 21 swaps in a block, so six takers with one coin each can't pass 126.
 
-| Coins of each taker | Fills in the simulated floor, before | Real nodes beside `litecoind`, now |
+| Coins of each taker | Fills in the simulated floor, before | Real nodes beside `litecoind`, now, in two runs |
 |---|---|---|
-| 1 | 126 | 126 |
-| 2 | 105, and the ask is gone | 232 |
-| 4 | 71, and the ask is gone | 241 |
+| 1 | 126 | 126, 126 |
+| 2 | 105, and the ask is gone | 232, 232 |
+| 4 | 71, and the ask is gone | 241, 221 |
+
+The four changes were measured only together. The second and the fourth have tests of their own. A stock in one output still waits whole after a taker with a long chain.
 
 ## A ladder
 

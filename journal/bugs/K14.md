@@ -18,7 +18,7 @@ Six cases are fixed:
 - The maker gave a share although no provider would give it a verdict on the taker's coins. It now first asks them about a made-up coin, and says `Wait` unless one answers
   (`a_prompt_taker_pays_nothing_if_the_makers_providers_give_no_verdict`). A swap so takes one more round trip from the maker to its quickest provider, with the time to connect. Each provider gets at most one more lookup a second from a maker.
 
-Each case that is left costs the taker at most its swap's fee.
+Each case that is left costs the taker at most its swap's fee, and nothing if its order [has another row](stalled-order-stops.md).
 
 No fix is possible if the maker crashes, or loses every honest provider, between its answer from them and the signed swap. The maker hears the same before its share whether or not that will happen.
 Afterwards it hears nothing whether the taker's coins exist or are made up, and signing for made-up ones would let a free request use up its quote and its fee budget.

@@ -185,6 +185,7 @@ impl Trading {
         }
         self.counter.poll(turn);
         self.orders.poll(turn);
+        // The last order's pings stay open only while they are polled.
         RollCall::inherit(turn).bequeath(turn);
         self.canceller.poll(turn);
         self.publisher.poll(turn, &self.counter);

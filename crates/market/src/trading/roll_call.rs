@@ -124,13 +124,15 @@ impl RollCall {
         ping.poll(turn).map(|is_answered| !is_answered)
     }
 
-    /// The same, but a maker that is overdue counts as absent already.
+    /// The same, but a maker that is overdue counts as absent already. After a pause of this node, its
+    /// answer may only be waiting to be read.
     fn is_silent(&mut self, turn: &mut Turn, fill: &Fill) -> Poll<bool> {
         let (is_absent, began) =
             (self.is_absent(turn, fill), self.ping_of(fill).map(|ping| ping.began));
         match (is_absent, began, &self.own_line) {
             (Poll::Pending, Some(began), &OwnLine::RoundTrip(time))
-                if turn.has_reached(began + OVERDUE_AFTER.max(OVERDUE_ROUND_TRIPS * time)) =>
+                if !turn.was_paused_after(began)
+                    && turn.has_reached(began + OVERDUE_AFTER.max(OVERDUE_ROUND_TRIPS * time)) =>
             {
                 Poll::Ready(true)
             }

@@ -29,11 +29,12 @@ fn six_takers_who_keep_ordering_get_120_fills_in_a_block() {
         floor.mine();
         (floor.outcome(), is_listed)
     });
-    println!("{fills:?}");
+
     assert!(
         fills
             .iter()
-            .all(|&((fills, cancelled), is_listed)| fills >= 120 && cancelled == 0 && is_listed)
+            .all(|&((fills, cancelled), is_listed)| fills >= 120 && cancelled == 0 && is_listed),
+        "{fills:?}"
     );
 }
 

@@ -157,3 +157,18 @@ fn a_slow_maker_is_waited_for_if_the_takers_own_line_is_slow_or_no_other_row_wil
         assert_eq!(floor.order(purchase(100, limit)).unwrap().price, Some(Units(price)));
     }
 }
+
+#[test]
+fn a_pause_of_the_takers_node_makes_no_maker_overdue() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].trader.list(&mut floor.world, 100, 10_500);
+    floor.mine();
+    floor.run(seconds(5.0));
+    floor.nodes[MAKER].delay = seconds(0.8);
+    floor.nodes[TAKER].trading.order(Side::Buy, purchase(100, 11_000), None);
+    floor.run(seconds(0.5));
+    floor.now += seconds(3.0);
+    floor.turn(TAKER);
+    floor.run(seconds(30.0));
+    assert_eq!(floor.results.pop().unwrap().unwrap().price, Some(Units(10_000)));
+}
