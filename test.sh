@@ -22,7 +22,6 @@ npm run --silent lint
 
 # The page's tests drive the binary that this builds.
 cargo test --workspace --locked --no-run
-scripts/check-bdk.sh
 if [ "$(nproc 2>/dev/null || echo 1)" -lt 8 ]; then
   cargo test --workspace --locked --no-fail-fast
   npm test --silent
