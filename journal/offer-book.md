@@ -53,3 +53,21 @@ The gain was not measured apart: the machine was saturated before and after.
 
 A row that could not be reached was at first hidden for two blocks whatever happened. That also hid a maker who had merely
 restarted, so a new sheet now forgives two failures.
+
+## A busy market's news
+
+With 240 traders at work, [20,000 real nodes](scale.md#the-home-world-on-a-bad-day) saturated machines that followed blocks without traders. On one machine with 40 traders, a relay
+that did not trade took 2 to 3% of a core, and a leaf under 0.6%. The profile was flat, and signatures were about 1% of it. So the cost is the number of notes:
+each relay told each of its 16 carriers every 400 ms, and heard each id from all of them.
+
+Carriers now take turns. These figures are from the market's test swarm, with 300 relays that each dial 8, 40 ms each way, and 12.5 new listings a second:
+
+| Announcements a second, to all carriers | All notes that a relay sends each second | A listing reaches half the relays | And 99% |
+|---|---|---|---|
+| No limit | 59 | 0.64 s | 1.04 s |
+| 10 | 23 | 0.96 s | 1.44 s |
+| **5** | **14** | **1.12 s** | **2.16 s** |
+| 2.5 | 8 | 1.76 s | 3.12 s |
+
+Five keeps most of the saving for half a second at the median. That delay grows with the logarithm of the swarm, so by arithmetic it is about one second for the whole fleet.
+A quiet market stays within the burst, and is as quick as before. Leaving out the ids that a peer has announced itself was not built: in a busy market nearly every note still holds some.

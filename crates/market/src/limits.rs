@@ -94,6 +94,9 @@ pub(crate) const NEWS_INTERVAL: Duration = ms(7);
 pub(crate) const NEWS_GAP: Duration = ms(400);
 pub(crate) const LEAF_NEWS_GAP: Duration = ms(1_000);
 pub(crate) const ENTRY_GAP: Duration = ms(1_000);
+/// A node's announcements to all its carriers: so many at once, and then one in each interval.
+pub(crate) const NOTE_BURST: u32 = 64;
+pub(crate) const NOTE_INTERVAL: Duration = ms(200);
 /// How often a node with listings compares its book with one peer's.
 pub const COMPARE_INTERVAL: Duration = ms(20_000);
 /// A leaf then also names its own listings of up to this age to every carrier.

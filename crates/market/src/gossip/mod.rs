@@ -48,6 +48,7 @@ struct Link {
     given: Allowance,
     /// This node's listings that it has last said it has no room for.
     no_room: BTreeSet<OutPoint>,
+    untold: Option<news::Untold>,
     supply: fetch::Supply,
     comparison: compare::Comparison,
 }

@@ -9,7 +9,10 @@ use kestrel_protocol::{Allowance, PeerId};
 
 use super::Gossip;
 use crate::Id;
-use crate::limits::{BOOK_SLOTS, ENTRY_GAP, HAVE_IDS, LEAF_NEWS_GAP, NEWS_GAP, NEWS_INTERVAL};
+use crate::limits::{
+    BOOK_SLOTS, ENTRY_GAP, HAVE_IDS, LEAF_NEWS_GAP, NEWS_GAP, NEWS_INTERVAL, NOTE_BURST,
+    NOTE_INTERVAL,
+};
 use crate::message::Note;
 
 #[derive(Default)]
@@ -17,10 +20,18 @@ pub(super) struct News {
     /// Largest stake first. An entry waits here once, however often its listing changes.
     waiting: BTreeSet<(Reverse<u64>, OutPoint)>,
     pace: Allowance,
+    /// For the notes to carriers.
+    notes: Allowance,
     next: Duration,
     /// Told to carriers, and not yet to leaves. Those are many, and nobody waits behind them.
     for_leaves: Vec<Id>,
     next_for_leaves: Duration,
+}
+
+/// The news that one carrier has yet to be told.
+pub(super) struct Untold {
+    since: Duration,
+    ids: Vec<Id>,
 }
 
 impl Gossip {
@@ -33,39 +44,69 @@ impl Gossip {
     }
 
     pub(super) fn announce(&mut self, now: Duration) -> Option<Duration> {
-        let News { waiting, pace, next, for_leaves, next_for_leaves } = &mut self.news;
+        if self.has_news() && self.news.next <= now {
+            self.news.next = now + NEWS_GAP;
+            let ids = self.take_news(now);
+            self.tell_carriers(&ids, now);
+            self.news.for_leaves.extend(ids);
+        }
+        let for_leaves = self.tell_leaves(now);
+        self.has_news().then_some(self.news.next).into_iter().chain(for_leaves).min()
+    }
+
+    fn has_news(&self) -> bool {
+        !self.news.waiting.is_empty() || self.links.values().any(|link| link.untold.is_some())
+    }
+
+    fn take_news(&mut self, now: Duration) -> Vec<Id> {
+        let News { waiting, pace, .. } = &mut self.news;
         let mut ids = Vec::new();
-        if !waiting.is_empty() && *next <= now {
-            *next = now + NEWS_GAP;
-            waiting.retain(|(_, outpoint)| {
-                let Some(held) = self.book.kept(outpoint) else { return false };
-                let goes = ids.len() < HAVE_IDS
-                    && held.announced.is_none_or(|at| at + ENTRY_GAP <= now)
-                    && pace.take(now, 1, BOOK_SLOTS as u32, NEWS_INTERVAL);
-                if goes {
-                    ids.push(held.id);
-                    self.book.note_announced(outpoint, now);
-                }
-                !goes
-            });
+        waiting.retain(|(_, outpoint)| {
+            let Some(held) = self.book.kept(outpoint) else { return false };
+            let goes = ids.len() < HAVE_IDS
+                && held.announced.is_none_or(|at| at + ENTRY_GAP <= now)
+                && pace.take(now, 1, BOOK_SLOTS as u32, NEWS_INTERVAL);
+            if goes {
+                ids.push(held.id);
+                self.book.note_announced(outpoint, now);
+            }
+            !goes
+        });
+        ids
+    }
+
+    /// In a busy market carriers take turns, since each hears the same from its other peers. Only
+    /// this node can start its own listings on their way, so those go to all at once.
+    fn tell_carriers(&mut self, ids: &[Id], now: Duration) {
+        let held = |id| self.book.kept(&self.book.named(id)?.outpoint());
+        let has_own = ids.iter().filter_map(held).any(|held| held.is_own);
+        for link in self.links.values_mut().filter(|link| link.carries && !ids.is_empty()) {
+            link.untold.get_or_insert(Untold { since: now, ids: Vec::new() }).ids.extend(ids);
         }
-        for_leaves.extend(&ids);
-        let mut batch = Vec::new();
-        if !for_leaves.is_empty() && *next_for_leaves <= now {
-            (batch, *next_for_leaves) = (std::mem::take(for_leaves), now + LEAF_NEWS_GAP);
-            batch.retain(|id| self.book.named(id).is_some());
+        let mut queue = Vec::from_iter(self.links.iter_mut().filter(|it| it.1.untold.is_some()));
+        queue.sort_by_key(|(_, link)| link.untold.as_ref().map(|untold| untold.since));
+        let notes = &mut self.news.notes;
+        let turns: Vec<_> = (queue.into_iter())
+            .take_while(|_| has_own || notes.take(now, 1, NOTE_BURST, NOTE_INTERVAL))
+            .filter_map(|(&peer, link)| Some((peer, link.untold.take()?.ids)))
+            .collect();
+        for (peer, mut ids) in turns {
+            ids.retain(|id| self.book.named(id).is_some());
+            self.tell_of(peer, &ids);
         }
-        let deadlines = [
-            (!waiting.is_empty()).then_some(*next),
-            (!for_leaves.is_empty()).then_some(*next_for_leaves),
-        ];
-        let listeners = self.links.iter().filter(|(_, link)| link.carries || link.watches);
-        for (peer, carries) in
-            listeners.map(|(peer, link)| (*peer, link.carries)).collect::<Vec<_>>()
-        {
-            self.tell_of(peer, if carries { &ids } else { &batch });
+    }
+
+    fn tell_leaves(&mut self, now: Duration) -> Option<Duration> {
+        if !self.news.for_leaves.is_empty() && self.news.next_for_leaves <= now {
+            self.news.next_for_leaves = now + LEAF_NEWS_GAP;
+            let mut ids = std::mem::take(&mut self.news.for_leaves);
+            ids.retain(|id| self.book.named(id).is_some());
+            let watchers = self.links.iter().filter(|(_, link)| link.watches && !link.carries);
+            for peer in Vec::from_iter(watchers.map(|(&peer, _)| peer)) {
+                self.tell_of(peer, &ids);
+            }
         }
-        deadlines.into_iter().flatten().min()
+        (!self.news.for_leaves.is_empty()).then_some(self.news.next_for_leaves)
     }
 
     /// Nobody compares books with a leaf, so it names its own listings again from time to time: here

@@ -1,5 +1,7 @@
 //! How listings reach the nodes that want them, and no others.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_ledger::Tokens;
@@ -9,6 +11,8 @@ use kestrel_market::{BestRows, Book, Gossip, Listing, Output, Sheet, Stall};
 use kestrel_protocol::PeerId;
 use kestrel_wallet::{Posting, Side, Terms};
 use proptest::prelude::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::stock::{Stock, network};
 use crate::swarm::Swarm;
@@ -74,6 +78,33 @@ fn a_listing_reaches_each_relay_and_watcher_once_and_no_other_leaf() {
         (before, 0)
     );
     assert!(swarm.nodes[watcher].gossip.is_idle());
+}
+
+#[test]
+fn in_a_busy_market_a_relay_sends_few_notes_and_news_still_reaches_all() {
+    const RELAYS: usize = 300;
+    let (mut stock, mut swarm) = (Stock::new(), Swarm::new(RELAYS, 0, 0));
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    (0..8 * RELAYS).for_each(|nth| swarm.connect(nth / 8, rng.random_range(0..RELAYS)));
+    let notes = Rc::new(Cell::new(0));
+    let counter = notes.clone();
+    swarm.passes = Box::new(move |_, _, _| {
+        counter.set(counter.get() + 1);
+        true
+    });
+    // Ten seconds use up the bursts, and the next ten are counted.
+    for number in 0..250 {
+        let listing = stock.listing(number, 10, 1_000);
+        swarm.publish(rng.random_range(0..RELAYS), listing, &stock);
+        swarm.run(&stock, 0.08);
+        if number == 125 {
+            notes.set(0);
+        }
+    }
+    let each_second = notes.get() / RELAYS / 10;
+    assert!(each_second <= 20, "{each_second}");
+    swarm.run(&stock, 3.0);
+    assert_eq!(swarm.listings(), [250; RELAYS]);
 }
 
 #[test]
