@@ -130,6 +130,12 @@ impl Process {
     }
 
     fn on_event(&mut self, event: Event, host: &mut Hardware, context: &mut Context) {
+        let query = match &event {
+            Event::Asked { service: Service::Wallet, body, .. } if host.full_node.is_some() => {
+                query::decode::<Query>(body)
+            }
+            _ => None,
+        };
         let (at, command) = match event {
             Event::Blamed(blame) => {
                 let (provider, evidence) = (blame.provider.into(), blame.evidence.to_string());
@@ -148,19 +154,14 @@ impl Process {
                 }
                 return self.counters.rollbacks += 1;
             }
-            Event::Asked { peer, call, service: Service::Wallet, body, .. }
-                if host.full_node.is_some()
-                    && self.market.is_some()
-                    && let Some(query @ (Query::Submit(_) | Query::Outspends(_))) =
-                        query::decode(&body) =>
+            Event::Asked { peer, call, .. }
+                if self.market.is_some()
+                    && let Some(query @ (Query::Submit(_) | Query::Outspends(_))) = query =>
             {
                 let call = FullNodeCall { run: host.sockets.run(), peer, call, query };
                 return context.note(Note::FullNode(Box::new(call)));
             }
-            Event::Asked { peer, call, service: Service::Wallet, body, .. }
-                if host.full_node.is_some()
-                    && let Some(Query::Submit(transactions)) = query::decode(&body) =>
-            {
+            Event::Asked { peer, call, .. } if let Some(Query::Submit(transactions)) = query => {
                 context.note(Note::Submitted(transactions));
                 let body = Some(query::encode(&Answer::Accepted).into());
                 (context.now + rpc_cost(0), Command::Answer { peer, call, body })
@@ -171,9 +172,9 @@ impl Process {
                     && let Host::Provider(provider) = host.who =>
             {
                 let key = &context.world.keys[provider as usize];
-                let is_rationed =
-                    query::decode(&body).is_some_and(|it: Query| it.is_for_stand_in());
-                let mut body = wallets.answers.get(body, tip, key, context.world);
+                let is_rationed = query.as_ref().is_some_and(Query::is_for_stand_in);
+                let mut body =
+                    query.and_then(|it| wallets.answers.get((it, body), tip, key, context.world));
                 let mut at = context.now + rpc_cost(0);
                 if is_rationed && let Some(bytes) = body.as_ref().map(|it| it.len()) {
                     match self.stand_in_turn(bytes, context.now) {

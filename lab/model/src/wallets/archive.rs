@@ -35,9 +35,14 @@ type Tries = BTreeMap<(u32, BlockId), Option<Arc<Trie>>>;
 type Known = Arc<OnceLock<Option<Bytes>>>;
 
 impl Answers {
-    /// `tip` is that of the provider's full node.
-    pub fn get(&self, body: Bytes, tip: &Chain, key: &SigningKey, world: &World) -> Option<Bytes> {
-        let query = query::decode(&body)?;
+    /// Answers a query that came as `body`. `tip` is that of the provider's full node.
+    pub fn get(
+        &self,
+        (query, body): (Query, Bytes),
+        tip: &Chain,
+        key: &SigningKey,
+        world: &World,
+    ) -> Option<Bytes> {
         if let Query::Addendum { block, .. } = query {
             let digest = Blocks { tip, world }.digest(block.hash);
             let sign = || {
