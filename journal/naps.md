@@ -56,6 +56,8 @@ Four round trips take 0.56 s on a mobile line, and 1.27 MB take 1.07 s, so **the
 | The wallet keeps its lookups, and requests follow the `Hello` | 79 | 2.54 | 3.37 | 0.60 |
 | **And a ping follows each flight for 3 s** | 67 | 2.14 | 2.56 | 0.61 |
 
+The ping does not yet help a lost welcome, because [a caller leaves its first packets unacknowledged](bugs/first-packets-unacknowledged.md).
+
 The first row ran on a busier machine, which the fibre column puts at about 0.1 s. The ping's cost to a provider's processor was not measured, and the model does not play it.
 
 In the model, with 800 nodes of which 320 return, three changes to the swarm together took the p99 from 2.19 to 1.96, and the mobile median from 1.96 to 1.86. The p99 on cable rose from 1.42 to 1.59. They were not measured apart:

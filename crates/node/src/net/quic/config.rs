@@ -53,7 +53,7 @@ fn transport(
     receive_window: u32,
     keep_alive: Duration,
 ) -> Arc<TransportConfig> {
-    // A gap is still reported at once.
+    // A gap is still reported as soon as two packets have followed it.
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into()).max_ack_delay(Some(ACK_DELAY));
     let mut config = TransportConfig::default();
