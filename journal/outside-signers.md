@@ -43,6 +43,7 @@ It can't tell whether a seller's output has its tokens, and says so with each pu
 ## What went wrong
 
 - The first version matched a returned PSBT to its original by their inputs. An offer and its ending spend the same output, so every offer with an end was refused as altered.
+- The second check refused coins that were in a waiting line of the balance. A deposit that a reorganisation has removed can be in no line, so a payment from one passed. Each coin must now be found among the free ones.
 - BDK was expected to sign for any key of an account by its origin. It signs only within its descriptors, and left the offer's chain unsigned. The example now gives each chain a wallet.
 
 ## Left out

@@ -150,10 +150,6 @@ impl Prepared {
         &self.psbt.0.unsigned_tx
     }
 
-    pub(super) fn spends(&self, coin: &OutPoint) -> bool {
-        spends(self.transaction()).any(|from| from == *coin)
-    }
-
     pub(super) fn ending(&self) -> Option<Psbt> {
         self.ending.clone().map(|ending| ending.0)
     }

@@ -81,13 +81,15 @@ impl Wallet {
             _ => Line::Spendable,
         };
         let coins = Coins::of(self);
-        match coins
-            .outputs()
-            .iter()
-            .any(|(coin, line)| *line > worst && prepared.spends(&coin.outpoint))
-        {
-            true => Err("one of its coins now waits for a block".into()),
-            false => Ok(()),
+        let usable = coins.outputs().iter().filter(|(_, line)| *line <= worst);
+        let mut free = BTreeSet::from_iter(usable.map(|(coin, _)| coin.outpoint));
+        if let Action::Migrate = action {
+            let funds = coins.for_migration();
+            free.extend(funds.coin.iter().chain(&funds.tokens).map(|coin| coin.outpoint));
+        }
+        match spends(tx).all(|from| free.contains(&from) || self.own_key(&from).is_none()) {
+            true => Ok(()),
+            false => Err("one of its coins can't be spent now, and may wait for a block".into()),
         }
     }
 }

@@ -378,3 +378,41 @@ fn the_signer_shows_what_a_lying_node_hides_or_refuses_it() {
         assert_refused(signer.sign_psbt(&world.network, &mut psbt), "unsafe", cause);
     }
 }
+
+#[test]
+fn a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin() {
+    let (mut world, mut watcher, _, mut other) = watched_market();
+    let deposit = world.pay(&watcher.wallet.receive(false).coin_script, 3 * COIN, 0);
+    world.mine(1);
+    watcher.sync(&mut world);
+    let psbts = watcher.signed(&world, send(&other.wallet.receive(false).coin_address, 2 * COIN));
+    assert_eq!(psbts[0].unsigned_tx.input[0].previous_output, deposit);
+    world.reorganise(1, Vec::new());
+    watcher.sync(&mut world);
+    assert_eq!(watcher.balance(&world).coin.spendable, COIN.into());
+    assert_eq!(watcher.submit(&mut world, &psbts).unwrap_err().code(), "stale_psbt");
+    world.mine(1);
+    watcher.sync(&mut world);
+    assert_eq!(watcher.submit(&mut world, &psbts).unwrap().state, State::Pending);
+}
+
+#[test]
+fn an_order_that_its_signer_has_had_mined_gets_that_item() {
+    let (mut world, mut watcher, _, mut other) = watched_market();
+    for order in [send(&other.wallet.receive(false).token_address, 5), timed_offer(600)] {
+        let psbts = watcher.signed(&world, order);
+        let mut tx = psbts[0].unsigned_tx.clone();
+        for (input, signed) in tx.input.iter_mut().zip(&psbts[0].inputs) {
+            input.witness = bitcoin::Witness::p2tr_key_spend(&signed.tap_key_sig.unwrap());
+        }
+        world.send(tx).unwrap();
+        world.mine(1);
+        watcher.sync(&mut world);
+        let found = watcher.items()[0].id;
+        assert_eq!(watcher.submit(&mut world, &psbts).unwrap().id, found);
+        assert_eq!(watcher.wallet.unsigned_orders(&world.shown(), NOW).unwrap().orders, []);
+    }
+    assert_eq!(watcher.wallet.open_endings().len(), 1);
+    other.sync(&mut world);
+    other.place(&mut world, Action::Take(offer_of(&watcher.items()[0])));
+}
