@@ -38,6 +38,9 @@ The random test has rivals, crashes, failed saves, disk images, repeats and a ly
 The test also demands that some orders of each kind get filled. That caught a real fault which all the safety checks passed: a seller's share now brings base coin too, and the maker took that input for spent, so no live sale was ever completed after a swap.
 A directed test of a disk image passed even without the line, because both copies chose the same coin. It was removed.
 
+With every guard on, 1,000 seeds passed. In the audit's `limits` run, all seven orders for 600 traded exactly 600 with seed 1, under 77 kills and 8 power cuts. No rule broke in that run, in a second with seed 3, or in `dissent`, whose traders place such orders at random.
+None of that showed that [lots waited for a block](bugs/lots-wait-for-a-block.md) in a wallet with several coins, since the order recovered by itself. The first try on the demo did.
+
 ## What the line costs
 
 - An order's quote serves one taker at a time, and 21 in a block, where a quote with split stock serves 252. Someone who pays for 21 tiny fills can hold it up for a block.
