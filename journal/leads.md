@@ -54,3 +54,8 @@ These concern bad days and the lab:
 This concerns the wallet's search:
 
 - **While a new false dissenter holds the tip back, wallets get no base-coin total at the shown block.** In the model each node then asked relays for about four addenda a second, and got none. Tokens took 64 s, and both totals 127 s. It has not been traced.
+
+These concern [crowds that wake](large-model-runs.md#a-mondays-wakes):
+
+- **If a provider answers no wallet, 110 night wakes a second use up the other providers' ration of openings.** Base-coin totals took 9.5 s at the median after 14 s of that in `storm-wake`. The queue may grow for as long as the crowd lasts.
+- At 110 night wakes a second or more, cable nodes' p99 is 6 to 7 s and their median 2 to 3 s, even when no opening is needed. The cause is unknown.

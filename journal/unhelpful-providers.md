@@ -50,7 +50,7 @@ Parts go by height alone, so neither the time of a merge nor pruning makes hones
 Tests of the searcher missed one fault, which a run with many short naps found. The last 4 to 16 blocks still go by filters, and a node without relays asked one signer for each. With 13 filters, one nearly always went to the liar.
 
 **Providers' lines can't bear 1,100 arrivals a second with either design.** Fourteen lines at 70% leave 110 KB for each arrival, and plain lookups take 60 KB of a night's. So each provider rations help to 4 MB/s.
-By arithmetic, 13 then serve about 180 naps or 80 nights a second. A larger crowd waits for its base-coin totals, and tokens and orders go on. That crowd was not run.
+By arithmetic, 13 then serve about 180 naps or 80 nights a second. A larger crowd waits for its base-coin totals, and tokens and orders go on. [A Monday's rate](large-model-runs.md#a-mondays-wakes) already meets the ration.
 Only relays have the bandwidth for more, and they would have to keep a night's filters.
 
 A node remembers who ignores wallets only in memory. Saving that would be safe, since it only starts proofs sooner, and would gain a nap 1 s. A night's catch-up already hides that second.

@@ -1,0 +1,83 @@
+# The model at full size on a bad day
+
+## The problem
+
+The model once showed a collapse between 40,000 and 60,000 nodes that no smaller run hinted at. The fixes for bad days had been tried with at most 20,000.
+The aim was to run a release, a morning's wakes, a reorganisation, `home-burst` and `late-provider-collapse` with 200,000 nodes in the home world.
+
+Every run here has seed 1. All shared a 32-core machine whose load was between 75 and 600, so a run got about two cores. The same run took from 124 to 156 CPU seconds at different times.
+
+## What a run costs
+
+| Work | Events | Where it was counted |
+|---|---|---|
+| A node's start | 1,100 | The warm-up of `late-provider-collapse` |
+| A mean block, for each node | 350 to 450 | `late-provider-collapse` and `storm-reorg` |
+| A reorganisation, for each node | 2,400 | `storm-reorg` |
+| A wake after a night | About 25,000 | `storm-wake` |
+
+An event took 7 to 14 µs, and a node holds about 150 KB. So a block costs 200,000 nodes about a quarter of a core-hour. By extrapolation, `storm-wake` and `storm-reorg` need 3 to 6 core-hours,
+and `storm-release` over 20. The whole of `home-burst` has 464,000 nodes, and would need about 75 GB.
+
+## Making it cheaper
+
+During a block, half of the time was in the wallet. No other function had over 3% of its own, since every host is cold when its turn comes. The shares below are from the profile; the changes were not timed one by one.
+
+| Share of a block, or bytes of a node | Cause | Change |
+|---|---|---|
+| 18% | Each of a wallet's keys took a general-purpose SipHash and a binary search in each filter | A table of filled buckets, and the `siphasher` crate. About a third of the cost is left |
+| 9% | Asking the ledger about each key built its script on the heap | It is built on the stack |
+| 1.6% | The dialler counted a catch-up's flows in every turn | It counts them when it uses the figure |
+| A quarter of the nodes' allocations | The scheduler drew from sets of slices that fitted whole | It draws only from larger ones |
+| 14 KB | B-tree nodes have room for eleven values, and four tables had large values | The values are boxed |
+| 3% | The model hashed headers again, and worked out the wallet's deadlines in every turn | It reads the hashes that it has, and keeps the deadlines |
+
+All but the last are in the product. `storm-reorg` at 300 and 2,000 nodes and `storm-wake` at 500 gave the same report, byte for byte, before and after.
+
+| `storm-reorg`, 2,000 nodes, one thread | CPU seconds | Before, at about the same time |
+|---|---|---|
+| Most of the changes, with thin LTO and `target-cpu=native` | 115 | 124 and 139, at other times |
+| All of them, and also mimalloc and a profile-guided build | 105 | 156, side by side |
+
+That is a factor of 1.5 at best, in one pair of runs, and part of it is the compiler's. I had hoped for 3. The default build keeps its settings, and the peak memory of that run did not fall by a measurable amount.
+What remains is spread over the scheduler, the dialler and the search, each of which looks at all its peers or providers again after every input.
+
+**A wrong guess.** A small `home-burst` passed 6 GB, and I took that for a leak in the catch-up. The scenario cuts a provider's power, so each of up to 2,000 nodes gets a real store.
+
+## Results
+
+No run had a wrong balance or broke a promise. Waits are p99, in seconds. The burst and the wakes ran with `--size full`, so they had the full rates of arrival for a shorter time.
+
+| Scenario | Nodes | Commit | Waits | Copies | Wall, CPU, memory |
+|---|---|---|---|---|---|
+| `late-provider-collapse` | 10,000 | 7a6e1aa4 | Block 1.24, nap 1.84 | 14.9 | 5 min, 4 min, 1.9 GB |
+| The same | **200,000** | 4a23ba3a | Block 1.33, against 1.5; nap 2.00 | 15.8 | 57 min, 98 min, 30 GB |
+| `home-burst`, 15 s of arrivals | 30,000 | 4a23ba3a's logic | Nap 2.40, against 4; block 1.18; night 6.2, 6.8, 14.6 on cable, DSL and mobile | 16.5 | 36 min, 50 min, 11 GB |
+| `storm-wake`, 14 s of arrivals | 15,000 | 7c68ccc4 | Night **12.6, 14.5, 19.5**, against 2.8, 4.6, 11; block 0.90 | 16.4 | 7 min, 10 min, 6.5 GB |
+| `storm-release`, its first 18 s, small ledger | 1,000 | 45777aa8 | **21.1, 22.7, 37.4**, against 12, 15, 30 | 16.0 | 3 min, 5 min, 3.5 GB |
+
+Only `late-provider-collapse` has finished at full size. The release's row has just the first arrivals on a cold network, whom no relay can help yet.
+
+With a late provider, the busiest provider sent 0.6 Mbit/s at 10,000 nodes and 1.0 at 200,000, and received 0.1 and 0.8. So its load does grow a little with the fleet.
+In the burst, the busiest second of any provider's 100 Mbit/s line was 69 Mbit out and 58 in.
+
+### A Monday's wakes
+
+In `storm-wake` one provider answers no wallet, so every waking wallet needs an opening from another. [Providers ration those](unhelpful-providers.md) to 4 MB/s each, and 110 wakes a second use all of that.
+
+| Night wakes | Commit | Median, both totals | Median, tokens | Cable p99 |
+|---|---|---|---|---|
+| 1.1 a second, 500 nodes, small ledger | 4a23ba3a | 2.3 | 2.2 | 2.9 |
+| 110 a second for 14 s, 15,000 nodes, full ledger | 7c68ccc4 | **9.5** | 2.2 | 12.6 |
+| 110 a second for 45 s, 10,000 nodes, small ledger | 45777aa8 | 3.8 | 2.4 | 8.2 |
+| The same, with that provider stopped instead | 45777aa8 | 2.4 | 2.4 | 7.2 |
+
+I expected the longer run to show a queue that keeps growing, and it did not. Its helpers sent about 0.4 MB for each wake, which is just what the ration allows. In the full world they sent about 0.6 MB.
+The two runs also differ in their commits, so only a long run in the full world can settle it.
+
+The last row shows a second miss, which I did not trace: with no opening at all, the slowest hundredth of cable nodes takes three times the median. The burst has the same tail.
+
+### A new dissenter
+
+A provider that begins to dissent [holds back two blocks](false-dissents.md). With blocks 63 s apart, as in `storm-reorg`, the second comes over a minute into the bad day, and its p99 is 65 s at 300 nodes.
+The `day-` scenarios mine those blocks closer together, and don't time the second. Wallets also ask relays for addenda all that while, which made 50,000 nodes handle about 15 times their idle events.
