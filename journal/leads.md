@@ -46,6 +46,7 @@ These concern bad days and the lab:
 - **Real wallets do worse than modelled ones when a provider is slow or ignores them.** Modelled wallets are never paid. These are single runs of 75 real nodes on a saturated machine, with seed 7302 and no proofs.
   In `day-ignoring` an awake node bought in 5.5 s, the slowest nap took 8.8 s, and most base-coin totals had not followed the reorganisation after 70 s. In `day-mix` an awake node bought in 2.7 s.
   Its KST took 2.4 s after a block, probably because `/v1/wallet/balance` waits up to 1.5 s for the search.
+  At 4a23ba3a, `day-ignoring` bought as slowly, but every total followed the reorganisation within 5 s. So that stall is either chance or a later change's doing.
 - With metered nodes in `day-mix`, one seed of three had a median of 4.1 s after the reorganisation, against 2.1 s without them.
 - A provider that falsely says that it is busy keeps a book from hiding taken rows until the next block.
 - **The model's processor is kinder than [measured](wake-ups.md#a-second-pass).** [A patch](attempts/measured-costs.patch) charges wake-ups, bytes and names as the profiles do. With it, 43 of the model's 63 tests passed and 19 did not finish. The expected failure in `overload.rs` did not fail, and it has not been run without the patch.
