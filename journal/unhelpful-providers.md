@@ -112,7 +112,7 @@ KST waits for missed blocks only because they [may lead to further keys](counted
 Release 0.4.0 took that risk at every restore. Now a wallet takes it only when all of these hold, and its balance says so until the blocks are whole:
 
 - Every provider has shown the missed blocks, but for those that *obstruct* the search.
-- Each of those has failed calls for a minute without moving on, trails by over 1,024 blocks, and signs no commitment that most others share.
+- Each of those has failed calls for a minute without moving on, and signs no commitment that most others share. [Throughout that minute](bugs/own-failures-count-as-obstruction.md) it trailed by over 1,024 blocks, and the node has been online since.
 - Every entry on the wallet's keys is known to count, so no hidden transaction could change their sum.
 
 Beside a provider that hangs, KST comes after one to two minutes, with no whole block read. A restart does not repeat the wait.

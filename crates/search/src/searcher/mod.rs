@@ -364,7 +364,7 @@ impl Lane {
             self.silent_since.take_if(|_| answer.is_some());
             // A provider could otherwise claim to have pruned one more block at each call.
             if let (Purpose::Pages(_), Some(Answer::Pruned { .. })) = (&purpose, &answer) {
-                self.letdowns.note(context.situation);
+                self.letdowns.note(context);
             }
             match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
@@ -435,7 +435,7 @@ impl Lane {
             self.paused_until = now + LAGGARD_PAUSE;
             return;
         }
-        self.letdowns.note(context.situation);
+        self.letdowns.note(context);
         let times = self.failure.map_or(0, |(_, times)| times);
         self.failure = Some((now, times.saturating_add(1)));
         self.paused_until = now + doubled(times).min(SEARCH_BACKOFF.end);

@@ -354,6 +354,39 @@ fn tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers() 
     assert_eq!(first, Some((true, i128::from(TOKENS) + 5)));
 }
 
+/// The first token total of a restore, whose calls to the first providers fail for 90 s. From then on two
+/// quick liars and the slow honest provider, which is the first, answer each call in time.
+fn total_after_failures(failing_at_first: usize, then: fn(&mut Line)) -> Option<i128> {
+    let (mut world, lost) = paid_past_its_keys();
+    world.mine(1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let slow = || Provider { delay: 19 * SECOND, ..Provider::honest() };
+    let providers = || [slow(), Provider::hiding(), Provider::hiding()];
+    let mut line = Line::to(providers());
+    line.providers[..failing_at_first].fill_with(failing);
+    // The liars take their time until then.
+    line.providers[failing_at_first..].iter_mut().skip(1).for_each(|it| it.delay = 91 * SECOND);
+    listen(&mut line, &world, &mut trader, 90);
+    assert_eq!(unsearched_total(&mut trader, &world), None);
+    line.providers = providers().into();
+    then(&mut line);
+    (0..1_000).find_map(|_| {
+        listen(&mut line, &world, &mut trader, 1);
+        unsearched_total(&mut trader, &world)
+    })
+}
+
+#[test]
+fn a_minute_in_which_every_call_fails_costs_no_provider_its_say_on_tokens() {
+    assert_eq!(total_after_failures(3, |_| {}), Some(i128::from(TOKENS) + 5));
+}
+
+#[test]
+fn calls_that_failed_before_a_sleep_cost_no_provider_its_say_on_tokens() {
+    let wake = |line: &mut Line| line.online_since = line.now;
+    assert_eq!(total_after_failures(1, wake), Some(i128::from(TOKENS) + 5));
+}
+
 #[test]
 fn nobody_stands_in_for_an_unheard_provider_until_monitors_have_had_time_to_report_it() {
     let (world, mut trader) = missed(false, 600);
