@@ -8,7 +8,7 @@ from ...bitcoin import unshown
 from ...record import Call
 from ..case import Case, Purse, is_limit_order
 from ..rule import Check
-from ..terms import QUOTES, lot
+from ..terms import LADDER, QUOTES, lot
 from ..tree import Link
 
 # Blocks in which a provider sends an ending that is due, and a miner takes it.
@@ -83,7 +83,7 @@ def _placed(case: Case) -> Iterator[tuple[Purse, Call]]:
 
 
 def _trades(call: Call, side: str) -> bool:
-    if call.route in (QUOTES, "/v1/market/ladder"):
+    if call.route in (QUOTES, LADDER):
         return bool(call.body.get("side", side) == side)
     return call.route in (f"/v1/market/{side}", _OTHER_ROUTES[side])
 
