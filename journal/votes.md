@@ -45,6 +45,7 @@ The first rule was in the wrong place. A deadline that has started does not stop
 | Count any signature made after the calls | When a split heals, the backers may be heard first |
 
 A provider that signs every 10 s can miss the 5.5 s between the two calls. If the block needs its vote, that costs a second round. Providers sign every 5 s while they lack a majority, so it happens only when the node reaches fewer of them than they do.
+That round calls it, because [waiting for its heartbeat could fail in every round](bugs/rounds-never-find-witnesses.md).
 
 ## The price
 

@@ -448,7 +448,7 @@ impl CrossCheck {
             let (vote, asked) = (self.vote(now, &choice), self.rounds.asked());
             let Outcome { winner: wanted, lacks_witnesses } = vote.count(asked);
             if lacks_witnesses {
-                self.rounds.ask_again_above(wanted.clone());
+                self.rounds.ask_again_above(wanted.clone(), self.roster.unwitnessed(now));
             }
             let alarm = &mut self.alarm;
             let progress =

@@ -46,6 +46,8 @@ pub(super) struct Round {
     blockage: Blockage,
     last_test: LastTest,
     witnesses: Witnesses,
+    /// These are called although they have answered, so that they can be witnesses.
+    summoned: ProviderSet,
 }
 
 /// A second call to the providers whose visits failed, with a test of the node's own line beside it.
@@ -117,7 +119,12 @@ impl Round {
             blockage,
             last_test: LastTest::default(),
             witnesses: Witnesses::since(now),
+            summoned: ProviderSet::default(),
         }
+    }
+
+    pub fn summoning(self, summoned: ProviderSet) -> Self {
+        Self { summoned, ..self }
     }
 
     /// A round whose nonces have just been sent.
@@ -310,7 +317,7 @@ impl Round {
             if is_due || !tally.relays_suffice {
                 self.poll.timer.on_asked(now);
                 self.witnesses = Witnesses::since(now);
-                (self.stage, ask) = (Stage::Calling, self.call(now));
+                (self.stage, ask) = (Stage::Calling, self.call(now).with(self.summoned));
             } else if self.called_at.is_none() && present.without(tally.blamed).is_empty() {
                 // Relays are unlikely to bring these answers, and a call costs the sound providers nothing.
                 ask = self.call(now);

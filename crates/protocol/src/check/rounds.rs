@@ -47,6 +47,8 @@ pub(super) struct Rounds {
     online_since: Duration,
     /// The providers that are absent have missed a round that was held after this block was known.
     asked: Option<Chain>,
+    /// The providers that a block has lacked as witnesses. The next round calls them too.
+    unwitnessed: ProviderSet,
     /// The branch that the last round about a dissent asked about. None is asked about twice.
     last_branch: Option<Chain>,
 }
@@ -131,7 +133,8 @@ impl Rounds {
     pub fn starting(now: Duration, roster: &Roster) -> Self {
         let round = Round::asked(now, roster.ids().collect());
         let open = vec![Open { question: Question::Tip, since: now, round, covers: None }];
-        Self { open, knows_tip: false, online_since: now, asked: None, last_branch: None }
+        let (asked, unwitnessed, last_branch) = Default::default();
+        Self { open, knows_tip: false, online_since: now, asked, unwitnessed, last_branch }
     }
 
     pub fn knows_tip(&self) -> bool {
@@ -158,9 +161,10 @@ impl Rounds {
         self.asked.as_ref()
     }
 
-    /// Higher blocks need another round before they can win without the absent providers.
-    pub fn ask_again_above(&mut self, block: Option<Chain>) {
-        self.asked = block;
+    /// Higher blocks need another round before they can win without the absent providers. A round lasts
+    /// as long as a heartbeat, so those that were quiet during one's calls would be so in every later one.
+    pub fn ask_again_above(&mut self, block: Option<Chain>, unwitnessed: ProviderSet) {
+        (self.asked, self.unwitnessed) = (block, unwitnessed);
     }
 
     /// Every provider has had its chance to dissent from this branch.
@@ -206,7 +210,8 @@ impl Rounds {
                 Question::Tip | Question::Silence => now.saturating_sub(HEARTBEAT),
                 Question::Dissent(_) | Question::Block(_) => now,
             };
-            let round = Round::listening(now, roster.ids().collect());
+            let round = Round::listening(now, roster.ids().collect())
+                .summoning(std::mem::take(&mut self.unwitnessed));
             let covers = highest_signed(roster, &choice.target).cloned();
             self.open.push(Open { question, since, round, covers });
         }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use kestrel_protocol::Message;
 use kestrel_protocol::limits::HEARTBEAT;
 
 use crate::bench::Bench;
@@ -111,4 +112,26 @@ fn lost_backers_do_not_hold_back_a_block_that_the_provider_in_reach_signs() {
     bench.reach(6..7, "a2");
     bench.wait(7);
     assert_eq!(bench.shows(), Ok("a2"));
+}
+
+/// Five providers hang, and three of those take turns to be heard, which ends the absence of all. A round
+/// lasts as long as a heartbeat, so the four backers can be quiet during the calls of every round.
+#[test]
+fn providers_that_keep_returning_do_not_make_rounds_repeat_for_ever() {
+    let is_held = |&(phase, offset): &(u64, u8)| {
+        let mut bench = Bench::synced(9);
+        bench.wait(phase);
+        bench.change(4..9, |script| script.mute = true);
+        bench.reach(0..4, "a2");
+        for second in 0..60 {
+            if second % 10 == offset {
+                let statement = bench.sign(8 - second / 10 % 3, None).into();
+                bench.relay(0, Message::Statements(vec![statement]));
+            }
+            bench.wait(1);
+        }
+        bench.shows() != Ok("a2")
+    };
+    let cases = (0..10).flat_map(|phase| (0..10).map(move |offset| (phase, offset)));
+    assert_eq!(Vec::from_iter(cases.filter(is_held)), []);
 }
