@@ -27,7 +27,7 @@ The checker reads descriptors with origins, and knows the five new codes. It has
 
 | Rule | Promise | Source |
 |---|---|---|
-| N1 | The reserve is a part of `with_tokens` | trading.md |
+| N1 | The reserve is a part of `with_tokens` | wallet.md |
 | N2 | A wallet with no copy never blames a key on one | idempotency.md |
 | N3 | An order with `allow_crossing` is not refused as `crossed` | api.md |
 | N4 | All copies together pay a key once, or trade at most its amount | idempotency.md |

@@ -196,7 +196,7 @@ for seeds 1 to 3, on a 32-core AMD EPYC with AVX-512 that other builds were shar
 
 ## The wallet's search
 
-A [lookup](../docs/trading.md#what-the-wallet-has-seen) for a night of 514 blocks sends 5.2 KB to each provider and gets 4.3 KB back, which is 260 bytes a block for all 14. One for
+A [lookup](../docs/search.md#what-the-wallet-has-seen) for a night of 514 blocks sends 5.2 KB to each provider and gets 4.3 KB back, which is 260 bytes a block for all 14. One for
 65,536 blocks sends 7.4 KB and gets 8.2 KB, so a restore of two years takes 3.5 MB, by arithmetic. Each of the wallet's transactions adds a proof of 1 to 3 KB.
 The time of such a restore has not been measured. In one run of 120 real nodes on a saturated machine, twelve that woke after 510 blocks had their base coin
 at most 0.12 s after their tokens. [The journal](wallet-lookups.md) has the method, the providers' load, and runs with real processes.
@@ -222,7 +222,7 @@ takes one synced write more.
 With this wallet a node on loopback was synced 0.10 to 0.23 s after a restart, in four runs. Wallet calls wait for the last two rows,
 and so **miss the 0.5 s** of a restart.
 
-A new wallet derives its [rings of keys](../docs/trading.md#keys) in 0.16 s, and looks them up in a ledger of 2,000,000 entries in 0.04 s at each start. A restore or
+A new wallet derives its [rings of keys](../docs/wallet.md#keys) in 0.16 s, and looks them up in a ledger of 2,000,000 entries in 0.04 s at each start. A restore or
 an upgrade also derives the far keys, which takes 3.4 s once, and such a wallet's lookup takes 0.6 s. [The journal](key-ring.md#the-size) has the method.
 
 ## The market
