@@ -95,3 +95,4 @@ Those are risks to money, against about 0.3 s of a night on cable and 3 s on a m
 ## The bare past
 
 The model leaves the unmarked transactions out of all but the last 4,096 blocks, so every coin in the older ones came from a token transaction, whose txid has a name. Such a coin now has an unknown txid as often as an unmarked payment would have spent it first.
+`home-weeks-away` then takes 16.1 KB a block, where it took 13.6. With 200 nodes, of which four return, cable took 40 s and DSL 129 s. None of the four had a mobile line.
