@@ -167,3 +167,52 @@ One machine holds about 3,000 nodes, and the model has no kernel, no QUIC and no
 | Paying every wallet takes 250 blocks, which every node would then fetch | At most 4,000 wallets and the buyers are paid |
 | Providers shared machines with the base chain and the monitors | Each can have its own |
 | Saturated hosts hid the product's waits | A sample of machines with a twentieth of the nodes, and each machine's waits beside its load |
+
+The machines were virtual, with packets of 1,500 bytes. Their traffic went through tunnels that use their own cores, at a few hundred Mbit/s each, and their processors differ in speed.
+Each honest provider had 4 cores, and all of them called one full node on another machine. No run had proofs. Each figure is from one run, with seed 1.
+
+### Twenty thousand nodes
+
+`home-fleet` ran on 46 machines, with the product of `ba97ac05` and 103 nodes to a core. Every promise held over 607,469 replies.
+
+| Wait | All nodes, p50 and p99 | The sample of 165 nodes |
+|---|---|---|
+| A start from the release, 95 a second | 1.5 and 5.4 s | 1.4 and 4.0 s |
+| A nap | 1.9 and 10.6 s | 1.5 and 6.7 s |
+| A mean block | 5.6 and 8.0 s | 3.4 and 6.0 s |
+| A full block | 22 and 30 s | 11 and 23 s |
+| The reorganisation | 24 and 33 s | 12 and 28 s |
+
+- **The sample does not time the product at a block.** We expected it to, but its relays are on the crowded machines. A full block is over 300 MB for one of those, each way.
+  Starts are nearer the truth, since those machines were then about half busy.
+- **Providers' load was not flat.** They sent up to 71 copies of one block.
+- **Provider 0 used 40% more CPU** than the two others that we looked at, since every node dialled it first. Nodes now begin with a random one.
+- **All 500 purchases failed, by a fault of the lab.** Only providers beside the base chain were given the book, and none was. That is fixed, and has not been run again at this size.
+
+### The run with traders failed
+
+`home-fleet-outage` ran twice on 64 machines, with 91 nodes to a core. The 240 traders had 7 to a core. From second 73, just after a full block, about 1,730 nodes were cut off for a minute.
+As many nodes and one provider lost power at second 77, and again at second 195, just after the reorganisation.
+
+| | `9f572779`'s lab on `761022bc` | `cafcc82d`'s change on `12ec7302` |
+|---|---|---|
+| Balances checked, and wrong | 1,008,558, none | 1,485,029, none |
+| Confirmed swaps. No acknowledged order was lost, and all books added up | 2,449 | 2,229 |
+| Nodes that were unsynced for over 120 s beside an honest provider (promise 2) | **19,776 times** | **9,839 times** |
+| Stale blocks shown as current (promise 2) | None | **One** |
+| Waits for a block that had not ended when the run did | 50,221 | None |
+| Most copies of a block from one provider | **1,553** | **882** |
+| Hits of a live quote whose maker could not be reached, of 3,600 | 1,581 | 1,613 |
+
+The first run also had two faults of our own. Half the nodes had not started by time zero, and data disks filled from about second 180. The second began with the fleet synced on the machine that we
+checked, and only the machines that lose power kept the small disks. So the columns do not show what the product's changes gained.
+
+**What saturates the machines.** One was a quarter busy until the traders began, and fully busy from then on, with about 1,000 threads waiting. Every relay carries the book, and
+[its notes](offer-book.md#a-busy-markets-news) cost 2 to 3% of a core. We guessed that a quarter of the notes would be enough, and it was not. In the second run's profile
+the network threads had 41% of the time, the services' 26%, and the tunnel and the machine's own upkeep 20%. No function had over 3%.
+
+**Why that is the product's fault too.** A laptop has 360 times a node's share of those cores. But [starved nodes swamped the providers](bugs/starved-fleet-swamps-providers.md), and so harmed nodes that were not starved.
+Each honest provider sent about 3.4 GB in the second run, which is 270 s of its line. The sample's median block took 2.7 s, but its p99 was 121 s.
+The frozen provider had little to send, and [one restarted node believed it](bugs/K9.md).
+
+The run of 200,000 waits for a fix of that.

@@ -1,0 +1,11 @@
+# starved-fleet-swamps-providers: nodes that are short of processor time fill the providers' lines
+
+- **State:** open
+- **Test:** `lab/model/tests/overload.rs::a_starved_fleet_draws_no_more_copies_from_providers`
+- **Found by:** [20,000 real nodes](../scale.md#the-run-with-traders-failed) on saturated machines
+
+When most relays can't keep up for minutes, nodes turn to the providers. A provider rations a block only while it is new, and then sent up to 882 copies of it.
+Its line was full, so even nodes with cores to spare stayed unsynced for over two minutes. Every node recovered once the load stopped.
+
+A node that runs late now waits up to 30 s longer before it turns to a provider, which was not enough. A hard limit on copies would strand a node whose relays all withhold.
+A node also takes a long stall for a sleep, and then calls every provider afresh. One of three nodes that were read had done so twice. The share of each cause has not been measured.
