@@ -25,8 +25,7 @@ enum Stage {
     Listening,
     /// The missing providers were sent a nonce, or will be once the line is back.
     Calling,
-    /// Those whose visits still hang were asked once more, because a dial that went into a brief
-    /// outage is lost.
+    /// The missing providers were asked once more, because a dial that went into a brief outage is lost.
     LastCall,
 }
 
@@ -48,6 +47,8 @@ pub(super) struct Round {
     witnesses: Witnesses,
     /// These are called although they have answered, so that they can be witnesses.
     summoned: ProviderSet,
+    /// The providers that were absent at its first decision.
+    absent_before: Option<ProviderSet>,
 }
 
 /// A second call to the providers whose visits failed, with a test of the node's own line beside it.
@@ -120,6 +121,7 @@ impl Round {
             last_test: LastTest::default(),
             witnesses: Witnesses::since(now),
             summoned: ProviderSet::default(),
+            absent_before: None,
         }
     }
 
@@ -302,8 +304,17 @@ impl Round {
         }
     }
 
+    /// If one provider answers after its visit has failed, those that refused may be back with it.
+    fn record(&mut self, answered: ProviderSet) {
+        for provider in answered.iter() {
+            let is_back = self.poll.awaited().contains(provider) && self.failed.contains(provider);
+            self.retry.take_if(|retry| is_back && !retry.refused.is_empty());
+            self.poll.record(provider, ());
+        }
+    }
+
     pub fn decide(&mut self, now: Duration, tally: Tally) -> Decision {
-        tally.answered.iter().for_each(|provider| self.poll.record(provider, ()));
+        self.record(tally.answered);
         let (mut ask, is_due) = (ProviderSet::default(), now >= self.stage_ends(tally));
         let missing = self.poll.awaited();
         let present = missing.without(tally.absent);
@@ -325,7 +336,7 @@ impl Round {
         } else if proven_at.is_some_and(|at| self.poll.timer.on_heard(now, at)) {
             (self.timed_out, ask) = (ProviderSet::default(), self.call(now));
         } else if self.stage == Stage::Calling && is_due {
-            (self.stage, ask) = (Stage::LastCall, self.awaited());
+            (self.stage, ask) = (Stage::LastCall, missing);
         }
 
         let last_test = self.advance_last_test(now, tally);
@@ -339,8 +350,9 @@ impl Round {
             (true, false) => missing.without(self.refused()),
             (false, _) => missing,
         };
-        // Providers that were absent already cannot have been lost along with one that has answered.
-        if present.is_empty() && now < self.last_call_at() {
+        // Providers that were absent before this round cannot have been lost along with one that has answered it.
+        let absent_before = *self.absent_before.get_or_insert(tally.absent);
+        if present.with(missing.without(absent_before)).is_empty() && now < self.last_call_at() {
             self.witnesses.add(tally.answered);
         }
         let witnesses = self.witnesses.seen();

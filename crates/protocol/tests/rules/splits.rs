@@ -135,3 +135,62 @@ fn providers_that_keep_returning_do_not_make_rounds_repeat_for_ever() {
     let cases = (0..10).flat_map(|phase| (0..10).map(move |offset| (phase, offset)));
     assert_eq!(Vec::from_iter(cases.filter(is_held)), []);
 }
+
+/// Puts all but `side` out of reach. Dials to them hang, unless they are refused.
+fn split(bench: &mut Bench, side: &[u8], is_refused: bool) {
+    for (script, provider) in bench.providers.iter_mut().zip(0..) {
+        script.mute = !side.contains(&provider);
+        script.refuses = script.mute && is_refused;
+    }
+}
+
+#[test]
+fn an_absence_from_an_overlapping_round_makes_no_witnesses_of_lost_backers() {
+    for (phase, honest) in (0..10).flat_map(|phase| [(phase, 1), (phase, 2)]) {
+        let mut bench = before_the_block(phase);
+        bench.wait(10);
+        for tip in ["a2", "a3"] {
+            back(&mut bench, tip);
+            bench.wait(1);
+        }
+        split(&mut bench, &HONEST[..honest], true);
+        assert_shows_no_new_block(&mut bench, 60);
+    }
+}
+
+#[test]
+fn providers_that_refused_are_called_again_when_a_backer_returns() {
+    for (phase, lasts) in (0..5).flat_map(|phase| (1..30).map(move |lasts| (phase, lasts))) {
+        let mut bench = before_the_block(phase);
+        back(&mut bench, "a2");
+        bench.wait(1);
+        split(&mut bench, &[0, 1, 2, 4], true);
+        bench.wait(lasts);
+        split(&mut bench, &[BACKERS.as_slice(), &HONEST].concat(), false);
+        assert_shows_no_new_block(&mut bench, 25);
+    }
+}
+
+/// The split heals after the round's first calls, and the backers sign every second.
+#[test]
+fn providers_whose_visits_have_ended_get_a_last_call_too() {
+    for (from, lasts) in (30..45).flat_map(|from| (5..12).map(move |lasts| (from, lasts))) {
+        let mut bench = before_the_block(7);
+        bench.heartbeat = HEARTBEAT / 10;
+        bench.wait(10);
+        back(&mut bench, "a2");
+        bench.wait(from - 10);
+        split(&mut bench, &[0, 1, 2, 4], true);
+        bench.wait(lasts);
+        split(&mut bench, &[BACKERS.as_slice(), &HONEST].concat(), false);
+        assert_shows_no_new_block(&mut bench, 12);
+    }
+}
+
+#[track_caller]
+fn assert_shows_no_new_block(bench: &mut Bench, seconds: u64) {
+    for second in 0..seconds {
+        assert_eq!(bench.shows().unwrap_or("a1"), "a1", "after {second} s");
+        bench.wait(1);
+    }
+}
