@@ -120,13 +120,17 @@ impl Maker {
         self.firms.retain(|firm| now < firm.until && unix < firm.over_by_unix);
         let open = self.firms.iter().filter(|firm| firm.is_held() || firm.is_young(now));
         wallet.set_promised(open.flat_map(|firm| firm.share.outpoints()).collect());
-        wallet.set_bound_until(self.all_over_at());
+        wallet.set_bound(self.binding().map(|firm| firm.share.quote).collect(), self.all_over_at());
+    }
+
+    /// The firms that can still be completed.
+    fn binding(&self) -> impl Iterator<Item = &Firm> {
+        self.firms.iter().filter(|firm| firm.standing != Standing::Void)
     }
 
     /// When the last of the firms that can still be completed lapses.
     pub fn all_over_at(&self) -> Duration {
-        let open = self.firms.iter().filter(|firm| firm.standing != Standing::Void);
-        open.map(|firm| firm.until).max().unwrap_or_default()
+        self.binding().map(|firm| firm.until).max().unwrap_or_default()
     }
 
     pub fn forget_firms(&mut self) {
@@ -268,8 +272,7 @@ impl Maker {
     /// Until when a taker may still complete a firm that was given by `since`, for a quote that has
     /// ended. None if there is no such firm.
     pub fn bound_until(&self, wallet: &Wallet, since: Duration) -> Option<Duration> {
-        let open =
-            self.firms.iter().filter(|it| it.standing != Standing::Void && it.given <= since);
+        let open = self.binding().filter(|firm| firm.given <= since);
         open.filter(|firm| wallet.has_ended(firm.share.quote)).map(|firm| firm.until).max()
     }
 

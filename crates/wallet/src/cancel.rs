@@ -15,6 +15,7 @@ use crate::draft::{Draft, Fee, Funded};
 use crate::error::items;
 use crate::graph::{Known, spends};
 use crate::keys::Branch;
+use crate::limits::FEE_RATE_KVB;
 use crate::lineage::Lineage;
 use crate::order::Item;
 use crate::pending::ancestry;
@@ -151,6 +152,17 @@ impl Wallet {
                 let _ = self.answer(ledger, id, threat, rate);
             }
         }
+    }
+
+    /// Signs an offer's cancellation for the case that its opening is mined against expectation.
+    pub(crate) fn withdraw_if_opened(&mut self, ledger: &dyn Ledger, id: u64) -> Result<(), Error> {
+        let threats = self.read(self.activities.get(id)?).unanswered();
+        for threat in threats.into_iter().filter(|threat| threat.lot.is_some()) {
+            // The offer's reserve pays for the least rate.
+            self.answer(ledger, id, threat, self.fee_estimate())
+                .or_else(|_| self.answer(ledger, id, threat, *FEE_RATE_KVB.start()))?;
+        }
+        Ok(())
     }
 
     /// Signs the very cancellation that another copy of the wallet made, and that a fork has removed.

@@ -75,6 +75,15 @@ fn clamped(tokens: i128) -> Tokens {
 
 impl Wallet {
     pub(crate) fn tally(&self, posted: &Posted, quota: Quota) -> Tally {
+        let mut tally = self.tally_of_fills(posted, quota);
+        if let Some(most) = self.left_for_quote(posted.item) {
+            tally.left = tally.left.min(most.0.into());
+        }
+        tally
+    }
+
+    /// The same, whatever the quote's limit order has left.
+    pub(crate) fn tally_of_fills(&self, posted: &Posted, quota: Quota) -> Tally {
         let (refused, standing, failed) = Default::default();
         let mut tally = Tally { left: quota.tokens.0.into(), refused, standing, failed };
         let fills = posted.fills.iter().skip(quota.first_fill);
@@ -95,9 +104,6 @@ impl Wallet {
             let fills = if has_failed { &mut tally.failed } else { &mut tally.standing };
             fills.extend(swap.map(|txid| (txid, tokens.0)));
             tally.left -= if has_failed { 0 } else { tokens.0.into() };
-        }
-        if let Some(most) = self.left_for_quote(posted.item) {
-            tally.left = tally.left.min(most.0.into());
         }
         tally
     }

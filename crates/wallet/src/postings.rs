@@ -91,6 +91,8 @@ pub(crate) struct Postings {
     paying_rungs: BTreeSet<u64>,
     /// The outputs in shares that takers may still sign. They are not saved.
     promised: BTreeSet<OutPoint>,
+    /// The quotes with shares that takers may still sign. They are not saved.
+    pub bound_quotes: BTreeSet<u64>,
     /// When the last of those shares lapses, in the elapsed time of whoever gave it.
     pub bound_until: Duration,
     /// The output on which the quotes are listed, if they are.

@@ -123,9 +123,16 @@ impl Wallet {
         self.postings.set_promised(outputs);
     }
 
-    /// Says until when takers may complete the shares that the wallet has given.
-    pub fn set_bound_until(&mut self, until: Duration) {
+    /// Says of which quotes takers may still complete the shares that the wallet has given, and until when.
+    pub fn set_bound(&mut self, quotes: BTreeSet<u64>, until: Duration) {
+        let before = std::mem::replace(&mut self.postings.bound_quotes, quotes);
         self.postings.bound_until = until;
+        for quote in &before - &self.postings.bound_quotes {
+            if self.has_ended(quote) && self.limit_orders.order_of(quote).is_some() {
+                self.limit_orders.unsettle(quote);
+                self.restate();
+            }
+        }
     }
 
     /// Whether locking the wallet now could leave a taker with a swap that it must pay to cancel.

@@ -151,7 +151,8 @@ impl Wallet {
                 "item {id} is no swap that waits for its maker"
             )));
         }
-        let (time, ties) = (activity.time, Ties { replaces: Some(id), ..Ties::default() });
+        let order = self.limit_orders.order_of(id);
+        let (time, ties) = (activity.time, Ties { replaces: Some(id), order, ..Ties::default() });
         self.propose_tied(ledger, (time, &ties), terms, theirs, fees)
     }
 

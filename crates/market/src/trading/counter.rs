@@ -97,6 +97,8 @@ impl Counter {
         self.maker.expire(turn.wallet, turn.situation.now);
         self.answer_requests(turn);
         self.check_bonds(turn);
+        // A limit order that has ended is `cancelling` until then.
+        turn.has_reached(self.maker.all_over_at());
         self.draining.retain_mut(|(waiter, began)| {
             let since = *began.get_or_insert(turn.now());
             let until = self.maker.bound_until(turn.wallet, since);

@@ -11,6 +11,7 @@ use kestrel_ledger::Tokens;
 use crate::activity::Role;
 use crate::coins::{Coins, Funds, Spendable};
 use crate::graph::{Known, spends};
+use crate::postings::Posted;
 use crate::{Error, Wallet};
 
 const COIN_IS_BUSY: Error = Error::OrderHeld("its coin is in a transaction that waits for a block");
@@ -99,10 +100,28 @@ impl Wallet {
         Some(self.tip_of(self.limit_orders.order_of(item)?))
     }
 
-    /// The most that a quote's order has left, if it has an order. A fork may have mined a larger
-    /// version of one of that order's swaps.
+    /// What a quote's order has left beyond its earlier quotes, if it has an order. A block may have
+    /// mined a swap that the order had already made up for.
     pub(crate) fn left_for_quote(&self, item: u64) -> Option<Tokens> {
-        Some(self.link_of_quote(item)?.map_or(Tokens::ZERO, |link| link.left))
+        let order = self.limit_orders.order_of(item)?;
+        let earlier = self.quotes_of(order).take_while(|posted| posted.item != item);
+        Some(self.left_beyond(order, earlier))
+    }
+
+    /// An order's running quotes, oldest first.
+    pub(super) fn quotes_of(&self, order: u64) -> impl Iterator<Item = &Posted> {
+        let is_part = move |quote| self.limit_orders.order_of(quote) == Some(order);
+        self.postings.running().filter(move |(quote, _)| is_part(*quote)).map(|(_, posted)| posted)
+    }
+
+    pub(super) fn left_beyond<'a>(
+        &self,
+        order: u64,
+        quotes: impl Iterator<Item = &'a Posted>,
+    ) -> Tokens {
+        let quoted =
+            quotes.map(|posted| self.tally_of_fills(posted, posted.settings.quota).left().0);
+        Tokens(self.tip_of(order).map_or(0, |link| link.left.0.saturating_sub(quoted.sum())))
     }
 
     /// Whether a quote has an order whose line has ended.

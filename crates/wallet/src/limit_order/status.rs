@@ -45,9 +45,7 @@ impl Wallet {
 
     fn unplaced_tokens(&self, order: u64) -> Option<Tokens> {
         let saved = self.limit_orders.get(order).ok().filter(|_| self.is_working(order))?;
-        let quotes = self.parts(order).filter_map(|(part, _)| self.postings.get(part));
-        let quoted = quotes.map(|posted| self.tally(posted, posted.settings.quota).left().0).sum();
-        let tokens = self.tip_of(order)?.left.checked_sub(Tokens(quoted))?;
+        let tokens = self.left_beyond(order, self.quotes_of(order));
         self.is_tradable(&saved.mandate, tokens).then_some(tokens)
     }
 
@@ -71,7 +69,10 @@ impl Wallet {
 
     /// An order is open while it can still trade. After that it is as far as its slowest part.
     fn state_of_order(&self, order: u64) -> State {
-        let states = self.parts(order).filter_map(|(_, part)| match part.state? {
+        let states = self.parts(order).filter_map(|(id, part)| match part.state? {
+            _ if self.postings.bound_quotes.contains(&id) && self.has_ended(id) => {
+                Some(State::Cancelling)
+            }
             state if is_on_offer(state) && !part.offers.is_empty() => Some(State::Negotiating),
             State::Signed => Some(State::Pending),
             state => Some(state),
@@ -91,7 +92,11 @@ impl Wallet {
             }
             self.activities.note_restated(order, state);
             // Its owner may now order anew, so no fork may set it to work again.
-            if state == State::Cancelled && self.limit_orders.working.contains(&order) {
+            let is_over = || match state {
+                State::Confirmed | State::Final => self.tip_of(order).is_none(),
+                _ => state == State::Cancelled,
+            };
+            if self.limit_orders.working.contains(&order) && is_over() {
                 self.record(Record::Stopped { order });
             }
         }

@@ -514,7 +514,7 @@ fn expected<'a>(world: &World, items: &'a [Activity]) -> Vec<&'a Activity> {
     };
     let is_open = |item: &&Activity| {
         let is_open = matches!(item.state, State::Signed | State::Pending | State::Reorged);
-        item.offer.is_none() && (is_open || is_uncancelled(item))
+        item.offer.is_none() && item.order.is_none() && (is_open || is_uncancelled(item))
     };
     let orders = || items.iter().filter(is_open).filter(|it| it.kind != Kind::Receive);
     let inputs = |item: &Activity| world.inputs(item.txid.unwrap());

@@ -1,5 +1,6 @@
 //! Orders that trade what crosses the book, and leave the rest there.
 
+mod cancelling;
 mod random;
 
 use kestrel_market::api::{Rest, RowKind};
@@ -285,4 +286,19 @@ fn an_order_whose_coin_is_paid_away_whole_stays_ended_if_that_payment_fails() {
     floor.nodes[TAKER].trader.place(&mut floor.world, Action::Cancel(sweep.id));
     floor.mine();
     assert_eq!(floor.progress(), (State::Cancelled, [0, 0, 0]));
+}
+
+#[test]
+fn an_order_that_has_made_up_for_a_swap_lists_only_its_rest_if_that_is_mined_after_all() {
+    let (mut floor, _) = floor_with(&[(100, 8_000)]);
+    let traded = floor.place_order(TAKER, Side::Buy, limit_order(120, 11_400)).unwrap();
+    let swap = traded.fills[0].item.as_ref().unwrap().txid.unwrap();
+    floor.nodes[TAKER].trader.wallet.submitted(swap, Some("txn-mempool-conflict"));
+    floor.turn(TAKER);
+    floor.run(seconds(5.0));
+    assert_eq!(floor.progress(), (State::Negotiating, [0, 120, 0]));
+    floor.mine();
+    assert_eq!(floor.progress(), (State::Negotiating, [100, 20, 0]));
+    let quotes = floor.nodes[TAKER].trader.wallet.open_quotes(0);
+    assert_eq!(quotes.iter().map(|quote| quote.most.0).sum::<u64>(), 20);
 }

@@ -197,3 +197,31 @@ fn no_chain_fills_a_limit_order_beyond_its_amount_or_its_limit() {
     }
     assert!(filled.iter().all(|&count| count >= cases / 12), "only {filled:?} orders were filled");
 }
+
+#[test]
+fn a_limit_orders_figures_are_the_chains_and_a_cancellation_at_any_moment_ends_it() {
+    for seed in 0..u64::from(proptest::test_runner::Config::default().cases) / 4 {
+        println!("seed {seed}");
+        let mut run = Run::new(seed);
+        run.post();
+        run.floor.run(seconds(10.0));
+        for _ in 0..run.rng.random_range(1..20) {
+            run.images.clear();
+            run.step();
+            let order = run.floor.own_order().order.unwrap();
+            assert_eq!(order.confirmed, run.check().into());
+            assert!(order.traded.0 + order.resting.0 + order.unplaced.0 <= AMOUNT.into());
+        }
+        let taker = &mut run.floor.nodes[TAKER];
+        (taker.is_sending, taker.is_disk_full) = (false, false);
+        run.floor.cancel_order();
+        for _ in 0..3 {
+            run.floor.run(STALLED_TIME);
+            run.floor.mine();
+            let (state, [_, open @ ..]) = run.floor.progress();
+            assert!(state != State::Negotiating && open == [0, 0], "{state} with {open:?}");
+        }
+        let Floor { nodes, world, .. } = &mut run.floor;
+        assert_eq!(nodes[TAKER].trader.balance(world).tokens.offered, Units(0));
+    }
+}
