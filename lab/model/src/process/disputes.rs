@@ -1,14 +1,15 @@
 //! Counts what disputes cost a node for as long as its convictions last.
 //!
-//! They end when it takes a proof of a higher block after a sleep, as `docs/disputes.md` says.
+//! They end when it has slept, and takes a proof above those that its ledger then rested on, as `docs/disputes.md` says.
 
 use kestrel_protocol::{Done, Input, Machine};
 
 #[derive(Default)]
 pub struct DisputeCost {
-    /// The highest block that it has ever taken by a proof.
+    /// The highest block of its ledger that came by a proof.
     highest_proven: u32,
-    has_slept: bool,
+    /// The lowest of those at any wake since its convictions last ended.
+    proven_at_wake: Option<u32>,
     /// The node's count of disputed bundles when its convictions last ended, and the most in any stretch before.
     counted: u64,
     most: u64,
@@ -17,12 +18,13 @@ pub struct DisputeCost {
 impl DisputeCost {
     pub fn on_input(&mut self, input: &Input, machine: &Machine) {
         match input {
-            Input::Woke => self.has_slept = true,
-            Input::Done(Done::Applied { proven: Some(proven), .. })
-                if proven.last > self.highest_proven =>
-            {
-                self.highest_proven = proven.last;
-                if std::mem::take(&mut self.has_slept) {
+            Input::Woke => {
+                self.proven_at_wake =
+                    self.proven_at_wake.into_iter().chain([self.highest_proven]).min();
+            }
+            Input::Done(Done::Applied { proven, .. } | Done::Rewound { proven, .. }) => {
+                self.highest_proven = proven.map_or(0, |proven| proven.last);
+                if self.proven_at_wake.take_if(|then| self.highest_proven > *then).is_some() {
                     (self.most, self.counted) =
                         (self.most_bundles(machine), machine.stats().disputed_bundles);
                 }
