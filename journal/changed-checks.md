@@ -234,3 +234,32 @@ A model that wrote none of these changes read each against the one that it repla
 | `greetings_take_two_thirds_…` | As strict on the shares: the range is a quarter as wide, though its ceiling rose by 10 in 2,050. **Weaker on the outcome, and left so:** it counts handshakes that begin, and no longer sees the modest caller welcomed |
 | `Rig::call` lets 2 ms pass | As strict on its assertions, which are the same. Those tests no longer have all their callers come at one instant |
 | `providers_ration_a_new_block_…` with five seeds | **Was weaker, and the original is back.** After seed 3 failed, the test excused any two of five seeds. The original passes again with seed 3, and nobody has traced why. By the author's count 2 seeds of 12 miss its lower bound although the provider rations, so an unrelated change may fail it again. Its set-up should then keep the timed relays from feeding each other |
+
+## Witnesses, runs, limit orders, makers and the wire's additions
+
+A model that wrote none of these changes read each against the one that it replaced, but for the last row.
+
+| Check | Verdict |
+|---|---|
+| Two tests moved from `outages.rs` to `splits.rs` | The same, word for word |
+| `a_false_commitment_that_most_providers_sign_…` | Stricter. It must pass, in a sixth of the time, and with one more liar |
+| `long_and_cut_messages_are_refused` | As strict for the new rule, which allows padding. It adds every truncation of one message |
+| `bad_frames_end_the_connection` | As strict. Two bad frames replace the one that is now skipped |
+| The babbler's kind `Unknown` | As strict for new seeds. The kept seeds play differently, and may no longer reach the bugs that they found |
+| `judge` and `the_next_run_is_fetched_…` accept a run without its glossary | As strict. The parts must still be exactly the first 16 or all 32 |
+| The lie `FalseNames` counts as provable | As strict. Its bytes fail the run's check, and no older lie gains an excuse |
+| `only_a_node_that_is_far_behind_…`, and the two tests whose depth went from 6 to 2 | Each tests both sides of its new boundary. **The product was weaker,** since [the newest 16 blocks could rest on proofs](bugs/lagging-provider-misses-false-proof.md). A test requires that margin again |
+| `a_relay_needs_no_ledger_…` | As strict. It still shows that neither ledger's tip has the names |
+| The `runs` family's fork depths are literals | The same scenarios. **They no longer reach the boundary:** runs now settle at a depth of 2, and this step draws no fork of 2 to 5 |
+| The model's provers take 22.5 s for 200 | **Kinder,** by its author's measurement of the quick provers. Figures from before and after don't compare |
+| `repaired_providers_hold_a_block_back_…` waits one more second | As strict on safety. Without that second, the node shows the same block in one case. In the other it refuses with `AwaitingProviders` for 15 s before it names the conflict |
+| `a_new_connection_repeats_a_lost_last_packet_…` | **Weaker, and recorded so.** The first form never passed. Its moment is now an expected failure, and its bound is 30 ms longer. It also requires that the packet was lost |
+| `sell --minutes` needs no `--live` | As strict. That line is now valid, and two others must be refused |
+| The market's hosts deliver a call to the node that lodged | Set-up only. No assertion changed |
+| The audit's rules leave limit orders to `limits.py` | As strict for every older kind of order. **Limit orders get less:** no rule holds them to their preview's fee, or requires that their items survive a restart with the terms of the reply. One rule had the ladder's route wrong, which could only fail a right run, and is mended |
+| `order_with_a_pause` pauses after 1 s | As strict. The pause must begin inside the wait for the maker, which is now shorter |
+| 64 quotes for 8, in the wallet's test and the audit | As strict. Both try exactly one quote too many |
+| `an_order_whose_maker_stalls_…` | Stricter. It must pass, checks the swap's state, and has a case with no other row |
+| The audit's `quote_terms` reads ladders | As strict for single quotes. **Loose for ladders:** each quote may spend the whole ladder's budget |
+| `liars_who_dispute_true_proofs_…` counts anew after a sleep and a higher proof | Right in its aim, since promise 1 gives a convicted provider its say again then. The limit holds for each stretch, and a new one needs a sleep |
+| The same count compares with the ledger's proofs at the wake | This model's own change, which nobody else has read. The count had compared with the highest proof ever taken. In seed 26 a fork undid proofs up to block 59 before the sleep, and the node then rightly heard the liars on the new branch's lower ones |
