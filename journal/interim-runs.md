@@ -64,6 +64,21 @@ Cable's slowest node had no UDP in every row, and cable's median was 1.4 to 1.6 
 On real processes with real proofs, and blocks with 2,000 other transactions, 4 of 40 nodes returned at the small size, and received 20.7 KB a block. All 313 replies were right. The machine was saturated, so their waits of 2.9 to 4.7 s say little.
 In another real run, the hosts' logs held a proven run that 0.4.0 had written. The three returning nodes ended with that same file.
 
+## The newest 16 blocks come as bundles again
+
+The figures above are from before this change. Proofs so near the tip [weakened promise 1](bugs/lagging-provider-misses-false-proof.md), so a node now replays a proven run only up to 16 blocks under the tip.
+These are single modelled runs of `home-wake --size full`, with 200 nodes and seed 1.
+
+| | Bundles, KB | KB a block | Cable, DSL, mobile |
+|---|---|---|---|
+| Proofs up to 2 under the tip | 680 | 18.9 | 2.2, 3.2, 8.7 s |
+| **Proofs up to 16 under the tip** | 1,588 | 20.5 | 2.3, 3.5, 9.6 s |
+
+| Other option, not built | Why it lost |
+|---|---|
+| Fetch no run that ends among the newest 16 | Hosts keep only their longest interim run, so no node would ever take one, and 16 to 45 blocks would come without a proof |
+| Take the proven blocks again while a provider that is heard stands below them | One late provider would make every catch-up run twice |
+
 ## Longer proofs for old blocks
 
 [This program](attempts/merged-outputs-and-long-proofs.patch) made one proof of each size, on a saturated machine.

@@ -20,6 +20,11 @@ use crate::outbox::Outbox;
 use crate::sync::tree::blocks_after;
 use crate::{HeldRuns, Job, PeerId, RunId, SliceSet};
 
+/// The highest block that may come by a proof. An honest provider that lags a little could not dispute a newer one.
+fn provable_to(target: &Chain) -> u32 {
+    target.height().saturating_sub(FRESH_BLOCKS)
+}
+
 impl Scheduler {
     pub fn on_holds_runs(
         &mut self,
@@ -53,7 +58,7 @@ impl Scheduler {
         self.suppliers.values().any(|supplier| supplier.runs.has(extent, proven))
     }
 
-    /// The highest block that may come by a proof. The newest would save a short catch-up too little
+    /// The highest block in which a proven run may end. The newest would save a short catch-up too little
     /// to be worth resting on proofs.
     fn takes_proofs_to(&self, view: &View) -> Option<u32> {
         let depth = if self.was_far_behind { SETTLED_BLOCKS } else { FRESH_BLOCKS };
@@ -164,14 +169,17 @@ impl Scheduler {
             let (from, to) = (span.first().max(fork + 1), extent.last);
             let Some(last) = target.ancestor(to) else { break };
             let takes_proofs = Some(to) <= self.takes_proofs_to(view);
+            // The newest blocks of a proven run still come as bundles.
+            let used_to = if takes_proofs { to.min(provable_to(target)) } else { to };
+            let Some(used) = last.ancestor(used_to).filter(|_| used_to >= from) else { continue };
             let has = |block: &Chain| replay.has(block.id());
-            if has(last) && last.ancestor(from).is_some_and(has) {
+            if has(used) && last.ancestor(from).is_some_and(has) {
                 continue;
             }
             if let Some(mut shorter) = so_far.and_then(|extent| self.runs.remove(&extent.last)) {
                 shorter.cancel(&mut self.suppliers, out);
             }
-            let blocks = blocks_after(last, from - 1, RUN_BLOCKS as usize);
+            let blocks = blocks_after(used, from - 1, RUN_BLOCKS as usize);
             let lacking = blocks.into_iter().filter(|block| !has(block)).map(Chain::id).collect();
             // A ledger that has followed the chain into the span usually has a layer from before it.
             let knows_names =
@@ -220,6 +228,8 @@ impl Scheduler {
             let covers =
                 |it: &Supplier| row.lacking.first().is_some_and(|next| it.covers(next.height));
             let plain = pace(&covers) / lacking / 2.0;
+            let is_too_new = Some(row.last.height) > takes_proofs_to
+                || row.lacking.last().is_some_and(|last| last.height > provable_to(view.target));
             let score = |proven: bool| {
                 let editions = &row.attempt(proven).editions;
                 let missing = editions.missing(editions.leading()).len();
@@ -228,7 +238,7 @@ impl Scheduler {
                     / RUN_PARTS as f64;
                 let is_new = editions.part_bytes().is_none();
                 let is_worse = blocks > lacking || proven && is_new && is_checking_slowly;
-                if proven && Some(row.last.height) > takes_proofs_to || is_worse && plain > 0.0 {
+                if proven && is_too_new || is_worse && plain > 0.0 {
                     return 0.0;
                 }
                 pace(&|it| it.offers(row, proven)) / blocks / if proven { 1.0 } else { 2.0 }

@@ -367,18 +367,21 @@ fn only_a_node_that_is_far_behind_takes_proofs_of_recent_blocks_and_only_of_sett
 }
 
 #[test]
-fn only_the_blocks_after_an_interim_run_come_as_bundles() {
-    let mut node = CatchUp::behind(2, 50);
-    (0..2).for_each(|relay| node.hear(relay, interim(44)));
-    (0..2).for_each(|relay| node.hear_holds(relay, "a50"));
-    node.serve();
-    (0..2).for_each(|_| _ = node.judge(None));
-    assert_eq!((node.height(), node.bundles.first()), (44, Some(&45)));
+fn only_the_blocks_after_an_interim_run_and_the_newest_sixteen_come_as_bundles() {
+    for (tip, proven) in [(56, 40), (59, 43), (60, 44), (61, 44)] {
+        let mut node = CatchUp::behind(2, tip);
+        (0..2).for_each(|relay| node.hear(relay, interim(44)));
+        node.serve();
+        (0..2).for_each(|_| _ = node.judge(None));
+        (0..2).for_each(|relay| node.hear_holds(relay, &format!("a{tip}")));
+        let first_bundle = node.bundles.first().copied();
+        assert_eq!((node.height(), first_bundle), (proven, Some(proven + 1)), "tip {tip}");
+    }
 }
 
 #[test]
 fn an_interim_run_gives_way_to_a_longer_one_and_never_to_a_shorter() {
-    let mut node = CatchUp::behind(1, 55);
+    let mut node = CatchUp::behind(1, 65);
     for last in [39, 49, 44] {
         node.hear(0, interim(last));
     }
