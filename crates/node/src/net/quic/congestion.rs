@@ -20,7 +20,8 @@ use crate::limits::{CONGESTION_WINDOW, DATAGRAM_BYTES, INITIAL_WINDOW};
 const GAIN: f64 = 1.5;
 /// The best delivery rate of this many rounds counts.
 const RATE_ROUNDS: usize = 6;
-/// Slow start ends when a queue has lengthened the round trip by this factor.
+/// A round trip that is this much longer than the least shows a queue. One such sample pauses slow
+/// start, and the smoothed value ends it. That value alone would come about 80 packets too late.
 const QUEUED_RTT: f64 = 1.25;
 /// After this many busy rounds that all seem queued, the sender finds out whether they are.
 const STALE_ROUNDS: u32 = 32;
@@ -83,6 +84,8 @@ struct Ack {
     bytes: u64,
     app_limited: bool,
     smoothed_rtt: Duration,
+    /// That, or the latest sample if it is longer.
+    recent_rtt: Duration,
 }
 
 impl RateWindow {
@@ -111,6 +114,17 @@ impl RateWindow {
         self.rates.iter().copied().fold(0.0, f64::max)
     }
 
+    fn shows_queue(&self, rtt: Duration) -> bool {
+        rtt.div_f64(QUEUED_RTT) >= self.least_rtt
+    }
+
+    /// The window has grown for a round trip since the queue formed, so part of its growth is undone.
+    fn end_slow_start(&mut self) {
+        let grown = self.bytes.saturating_sub(INITIAL_WINDOW);
+        self.set(self.bytes - grown + (grown as f64 * BACKOFF) as u64);
+        self.in_slow_start = false;
+    }
+
     fn on_ack(&mut self, now: Instant, ack: Ack) {
         let rtt = (now - ack.sent).max(SHORTEST_ROUND);
         self.least_rtt = self.least_rtt.min(rtt);
@@ -118,8 +132,11 @@ impl RateWindow {
         self.round.acked += ack.bytes;
         self.round.app_limited |= ack.app_limited;
         if self.in_slow_start && !ack.app_limited {
-            self.set(self.bytes + ack.bytes);
-            self.in_slow_start = ack.smoothed_rtt < self.least_rtt.mul_f64(QUEUED_RTT);
+            if self.shows_queue(ack.smoothed_rtt) {
+                self.end_slow_start();
+            } else if !self.shows_queue(ack.recent_rtt) {
+                self.set(self.bytes + ack.bytes);
+            }
         }
         if ack.sent > self.round.began && now >= self.round.began + SHORTEST_ROUND {
             let ended = std::mem::replace(&mut self.round, Round::new(now, ack.app_limited));
@@ -132,7 +149,7 @@ impl RateWindow {
             return (self.least_rtt, self.stale_rounds) = (round.least_rtt, 0);
         }
         let least_rtt = self.least_rtt;
-        let seems_queued = round.least_rtt >= least_rtt.mul_f64(QUEUED_RTT);
+        let seems_queued = self.shows_queue(round.least_rtt);
         self.stale_rounds =
             if seems_queued { self.stale_rounds + u32::from(!round.app_limited) } else { 0 };
         if round.met_congestion() {
@@ -178,9 +195,11 @@ impl Controller for AtLeastCubic {
     ) {
         // CUBIC's window must not grow on where it is capped, or a loss would not bring it down.
         let is_capped = self.cubic.window() >= *CONGESTION_WINDOW.end();
-        self.cubic.on_ack(now, sent, bytes, app_limited || is_capped, rtt);
+        let (smoothed_rtt, recent_rtt) = (rtt.get(), rtt.conservative());
         let was_in_slow_start = self.by_rate.in_slow_start;
-        self.by_rate.on_ack(now, Ack { sent, bytes, app_limited, smoothed_rtt: rtt.get() });
+        let is_paused = was_in_slow_start && self.by_rate.shows_queue(recent_rtt);
+        self.cubic.on_ack(now, sent, bytes, app_limited || is_capped || is_paused, rtt);
+        self.by_rate.on_ack(now, Ack { sent, bytes, app_limited, smoothed_rtt, recent_rtt });
         // The library's CUBIC would go on doubling until it had overflowed the line's buffer.
         if was_in_slow_start && !self.by_rate.in_slow_start {
             self.cubic.on_congestion_event(now, sent, false, 0);

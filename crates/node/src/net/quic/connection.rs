@@ -141,7 +141,9 @@ impl Connection {
             }
             it.settle(now);
         });
-        if was_quiet {
+        // The library drops the delay's timer when it acknowledges the handshake, and then sets no other.
+        let is_opening = self.written == 0 && self.quic.side().is_client();
+        if was_quiet || is_opening {
             self.hasten_ack();
         }
     }

@@ -229,9 +229,8 @@ fn a_new_connection_repeats_a_lost_last_packet_after_about_one_round_trip() {
 }
 
 #[test]
-#[should_panic(expected = "open bug first-packets-unacknowledged")]
 fn a_callees_first_reply_is_repeated_as_soon_as_later_ones() {
-    assert!(is_repeated_soon(4 * DELAY), "open bug first-packets-unacknowledged");
+    assert!(is_repeated_soon(4 * DELAY));
 }
 
 /// One relay's share of a night's blocks, at 20 Mbit/s and 80 ms. Gives the seconds that it takes,
