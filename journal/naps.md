@@ -56,7 +56,7 @@ Four round trips take 0.56 s on a mobile line, and 1.27 MB take 1.07 s, so **the
 | The wallet keeps its lookups, and requests follow the `Hello` | 79 | 2.54 | 3.37 | 0.60 |
 | **And a ping follows each flight for 3 s** | 67 | 2.14 | 2.56 | 0.61 |
 
-The ping does not yet help a lost welcome, because [a caller leaves its first packets unacknowledged](bugs/first-packets-unacknowledged.md).
+In these runs the ping did not help a lost welcome, because [a caller then left its first packets unacknowledged](bugs/first-packets-unacknowledged.md).
 
 The first row ran on a busier machine, which the fibre column puts at about 0.1 s. The ping's cost to a provider's processor was not measured, and the model does not play it.
 

@@ -133,6 +133,24 @@ caller's share. What it receives is bounded by a window that is small until the 
 underflowed when a host closed a visit, which killed providers in the lab. No test had let a callee finish first. One now lets a peer do anything to its streams.
 Any further panic in a connection's state ends only that connection. The endpoint's own parsing of first packets has no such guard, and has a fuzz target.
 
+## The end of slow start
+
+The test of a 6 MB download began to fail in about 1 run of 16, with over 3% of the datagrams overflowing the line. Its lines and clock are simulated, but the library draws its key updates and skipped packet numbers at random.
+Seeding those would have hidden the cause: [one acknowledgement for ten packets](wake-ups.md) had made the smoothed round trip lag five times as far. Each row is 40 downloads at each rate of loss.
+
+| | Overflow with no loss: median, most | With 3% loss | Median seconds at 0 and 3% |
+|---|---|---|---|
+| Before | 2.7, 3.0% | 2.3, 2.5% | 2.66, 2.98 |
+| One acknowledgement for two packets, as in 0.4.0. It costs CPU | 1.6, 1.6% | 1.4, 1.4% | 2.64, 2.98 |
+| The window shrinks when slow start ends | 2.7, 3.2% | 2.2, 2.5% | 2.66, 3.01 |
+| One long round trip pauses the growth | 1.6, 2.8% | 1.3, 2.5% | 2.67, 2.98 |
+| Both | 1.7, 2.2% | 1.3, 1.8% | 2.67, 2.98 |
+| [First packets are acknowledged at once](bugs/first-packets-unacknowledged.md), alone | 2.6, 3.0% | 3.2, 4.2% | 2.66, 3.00 |
+| **All three** | 1.6, 1.9% | 1.4, 1.9% | 2.67, 2.97 |
+
+Shrinking alone gains nothing, since the surplus has left by then. One sample only pauses slow start, because jitter or a delayed acknowledgement would otherwise end it. The kept code shrinks only what has grown beyond the first window.
+It passed the test 1,000 times of 1,000, with at most 2.1% overflow. The closest limit is now the time at 3% loss, whose slowest run took 3.88 s where about 3.99 s may.
+
 ## Routers
 
 An early packet from the caller makes Linux's connection tracking take the outside port that the callee needs. So the callee first sends one byte that dies on
