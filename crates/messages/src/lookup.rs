@@ -66,9 +66,7 @@ impl Prefixes {
         let mut prefixes: Vec<_> =
             fingerprints.iter().map(|it| it >> (FINGERPRINT_BITS - bits)).collect();
         prefixes.dedup();
-        let befores = [&0].into_iter().chain(&prefixes);
-        let steps = prefixes.iter().zip(befores).map(|(prefix, before)| prefix - before).collect();
-        Self { bits, steps }
+        Self { bits, steps: crate::rice::steps(&prefixes) }
     }
 
     /// The fingerprints that are asked for, in rising order. None if the prefixes are malformed or

@@ -1,4 +1,4 @@
-//! Spells a lookup's steps in Rice's code, which is within 1% of the least for the gaps between hashes.
+//! Spells the steps of a lookup or a sketch in Rice's code, which is within 1% of the least for the gaps between hashes.
 //!
 //! The form is the count, a number of low bits, and a bit stream. That has each step's high part in unary and
 //! then its low bits, as in BIP158.
@@ -8,6 +8,12 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::limits::MAX_PREFIXES;
+
+/// Each of the sorted `values` less the one before.
+pub fn steps(values: &[u64]) -> Vec<u64> {
+    let befores = [&0].into_iter().chain(values);
+    values.iter().zip(befores).map(|(value, before)| value - before).collect()
+}
 
 pub fn serialize<S: Serializer>(steps: &[u64], serializer: S) -> Result<S::Ok, S::Error> {
     let sum: u128 = steps.iter().copied().map(u128::from).sum();

@@ -44,8 +44,8 @@ pub const CACHED_FILTERS: usize = 4_096;
 /// The blocks in each size of the index's segments, and in the smallest that is written to disk.
 pub const SEGMENT_BLOCKS: [u32; 5] = [8, 64, 512, 4_096, 32_768];
 pub const SAVED_SEGMENT_BLOCKS: u32 = 32;
-/// Smaller tries stay in memory, since they are quickly made again.
-pub const SAVED_TRIE_BLOCKS: u32 = 512;
+/// Smaller tries stay in memory, since each is replaced within minutes.
+pub const SAVED_TRIE_BLOCKS: u32 = 2_048;
 /// The full node is asked how far it is pruned after this many blocks are indexed, or this long.
 pub const INDEX_BATCH_BLOCKS: usize = 16;
 pub const PRUNING_CHECK: Duration = Duration::from_secs(10);

@@ -1,8 +1,11 @@
 //! A provider's commitment to its index, against which any other provider can prove a lookup.
 //!
-//! The chain is cut into *parts* by height alone, so honest providers agree. Each part has a Merkle
+//! The chain is covered by *parts* that go by height alone, so honest providers agree. Each has a Merkle
 //! trie of its hits, which branches on a fingerprint's bits. A path to a leaf therefore shows all
 //! hits that begin with some bits, and proves that there are no others.
+
+mod packing;
+mod sketch;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -11,6 +14,7 @@ use bitcoin::hashes::Hash as _;
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
+pub use self::sketch::Sketch;
 use crate::filter;
 use crate::limits::{MAX_OPENED_ENTRIES, MAX_PROVEN_PREFIXES};
 use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, Listing, Lookup, MANY};
@@ -21,8 +25,20 @@ type Fingerprints = RangeInclusive<Fingerprint>;
 /// A fingerprint, 16 bits for its block's place in the part, and 4 for its count. It is big-endian.
 type Entry = [u8; 8];
 
-/// The blocks in each size of part. What is left over forms the newest part.
-const PART_BLOCKS: [u32; 3] = [32_768, 4_096, 512];
+/// The blocks in each of the newest parts, and by how many it moves at a time. They overlap, since a
+/// second opening doubles a lookup's cost, and a part of twice the size adds only a sixth.
+const WINDOWS: [(u32, u32); 8] = [
+    (32, STEP_BLOCKS),
+    (64, STEP_BLOCKS),
+    (128, STEP_BLOCKS),
+    (256, STEP_BLOCKS),
+    (512, STEP_BLOCKS),
+    (1_024, STEP_BLOCKS),
+    (4_096, 512),
+    (OLD_PART_BLOCKS, 4_096),
+];
+/// The blocks in each older part. Those never move.
+const OLD_PART_BLOCKS: u32 = 32_768;
 /// A commitment grows by this many blocks at a time.
 pub const STEP_BLOCKS: u32 = 8;
 /// It leaves out at least this many of the newest, so it is ready before a statement needs it.
@@ -54,14 +70,17 @@ pub enum Node {
     Closed(Hash),
     Fork,
     Leaf(Vec<Entry>),
+    /// The subtree that it describes comes next, and holds no further sketch.
+    Sketch(Sketch),
 }
 
-/// The proven answer to a lookup, for the part that holds its first block.
+/// The proven answer to a lookup, for the first part that holds its first block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     /// Newest first.
     pub parts: Vec<Part>,
     /// In preorder.
+    #[serde(with = "packing")]
     pub nodes: Vec<Node>,
 }
 
@@ -74,13 +93,17 @@ pub fn parts_at(genesis: u32, tip: u32) -> Vec<Heights> {
     parts_below(genesis, tip.saturating_sub(LEAST_DEPTH - 1) / STEP_BLOCKS * STEP_BLOCKS)
 }
 
-fn parts_below(genesis: u32, mut end: u32) -> Vec<Heights> {
-    let mut parts = Vec::new();
-    while end > genesis {
-        let size = PART_BLOCKS.into_iter().find(|&size| end.is_multiple_of(size));
-        let first = end - size.unwrap_or(end % PART_BLOCKS[2]);
-        parts.push(first.max(genesis)..=end - 1);
-        end = first;
+/// Each part begins below the one before it, and leaves no gap to that one.
+fn parts_below(genesis: u32, end: u32) -> Vec<Heights> {
+    let windows = WINDOWS.into_iter().map(|(blocks, step)| (blocks, end / step * step));
+    let old = (1..=end / OLD_PART_BLOCKS).rev().map(|it| (OLD_PART_BLOCKS, it * OLD_PART_BLOCKS));
+    let (mut parts, mut lowest) = (Vec::new(), end);
+    for (blocks, end) in windows.chain(old) {
+        let first = end.saturating_sub(blocks).max(genesis);
+        if first < lowest.min(end) {
+            parts.push(first..=end - 1);
+            lowest = first;
+        }
     }
     parts
 }
@@ -126,7 +149,7 @@ impl Opening {
         (Commitment::to(&self.parts)? == commitment).then_some(())?;
         let part = self.parts.iter().find(|part| part.heights().contains(&lookup.first))?;
         let (asked, mut nodes, mut hits) = (lookup.ranges()?, self.nodes.iter(), Vec::new());
-        let root = part.read(Place::ROOT, &asked, &mut nodes, &mut hits)?;
+        let root = part.read(Place::ROOT, false, &asked, &mut nodes, &mut hits)?;
         hits.retain(|it| {
             it.height >= lookup.first && meets(&asked, it.fingerprint..=it.fingerprint)
         });
@@ -183,6 +206,13 @@ impl Part {
         self.hash(1, children.as_flattened())
     }
 
+    fn sketched(&self, sketch: &Sketch, subtree: Hash) -> Hash {
+        self.hash(
+            2,
+            &postcard::to_stdvec(&(subtree, &sketch.0)).expect("plain data always encodes"),
+        )
+    }
+
     /// Gives a bucket's hash, and adds the nodes that a lookup needs of it.
     fn bucket(
         &self,
@@ -198,27 +228,36 @@ impl Part {
         let mut packed = Vec::from_iter(source(place.fingerprints())?.into_iter().map(pack));
         packed.sort_unstable();
         let entries = Vec::from_iter(packed.into_iter().map(u64::to_be_bytes));
-        Some(self.subtree(place, &entries, asked, nodes))
+        Some(self.subtree(place, false, &entries, asked, nodes))
     }
 
     fn subtree(
         &self,
         place: Place,
+        is_sketched: bool,
         entries: &[Entry],
         asked: &[Fingerprints],
         nodes: &mut Vec<Node>,
     ) -> Hash {
         let (start, is_asked) = (nodes.len(), meets(asked, place.fingerprints()));
         let asked = if is_asked { asked } else { &[] };
+        let fingerprints = || entries.iter().map(|it| u64::from_be_bytes(*it) >> 20);
         let hash = match place.children().filter(|_| entries.len() > LEAF_ENTRIES) {
+            Some(_) if !is_sketched && let Some(sketch) = Sketch::of(place, fingerprints()) => {
+                let asked = sketch.narrow(place, asked).expect("it was made for this place");
+                let hash =
+                    self.sketched(&sketch, self.subtree(place, true, entries, &asked, nodes));
+                nodes.insert(start, Node::Sketch(sketch));
+                hash
+            }
             Some([left, right]) => {
                 nodes.push(Node::Fork);
                 let middle = right.fingerprints().start() << 20;
                 let (low, high) = entries
                     .split_at(entries.partition_point(|it| u64::from_be_bytes(*it) < middle));
                 self.fork([
-                    self.subtree(left, low, asked, nodes),
-                    self.subtree(right, high, asked, nodes),
+                    self.subtree(left, is_sketched, low, asked, nodes),
+                    self.subtree(right, is_sketched, high, asked, nodes),
                 ])
             }
             None => {
@@ -237,6 +276,7 @@ impl Part {
     fn read(
         &self,
         place: Place,
+        is_sketched: bool,
         asked: &[Fingerprints],
         nodes: &mut std::slice::Iter<Node>,
         hits: &mut Vec<Hit>,
@@ -246,9 +286,15 @@ impl Part {
             Node::Fork => {
                 let [left, right] = place.children()?;
                 Some(self.fork([
-                    self.read(left, asked, nodes, hits)?,
-                    self.read(right, asked, nodes, hits)?,
+                    self.read(left, is_sketched, asked, nodes, hits)?,
+                    self.read(right, is_sketched, asked, nodes, hits)?,
                 ]))
+            }
+            // A sketch adds no depth, so nothing else would bound a run of them.
+            Node::Sketch(_) if is_sketched => None,
+            Node::Sketch(sketch) => {
+                let asked = sketch.narrow(place, asked)?;
+                Some(self.sketched(sketch, self.read(place, true, &asked, nodes, hits)?))
             }
             Node::Leaf(entries) => {
                 hits.extend(entries.iter().map(|it| u64::from_be_bytes(*it)).map(|packed| Hit {

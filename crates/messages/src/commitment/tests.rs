@@ -2,7 +2,8 @@ use bitcoin::BlockHash;
 
 use super::*;
 use crate::archive::filler;
-use crate::query::encode;
+use crate::limits::MAX_OPENED_NODES;
+use crate::query::{decode, encode};
 
 const TIP: u32 = 600;
 
@@ -39,26 +40,46 @@ fn trie(heights: Heights) -> Option<Arc<Trie>> {
 }
 
 fn lookup(first: u32, numbers: impl IntoIterator<Item = u32>) -> Lookup {
+    lookup_over(first, 500, numbers)
+}
+
+fn lookup_over(first: u32, blocks: u32, numbers: impl IntoIterator<Item = u32>) -> Lookup {
     let mut asked = Vec::from_iter(numbers.into_iter().map(fingerprint));
     asked.sort_unstable();
-    Lookup::new(first..=first + 60_000, 500, &asked)
+    Lookup::new(first..=first + 60_000, blocks, &asked)
 }
 
 #[test]
-fn parts_follow_one_another_from_the_genesis_to_within_a_digest_of_the_tip() {
-    for tip in (120..1_100).chain(32_700..32_800).chain([1_000_000]) {
+fn parts_leave_no_gap_from_the_genesis_to_within_a_digest_of_the_tip() {
+    for tip in (120..70_000).chain([1_000_000]) {
         let parts = parts_at(100, tip);
         assert!((4..12).contains(&(tip - parts[0].end())) && parts.len() < 46);
-        assert!(parts.array_windows().all(|[new, old]| *new.start() == old.end() + 1));
+        assert!(parts.array_windows().all(|[new, old]| old.contains(&(new.start() - 1))));
+        assert!(parts.iter().all(|it| it.end() <= parts[0].end() && it.clone().count() <= 32_768));
+        // A helper finds a pruned provider's parts from its commitment alone.
+        for (at, oldest) in parts.iter().enumerate() {
+            assert_eq!(parts_below(*oldest.start(), parts[0].end() + 1), parts[..=at]);
+        }
         assert_eq!(*parts.last().unwrap().start(), 100);
     }
     assert_eq!(parts_at(100, 105), []);
 }
 
 #[test]
+fn a_night_takes_one_opening_a_weekend_two_and_three_weeks_three() {
+    for tip in 100_000..140_000 {
+        let parts = parts_at(100, tip);
+        let after = |first: &u32| Some(parts.iter().find(|it| it.contains(first))?.end() + 1);
+        for (blocks, most) in [(1_000, 1), (4_000, 2), (28_800, 3)] {
+            assert!(std::iter::successors(Some(tip - blocks), after).count() - 1 <= most);
+        }
+    }
+}
+
+#[test]
 fn an_opening_gives_exactly_the_hits_that_were_asked_for() {
     let commitment = Commitment::at(1, TIP, trie).unwrap();
-    for (first, last) in [(1, 511), (300, 511), (512, 591)] {
+    for (first, last) in [(1, 591), (300, 591), (580, 591)] {
         let lookup = lookup(first, (0..2_000).map(|it| it * 97));
         let (asked, mut expected) = (lookup.ranges().unwrap(), hits(first..=last));
         expected.retain(|hit| asked.iter().any(|range| range.contains(&hit.fingerprint)));
@@ -81,22 +102,50 @@ fn no_change_to_an_opening_hides_a_hit() {
         forged.nodes[at] = match node {
             Node::Leaf(entries) if !entries.is_empty() => Node::Leaf(entries[1..].to_vec()),
             Node::Leaf(_) => Node::Fork,
+            Node::Sketch(_) => Node::Sketch(Sketch(Vec::new())),
             // An empty leaf would be the truth here.
-            Node::Closed(hash) if *hash == opening.parts[1].leaf(&[]) => Node::Fork,
+            Node::Closed(hash) if *hash == opening.parts[5].leaf(&[]) => Node::Fork,
             _ => Node::Leaf(Vec::new()),
         };
         forgeries.push(forged);
     }
     let mut emptied = Opening { nodes: vec![Node::Leaf(Vec::new())], ..opening.clone() };
-    emptied.parts[1].root = emptied.parts[1].leaf(&[]);
+    emptied.parts[5].root = emptied.parts[5].leaf(&[]);
     forgeries.extend([emptied, Opening { nodes: vec![Node::Fork; 100_000], ..opening }]);
     assert!(forgeries.iter().all(|forged| forged.verify(commitment, &asked).is_none()));
 }
 
 #[test]
+fn a_sketch_neither_hides_a_hit_nor_stands_for_one() {
+    let (commitment, hidden) = (Commitment::at(1, TIP, trie).unwrap(), fingerprint(777));
+    // The neighbour lies under the same sketch, and has no hit.
+    let [asked, neighbour] = [hidden, hidden ^ 1 << 23].map(|it| Lookup::new(1..=TIP, 1, &[it]));
+    let honest = commitment.open(&neighbour, trie, source).unwrap();
+    let at = honest.nodes.iter().position(|it| matches!(it, Node::Sketch(_))).unwrap();
+    assert!(matches!(honest.nodes[at + 1], Node::Closed(_)));
+    assert!(honest.verify(commitment, &neighbour).is_some());
+    assert_eq!(honest.verify(commitment, &asked), None);
+    for (steps, copies) in [(vec![], 1), (vec![1, u64::MAX], 1), (vec![512], 1), (vec![], 100_000)]
+    {
+        let mut forged = honest.clone();
+        forged.nodes.splice(at..=at, vec![Node::Sketch(Sketch(steps)); copies]);
+        assert_eq!(forged.verify(commitment, &asked), None);
+    }
+}
+
+#[test]
+fn an_opening_arrives_as_it_was_made_unless_it_has_too_many_nodes() {
+    let commitment = Commitment::at(1, TIP, trie).unwrap();
+    let mut opening = commitment.open(&lookup(1, 0..4_000), trie, source).unwrap();
+    assert_eq!(decode(&encode(&opening)).as_ref(), Some(&opening));
+    opening.nodes = vec![Node::Fork; MAX_OPENED_NODES + 1];
+    assert!(decode::<Opening>(&encode(&opening)).is_none());
+}
+
+#[test]
 fn a_provider_opens_a_pruned_ones_commitment_and_no_false_one() {
     let pruned = Commitment::at(1, TIP, |it| trie(it).filter(|it| it.part.first > 1)).unwrap();
-    assert!(pruned.first == 512 && pruned.open(&lookup(520, [0]), trie, source).is_some());
+    assert!(pruned.first == 80 && pruned.open(&lookup(520, [0]), trie, source).is_some());
     assert_eq!(Commitment { hash: [0; 16], ..pruned }.open(&lookup(520, [0]), trie, source), None);
 }
 
@@ -120,18 +169,35 @@ fn a_saved_trie_opens_only_whole() {
     assert_eq!(read(&bytes), None);
 }
 
+/// For 2,500 keys, in a part of this many mean blocks.
+fn opening_bytes(blocks: u32) -> usize {
+    let source = |_| {
+        let (heights, hits) = (0..=blocks - 1, 2_350 * u64::from(blocks));
+        Some(move |range| Some(filler(&heights, hits, &range).collect()))
+    };
+    // Only the part that holds the first block is opened, so the others may be empty.
+    let trie = |heights: Heights| match heights.clone().into_inner() {
+        (0, last) => Trie::build(0, block(last), source(heights)?),
+        (first, last) => Trie::build(first, block(last), |_| Some(Vec::new())),
+    };
+    let tries = Vec::from_iter(parts_below(0, blocks).into_iter().filter_map(trie).map(Arc::new));
+    let trie = |heights| tries.iter().find(|it| it.part.heights() == heights).cloned();
+    let commitment = Commitment::at(0, blocks + LEAST_DEPTH, trie).unwrap();
+    let lookup = lookup_over(0, blocks, 0..2_500);
+    let opening = commitment.open(&lookup, trie, source).unwrap();
+    assert!(opening.verify(commitment, &lookup).is_some());
+    encode(&opening).len()
+}
+
+#[test]
+fn ten_helpers_can_prove_140_nights_a_second() {
+    assert!(140 * opening_bytes(512) as u64 <= 10 * crate::limits::STAND_IN_RATE);
+}
+
 #[test]
 #[ignore = "a measurement, for journal/unhelpful-providers.md"]
 fn bytes_of_an_opening_for_2_500_keys() {
-    for blocks in [8, 64, 256, 512, 4_096, 32_768] {
-        let source = |heights: Heights| {
-            Some(move |range| Some(filler(&heights, 2_350 * u64::from(blocks), &range).collect()))
-        };
-        let trie =
-            Arc::new(Trie::build(0, block(blocks - 1), source(0..=blocks - 1).unwrap()).unwrap());
-        let (commitment, lookup) = (Commitment::to(&[trie.part]).unwrap(), lookup(0, 0..2_500));
-        let opening = commitment.open(&lookup, |_| Some(trie.clone()), source).unwrap();
-        assert!(opening.verify(commitment, &lookup).is_some());
-        println!("{blocks} blocks: {} bytes", encode(&opening).len());
+    for blocks in [32, 64, 256, 512, 1_024, 4_096, 32_768] {
+        println!("{blocks} blocks: {} bytes", opening_bytes(blocks));
     }
 }

@@ -91,22 +91,22 @@ fn tries(index: &Arc<Index>, chain: &Forks) -> Tries {
 
 #[test]
 fn providers_commit_to_the_same_whatever_forks_restarts_and_damage_they_have_seen() {
-    let (disk, mut chain) = (MemoryDisk::new(), Forks(vec![0; 1_030]));
+    let (disk, mut chain) = (MemoryDisk::new(), Forks(vec![0; 2_566]));
     let index = Arc::new(open(&disk));
     let forked = tries(&index, &chain);
-    chain.0.truncate(1_020);
-    chain.0.resize(1_040, 1);
+    chain.0.truncate(2_556);
+    chain.0.resize(2_576, 1);
     build(&index, &chain).unwrap();
     forked.renew(forked.wanted(&chain));
-    let commitment = tries(&Arc::new(open(&MemoryDisk::new())), &chain).commitment(1_039).unwrap();
-    assert_eq!((commitment.first, commitment.last), (GENESIS, 1_031));
+    let commitment = tries(&Arc::new(open(&MemoryDisk::new())), &chain).commitment(2_575).unwrap();
+    assert_eq!((commitment.first, commitment.last), (GENESIS, 2_567));
     let restarted = tries(&Arc::new(open(&disk)), &chain);
     let saved = disk.list().unwrap().into_iter().filter(|file| file.name.ends_with(".trie"));
     let [saved] = saved.collect_array().unwrap();
     disk.remove(&saved.name).unwrap();
     disk.create(&saved.name).unwrap().append(&[0; 99]).unwrap();
     for tries in [forked, restarted, tries(&Arc::new(open(&disk)), &chain)] {
-        let lookup = Lookup::new(600..=1_023, 1, &[0, 77 << 30]);
+        let lookup = Lookup::new(600..=2_559, 1, &[0, 77 << 30]);
         let opening = tries.open(commitment, &lookup, &chain).unwrap();
         assert_eq!(
             opening.verify(commitment, &lookup).unwrap(),
