@@ -56,6 +56,8 @@ struct Inquiry {
     open: Vec<(u64, Recipient)>,
     /// Those that have refused, or sent a forgery.
     failed: Vec<Recipient>,
+    /// How often a relay has given none. Each time another is asked, since relays may wait in a circle.
+    turn: usize,
     answers: Vec<(Recipient, Option<Answer>)>,
     addendum: Option<Addendum>,
     /// While a request is this new, nobody else is asked.
@@ -77,6 +79,13 @@ impl Addenda {
                 (from, answer.filter(|it| matches!(it, Answer::Addendum(_))).cloned())
             }));
         }
+    }
+
+    /// The providers whose addenda give this annex.
+    pub fn signers_of(&self, annex: Annex) -> impl Iterator<Item = ProviderKey> {
+        self.0.iter().filter_map(move |(&(provider, block), inquiry)| {
+            (Annex { block, digest: inquiry.addendum?.digest } == annex).then_some(provider)
+        })
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -117,7 +126,7 @@ impl Inquiry {
             match answered {
                 (_, Some(Answer::Addendum(Some(it)))) if is_signed(&it) => self.addendum = Some(it),
                 (Recipient::Provider(_), _) | (_, Some(Answer::Addendum(None))) => {
-                    self.paused_until = now + VOUCHER_PAUSE;
+                    (self.paused_until, self.turn) = (now + VOUCHER_PAUSE, self.turn + 1);
                 }
                 (relay, _) => self.failed.push(relay),
             }
@@ -129,7 +138,9 @@ impl Inquiry {
         let is_unasked = |it: &Recipient| {
             !self.failed.contains(it) && self.open.iter().all(|(_, other)| other != it)
         };
-        let source = situation.sources.iter().copied().take(RELAY_TRIES as usize).find(is_unasked);
+        let sources = situation.sources.iter().copied().take(RELAY_TRIES as usize);
+        let count = sources.len();
+        let source = sources.cycle().skip(self.turn % count.max(1)).take(count).find(is_unasked);
         let relay = source.filter(|it| matches!(it, Recipient::Relay(_)));
         relay.or(Some(Recipient::Provider(provider)).filter(is_unasked))
     }

@@ -140,7 +140,8 @@ impl Relaying {
         let mut actions = std::mem::take(&mut self.replies);
         self.fetches.retain(|&(annex, depth), fetch| {
             let is_new = annex.block.height.saturating_add(RELAYED_BLOCKS) > situation.target;
-            for signer in situation.signers_of(annex, self.last_request) {
+            let signers = situation.signers_of(annex, self.last_request);
+            for signer in signers.chain(self.addenda.signers_of(annex)) {
                 if !fetch.is_spent && !fetch.signers.contains(&signer) {
                     fetch.signers.push(signer);
                 }
@@ -361,6 +362,27 @@ mod tests {
             (node.requests.len(), node.replies),
             (4, vec![Some(Answer::Addendum(addendum)); 3])
         );
+    }
+
+    #[test]
+    fn a_relay_that_gives_no_addendum_is_not_the_only_one_asked() {
+        let mut node = Node { sources: (0..5).map(Recipient::Relay).collect(), ..Node::default() };
+        for _ in 0..4 {
+            node.ask_addendum(TIP);
+            node.give_addendum(None);
+            node.now += crate::limits::VOUCHER_PAUSE;
+        }
+        assert_eq!(node.recipients(), [0, 1, 2, 0].map(Recipient::Relay));
+    }
+
+    #[test]
+    fn a_filter_that_only_an_addendum_names_is_fetched_from_the_swarm() {
+        let mut node = Node { sources: vec![Recipient::Relay(0)], ..Node::default() };
+        node.ask_addendum(TIP);
+        node.give_addendum(Some(Addendum::sign(&NETWORK, annex(TIP), &late())));
+        node.ask(annex(TIP), 1);
+        node.hear(1, Some(FILTER));
+        assert_eq!(node.replies[1..], served(1));
     }
 
     #[test]

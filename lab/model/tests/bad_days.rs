@@ -31,7 +31,11 @@ do = 'mine'
 const RETURN: &str = "[[step]]\nat_s = 5\ndo = 'start'\nnodes = 'away'\nevent = 'main'\n";
 
 fn outcome_of(scenario: &str) -> Outcome {
-    let options = Options { mode: Mode::Model, nodes: Some(40), seed: 1, size: None };
+    outcome_among(40, scenario)
+}
+
+fn outcome_among(nodes: u32, scenario: &str) -> Outcome {
+    let options = Options { mode: Mode::Model, nodes: Some(nodes), seed: 1, size: None };
     let timeline = Timeline::parse("test", scenario, options).unwrap();
     let outcome = play(&timeline, &Settings::new(&timeline)).unwrap();
     assert!(outcome.report.passed(), "{}", outcome.report);
@@ -95,4 +99,16 @@ fn no_kind_of_habitual_dissenter_keeps_a_waking_node_from_its_tokens() {
             outcome_of(&format!("{HOMES}{blocks}{late_return}{}", provider_3_tells(lies))).report;
         assert!(report.waits["main"].tokens.as_ref().unwrap().p99_s <= 3.0, "{lies}: {report}");
     }
+}
+
+#[test]
+fn base_coin_is_counted_at_the_shown_block_while_a_dissent_holds_back_the_next() {
+    let first = HOMES.replace("do = 'mine'", "do = 'mine'\nevent = 'main'");
+    let blocks = "[[step]]\nat_s = 40\ndo = 'mine'\nevent = 'main'\n\
+                  [[step]]\nat_s = 60\ndo = 'mine'\nrepeat = 3\nevery_s = 20\n";
+    let scenario = format!("{first}{blocks}{}", provider_3_tells("false-lack"));
+    let report = outcome_among(300, &scenario).report;
+    let waits = &report.waits["main"];
+    let tokens = waits.tokens.as_ref().map_or(waits.p99_s, |it| it.p99_s);
+    assert!(tokens > 15.0 && waits.p99_s <= tokens + 2.0, "{report}");
 }

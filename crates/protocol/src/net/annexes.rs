@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
+use super::peer::Peer;
 use super::peers::Peers;
 use crate::limits::ANNEX_TAKES;
 use crate::timing::Alarm;
@@ -21,7 +22,7 @@ pub struct Frontier {
     /// Each provider's newest annex, and the block that it is about.
     pub annexes: Vec<Option<(BlockId, Annex)>>,
     /// Lasting peers to ask about the target, best first. On a relay the first is the one that
-    /// brought the header, so relays that each wait for their first never wait in a circle.
+    /// brought the header, or else a provider, so relays that each wait for their first seldom wait in a circle.
     pub sources: Vec<Callee>,
 }
 
@@ -66,7 +67,12 @@ impl Annexes {
     ) -> Frontier {
         let members = peers.iter().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut members: Vec<_> = members.collect();
-        members.sort_by_key(|(_, it)| (it.headers.announced != Some(target.id()), it.headers.rank));
+        let doubts = |it: &Peer| (it.headers.announced != Some(target.id()), it.headers.is_echo);
+        members.sort_by_key(|(_, it)| (doubts(it), it.headers.rank));
+        // No peer has brought a target that came by statements, as when a dissent ends.
+        if members.first().is_some_and(|(_, it)| doubts(it) != (false, false)) {
+            members.sort_by_key(|(_, it)| it.provider().is_none());
+        }
         let sources = members
             .into_iter()
             .map(|(&id, peer)| peer.provider().map_or(Callee::Peer(id), Callee::Provider));

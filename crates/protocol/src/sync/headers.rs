@@ -27,6 +27,8 @@ pub(crate) struct PeerHeaders {
     /// Its place among the peers that announced that tip. A relay ranks them by time. Nobody waits
     /// for a leaf, so it ranks them at random, which spreads its requests.
     pub rank: Duration,
+    /// This host already followed that tip, so the peer may have had it by way of this host.
+    pub is_echo: bool,
     /// Blocks that it named and that this node has no header for, newest naming last.
     wanted: Vec<BlockId>,
     request: Option<(BlockId, Duration)>,
@@ -138,7 +140,9 @@ impl HeaderSync {
             return self.events.push_back(HeaderEvent::Flooded(id));
         }
         let Some(peer) = cx.peers.get_mut(&id) else { return };
-        if peer.headers.announced.replace(tip) != Some(tip) {
+        let is_target = cx.target.id() == tip;
+        if peer.headers.announced.replace(tip) != Some(tip) || !is_target {
+            peer.headers.is_echo = cx.is_host && is_target;
             peer.headers.rank = match cx.is_host {
                 true => cx.out.now,
                 false => Duration::from_nanos(cx.out.rng.random()),

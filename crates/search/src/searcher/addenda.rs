@@ -25,19 +25,27 @@ pub(super) enum Reply {
 }
 
 impl Addenda {
-    /// Asks unless that has been done. After [`Reply::Nothing`], the next call asks again.
+    /// Asks unless that has been done.
+    pub fn ask(&mut self, provider: ProviderKey, block: BlockId, calls: &mut Calls<Purpose>) {
+        if self.0.get(&provider).is_none_or(|it| it.0 != block) {
+            let request = calls.ask_swarm(Query::Addendum { provider, block });
+            self.0.insert(provider, (block, request, Reply::Coming));
+        }
+    }
+
+    /// [Asks](Self::ask), and gives the reply so far. After [`Reply::Nothing`], the next call asks again.
     pub fn fetch(
         &mut self,
         provider: ProviderKey,
         block: BlockId,
         calls: &mut Calls<Purpose>,
     ) -> Reply {
-        let ask = || (block, calls.ask_swarm(Query::Addendum { provider, block }), Reply::Coming);
-        let asked = self.0.remove(&provider).filter(|it| it.0 == block).unwrap_or_else(ask);
-        if !matches!(asked.2, Reply::Nothing) {
-            self.0.insert(provider, asked);
+        self.ask(provider, block, calls);
+        let (.., reply) = self.0[&provider];
+        if matches!(reply, Reply::Nothing) {
+            self.0.remove(&provider);
         }
-        asked.2
+        reply
     }
 
     /// Takes the answer to one of its own requests, and ignores any other.

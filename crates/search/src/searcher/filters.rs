@@ -140,7 +140,11 @@ impl FilterSearch {
         let progress = match by_annex(&blocks, context) {
             Some(progress) => progress,
             None if is_visiting => Progress::Failed,
-            None if context.defers(&mut self.annex_due, ANNEX_PATIENCE) => return Ok(()),
+            None if !has_stopped_signing(context)
+                && context.defers(&mut self.annex_due, ANNEX_PATIENCE) =>
+            {
+                return Ok(());
+            }
             None => {
                 let Shared { addenda, excerpts, calls, .. } = context.shared;
                 match addenda.fetch(context.provider, last, calls) {
@@ -217,17 +221,29 @@ fn by_annex(blocks: &[BlockId], context: &mut Context) -> Option<Progress> {
     Some(excerpts.fetch(annex, last as u8 + 1, calls))
 }
 
-/// Asks the swarm for the provider's filters of the blocks that the ledger is still fetching.
+/// Whether the provider's statements lack even a block that has been searched with it. Its next
+/// annex is then not worth waiting for.
+fn has_stopped_signing(context: &Context) -> bool {
+    context.listed().annex.is_some_and(|annex| annex.block.height < context.cursor())
+}
+
+/// Asks the swarm for the provider's word on the blocks that the ledger is still fetching.
 pub(super) fn prefetch(context: &mut Context) {
-    let next = context.listed().annex.zip(context.situation.next);
-    let Some((annex, (_, fork))) = next.filter(|(annex, (target, _))| annex.block == *target)
-    else {
+    let Some((annex, (target, fork))) = context.listed().annex.zip(context.situation.next) else {
         return;
     };
-    let count = annex.block.height.saturating_sub(context.cursor().min(fork)) as usize;
-    if context.is_wanted && (1..=MAX_QUERY_BLOCKS).contains(&count) {
-        let Shared { excerpts, calls, .. } = context.shared;
+    let count = target.height.saturating_sub(context.cursor().min(fork)) as usize;
+    if !context.is_wanted || !(1..=MAX_QUERY_BLOCKS).contains(&count) {
+        return;
+    }
+    // Only one addendum is fetched at a time, and one for the ledger's own block comes first.
+    let needs_addendum =
+        has_stopped_signing(context) && context.cursor() >= context.ledger.block().height;
+    let Shared { addenda, excerpts, calls, .. } = context.shared;
+    if annex.block == target {
         excerpts.fetch(annex, count as u8, calls);
+    } else if needs_addendum {
+        addenda.ask(context.provider, target, calls);
     }
 }
 

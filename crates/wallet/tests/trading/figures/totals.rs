@@ -225,6 +225,24 @@ fn a_provider_that_is_a_block_late_is_not_visited() {
 }
 
 #[test]
+fn a_provider_that_has_stopped_signing_blocks_is_asked_before_the_ledger_has_the_next() {
+    let (mut world, mut trader, _) = market();
+    let block = world.shown().block();
+    let annex = Some(Annex { block, digest: world.digest(block.hash).hash() });
+    let mut line = Line::to([Provider { annex, ..Provider::honest() }]);
+    line.has_addenda = true;
+    world.mine(1);
+    pass(&mut line, &world, &mut trader, &[0], 5);
+    let old = world.shown();
+    world.mine(1);
+    // One round trip brings the addendum, and the other its filter.
+    for shown in [old, world.shown()] {
+        line.run((&world, &shown), &mut trader.wallet, crate::providers::ROUND_TRIP, |_| {});
+    }
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
 fn liars_hide_nothing_while_the_honest_provider_lacks_the_block_and_it_is_not_visited() {
     let (world, mut trader) = missed(false, 1);
     let annex = |height| {
