@@ -52,10 +52,6 @@ These concern bad days and the lab:
 - **The model's processor is kinder than [measured](wake-ups.md#a-second-pass).** [A patch](attempts/measured-costs.patch) charges wake-ups, bytes and names as the profiles do. With it, 43 of the model's 63 tests passed and 19 did not finish. The expected failure in `overload.rs` did not fail, and it has not been run without the patch.
 - **On real processes, large blocks were slower than in 0.4.0 with one seed of two.** Among 40 nodes with seed 2, a full block's median wait was 1.6 s against 0.9, and a reorganisation's 2.3 s against 0.95. Nodes also sent 39 to 56% more packets. It predates [the second pass](wake-ups.md#a-second-pass), and has not been traced.
 
-This concerns the wallet's search:
-
-- **While a new false dissenter holds the tip back, wallets get no base-coin total at the shown block.** In the model each node then asked relays for about four addenda a second, and got none. Tokens took 64 s, and both totals 127 s. It has not been traced.
-
 These concern [crowds that wake](large-model-runs.md#a-mondays-wakes):
 
 - **If a provider answers no wallet, 110 night wakes a second use up the other providers' ration of openings.** Base-coin totals took 9.5 s at the median after 14 s of that in `storm-wake`. The queue may grow for as long as the crowd lasts.

@@ -117,11 +117,14 @@ fn no_change_to_an_opening_hides_a_hit() {
 
 #[test]
 fn a_sketch_neither_hides_a_hit_nor_stands_for_one() {
-    let (commitment, hidden) = (Commitment::at(1, TIP, trie).unwrap(), fingerprint(777));
-    // The neighbour lies under the same sketch, and has no hit.
-    let [asked, neighbour] = [hidden, hidden ^ 1 << 23].map(|it| Lookup::new(1..=TIP, 1, &[it]));
-    let honest = commitment.open(&neighbour, trie, source).unwrap();
-    let at = honest.nodes.iter().position(|it| matches!(it, Node::Sketch(_))).unwrap();
+    let commitment = Commitment::at(1, TIP, trie).unwrap();
+    // The neighbour lies under the same sketch, and has no hit. A few buckets are too small for one.
+    let sketched = |hidden| {
+        let [asked, neighbour] = [hidden, hidden ^ 1 << 23].map(|it| Lookup::new(1..=TIP, 1, &[it]));
+        let honest = commitment.open(&neighbour, trie, source)?;
+        Some((asked, honest.nodes.iter().position(|it| matches!(it, Node::Sketch(_)))?, honest))
+    };
+    let (asked, at, honest) = (777..800).map(fingerprint).find_map(sketched).unwrap();
     assert!(matches!(honest.nodes[at + 1], Node::Closed(_)));
     assert!(honest.verify(commitment, &neighbour).is_some());
     assert_eq!(honest.verify(commitment, &asked), None);

@@ -69,8 +69,10 @@ impl Machine {
         let (message, tip) = (self.tip_message(previous), Some(self.target.id()));
         let bytes = message.wire_len();
         for kind in [Kind::Relay, Kind::Provider, Kind::Leaf] {
-            for (&id, peer) in self.peers.iter() {
+            for (&id, peer) in self.peers.iter_mut() {
                 if peer.kind == kind && peer.is_member() && peer.headers.announced != tip {
+                    // It won't announce this tip back, so its last announcement is now out of date.
+                    peer.headers.is_echo = self.host.is_some();
                     self.out.send_measured(id, message.clone(), bytes, false);
                 }
             }

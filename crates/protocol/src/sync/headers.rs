@@ -27,7 +27,7 @@ pub(crate) struct PeerHeaders {
     /// Its place among the peers that announced that tip. A relay ranks them by time. Nobody waits
     /// for a leaf, so it ranks them at random, which spreads its requests.
     pub rank: Duration,
-    /// This host already followed that tip, so the peer may have had it by way of this host.
+    /// The peer may have had its tip by way of this host, which followed that tip first.
     pub is_echo: bool,
     /// Blocks that it named and that this node has no header for, newest naming last.
     wanted: Vec<BlockId>,
