@@ -282,28 +282,35 @@ impl Caller {
 
     /// The filters of as many of `blocks` as the full node has and the time allows.
     async fn filters(&self, blocks: Vec<BlockHash>) -> Vec<Arc<Filter>> {
+        let started = Instant::now();
         let mut blocks = blocks.into_iter();
-        self.series(|_| blocks.next()).await
+        self.series(|_| blocks.next().filter(|_| started.elapsed() <= INDEXING_BUDGET)).await
     }
 
-    /// The digest for a block, and the filters that it names.
-    async fn digest(&self, block: BlockId) -> (Digest, Vec<Arc<Filter>>) {
+    /// The digest for a block, and the filters that it names. It is whole however long that takes,
+    /// or None. Nodes keep a provider's first digest for a block, and nobody could serve a short one.
+    async fn digest(&self, block: BlockId) -> Option<(Digest, Vec<Arc<Filter>>)> {
         let filters = self.series(|last| Some(last.map_or(block.hash, |last| last.parent))).await;
-        (Digest(filters.iter().map(|filter| filter.hash).collect()), filters)
+        let missing = filters.last()?.parent;
+        let is_whole = filters.len() == MAX_QUERY_BLOCKS
+            || block.height
+                <= self.desk.handle.network().genesis.block.height + filters.len() as u32
+            || self.pruned_below(missing).await.is_some();
+        is_whole.then(|| (Digest(filters.iter().map(|filter| filter.hash).collect()), filters))
     }
 
     async fn excerpt(&self, annex: Annex, depth: u8) -> Option<Excerpt> {
-        let (digest, filters) = self.digest(annex.block).await;
+        let (digest, filters) = self.digest(annex.block).await?;
         let filter = filters.get(usize::from(depth))?.bytes.clone().into();
         (digest.hash() == annex.digest).then_some(Excerpt { digest, filter })
     }
 
     /// A full node may hold a block that is not its tip: one that it is checking, or has not chosen.
     async fn addendum(&self, block: BlockId) -> Option<Addendum> {
-        let (digest, _) = self.digest(block).await;
+        let (digest, _) = self.digest(block).await?;
         let (network, annex) =
             (self.desk.handle.network().id(), Annex { block, digest: digest.hash() });
-        (!digest.0.is_empty()).then(|| Addendum::sign(&network, annex, &self.desk.key))
+        Some(Addendum::sign(&network, annex, &self.desk.key))
     }
 
     /// Gives the machine an annex for each tip of the full node. It gives it again now and then,
@@ -312,10 +319,10 @@ impl Caller {
         let handle = &self.desk.handle;
         loop {
             let block = handle.view().target;
-            let ((digest, _), fee_rate) = tokio::join!(self.digest(block), self.fee_rate());
+            let (digest, fee_rate) = tokio::join!(self.digest(block), self.fee_rate());
             let index =
                 self.desk.tries.commitment(block.height).map(|it| (it.first, it.last, it.hash));
-            if !digest.0.is_empty() {
+            if let Some((digest, _)) = digest {
                 handle
                     .annex(
                         block,
@@ -332,9 +339,8 @@ impl Caller {
         &self,
         mut next: impl FnMut(Option<&Arc<Filter>>) -> Option<BlockHash>,
     ) -> Vec<Arc<Filter>> {
-        let (started, mut filters) = (Instant::now(), Vec::new());
+        let mut filters = Vec::new();
         while filters.len() < MAX_QUERY_BLOCKS
-            && started.elapsed() <= INDEXING_BUDGET
             && let Some(block) = next(filters.last())
             && let Some(filter) = self.filter(block).await
         {

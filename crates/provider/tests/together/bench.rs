@@ -56,8 +56,12 @@ pub fn listed(index: u8) -> Provider {
 }
 
 pub fn rpc(base: &Process) -> Rpc {
+    rpc_at(base.address())
+}
+
+pub fn rpc_at(address: std::net::SocketAddr) -> Rpc {
     let Credentials { user, password } = Credentials::default();
-    Rpc::new(&base.address().to_string(), Login::Password { user, password }).unwrap()
+    Rpc::new(&address.to_string(), Login::Password { user, password }).unwrap()
 }
 
 impl Bench {

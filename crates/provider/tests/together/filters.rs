@@ -1,19 +1,25 @@
 //! Filters and their hashes by way of relays, honest or not.
 
-use std::sync::Arc;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use kestrel_basechain::Order;
+use kestrel_chain::BlockId;
 use kestrel_node::{Config, Hooks, Peer};
 use kestrel_protocol::{Command, Input, Machine, Message, Now, Service, Tap, Target};
+use kestrel_provider::Rpc;
 use kestrel_scenario::Lie;
 use kestrel_store::MemoryDisk;
+use kestrel_wallet::filter::FilterHash;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Digest, Excerpt, filter};
 use serde_json::json;
 
-use crate::bench::{Bench, LOAD, eventually, rpc};
+use crate::bench::{Bench, LOAD, eventually, rpc, rpc_at};
 use crate::trader::{COIN, Count, Trader, liar_with};
 
 /// A provider with one place, which a relay keeps. Leaves then have only that relay to ask.
@@ -203,4 +209,57 @@ fn wallets_behind_a_relay_cost_a_provider_without_an_annex_one_question_for_a_bl
         let questions = asked.load(Ordering::SeqCst) - before;
         (questions == 1).then_some(()).ok_or(format!("{questions} questions"))
     });
+}
+
+/// Notes the first digest that a provider gives for a block.
+struct FirstDigest(BlockId, Arc<OnceLock<FilterHash>>);
+
+impl Tap for FirstDigest {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        if let Input::Command(Command::Annex { block, annex }) = &input
+            && *block == self.0
+        {
+            self.1.get_or_init(|| annex.digest);
+        }
+        machine.handle(now, input);
+    }
+}
+
+/// The full node by way of a line on which a digest's 16 blocks take over 3 s.
+fn slow_rpc(bench: &Bench) -> Rpc {
+    let (listener, full_node) = (TcpListener::bind("127.0.0.1:0").unwrap(), bench.base.address());
+    let rpc = rpc_at(listener.local_addr().unwrap());
+    let forward = move |mut near: TcpStream| -> io::Result<()> {
+        let (mut far, mut buffer) = (TcpStream::connect(full_node)?, [0; 4_096]);
+        let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
+        thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+        while let count @ 1.. = near.read(&mut buffer)? {
+            if String::from_utf8_lossy(&buffer[..count]).contains("\"getblock\"") {
+                thread::sleep(Duration::from_millis(200));
+            }
+            far.write_all(&buffer[..count])?;
+        }
+        far.shutdown(Shutdown::Both)
+    };
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|it| _ = thread::spawn(move || forward(it)));
+    });
+    rpc
+}
+
+#[test]
+fn a_provider_with_a_slow_full_node_signs_the_same_digest_as_another() {
+    let bench = Bench::with_history(2, 20, LOAD);
+    let start = |number, name, rpc| {
+        let digest = Arc::default();
+        let tap = Box::new(FirstDigest(bench.tip(), Arc::clone(&digest)));
+        (
+            bench.provider_with(number, bench.config(name), rpc, Hooks { tap, ..bench.hooks() }),
+            digest,
+        )
+    };
+    let providers = [start(0, "p0", slow_rpc(&bench)), start(1, "p1", rpc(&bench.base))];
+    let [slow, quick] =
+        providers.each_ref().map(|(_, it)| eventually(|| it.get().ok_or("no annex".into())));
+    assert_eq!(slow, quick);
 }
