@@ -120,7 +120,8 @@ fn a_sketch_neither_hides_a_hit_nor_stands_for_one() {
     let commitment = Commitment::at(1, TIP, trie).unwrap();
     // The neighbour lies under the same sketch, and has no hit. A few buckets are too small for one.
     let sketched = |hidden| {
-        let [asked, neighbour] = [hidden, hidden ^ 1 << 23].map(|it| Lookup::new(1..=TIP, 1, &[it]));
+        let [asked, neighbour] =
+            [hidden, hidden ^ 1 << 23].map(|it| Lookup::new(1..=TIP, 1, &[it]));
         let honest = commitment.open(&neighbour, trie, source)?;
         Some((asked, honest.nodes.iter().position(|it| matches!(it, Node::Sketch(_)))?, honest))
     };

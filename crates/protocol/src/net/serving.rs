@@ -70,7 +70,8 @@ impl Machine {
         let bytes = message.wire_len();
         for kind in [Kind::Relay, Kind::Provider, Kind::Leaf] {
             for (&id, peer) in self.peers.iter_mut() {
-                if peer.kind == kind && peer.is_member() && peer.headers.announced != tip {
+                let has_tip = peer.headers.announced == tip && !peer.headers.is_echo;
+                if peer.kind == kind && peer.is_member() && !has_tip {
                     // It won't announce this tip back, so its last announcement is now out of date.
                     peer.headers.is_echo = self.host.is_some();
                     self.out.send_measured(id, message.clone(), bytes, false);
