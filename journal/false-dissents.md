@@ -39,7 +39,7 @@ These are p99 waits for KST in the model, with 300 nodes and seed 1.
 
 The scenario's first naps end 5 s before a third lack has proved false. With this change alone, both totals took 2.03 s after a block, since wallets still visited the liar for the block before its dissent.
 
-In a later run with `false-lack`, both totals had a p99 of 5.6 s after a nap and 1.53 s after a block, which miss the scenario's 3 s and 1.2 s. The block's miss has not been traced.
+In a later run with `false-lack`, both totals had a p99 of 5.6 s after a nap and 1.53 s after a block, which miss the scenario's 3 s and 1.2 s. The block's miss [has since been fixed](unhelpful-providers.md#frozen-providers-and-held-tips).
 Discounting after two lacks should end the nap's, and would sooner cost an honest late provider its hold on a block. That was not done.
 
 ## What remains

@@ -54,7 +54,6 @@ These concern bad days and the lab:
 
 These concern [crowds that wake](large-model-runs.md#a-mondays-wakes):
 
-- **If a provider answers no wallet, 110 night wakes a second use up the other providers' ration of openings.** Base-coin totals took 9.5 s at the median after 14 s of that in `storm-wake`. The queue may grow for as long as the crowd lasts.
 - At 110 night wakes a second or more, cable nodes' p99 is 6 to 7 s and their median 2 to 3 s, even when no opening is needed. The cause is unknown.
 
 These come from [the runs on many machines](scale.md#the-run-with-traders-failed):

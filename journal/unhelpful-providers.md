@@ -29,7 +29,7 @@ Both take data from another provider, and check it against what the silent one h
 so its waits overstate the design's cost. One of its tests fails, because it drops a listing that straddles the cursor.
 
 **Lookups with Merkle proofs,** which were chosen. A statement commits to a trie over each part of the index ([the format](../docs/wire.md#the-commitment-to-the-index)).
-These are the measured bytes of one part's opening, for 2,500 keys and 2,350 entries a block (`bytes_of_an_opening_for_2_500_keys`).
+These were the measured bytes of one part's opening, for 2,500 keys and 2,350 entries a block. [They have since shrunk.](#a-mondays-openings)
 
 | Blocks in the part | 8 | 64 | 256 | 512 | 4,096 | 32,768 |
 |---|---|---|---|---|---|---|
@@ -44,16 +44,52 @@ These are the measured bytes of one part's opening, for 2,500 keys and 2,350 ent
 
 Openings also have counts, so a helper can't omit a transaction, and a deposit needs no whole block. The exception is a count of 15, which means "or more".
 
-A trie for each of the index's own segments was the first idea. A night spans about 12 of those, and each costs a path for every key, so it would have taken 2.4 MB. The newest part is therefore one trie of up to 504 blocks, built anew every 8.
+A trie for each of the index's own segments was the first idea. A night spans about 12 of those, and each costs a path for every key, so it would have taken 2.4 MB. The newest part was therefore made one trie of up to 504 blocks, built anew every 8.
 Parts go by height alone, so neither the time of a merge nor pruning makes honest providers differ.
 
 Tests of the searcher missed one fault, which a run with many short naps found. The last 4 to 16 blocks still go by filters, and a node without relays asked one signer for each. With 13 filters, one nearly always went to the liar.
 
 **Providers' lines can't bear 1,100 arrivals a second with either design.** Fourteen lines at 70% leave 110 KB for each arrival, and plain lookups take 60 KB of a night's. So each provider rations help to 4 MB/s.
-By arithmetic, 13 then serve about 180 naps or 80 nights a second. A larger crowd waits for its base-coin totals, and tokens and orders go on. [A Monday's rate](large-model-runs.md#a-mondays-wakes) already meets the ration.
+By arithmetic, 13 then served about 180 naps or 80 nights a second. A larger crowd waits for its base-coin totals, and tokens and orders go on. [A Monday's rate](large-model-runs.md#a-mondays-wakes) already met the ration.
 Only relays have the bandwidth for more, and they would have to keep a night's filters.
 
 A node remembers who ignores wallets only in memory. Saving that would be safe, since it only starts proofs sooner, and would gain a nap 1 s. A night's catch-up already hides that second.
+
+## A Monday's openings
+
+A Monday brings 110 night wakes a second, and [in `storm-wake`](large-model-runs.md#a-mondays-wakes) ten helpers could prove about 75. Parts ended at multiples of 512, so a night nearly always needed two openings.
+An opening's size grows only with the logarithm of its part, so the second cost almost as much as the first. Two changes were made.
+
+- **Parts overlap.** The six newest all end at the commitment's last block, so a night takes one opening, a weekend two, and three weeks three.
+- **A sketch ends most paths three levels early.** Nearly all keys have no hit. A sketch proves that in about 5 bits for each entry, where a leaf takes 64. Nodes' kinds also take 2 bits each, not a byte.
+
+| Blocks in the part | 32 | 64 | 256 | 512 | 1,024 | 4,096 | 32,768 |
+|---|---|---|---|---|---|---|---|
+| KB before | | 219 | 306 | 351 | | 487 | 636 |
+| KB with sketches (`bytes_of_an_opening_for_2_500_keys`) | 84 | 121 | 197 | 241 | 294 | 374 | 498 |
+
+Summed from that table, a night of 514 blocks that straddled two parts took 657 KB. Overlap alone gives 351 KB, sketches alone 438 KB, and both 241 KB.
+
+The full crowd was too slow for the machine, so the check kept each helper's load: three providers, of which one answers no wallet, and 22 wakes a second for 20 s among 1,500 nodes.
+The night straddled two parts, with `snapshot_age_blocks = 770`. These are single runs.
+
+| | Both totals | Tokens alone | Both totals, cable |
+|---|---|---|---|
+| Before | 13.0, 29.7 | 1.8, 9.6 | 12.9, 29.6 |
+| After | 2.1, 9.9 | 1.9, 9.5 | 2.0, 3.5 |
+
+**The limit has moved, and is still there.** By arithmetic, in each second ten helpers prove 165 nights of 9 hours, 135 of up to 18 hours, or 60 weekends.
+The change has two costs. Every 8 blocks a provider builds tries over 2,016 blocks, where it averaged 256. A pruned provider commits only to whole parts, so one with 3,000 blocks now covers 1,024.
+
+| Option not taken | Why, by arithmetic |
+|---|---|
+| A separate trie of sketches | It saves 8%, and only with longer prefixes, which tell providers more |
+| Hashes of 12 bytes | They save a fifth, and leave only 96 bits against a forgery |
+| Prove a sample of the keys | A liar needs to hide only one |
+| Monitors report a provider that answers no wallet | Thirteen liars could then copy its commitment and omit a hit |
+| A larger ration | A burst's plain lookups need the rest of the line |
+| Relays keep a night's index, of about 5 MB, and open it | This alone grows with the fleet, so it is the one to build next. It shows strangers a wallet's prefixes |
+| One polynomial opening for all keys | Perhaps 100 KB, but a helper works through the whole part for each wallet |
 
 ## A provider that is down
 
@@ -85,8 +121,34 @@ For one block the late provider got 122 calls from 500 nodes, 175 from 2,000 and
 Monitors shorten that only for a waking node. "I lack the block" can't end the wait: the only honest provider signs just that while 13 quicker liars hide a deposit.
 Whole blocks from the swarm would be safe, but they are ten times a bundle, and one slow volunteer would make the whole fleet fetch every one. They were not built.
 
-A relay's "no addendum" is unsigned. If a node's feeds also withhold that provider's statements, its total waits the 15 s until the node asks directly, where it waited 1.5 s. The other choice was to visit whenever no signed answer comes,
+A relay's "no addendum" is unsigned. If three relays say so, and the node's feeds also withhold that provider's statements, its total waits the 15 s until the node asks directly, where it waited 1.5 s. The other choice was to visit whenever no signed answer comes,
 which sends the fleet to every slow provider.
+
+## Frozen providers and held tips
+
+In `home-fleet-outage` a block's base-coin total has a p99 of 33 s. With that scenario's four bad providers and 160 nodes, the blocks at 4, 19 and 34 s took 39, 24 and 9 s, and no later one over 1.3 s.
+Without the dead and the hung provider, no block's p99 was over 1.3 s. So the 33 s are only the outage's first 45 s, which promise 1 requires.
+
+The frozen provider did add 0.4 s to each block until it lapsed, since wallets waited 0.3 s for an annex that never came. They now ask for the addendum with the header, if the provider's statements also lack the block before.
+
+| Wait for both totals | Nodes | Before | After | Tokens alone |
+|---|---|---|---|---|
+| A frozen provider's second block | 160 | 0.68, 1.18 | 0.25, 0.71 | 0.25, 0.58 |
+| A block in `day-dissent` with `false-lack` | 300 | 0.69, 2.51 | 0.32, 1.07 | 0.27, 0.72 |
+| A nap in the same | 300 | 0.78, 5.66 | 0.83, 5.54 | 0.83, 5.22 |
+
+The nap still misses its 3 s. That wait is [the dissent's hold on KST](false-dissents.md#results), and not the search's.
+
+[Relays also asked each other in a circle](bugs/relays-ask-for-addenda-in-a-circle.md) while a dissent held the tip. It took three tries to end that. These are medians for the first held block, whose tokens take 63.5 s.
+
+| Step | Both totals |
+|---|---|
+| Before | 127 |
+| Ask a provider if no peer announced the target before this relay had it, and send retries to other peers | 69.6 |
+| Also discount an announcement once the peer has been told another tip | 74.8 |
+| Also tell such a peer when the target returns | 64.0 |
+
+The second step made it worse, probably because the out-of-date announcements had mostly pointed the right way. Their real harm was that relays did not announce the returning block to those peers, so no new tree formed.
 
 ## A commitment of its own, or none
 
