@@ -123,9 +123,10 @@ fn a_sketch_neither_hides_a_hit_nor_stands_for_one() {
         let [asked, neighbour] =
             [hidden, hidden ^ 1 << 23].map(|it| Lookup::new(1..=TIP, 1, &[it]));
         let honest = commitment.open(&neighbour, trie, source)?;
-        Some((asked, honest.nodes.iter().position(|it| matches!(it, Node::Sketch(_)))?, honest))
+        let at = honest.nodes.iter().position(|it| matches!(it, Node::Sketch(_)))?;
+        Some((asked, neighbour, at, honest))
     };
-    let (asked, at, honest) = (777..800).map(fingerprint).find_map(sketched).unwrap();
+    let (asked, neighbour, at, honest) = (777..800).map(fingerprint).find_map(sketched).unwrap();
     assert!(matches!(honest.nodes[at + 1], Node::Closed(_)));
     assert!(honest.verify(commitment, &neighbour).is_some());
     assert_eq!(honest.verify(commitment, &asked), None);
