@@ -149,6 +149,7 @@ The nap still misses its 3 s. That wait is [the dissent's hold on KST](false-dis
 | Also tell such a peer when the target returns | 64.0 |
 
 The second step made it worse, probably because the out-of-date announcements had mostly pointed the right way. Their real harm was that relays did not announce the returning block to those peers, so no new tree formed.
+Those runs had 160 nodes. With 2,000 and seed 3, the first held block still took 72 s against 64, and later ones had no such gap.
 
 ## A commitment of its own, or none
 

@@ -365,17 +365,6 @@ mod tests {
     }
 
     #[test]
-    fn a_relay_that_gives_no_addendum_is_not_the_only_one_asked() {
-        let mut node = Node { sources: (0..5).map(Recipient::Relay).collect(), ..Node::default() };
-        for _ in 0..4 {
-            node.ask_addendum(TIP);
-            node.give_addendum(None);
-            node.now += crate::limits::VOUCHER_PAUSE;
-        }
-        assert_eq!(node.recipients(), [0, 1, 2, 0].map(Recipient::Relay));
-    }
-
-    #[test]
     fn a_filter_that_only_an_addendum_names_is_fetched_from_the_swarm() {
         let mut node = Node { sources: vec![Recipient::Relay(0)], ..Node::default() };
         node.ask_addendum(TIP);
@@ -395,7 +384,10 @@ mod tests {
             node.ask_addendum(TIP);
             node.now += Duration::from_secs(1);
         }
-        assert_eq!(Vec::from_iter(node.requests.iter().map(|it| it.to)), [Recipient::Relay(0); 5]);
+        assert_eq!(
+            Vec::from_iter(node.requests.iter().map(|it| it.to)),
+            [0, 1, 2, 0, 1].map(Recipient::Relay)
+        );
         assert_eq!(node.replies, vec![Some(Answer::Addendum(None)); 11]);
     }
 
