@@ -76,6 +76,11 @@ impl Action {
         }
     }
 
+    /// Whether it gives or offers something to others.
+    pub(crate) fn pays(&self) -> bool {
+        matches!(self, Self::Send { .. } | Self::Sell { .. } | Self::Take(_))
+    }
+
     /// Whether it acts on an earlier item, whose coins decide what it spends.
     pub(crate) fn is_amendment(&self) -> bool {
         matches!(self, Self::Cancel(_) | Self::Bump(_))
@@ -259,8 +264,7 @@ impl Wallet {
     ) -> Result<Funding<Plan>, Error> {
         let coin = self.coin_of_order(action, key)?;
         // Another coin would change what a split or a merge makes, and those pay nobody.
-        let pays = matches!(action, Action::Send { .. } | Action::Sell { .. } | Action::Take(_));
-        let wanted = wanted.filter(|_| pays);
+        let wanted = wanted.filter(|_| action.pays());
         let mut plan = self.plan(ledger, (time, action), rate, coin.or(wanted))?;
         let tx = &plan.funded.psbt.unsigned_tx;
         // An amendment's first input is that of its item.

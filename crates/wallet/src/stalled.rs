@@ -13,7 +13,6 @@ use crate::pending::whole_fee;
 use crate::plan::Plan;
 use crate::postings::Part;
 use crate::record::Record;
-use crate::tags::is_tag;
 use crate::view::Doubt;
 use crate::{Error, Ledger, Wallet};
 
@@ -64,8 +63,7 @@ impl Wallet {
     /// a cancellation would race that copy's swap.
     pub fn tagged_coin(&self, id: u64) -> Option<(OutPoint, TxOut)> {
         let (_, swap) = self.activities.get(id).ok()?.versions(&self.graph, Role::Deal).last()?;
-        let tagged = swap.tx.input.iter().filter(|input| is_tag(input.sequence));
-        let coin = tagged.map(|it| it.previous_output).find(|from| self.own_key(from).is_some())?;
+        let coin = self.tagged_input(&swap.tx)?;
         Some((coin, self.graph.output(&coin)?.clone()))
     }
 

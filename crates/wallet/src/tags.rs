@@ -85,6 +85,12 @@ impl Wallet {
         Ok(())
     }
 
+    /// The wallet's coin on which a transaction has a key's tag.
+    pub(crate) fn tagged_input(&self, tx: &Transaction) -> Option<OutPoint> {
+        let tagged = tx.input.iter().filter(|input| is_tag(input.sequence));
+        tagged.map(|input| input.previous_output).find(|from| self.own_key(from).is_some())
+    }
+
     /// Another party would refuse a lock time, and providers list only what has a tagged input.
     pub(crate) fn may_tag_lock_time(&self, tx: &Transaction) -> bool {
         Tagged::is_in(tx) && spends(tx).all(|from| self.own_key(&from).is_some())

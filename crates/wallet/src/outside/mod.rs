@@ -11,7 +11,7 @@ mod text;
 
 use std::collections::BTreeSet;
 
-use bitcoin::Psbt;
+use bitcoin::{OutPoint, Psbt};
 
 pub(crate) use self::prepared::{Prepared, Waiting};
 pub use self::review::{Paid, Review};
@@ -65,7 +65,17 @@ impl Wallet {
             outcome => return outcome.map(Placement::from),
         }
         let prepared = self.prepare(ledger, time, order, may_cross)?;
-        if let Some((stale, _)) = self.waiting.under(key) {
+        let stale = self.waiting.under(key).map(|(number, _)| number);
+        // One payment would pass for both.
+        if let Some((twin, _)) = (self.waiting.iter()).find(|(number, it)| {
+            Some(*number) != stale && it.transaction() == prepared.transaction()
+        }) && !order.action.is_amendment()
+        {
+            return Err(Error::WrongState(format!(
+                "unsigned order {twin} has this very transaction; submit or discard that first, or give this order a key"
+            )));
+        }
+        if let Some(stale) = stale {
             self.record(Record::Unprepared(stale));
         } else if self.waiting.iter().count() >= MAX_UNSIGNED_ORDERS {
             return Err(Error::WrongState(format!(
@@ -94,6 +104,15 @@ impl Wallet {
             offer.as_ref().zip(plan.ends).map(|(offer, end)| self.draft_ending(offer, end));
         let (ending, footing) = (ending.transpose()?, self.footing(tx));
         Ok(Prepared::new((time, order, may_cross), (plan, &preview, footing), offer, ending))
+    }
+
+    /// The coin that a bare key's next order must spend, since the signer may have signed its last one.
+    pub(crate) fn coin_of_unsigned_order(&self, key: Option<&str>) -> Option<OutPoint> {
+        let (_, prepared) = self.waiting.under(key).filter(|(_, it)| it.order().action.pays())?;
+        let coin = self.tagged_input(prepared.transaction())?;
+        let is_gone =
+            self.graph.txs.get(&coin.txid)?.dead || self.graph.mined_spender(&coin).is_some();
+        (!is_gone).then_some(coin)
     }
 
     pub fn unsigned_orders(
@@ -144,7 +163,7 @@ impl Wallet {
         {
             return other(format!("the idempotency key is that of item {id}"));
         }
-        // Equal orders have equal transactions, so the named one goes first.
+        // Equal amendments have equal transactions, so the named one goes first.
         let find = |fits: &dyn Fn(&Prepared) -> bool| {
             let numbers = self
                 .waiting

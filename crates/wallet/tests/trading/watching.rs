@@ -71,6 +71,15 @@ fn psbts_of(order: &UnsignedOrder) -> Vec<Psbt> {
     read_psbts(&order.psbts.join("\n")).unwrap()
 }
 
+/// What a signer could send by itself.
+fn finished(psbt: &Psbt) -> bitcoin::Transaction {
+    let mut tx = psbt.unsigned_tx.clone();
+    for (input, signed) in tx.input.iter_mut().zip(&psbt.inputs) {
+        input.witness = bitcoin::Witness::p2tr_key_spend(&signed.tap_key_sig.unwrap());
+    }
+    tx
+}
+
 fn timed_offer(seconds: u32) -> Action {
     Action::Sell { tokens: Units(50), price: Units(7_000), seconds: Some(seconds) }
 }
@@ -401,11 +410,7 @@ fn an_order_that_its_signer_has_had_mined_gets_that_item() {
     let (mut world, mut watcher, _, mut other) = watched_market();
     for order in [send(&other.wallet.receive(false).token_address, 5), timed_offer(600)] {
         let psbts = watcher.signed(&world, order);
-        let mut tx = psbts[0].unsigned_tx.clone();
-        for (input, signed) in tx.input.iter_mut().zip(&psbts[0].inputs) {
-            input.witness = bitcoin::Witness::p2tr_key_spend(&signed.tap_key_sig.unwrap());
-        }
-        world.send(tx).unwrap();
+        world.send(finished(&psbts[0])).unwrap();
         world.mine(1);
         watcher.sync(&mut world);
         let found = watcher.items()[0].id;
@@ -415,4 +420,41 @@ fn an_order_that_its_signer_has_had_mined_gets_that_item() {
     assert_eq!(watcher.wallet.open_endings().len(), 1);
     other.sync(&mut world);
     other.place(&mut world, Action::Take(offer_of(&watcher.items()[0])));
+}
+
+#[test]
+fn two_equal_orders_are_not_both_acknowledged_by_one_payment() {
+    let (mut world, mut watcher, _, mut other) = watched_market();
+    let to = other.wallet.receive(true);
+    let first = watcher.signed(&world, send(&to.coin_address, 5_000));
+    let second = watcher.ask(&world, send(&to.coin_address, 5_000));
+    assert_refused(second, "wrong_state", "unsigned order 1 has this very transaction");
+    watcher.submit(&mut world, &first).unwrap();
+    watcher.place_outside(&mut world, send(&to.coin_address, 5_000));
+    world.mine(1);
+    assert_eq!(world.payments_to(&to.coin_script), 2);
+}
+
+#[test]
+fn a_bare_key_whose_psbt_has_gone_stale_pays_once_if_its_signer_sends_that() {
+    let (mut world, mut watcher, _, mut other) = watched_market();
+    let [earlier, to] = [(); 2].map(|()| other.wallet.receive(true));
+    watcher.wallet.declare_only_copy(&world.shown()).unwrap();
+    let parent = watcher.place_outside(&mut world, send(&earlier.coin_address, 1_000));
+    world.mine(1);
+    watcher.sync(&mut world);
+    let order = Order { key: Some("rent".into()), ..send(&to.coin_address, 5_000).into() };
+    let first = watcher.signed(&world, order.clone()).remove(0);
+    // A fork returns the coin's parent to the mempools, and providers lie about that.
+    world.pay(&watcher.wallet.receive(false).coin_script, COIN, 0);
+    world.reorganise(1, vec![world.sent.last().unwrap().clone()]);
+    watcher.sync(&mut world);
+    watcher.wallet.submitted(parent.txid.unwrap(), Some("txn-mempool-conflict"));
+    if let Ok(Placement::Unsigned(again)) = watcher.ask(&world, order) {
+        let psbts = watcher.sign(&world, &again);
+        watcher.submit(&mut world, &psbts).unwrap();
+    }
+    world.send(finished(&first)).unwrap();
+    world.mine(1);
+    assert_eq!(world.payments_to(&to.coin_script), 1);
 }
