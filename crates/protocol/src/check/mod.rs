@@ -18,6 +18,7 @@ mod false_dissents;
 mod growth;
 mod inquiry;
 mod last_test;
+mod minority;
 mod mismatch;
 mod proofs;
 mod reports;
@@ -46,6 +47,7 @@ use self::contact::Contact;
 pub(crate) use self::dispute::Question;
 pub use self::dissent::ConflictRecord;
 use self::downtime::OnlineClock;
+use self::minority::Minority;
 use self::mismatch::Mismatch;
 use self::proofs::ProofGuard;
 use self::reports::Reports;
@@ -484,7 +486,8 @@ impl CrossCheck {
                 wanted,
             ));
         }
-        let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
+        let vouched = wanted.filter(|_| !self.minority(now, &choice).is_stale());
+        let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, vouched);
         self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         let shown = if is_held { Shown::Trailing } else { shown };
         self.reports.follow(self.rounds.online_since(), &mut self.roster);
@@ -522,6 +525,16 @@ impl CrossCheck {
 
     fn vote<'a>(&'a self, now: Duration, choice: &'a Choice) -> Vote<'a> {
         Vote { now, roster: &self.roster, target: &choice.target, shown: self.showing.confirmed() }
+    }
+
+    fn minority<'a>(&'a self, now: Duration, choice: &'a Choice) -> Minority<'a> {
+        Minority {
+            now,
+            online_since: self.rounds.online_since(),
+            roster: &self.roster,
+            target: &choice.target,
+            is_following: self.showing.is_following(),
+        }
     }
 
     /// Returns whether the ledger rests on proofs that are false, or may yet be shown to be.

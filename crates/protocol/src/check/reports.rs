@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::downtime::Credit;
 use super::roster::Roster;
-use crate::limits::{ASK_MONITORS_AFTER, ASK_MONITORS_AGAIN, MONITORS_NEEDED};
+use crate::limits::{ASK_MONITORS_AFTER, ASK_MONITORS_AGAIN, LATE_AFTER, MONITORS_NEEDED};
 use crate::timing::Alarm;
 use crate::{MonitorId, Outage, ProviderId, Symptom};
 
@@ -61,13 +61,25 @@ impl Reports {
             }
             Asked::Twice => return false,
         };
-        // No report counts without most of the roster, and a fleet that has lost them must not all call.
-        let heard = || roster.those(|watch| watch.is_heard_on_arrival(self.online_since)).len();
-        let is_due = due.is_some_and(|due| roster.is_majority(heard()) && alarm.reached(now, due));
+        let due = due.and_then(|due| Some(due.max(self.useful_from(roster)?)));
+        let is_due = due.is_some_and(|due| alarm.reached(now, due));
         if is_due {
             self.asked = next;
         }
         is_due
+    }
+
+    /// Without most of the roster a report ends no wait, and can only show that a minority is stale. That is
+    /// worth one question at a start or a wake, once the rest are late. A fleet that has lost them while it
+    /// was awake must not all call.
+    fn useful_from(&self, roster: &Roster) -> Option<Duration> {
+        let heard = roster.those(|watch| watch.is_heard_on_arrival(self.online_since));
+        if roster.is_majority(heard.len()) {
+            return Some(self.online_since);
+        }
+        let has_lost_most = roster.is_majority(roster.those(|watch| watch.heard.is_some()).len());
+        (!heard.is_empty() && !has_lost_most && matches!(self.asked, Asked::Never))
+            .then_some(self.online_since + LATE_AFTER)
     }
 
     /// Takes the checked answer to a question of `asked_at`.

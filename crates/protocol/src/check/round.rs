@@ -90,7 +90,8 @@ pub(super) struct Tally {
     pub dials: bool,
     /// Most providers have answered, or have an anchor by which a relayed statement can answer.
     pub relays_suffice: bool,
-    /// Those that answered are a minority, and would not be with those that have signed higher blocks.
+    /// Those that answered are a minority. The others that have signed higher blocks outnumber them, or would
+    /// make them most of the roster.
     pub looks_stale: bool,
     /// When the newest statement of any provider was signed.
     pub last_signed: Option<Duration>,

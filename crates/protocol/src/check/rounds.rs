@@ -98,7 +98,7 @@ impl Open {
             let height = watch.latest.as_ref().map(|latest| latest.claim.block.height);
             height > Some(target.height() + MAX_LAG)
         };
-        let known = roster.iter().filter(|(_, it)| self.has_answered(now, it) || is_ahead(it));
+        let known = || roster.those(|watch| self.has_answered(now, watch) || is_ahead(watch)).len();
         let anchored =
             roster.iter().filter(|(_, it)| self.has_answered(now, it) || it.clock(now).is_some());
         let is_about_block = matches!(self.question, Question::Block(_));
@@ -108,7 +108,7 @@ impl Open {
             relays_suffice: roster.is_majority(anchored.count()),
             looks_stale: self.question == Question::Tip
                 && !roster.is_majority(answered().count())
-                && roster.is_majority(known.count()),
+                && (roster.is_majority(known()) || known() > 2 * answered().count()),
             answered: answered().map(|(provider, _)| provider).collect(),
             absent: roster.those(|watch| is_about_block && watch.is_absent()),
             blamed: roster.those(|watch| is_about_block && watch.blamed.is_some()),

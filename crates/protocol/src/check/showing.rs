@@ -49,6 +49,10 @@ impl Showing {
         Some(&self.block).filter(|_| self.confirmed)
     }
 
+    pub fn is_following(&self) -> bool {
+        self.is_following
+    }
+
     pub fn set(&mut self, block: Chain) {
         self.block = block;
     }
@@ -93,7 +97,7 @@ impl Showing {
         self.is_following.then(|| CheckEvent::Advanced(block.height()))
     }
 
-    /// `wanted` is the block that most voters have reached, if the node knows it.
+    /// `wanted` is the block that most voters have reached, if the node knows it and may believe them.
     pub fn judge(
         &mut self,
         view: &View,

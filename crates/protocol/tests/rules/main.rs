@@ -22,6 +22,7 @@ mod serving;
 mod shares;
 mod signing;
 mod splits;
+mod stale_minority;
 mod stocking;
 mod swarm;
 mod votes;

@@ -11,9 +11,9 @@ use kestrel_protocol::*;
 use crate::bench::{Bench, Script};
 use crate::world::{monitor_key, seen};
 
-const ROSTER: u8 = 14;
+pub const ROSTER: u8 = 14;
 
-fn outage(provider: ProviderId, symptom: Symptom, seconds: u32) -> Outage {
+pub fn outage(provider: ProviderId, symptom: Symptom, seconds: u32) -> Outage {
     let seconds = Symptom::ALL.map(|other| if other == symptom { seconds } else { 0 });
     Outage { provider, seconds, ..Outage::default() }
 }
@@ -52,7 +52,7 @@ impl Bench {
         self.give(Input::Received { peer, message: Message::Monitor(report) });
     }
 
-    fn report(&mut self, monitors: Range<MonitorId>, outages: &[Outage]) {
+    pub fn report(&mut self, monitors: Range<MonitorId>, outages: &[Outage]) {
         for monitor in monitors {
             self.answer_with(monitor, |nonce, rules| {
                 OutageReport { nonce, outages: outages.to_vec() }

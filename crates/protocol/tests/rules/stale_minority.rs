@@ -1,0 +1,150 @@
+//! A start or a wake at which only a minority answers in time, and the node has evidence that it is stale.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_protocol::Symptom::Behind;
+use kestrel_protocol::{Input, Message, Outage, Reason};
+
+use crate::bench::Bench;
+use crate::monitors::{ROSTER, outage};
+
+#[derive(Clone, Copy, Debug)]
+enum Arrival {
+    Restart,
+    Wake,
+}
+
+const ARRIVALS: [Arrival; 2] = [Arrival::Restart, Arrival::Wake];
+
+/// A node that showed `own` comes back, and reaches only the first provider, whose tip is `a5`.
+fn with_one_provider_in_reach(arrival: Arrival, own: &str) -> Bench {
+    let mut bench = Bench::new(ROSTER);
+    bench.blocks.monitors = 3;
+    bench.restart();
+    bench.reach(0..ROSTER, own);
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok(own));
+    bench.providers[0].tip = "a5".into();
+    for script in &mut bench.providers[1..] {
+        (script.tip, script.mute) = ("a20".into(), true);
+    }
+    bench.now += Duration::from_secs(90);
+    match arrival {
+        Arrival::Restart => bench.resume(),
+        Arrival::Wake => bench.give(Input::Woke),
+    }
+    bench
+}
+
+impl Bench {
+    fn stays_unsynced(&mut self, seconds: u64) {
+        for second in 0..seconds {
+            self.wait(1);
+            assert_eq!(self.shows().ok(), None, "after {second} s");
+        }
+    }
+
+    fn syncs_once_the_rest_answer(&mut self) {
+        self.change(1..ROSTER, |script| script.mute = false);
+        self.wait(90);
+        assert_eq!(self.shows(), Ok("a20"));
+    }
+
+    fn report_first_provider_behind(&mut self, monitors: u8) {
+        let block = Some(self.block("a5").id());
+        self.report(0..monitors, &[Outage { block, ..outage(0, Behind, 200) }]);
+    }
+}
+
+#[test]
+fn a_minority_that_lacks_a_block_of_the_nodes_own_does_not_make_it_synced() {
+    for (arrival, own) in ARRIVALS.into_iter().flat_map(|it| [(it, "a6"), (it, "a7")]) {
+        let mut bench = with_one_provider_in_reach(arrival, own);
+        bench.stays_unsynced(120);
+        bench.syncs_once_the_rest_answer();
+    }
+}
+
+#[test]
+fn one_provider_is_enough_once_it_signs_that_block_or_a_rival_or_rejects_it() {
+    for arrival in ARRIVALS {
+        for (tip, dissent) in [("a6", None), ("b6", None), ("a5", Some("a6"))] {
+            let mut bench = with_one_provider_in_reach(arrival, "a6");
+            bench.fork("b", "a5", 1);
+            bench.wait(2);
+            bench.change(0..1, |it| (it.tip, it.dissent) = (tip.into(), dissent.map(Into::into)));
+            bench.wait(8);
+            assert_eq!(bench.shows(), Ok(tip), "{arrival:?}");
+        }
+    }
+}
+
+#[test]
+fn a_minority_that_two_monitors_call_behind_does_not_make_a_node_synced() {
+    for arrival in ARRIVALS {
+        let mut bench = with_one_provider_in_reach(arrival, "a2");
+        bench.wait(9);
+        bench.report_first_provider_behind(2);
+        bench.stays_unsynced(120);
+        bench.syncs_once_the_rest_answer();
+    }
+}
+
+#[test]
+fn reports_that_come_after_the_round_still_count() {
+    let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
+    bench.wait(10);
+    assert_eq!(bench.shows(), Ok("a5"));
+    bench.report_first_provider_behind(2);
+    assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
+}
+
+#[test]
+fn one_false_monitor_holds_no_node_and_two_hold_it_until_the_providers_next_block() {
+    for (monitors, shown) in [(1, Ok("a5")), (2, Err(Reason::AwaitingProviders))] {
+        let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
+        bench.wait(4);
+        bench.report_first_provider_behind(monitors);
+        bench.wait(6);
+        assert_eq!(bench.shows(), shown);
+        bench.reach(0..1, "a6");
+        bench.wait(10);
+        assert_eq!(bench.shows(), Ok("a6"));
+    }
+}
+
+#[test]
+fn monitors_do_not_discredit_a_provider_that_rejects_the_chain_which_they_follow() {
+    let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
+    bench.change(0..1, |script| script.dissent = Some("a6".into()));
+    bench.wait(4);
+    bench.report_first_provider_behind(3);
+    bench.wait(6);
+    assert_eq!(bench.shows(), Ok("a5"));
+}
+
+#[test]
+fn a_node_that_stayed_awake_asks_no_monitor_when_a_minority_returns() {
+    let mut bench = Bench::new(ROSTER);
+    bench.blocks.monitors = 3;
+    bench.restart();
+    bench.change(0..ROSTER, |script| script.mute = true);
+    bench.wait(60);
+    bench.change(0..1, |script| script.mute = false);
+    bench.wait(60);
+    assert_eq!((bench.shows(), bench.monitor_links.len()), (Ok("a1"), 0));
+}
+
+#[test]
+fn a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher_blocks() {
+    for (ahead, seconds) in [(1, 10), (2, 20)] {
+        let mut bench = with_one_provider_in_reach(Arrival::Wake, "a5");
+        bench.providers[0].teases = true;
+        let statements = (1..=ahead).map(|provider| Arc::new(bench.sign(provider, None))).collect();
+        bench.relay(0, Message::Statements(statements));
+        bench.stays_unsynced(seconds - 1);
+        bench.wait(1);
+        assert_eq!(bench.shows(), Ok("a5"));
+    }
+}
