@@ -61,3 +61,7 @@ These come from [the runs on many machines](scale.md#the-run-with-traders-failed
 - Three starved nodes had each expelled one to four peers, though no relay lied. The causes were not logged.
 - With relays starved, 45% of hits of a live quote found the maker unreachable, although makers and takers had cores to spare. A third of the traders were cut off for a minute, and a third lost power twice.
 - A provider that had just restarted said that it was waiting for itself, while it was synced.
+
+This concerns the wallet's search:
+
+- With 2,000 nodes, the first block that a new dissenter holds gets its base-coin total [5 s after its tokens](unhelpful-providers.md#frozen-providers-and-held-tips). Relays' first calls for addenda time out, probably in a circle.

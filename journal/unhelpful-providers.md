@@ -139,7 +139,7 @@ The frozen provider did add 0.4 s to each block until it lapsed, since wallets w
 
 The nap still misses its 3 s. That wait is [the dissent's hold on KST](false-dissents.md#results), and not the search's.
 
-[Relays also asked each other in a circle](bugs/relays-ask-for-addenda-in-a-circle.md) while a dissent held the tip. It took three tries to end that. These are medians for the first held block, whose tokens take 63.5 s.
+[Relays also asked each other in a circle](bugs/relays-ask-for-addenda-in-a-circle.md) while a dissent held the tip. It took several tries to shorten that. These are medians for the first held block, whose tokens take 63.5 s.
 
 | Step | Both totals |
 |---|---|
@@ -150,6 +150,7 @@ The nap still misses its 3 s. That wait is [the dissent's hold on KST](false-dis
 
 The second step made it worse, probably because the out-of-date announcements had mostly pointed the right way. Their real harm was that relays did not announce the returning block to those peers, so no new tree formed.
 Those runs had 160 nodes. With 2,000 and seed 3, the first held block still took 72 s against 64, and later ones had no such gap.
+The last two steps were then replaced by a simpler one: a node tells every peer when its target steps back. That gave 69 s, so some circles remain until retries break them.
 
 ## A commitment of its own, or none
 

@@ -68,12 +68,12 @@ impl Machine {
     pub(crate) fn tell_tip(&mut self, previous: &Chain) {
         let (message, tip) = (self.tip_message(previous), Some(self.target.id()));
         let bytes = message.wire_len();
+        // Every peer must hear of a step back, or it would take this node for a source of the old tip.
+        let is_retreat = self.target.height() < previous.height();
         for kind in [Kind::Relay, Kind::Provider, Kind::Leaf] {
-            for (&id, peer) in self.peers.iter_mut() {
-                let has_tip = peer.headers.announced == tip && !peer.headers.is_echo;
-                if peer.kind == kind && peer.is_member() && !has_tip {
-                    // It won't announce this tip back, so its last announcement is now out of date.
-                    peer.headers.is_echo = self.host.is_some();
+            for (&id, peer) in self.peers.iter() {
+                let is_news = is_retreat || peer.headers.announced != tip;
+                if peer.kind == kind && peer.is_member() && is_news {
                     self.out.send_measured(id, message.clone(), bytes, false);
                 }
             }
