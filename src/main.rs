@@ -65,6 +65,11 @@ enum Command {
     Wallet(trade::wallet::Command),
     /// Show addresses to be paid at
     Receive(trade::receive::Args),
+    /// Make a payment link and its QR code, or read a link
+    Link(trade::link::Args),
+    /// Label addresses and items, and export or import the labels
+    #[command(subcommand)]
+    Label(trade::label::Command),
     /// Show the wallet's balance, or any token address's
     Balance(trade::balance::Args),
     /// Pay tokens or base coin
@@ -142,6 +147,8 @@ fn main() -> ExitCode {
         Command::Page => page::run(&context),
         Command::Wallet(command) => trade::wallet::run(command, &context),
         Command::Receive(args) => trade::receive::run(args, &context),
+        Command::Link(args) => trade::link::run(args, &context),
+        Command::Label(command) => trade::label::run(command, &context),
         Command::Balance(args) => trade::balance::run(args, &context),
         Command::Send(args) => trade::send::run(args, &context),
         Command::Buy(args) => trade::buy::run(args, &context),

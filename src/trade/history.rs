@@ -64,7 +64,7 @@ fn describe(history: &History) -> String {
             &tokens,
             &coin,
             &fee,
-            &text::state(item),
+            &text::labelled(&text::state(item), &item.caption()),
         ]);
     }
     lines.extend(next.map(|id| format!("older items: --before {id}\n")));

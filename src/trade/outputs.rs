@@ -79,20 +79,22 @@ pub fn run(Args { command }: Args, context: &Context) -> anyhow::Result<()> {
 }
 
 fn describe(Outputs { block, outputs, incomplete }: &Outputs) -> String {
-    let row = |[output, tokens, coin, state]: [&str; 4]| {
-        format!("{output:<68}  {tokens:>14}  {coin:>14}  {state}\n")
+    let row = |[output, tokens, coin, state, address]: [&str; 5]| {
+        format!("{output:<68}  {tokens:>14}  {coin:>14}  {state:<22}  {address}\n")
     };
-    let line = |Output { outpoint, tokens, coin, confirmed, state }: &Output| {
+    let line = |Output { outpoint, address, label, tokens, coin, confirmed, state }: &Output| {
         let state = format!("{state}{}", if *confirmed { "" } else { ", unconfirmed" });
         row([
             &outpoint.to_string(),
             &tokens.decimal(Asset::TOKEN),
             &coin.decimal(Asset::COIN),
             &state,
+            &text::labelled(address, label),
         ])
     };
     let lines: String = outputs.iter().map(line).collect();
     let doubt = incomplete.as_ref().map(|why| format!("\nThis list may be wrong. {why}"));
-    let (head, doubt) = (row(["output", "KST", "coin", "state"]), doubt.unwrap_or_default());
+    let (head, doubt) =
+        (row(["output", "KST", "coin", "state", "address"]), doubt.unwrap_or_default());
     format!("{head}{lines}at {}{doubt}", text::block(*block))
 }

@@ -13,6 +13,9 @@ pub struct Args {
     /// Renew only this address, so that the other kind is not used up
     #[arg(long, requires = "fresh", ignore_case = true, value_parser = kind_parser())]
     only: Option<AddressKind>,
+    /// Label the new addresses, for example with the payer's name
+    #[arg(long, requires = "fresh", value_name = "TEXT")]
+    label: Option<String>,
 }
 
 fn kind_parser() -> impl TypedValueParser<Value = AddressKind> {
@@ -23,8 +26,8 @@ fn kind_parser() -> impl TypedValueParser<Value = AddressKind> {
     })
 }
 
-pub fn run(Args { fresh, only }: Args, context: &Context) -> anyhow::Result<()> {
-    let request = Receive { fresh, only };
+pub fn run(Args { fresh, only, label }: Args, context: &Context) -> anyhow::Result<()> {
+    let request = Receive { fresh, only, label };
     let addresses: Addresses = context.client()?.post("/v1/wallet/receive", &request)?;
     context.show(&addresses, |to| {
         let mut text = format!("KST        {}\nbase coin  {}", to.token_address, to.coin_address);

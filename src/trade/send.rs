@@ -1,34 +1,34 @@
 //! `kestrel send`: a payment of tokens or base coin.
 
 use anyhow::ensure;
-use kestrel_ledger::unpaste;
-use kestrel_wallet::Asset;
 use kestrel_wallet::api::{Options, Send, Units};
 
+use super::link;
 use super::order::Consent;
 use crate::cli::Context;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A token address (kst1...) is paid in KST, and a base-coin address in base coin
+    /// A token address (kst1...) is paid in KST, and a base-coin address in base coin. It may be a payment link
     address: String,
-    /// Whole tokens or coins, such as 250 or 0.015, or `all`
+    /// Whole tokens or coins, such as 250 or 0.015, or `all` [default: the link's amount]
     #[arg(allow_negative_numbers = true)]
-    amount: String,
+    amount: Option<String>,
     #[command(flatten)]
     consent: Consent,
 }
 
 pub fn run(Args { address, amount, consent }: Args, context: &Context) -> anyhow::Result<()> {
-    let tokens = unpaste(&address).to_lowercase().starts_with("kst1");
     ensure!(
         address.contains(char::is_alphabetic) && !address.trim().eq_ignore_ascii_case("all"),
         "the address comes first, and then the amount"
     );
-    let all = amount.trim().eq_ignore_ascii_case("all");
-    let amount = (!all)
-        .then(|| Units::parse(&amount, if tokens { Asset::TOKEN } else { Asset::COIN }))
-        .transpose()?;
+    let link = link::read(&context.client()?, &address)?;
+    ensure!(amount.is_some() || link.amount.is_some(), "give the amount after the address");
+    let all = amount.as_ref().is_some_and(|amount| amount.trim().eq_ignore_ascii_case("all"));
+    let amount = amount.filter(|_| !all).map(|amount| Units::parse(&amount, link.asset.asset()));
+    let amount = amount.transpose()?;
+    eprint!("{}", link::claims(&link));
     consent.place(context, "/v1/wallet/send", |Options { fee_rate, dry_run, agreed }| Send {
         to: address.clone(),
         amount,

@@ -1,7 +1,9 @@
 //! Amounts and history items in words.
 
 use kestrel_chain::BlockId;
-use kestrel_wallet::api::{Activity, LimitOrder, Listed, LiveQuote, RefusedPart, State, Units};
+use kestrel_wallet::api::{
+    Activity, Deposit, LimitOrder, Listed, LiveQuote, RefusedPart, State, Units,
+};
 use kestrel_wallet::limits::FINAL_DEPTH;
 use kestrel_wallet::{Asset, Side, utc};
 
@@ -97,7 +99,8 @@ pub fn item(item: &Activity) -> String {
         ("ends", order.and_then(|order| order.ends.map(utc)).or(open_offer.and_then(end))),
         ("parts", order.and_then(|order| item_list(&order.parts))),
         ("part of", item.part_of.map(|order| format!("order {order}"))),
-        ("to", item.to.clone()),
+        ("to", item.to.as_ref().map(|to| labelled(to, &item.to_label))),
+        ("label", item.label.clone()),
         ("raises", item.raises.map(|id| format!("the fee of item {id}"))),
         ("raised by", item_list(&item.raised_by)),
         (
@@ -117,7 +120,21 @@ pub fn item(item: &Activity) -> String {
         ("refusal", item.refusal.as_ref().map(|refusal| refusal.reason.clone())),
         ("offer", open_offer.and_then(|offer| offer.text.clone())),
     ];
-    format!("{} {}, {}\n{}", kind(item), item.id, item.utc(), table(lines))
+    let deposits = item.received.iter().map(|it| ("received", Some(deposit(it))));
+    let lines = table(lines.into_iter().chain(deposits));
+    format!("{} {}, {}\n{lines}", kind(item), item.id, item.utc())
+}
+
+fn deposit(Deposit { address, label, tokens, coin, .. }: &Deposit) -> String {
+    let amount = match tokens {
+        Some(Units(0)) => change(Some(*coin), Asset::COIN),
+        _ => change(*tokens, Asset::TOKEN),
+    };
+    format!("{amount} at {}", labelled(address, label))
+}
+
+pub fn labelled(text: &str, label: &Option<String>) -> String {
+    label.as_ref().map_or(text.into(), |label| format!("{text}  \"{label}\""))
 }
 
 fn takers(LiveQuote { least, least_fee_rate, .. }: &LiveQuote) -> String {

@@ -16,5 +16,6 @@ mod previews;
 mod programs;
 mod providers;
 mod seeds;
+mod shops;
 mod slips;
 mod trading;

@@ -9,6 +9,7 @@ import { limitOrders } from "./limit-orders.js";
 import { making } from "./making.js";
 import { oddReplies } from "./odd-replies.js";
 import { secrets } from "./secrets.js";
+import { shops } from "./shops.js";
 import { slips } from "./slips.js";
 import { watching } from "./watching.js";
 import { World } from "./world.js";
@@ -30,5 +31,6 @@ describe("the page", { concurrency }, () => {
   describe("serves a maker", inOrder, () => making(world, browser));
   describe("places limit orders", inOrder, () => limitOrders(world, browser));
   describe("serves an outside signer", inOrder, () => watching(world, browser));
+  describe("serves a shop", inOrder, () => shops(world, browser));
   describe("given replies that the demo can't produce", inOrder, () => oddReplies(world, browser));
 });

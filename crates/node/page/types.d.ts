@@ -110,6 +110,23 @@ interface Addresses {
   coin_reused: boolean;
 }
 
+interface Deposit {
+  address: string;
+  label: string | null;
+  tokens: Units | null;
+  coin: Units;
+}
+
+interface PaymentLink {
+  link: string;
+  address: string;
+  asset: Asset;
+  amount: Units | null;
+  label: string | null;
+  message: string | null;
+  qr: string[] | null;
+}
+
 interface Advice {
   unit_price: number | null;
   warnings: string[];
@@ -132,6 +149,9 @@ interface Preview extends Advice {
 
 interface Activity {
   id: number;
+  label: string | null;
+  to_label: string | null;
+  received: Deposit[];
   kind: "receive" | "send" | "buy" | "sell" | "reattach" | "detach" | "unknown" | "order";
   state:
     | "negotiating"
@@ -173,6 +193,8 @@ interface Activity {
 
 interface Output {
   outpoint: string;
+  address: string;
+  label: string | null;
   tokens: Units;
   coin: Units;
   confirmed: boolean;

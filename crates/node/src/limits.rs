@@ -212,6 +212,8 @@ pub const BACKUP_BYTES: usize = (3_usize << 30).saturating_mul(2);
 pub const API_BODY_BYTES: usize = 256 << 10;
 /// Room for the PSBTs of the largest order, in hex and from two signers.
 pub const PSBT_BODY_BYTES: usize = 2 << 20;
+/// Escaping the quotes of a file of labels can at most double it.
+pub const LABELS_BODY_BYTES: usize = 2 * kestrel_wallet::limits::MAX_LABELS_FILE_BYTES;
 /// A request's line and headers. A query for 500 balances takes 36 KB.
 pub const API_HEAD_BYTES: usize = 64 << 10;
 pub const API_CONNECTIONS: usize = 512;

@@ -48,7 +48,17 @@ impl Units {
         if number.doubtful_mark.is_some() {
             return Err(bad(&number.two_ways(decimals >= 3)));
         }
-        let Number { whole, fraction, .. } = number;
+        Self::from_digits(text, (&number.whole, &number.fraction), asset)
+    }
+
+    /// The amount with these digits on each side of its decimal mark. Errors quote `text`.
+    pub(crate) fn from_digits(
+        text: &str,
+        (whole, fraction): (&str, &str),
+        asset: Asset,
+    ) -> Result<Self, Error> {
+        let Asset { name: unit, decimals } = asset;
+        let bad = |cause: &str| refusal(text, cause);
         let (fraction, places) = (fraction.trim_end_matches('0'), usize::from(decimals));
         if fraction.len() > places {
             return Err(bad(&format!("is too fine: {unit} has {decimals} decimal places")));

@@ -86,7 +86,7 @@ pub enum Error {
     #[error("refused to sign: {0}")]
     Unsafe(String),
     #[error(
-        "all {count} of the wallet's {} addresses have been handed out and are still unpaid; share one between payers, or use a second wallet",
+        "all {count} of the wallet's {} addresses have been handed out and are still unpaid or have labels; remove the label of a paid one, share one between payers, or use a second wallet",
         .kind.name()
     )]
     NoFreshAddress { kind: AddressKind, count: u32 },

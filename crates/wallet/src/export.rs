@@ -1,5 +1,7 @@
 //! The history as CSV.
 
+use std::collections::BTreeSet;
+
 use crate::api::{Activity, State, Uncounted, Units};
 use crate::reach::Reach;
 use crate::{Asset, Error, Wallet};
@@ -9,7 +11,7 @@ impl Wallet {
     /// unless the history is whole. The amounts are what has moved on the chain, so the tokens sum to
     /// the token balance, and the coin less the fees to the coin balance. An unknown amount of tokens is
     /// left empty, and a last row then has the sum of all such amounts. Another takes away what no balance counts.
-    /// No cell holds text from another party, so none can be a spreadsheet formula.
+    /// Only the labels are free text, and none can be a spreadsheet formula.
     pub fn csv(&self) -> Result<String, Error> {
         if let Some((from, why)) = self.incomplete() {
             let coverage = self.coverage();
@@ -23,7 +25,7 @@ impl Wallet {
             |cells: &[String]| writer.write_record(cells).expect("memory takes every write");
         row(&[
             "id", "time", "kind", "tokens", "coin", "fee", "status", "depth", "height", "block",
-            "txid", "to", "purpose",
+            "txid", "to", "purpose", "address", "label",
         ]
         .map(String::from));
         let (mut known_tokens, mut has_unknown) = (0, false);
@@ -50,6 +52,8 @@ impl Wallet {
                 cell(item.txid.map(|txid| txid.to_string())),
                 cell(item.to.clone()),
                 cell(item.purpose.map(|purpose| purpose.to_string())),
+                Vec::from_iter(item.received.iter().map(|it| it.address.as_str())).join(" "),
+                as_text(&item.caption().unwrap_or_default()),
             ]);
         }
         if has_unknown {
@@ -57,7 +61,8 @@ impl Wallet {
             let entries = self.history_entries().ok_or(Error::Unsynced)?;
             let total: i128 = entries.values().map(|entry| i128::from(entry.amount.0)).sum();
             let rest = Units(total - known_tokens).decimal(Asset::TOKEN);
-            row(&["", "", "unknown", &rest, "0", "0", "", "", "", "", "", "", ""].map(String::from));
+            row(&["", "", "unknown", &rest, "0", "0", "", "", "", "", "", "", "", "", ""]
+                .map(String::from));
         }
         let Uncounted { tokens, coin } = Reach::of(self).uncounted();
         if (tokens, coin) != (Units(0), Units(0)) {
@@ -65,7 +70,7 @@ impl Wallet {
             self.has_entries_at_tip().then_some(()).ok_or(Error::Unsynced)?;
             let (tokens, coin) =
                 (Units(-tokens.0).decimal(Asset::TOKEN), Units(-coin.0).decimal(Asset::COIN));
-            row(&["", "", "uncounted", &tokens, &coin, "0", "", "", "", "", "", "", ""]
+            row(&["", "", "uncounted", &tokens, &coin, "0", "", "", "", "", "", "", "", "", ""]
                 .map(String::from));
         }
         let bytes = writer.into_inner().expect("memory takes every write");
@@ -80,7 +85,25 @@ impl Wallet {
     }
 }
 
+/// Puts an apostrophe before what a spreadsheet would take for a formula. In much of Europe
+/// spreadsheets also begin a cell after each semicolon.
+fn as_text(label: &str) -> String {
+    let guard = |part: &str| {
+        let start = part.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
+        let is_formula = start.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
+        format!("{}{part}", if is_formula { "'" } else { "" })
+    };
+    Vec::from_iter(label.split(';').map(guard)).join(";")
+}
+
 impl Activity {
+    /// Its own label, or else those of the addresses that it pays.
+    pub fn caption(&self) -> Option<String> {
+        let paid = self.received.iter().filter_map(|deposit| deposit.label.as_deref());
+        let labels = Vec::from_iter(BTreeSet::from_iter(paid.chain(self.to_label.as_deref())));
+        self.label.clone().or_else(|| (!labels.is_empty()).then(|| labels.join(", ")))
+    }
+
     /// The time of the item's trade, or else its own, as RFC 3339.
     pub fn utc(&self) -> String {
         utc(self.traded_at.unwrap_or(self.time))

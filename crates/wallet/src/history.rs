@@ -5,8 +5,10 @@ use kestrel_ledger::{Payload, Tokens};
 
 use crate::activity::{Activity, Role, is_on_offer};
 use crate::amounts::Amounts;
-use crate::api::{self, History, Kind, Listed, Purpose, State, Units};
+use crate::api::{self, Deposit, History, Kind, Listed, Purpose, State, Units};
 use crate::graph::is_recovery;
+use crate::keys::Branch;
+use crate::labels::Labelled;
 use crate::legs::Legs;
 use crate::{Error, Offer, Side, Wallet};
 
@@ -132,9 +134,12 @@ impl Wallet {
         let unsent =
             unsent.map(|_| "no provider has answered for it yet; the node keeps sending it");
         let ending = listing.and_then(|(lot, _)| self.endings.status(lot));
+        let kind =
+            activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send);
+        let payment = deal.filter(|_| listing.is_none());
         Ok(api::Activity {
             id,
-            kind: activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send),
+            kind,
             state,
             time: activity.time,
             traded_at: sold_at.map(|time| activity.time.max(time.into())).or(activity.filled_at),
@@ -146,6 +151,9 @@ impl Wallet {
             coin: legs.coin.map(Units),
             fee: fees.sum::<Option<i128>>().filter(|_| !lacks_fee).map(Units),
             to: activity.to.clone(),
+            to_label: activity.to.as_ref().and_then(|to| self.label_of_address(to)),
+            received: payment.map_or(Vec::new(), |txid| self.deposits(txid, kind)),
+            label: self.labels.get(&Labelled::Item(id)),
             offer: listing.map(|(outpoint, offer)| Listed {
                 text: offer.as_ref().map(Offer::to_string),
                 open: is_on_offer(state) && self.is_live(activity, outpoint),
@@ -174,6 +182,31 @@ impl Wallet {
             order: self.limit_order(id).map(Box::new),
             part_of: self.limit_orders.order_of(id),
         })
+    }
+
+    /// The outputs that pay receiving keys. In a stranger's payment no output is change, so any key counts.
+    fn deposits(&self, txid: Txid, kind: Kind) -> Vec<Deposit> {
+        let known = &self.graph.txs[&txid];
+        let (sales, mut amounts) = (self.sales_in(known), Amounts::of(self));
+        let outputs = known.tx.output.iter().enumerate().filter(|(at, _)| !sales.contains(at));
+        let deposits = outputs.filter_map(|(at, output)| {
+            let key = self.keys.owner(&output.script_pubkey)?;
+            let is_deposit =
+                kind == Kind::Receive || matches!(key.branch, Branch::Coin | Branch::Token);
+            let outpoint = OutPoint::new(txid, at as u32);
+            (is_deposit && kind != Kind::Reattach).then(|| Deposit {
+                address: self.address_of(key),
+                label: self.labels.of_script(&output.script_pubkey),
+                outpoint,
+                // A recovery returns tokens to the address that has already been credited with them.
+                tokens: match is_recovery(&known.tx) {
+                    true => Some(Units(0)),
+                    false => amounts.on(&outpoint).map(|tokens| tokens.0.into()),
+                },
+                coin: output.value.to_sat().into(),
+            })
+        });
+        deposits.collect()
     }
 
     /// Whether an offer's tokens are on its output at the history's block.

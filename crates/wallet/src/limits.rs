@@ -118,3 +118,10 @@ pub const WORKING_SECONDS: u64 = 3_600;
 pub const MAX_UNSIGNED_ORDERS: usize = 50;
 /// How many PSBTs one text may hold. An order has up to three, and each account may have its own signer.
 pub(crate) const MAX_PSBTS: usize = 20;
+
+/// BIP329's figure, past which other wallets may cut a label short.
+pub(crate) const MAX_LABEL_CHARS: usize = 255;
+/// A BIP329 file of this size holds about 60,000 labels.
+pub const MAX_LABELS_FILE_BYTES: usize = 8 << 20;
+/// A payment link, without the parameters that the wallet ignores.
+pub(crate) const MAX_LINK_BYTES: usize = 4_096;

@@ -86,6 +86,11 @@ impl Network {
         carrier.saturating_sub(self.dust)
     }
 
+    /// What begins a payment link for base coin.
+    pub(crate) fn coin_scheme(&self) -> &'static str {
+        if self.prefix.as_str().ends_with("ltc") { "litecoin" } else { "bitcoin" }
+    }
+
     pub(crate) fn coin_address(&self, taproot: &Script) -> String {
         self.address_of(taproot).expect("a witness program")
     }
@@ -112,7 +117,7 @@ impl Network {
         }
         let text = unpaste(text);
         if text.contains(':') {
-            return bad(&"this is a payment link; give the address in it, and the amount apart");
+            return bad(&"this is a payment link; give only the address in it");
         }
         let other_chain =
             format!("this address is for another chain; here they start {}1", self.prefix);

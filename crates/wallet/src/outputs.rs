@@ -22,6 +22,8 @@ impl Wallet {
         let is_mined = |at| self.graph.coins.get(&at).is_some_and(|it| it.height <= block.height);
         let describe = |&(output, line): &(Spendable, Line)| Output {
             outpoint: output.outpoint,
+            address: self.address_of(output.key),
+            label: self.labels.of_script(&self.keys.script(output.key)),
             tokens: output.tokens.into(),
             coin: output.value.into(),
             confirmed: is_mined(output.outpoint),

@@ -223,6 +223,11 @@ pub(crate) enum Record {
     Prepared(Box<crate::outside::Prepared>),
     /// That order is placed or discarded.
     Unprepared(u64),
+    /// An empty label removes the one before it.
+    Labelled {
+        subject: crate::labels::Labelled,
+        text: crate::labels::Text,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

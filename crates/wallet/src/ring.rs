@@ -34,13 +34,13 @@ impl Ring {
     }
 
     /// The next key on which no payer is awaited: one that has never been handed out, or one that a
-    /// transaction on the chain has paid since.
-    pub fn free(&self, is_on_chain: impl Fn(&Txid) -> bool) -> Option<u32> {
+    /// transaction on the chain has paid since. Any others like it follow.
+    pub fn free(&self, is_on_chain: impl Fn(&Txid) -> bool) -> impl Iterator<Item = u32> {
         let (first, size) = (self.issued.max(self.paid), u64::from(self.size));
-        let is_free = |&place: &u64| {
+        let is_free = move |&place: &u64| {
             place < size || self.payments.get(&self.index(place)).is_some_and(&is_on_chain)
         };
-        (first..first + size).find(is_free).map(|place| self.index(place))
+        (first..first + size).filter(is_free).map(|place| self.index(place))
     }
 
     /// Moves on to the next place of a [free](Self::free) key.
@@ -144,15 +144,18 @@ mod tests {
     fn after_a_lap_only_paid_keys_are_free_and_each_only_once() {
         let (mut ring, txid) = (Ring::new(100), bitcoin::hashes::Hash::all_zeros());
         for place in 0..100 {
-            assert_eq!(ring.free(|_| true), Some(place));
+            assert_eq!(ring.free(|_| true).next(), Some(place));
             ring.hand_out(place);
             assert!(ring.awaits_payment() && !ring.has_come_round());
         }
         for index in [70, 3, 3, 99, 4] {
-            assert_eq!(ring.free(|_| true), None);
+            assert_eq!(ring.free(|_| true).next(), None);
             ring.mark_paid(index);
             ring.note_payment(index, txid);
-            assert_eq!([ring.free(|_| false), ring.free(|_| true)], [None, Some(index)]);
+            assert_eq!(
+                [ring.free(|_| false).next(), ring.free(|_| true).next()],
+                [None, Some(index)]
+            );
             ring.hand_out(index);
             assert!(ring.newest() == index && ring.awaits_payment() && ring.has_come_round());
         }

@@ -15,6 +15,7 @@ use crate::entries::Entries;
 use crate::graph::Graph;
 use crate::idempotency::Requests;
 use crate::keys::{DerivedKeys, KeyId, Keychain};
+use crate::labels::Labels;
 use crate::limit_order::LimitOrders;
 use crate::outbox::Outbox;
 use crate::outside::Waiting;
@@ -46,6 +47,7 @@ pub struct Wallet {
     pub(crate) entries: Entries,
     pub(crate) reading: Reading,
     pub(crate) activities: Activities,
+    pub(crate) labels: Labels,
     pub(crate) postings: Postings,
     pub(crate) limit_orders: LimitOrders,
     pub(crate) endings: Endings,
@@ -190,6 +192,7 @@ impl Wallet {
             keys: Keychain::new(public, network.ring_keys, network.far_keys),
             graph: Graph::default(),
             activities: Activities::default(),
+            labels: Labels::default(),
             postings: Postings::default(),
             limit_orders: LimitOrders::default(),
             endings: Endings::default(),
@@ -351,6 +354,7 @@ impl Wallet {
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
             Record::Prepared(prepared) => self.waiting.push(*prepared),
             Record::Unprepared(number) => self.waiting.remove(number)?,
+            Record::Labelled { subject, text } => self.labels.set(subject, text),
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {
                 self.activities.set_state(id, state)?;

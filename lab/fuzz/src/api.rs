@@ -167,6 +167,7 @@ fn seeds() -> Vec<Vec<u8>> {
         "/v1/wallet/history?limit=5&before=9",
         "/v1/wallet/history.csv",
         "/v1/wallet/history/1",
+        "/v1/wallet/labels.jsonl",
     ];
     let words = kestrel_wallet::Seed::from_entropy([7; 16]).words().to_string();
     let backup = kestrel_wallet::backup::encode(&TRADERS.maker_file);
@@ -188,6 +189,12 @@ fn seeds() -> Vec<Vec<u8>> {
         ("/v1/wallet/words", json!({ "passphrase": "" })),
         ("/v1/wallet/unlock", json!({ "passphrase": "", "seconds": 9 })),
         ("/v1/wallet/receive", json!({ "fresh": false })),
+        ("/v1/wallet/labels", json!({ "address": address, "label": "rent" })),
+        (
+            "/v1/wallet/labels/import",
+            json!({ "bip329": json!({ "type": "addr", "ref": address, "label": "a" }).to_string() }),
+        ),
+        ("/v1/wallet/link", json!({ "to": format!("kestrel:{address}?amount=5&label=a%20b") })),
         ("/v1/wallet/send", json!({ "to": address, "amount": "5", "fee_rate": 1.5 })),
         ("/v1/wallet/sell", json!({ "tokens": "5", "price": "9000", "dry_run": true })),
         ("/v1/wallet/take", json!({ "offer": TRADERS.offer.to_string() })),

@@ -7,6 +7,7 @@ import { feeds, state } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, card, segments, table, unknown } from "../widgets.js";
 import { depth, inspect } from "./item.js";
+import { caption } from "./labels.js";
 import { describeState, figures, timeOf, titleOf } from "./states.js";
 
 const CSV_NOTE =
@@ -87,6 +88,7 @@ function line(item) {
       "td",
       {},
       button(titleOf(item), () => inspect(item), { class: "link" }),
+      caption(item),
     ),
     h("td.muted", {}, dateTime(timeOf(item))),
     leg(figures(item).tokens, "token"),

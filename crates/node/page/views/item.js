@@ -10,14 +10,22 @@ import { review } from "../review.js";
 import { canTrade, itemFeed } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, copyable, facts, field, form, unknown } from "../widgets.js";
+import { itemLabelForm, labelled } from "./labels.js";
 import { askChange } from "./quotes.js";
 import { describeState, FINAL_DEPTH, figures, timeOf, titleOf } from "./states.js";
 
 /** @param {Activity} item */
 export function inspect(item) {
-  const [feed, task] = [itemFeed(item), new Task()];
+  const [feed, task, labelling] = [itemFeed(item), new Task(), new Task()];
   const content = () =>
-    feed.value ? [details(feed.value, task), task.problem(), actions(feed, task)] : unknown(feed);
+    feed.value
+      ? [
+          details(feed.value, task),
+          task.problem(),
+          actions(feed, task),
+          itemLabelForm(feed, labelling),
+        ]
+      : unknown(feed);
   openDialog(titleOf(item), content, [feed]);
 }
 
@@ -50,7 +58,9 @@ function details(item, task) {
       ["Part of", typeof item.part_of === "number" && link(item.part_of)],
       ["Raises the fee of", item.raises !== null && link(item.raises)],
       ["Fee raised by", item.raised_by.length > 0 && item.raised_by.map(link)],
-      ["To", item.to && h("code", {}, item.to)],
+      ["Label", item.label && h("bdi.label", {}, item.label)],
+      ["To", item.to && labelled(item.to, item.to_label)],
+      ["Received", item.received.length > 0 && item.received.map(deposit)],
       ["Ends", item.state === "negotiating" && item.expires !== null && dateTime(item.expires)],
       ...(offer?.ends && item.state === "signed" ? ending(offer.ends, offer.end_held_by ?? 0) : []),
       ["Belongs to", item.quote !== null && item.quote !== item.id && `quote #${item.quote}`],
@@ -64,6 +74,12 @@ function details(item, task) {
       ["Offer", item.state === "signed" && item.offer?.text && copyable("offer", item.offer.text)],
     ]),
   ];
+}
+
+/** @param {Deposit} deposit */
+function deposit({ address, label, tokens, coin }) {
+  const sum = tokens === "0" ? change(coin, "coin") : change(tokens, "token");
+  return h("div", {}, sum, " at ", labelled(address, label));
 }
 
 /**

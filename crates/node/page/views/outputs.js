@@ -7,6 +7,7 @@ import { review, reviewFromButton } from "../review.js";
 import { canTrade, feeds, isSynced } from "../state.js";
 import { Task } from "../task.js";
 import { button, card, field, form, segments, submitButton, table, unknown } from "../widgets.js";
+import { labelled } from "./labels.js";
 
 const ROWS = 15;
 const ASSETS = { tokens: "KST", coin: "Coin" };
@@ -83,12 +84,18 @@ export function outputsCard() {
 }
 
 /** @param {Output} output */
-function line({ outpoint, tokens, coin, confirmed, state }) {
+function line({ outpoint, address, label, tokens, coin, confirmed, state }) {
   return h(
     "tr",
     { key: outpoint, title: outpoint },
     h("td.number", {}, decimal(tokens, "token")),
     h("td.number", {}, alignedCoin(coin)),
-    h("td", {}, STATES[state], !confirmed && h("span.hint", {}, ", unconfirmed")),
+    h(
+      "td",
+      {},
+      STATES[state],
+      !confirmed && h("span.hint", {}, ", unconfirmed"),
+      h("div.muted", { title: address }, labelled(`…${address.slice(-6)}`, label)),
+    ),
   );
 }

@@ -5,6 +5,7 @@ import { h } from "../dom.js";
 import { feeds } from "../state.js";
 import { Task } from "../task.js";
 import { button, copyable, note, unknown } from "../widgets.js";
+import { requestForm } from "./link.js";
 
 const REUSED = "The wallet has used all its addresses, so this one has been paid before.";
 
@@ -38,5 +39,6 @@ export function receive() {
       button("New KST address only", () => ask({ fresh: true, only: "token" })),
       button("New base-coin address only", () => ask({ fresh: true, only: "coin" })),
     ],
+    requestForm(wallet),
   );
 }

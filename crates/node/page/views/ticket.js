@@ -19,6 +19,7 @@ import {
   readPrice,
   tokensField,
 } from "./fields.js";
+import { claims, isLink, readLink } from "./link.js";
 import { quoteSettings, readQuoteSettings } from "./quotes.js";
 import { receive } from "./receive.js";
 
@@ -34,8 +35,8 @@ const OFFER_LIFETIMES = {
   86400: "1 day",
   604800: "1 week",
 };
-/** @type {{ asset: Asset, all: boolean }} */
-const BLANK_PAYMENT = { asset: "token", all: false };
+/** @type {{ asset: Asset, all: boolean, link: boolean }} */
+const BLANK_PAYMENT = { asset: "token", all: false, link: false };
 
 /** @type {keyof typeof TABS} */
 let tab = "buy";
@@ -217,23 +218,37 @@ const PASTED = {
 };
 
 function send() {
-  const { asset, all } = payment;
+  const { asset, all, link } = payment;
   const oninput = (/** @type {{ target: { form: HTMLFormElement } }} */ { target }) => {
     const values = new FormData(target.form);
-    payment = { asset: assetOf(String(values.get("to"))), all: values.has("all") };
+    const to = String(values.get("to"));
+    payment = { asset: assetOf(to), all: values.has("all"), link: isLink(to) };
     redraw();
   };
   /** @type {Reader} */
   const read = async (values) => {
-    const asset = assetOf(values.to);
-    const size = values.all ? { all: true } : { amount: await readAmount(values.amount, asset) };
+    const link = isLink(values.to) ? await readLink(values.to) : undefined;
+    const asset = link?.asset ?? assetOf(values.to);
+    const units = async () =>
+      (!values.amount.trim() && link?.amount) || readAmount(values.amount, asset);
+    const size = values.all ? { all: true } : { amount: await units() };
     const body = { to: values.to, ...size, fee_rate: await readFeeRate(values) };
-    return walletOrder(`Send ${ASSET_NAMES[asset]}`, "/v1/wallet/send", body, "Payment sent", [
+    const order = walletOrder(
+      `Send ${ASSET_NAMES[asset]}`,
+      "/v1/wallet/send",
+      body,
+      "Payment sent",
       [
-        "To yourself",
-        size.amount ? amount(size.amount, asset) : `all ${ASSET_NAMES[asset]} that can be spent`,
+        [
+          "To yourself",
+          size.amount ? amount(size.amount, asset) : `all ${ASSET_NAMES[asset]} that can be spent`,
+        ],
       ],
-    ]);
+    );
+    return async () => {
+      const plan = await order();
+      return { ...plan, terms: [...plan.terms, ...(link ? claims(link) : [])] };
+    };
   };
   return orderForm(
     read,
@@ -241,9 +256,19 @@ function send() {
     h(
       "p.hint",
       {},
-      "An address that starts with kst1 is paid tokens. Any other is paid base coin.",
+      "An address that starts with kst1 is paid tokens. Any other is paid base coin. A payment link works too.",
     ),
-    field("Amount", "amount", { inputmode: "decimal", disabled: all }, ASSET_NAMES[asset]),
+    field(
+      "Amount",
+      "amount",
+      {
+        inputmode: "decimal",
+        disabled: all,
+        required: !link,
+        placeholder: link ? "The link’s amount" : undefined,
+      },
+      ASSET_NAMES[asset],
+    ),
     h(
       "label.check",
       {},
@@ -260,6 +285,9 @@ function send() {
  * @returns {Asset}
  */
 function assetOf(address) {
-  const letters = address.toLowerCase().replace(/[^a-z0-9]/g, "");
+  const letters = address
+    .toLowerCase()
+    .replace(/^[^:]*:/, "")
+    .replace(/[^a-z0-9]/g, "");
   return "kst1".startsWith(letters.slice(0, 4)) ? "token" : "coin";
 }

@@ -20,6 +20,7 @@ import {
   submitButton,
   unknown,
 } from "../widgets.js";
+import { labelsCard } from "./labels.js";
 import { outputsCard } from "./outputs.js";
 import { quotesCard } from "./quotes.js";
 import { extensionFields, readExtension, seedCard } from "./seed.js";
@@ -48,6 +49,7 @@ export function walletView() {
       : [urgentFirst, quotesCard()],
     outputsCard(),
     backup(info),
+    labelsCard(),
     descriptorsCard(info),
     info.other_copy && otherCopies(info.other_copy),
     rescan(info),

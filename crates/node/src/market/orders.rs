@@ -110,11 +110,9 @@ impl Desk {
 #[utoipa::path(post, path = "/v1/wallet/send", tag = "wallet", request_body = Send, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
 async fn send(desk: Desk, Body(body): Body<Send>) -> Result<Placed, ApiError> {
-    if body.all == body.amount.is_some() {
-        return Err(bad_request("give either `amount` or `all`"));
-    }
+    let action = desk.market.0.purse.network().payment(body.to, body.amount, body.all)?;
     desk.place(
-        Action::Send { to: body.to, amount: body.amount },
+        action,
         Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },
     )
     .await

@@ -8,6 +8,7 @@ mod keys;
 mod relay;
 mod routes;
 mod search;
+mod shops;
 mod submit;
 mod unlocking;
 
@@ -125,7 +126,11 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         stretching: Default::default(),
     }));
     setup.private_routes(
-        routes::routes().merge(keys::routes()).merge(events::routes()).with_state(purse.clone()),
+        routes::routes()
+            .merge(keys::routes())
+            .merge(events::routes())
+            .merge(shops::routes())
+            .with_state(purse.clone()),
     );
     setup.observe(purse.clone());
     // A provider answers wallets from its full node.

@@ -5,7 +5,7 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Block, Cursor, Units};
+use super::{Block, Cursor, Deposit, Units};
 use crate::Side;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -83,6 +83,13 @@ pub struct Activity {
     /// What this wallet has paid, or is about to pay, in fees. Null if it is part of `coin`, or if that is null.
     pub fee: Option<Units>,
     pub to: Option<String>,
+    /// The label of the address in `to`.
+    pub to_label: Option<String>,
+    /// What it pays to the wallet's addresses, change aside. One transaction may pay several.
+    #[serde(default)]
+    pub received: Vec<Deposit>,
+    /// The item's own label.
+    pub label: Option<String>,
     pub offer: Option<Listed>,
     /// When a live quote ends, in Unix seconds.
     pub expires: Option<u64>,

@@ -123,6 +123,11 @@ pub struct Outputs {
 pub struct Output {
     #[schema(value_type = String)]
     pub outpoint: OutPoint,
+    /// The wallet's address that it pays.
+    #[serde(default)]
+    pub address: String,
+    /// That address's label.
+    pub label: Option<String>,
     pub tokens: Units,
     pub coin: Units,
     pub confirmed: bool,

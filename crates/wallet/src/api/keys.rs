@@ -159,6 +159,9 @@ pub struct Receive {
     /// Renew only this address, so that the other kind is not used up by addresses that nobody pays.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub only: Option<AddressKind>,
+    /// Labels the fresh addresses. The wallet gives no labelled address out as fresh again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -169,6 +172,13 @@ pub enum AddressKind {
 }
 
 impl AddressKind {
+    pub fn asset(self) -> crate::Asset {
+        match self {
+            Self::Token => crate::Asset::TOKEN,
+            Self::Coin => crate::Asset::COIN,
+        }
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Token => "KST",

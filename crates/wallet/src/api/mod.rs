@@ -9,6 +9,7 @@ mod keys;
 mod ladder;
 mod orders;
 mod outside;
+mod shops;
 
 use std::fmt;
 
@@ -22,6 +23,7 @@ pub use self::keys::*;
 pub use self::ladder::*;
 pub use self::orders::*;
 pub use self::outside::*;
+pub use self::shops::*;
 use crate::amount::excerpt;
 
 /// A whole number of the smallest unit, as a string. It is negative for what leaves the wallet.

@@ -11,9 +11,9 @@ use crate::PreviewKey;
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Send {
-    /// A token address sends tokens, and a base-coin address sends base coin.
+    /// A token address sends tokens, and a base-coin address sends base coin. It may be a payment link.
     pub to: String,
-    /// Give this or `all`.
+    /// Give this or `all`, unless a link has the amount.
     pub amount: Option<Units>,
     /// Send all that can be spent.
     #[serde(default)]

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use kestrel_wallet::Error;
-use kestrel_wallet::api::{AddressKind, Addresses, Receive};
+use kestrel_wallet::api::{AddressKind, Addresses, Label, Receive};
 
 use crate::trader::Trader;
 use crate::world::World;
 
 fn fresh(shop: &mut Trader, only: Option<AddressKind>) -> Result<Addresses, Error> {
-    let addresses = shop.wallet.addresses(Receive { fresh: true, only });
+    let addresses = shop.wallet.addresses(Receive { fresh: true, only, label: None });
     shop.save();
     addresses
 }
@@ -82,4 +82,18 @@ fn a_restore_takes_the_keys_before_the_last_paid_one_for_handed_out() {
     found.sync(&mut world);
     assert_eq!(fresh(&mut found, coin).unwrap().coin_address, last.coin_address);
     assert_none_left(&mut found, coin);
+}
+
+#[test]
+fn a_labelled_address_goes_to_no_second_payer() {
+    let ((mut world, mut shop, given), token) = (exhausted(), Some(AddressKind::Token));
+    let address = Some(given[7].token_address.clone());
+    let label = |label: &str| Label { address: address.clone(), item: None, label: label.into() };
+    shop.wallet.set_label(label("Ann")).unwrap();
+    world.pay(&given[7].token_script, 546, 5);
+    world.mine(1);
+    shop.sync(&mut world);
+    assert_none_left(&mut shop, token);
+    shop.wallet.set_label(label("")).unwrap();
+    assert_eq!(Some(fresh(&mut shop, token).unwrap().token_address), address);
 }

@@ -19,6 +19,7 @@ mod fees;
 mod figures;
 mod guesses;
 mod images;
+mod labels;
 mod large_blocks;
 mod last_release;
 mod late;

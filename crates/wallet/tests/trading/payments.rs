@@ -408,13 +408,16 @@ fn the_csv_has_time_both_legs_fee_and_status() {
     let (csv, txid) = (buyer.wallet.csv().unwrap(), item.txid.unwrap());
     let fee = item.fee.unwrap().0 as f64 / 1e8;
     let rows: Vec<_> = csv.lines().collect();
-    assert_eq!(rows[0], "id,time,kind,tokens,coin,fee,status,depth,height,block,txid,to,purpose");
-    assert_eq!(rows[3], format!("3,2027-01-15T08:00:00Z,buy,0,0,0,pending,,,,{txid},,"));
+    assert_eq!(
+        rows[0],
+        "id,time,kind,tokens,coin,fee,status,depth,height,block,txid,to,purpose,address,label"
+    );
+    assert_eq!(rows[3], format!("3,2027-01-15T08:00:00Z,buy,0,0,0,pending,,,,{txid},,,,"));
     world.mine(1);
     buyer.sync(&mut world);
     let block = buyer.items()[0].block.unwrap();
     let mined =
-        format!("buy,400,-0.0005,{fee},confirmed,0,{},{},{txid},,", block.height, block.hash);
+        format!("buy,400,-0.0005,{fee},confirmed,0,{},{},{txid},,,,", block.height, block.hash);
     assert!(buyer.wallet.csv().unwrap().ends_with(&format!("{mined}\n")));
 }
 

@@ -1,0 +1,81 @@
+// Payment links: asking for a payment with one, and reading one that is to be paid.
+
+import { post, readAmount } from "../api.js";
+import { h, svg } from "../dom.js";
+import { Task } from "../task.js";
+import { choice, copyable, field, form, note, submitButton } from "../widgets.js";
+
+const task = new Task();
+/** The newest link of each wallet that has answered at this page's address. @type {Map<string, PaymentLink>} */
+const byWallet = new Map();
+
+/** @param {string} text */
+export function isLink(text) {
+  return text.includes(":");
+}
+
+/**
+ * @param {string} to
+ * @returns {Promise<PaymentLink>}
+ */
+export function readLink(to) {
+  return post("/v1/wallet/link", { to });
+}
+
+/**
+ * What a link says of itself, which anyone can have written.
+ * @param {PaymentLink} link
+ * @returns {[string, Child][]}
+ */
+export function claims({ label, message }) {
+  return [
+    ["Payee, says the link", label && h("bdi.label", {}, label)],
+    ["For, says the link", message && h("bdi.label", {}, message)],
+  ];
+}
+
+/** @param {string} wallet */
+export function requestForm(wallet) {
+  const make = async (/** @type {Record<string, string>} */ values) => {
+    byWallet.delete(wallet);
+    const only = /** @type {Asset} */ (values.asset);
+    const amount = values.asked.trim() ? await readAmount(values.asked, only) : undefined;
+    if (amount === "0") throw new Error("The amount must be above zero.");
+    const addresses = await post("/v1/wallet/receive", { fresh: true, only, label: values.payer });
+    const request = { to: addresses[`${only}_address`], amount, message: values.message };
+    byWallet.set(wallet, await post("/v1/wallet/link", request));
+  };
+  const made = byWallet.get(wallet);
+  return h(
+    "details",
+    { key: "request" },
+    h("summary", {}, "Ask for a payment with a link or a QR code"),
+    form(
+      "request",
+      task,
+      make,
+      choice("To be paid in", "asset", { token: "KST", coin: "Base coin" }),
+      field("Amount to ask for (optional)", "asked", { inputmode: "decimal", required: false }),
+      field("Message to the payer (optional)", "message", { required: false }),
+      field("Your own label (optional)", "payer", { required: false }),
+      task.problem(),
+      submitButton("Make a link", task),
+      made && [
+        made.qr ? qrCode(made.qr) : note("This link is too long for a QR code."),
+        copyable("payment link", made.link),
+      ],
+    ),
+  );
+}
+
+/** @param {string[]} rows */
+function qrCode(rows) {
+  const runs = rows.flatMap((row, y) =>
+    [...row.matchAll(/1+/g)].map(
+      ({ 0: { length }, index }) => `M${index} ${y}h${length}v1h-${length}z`,
+    ),
+  );
+  const viewBox = `0 0 ${rows.length} ${rows.length}`;
+  const attributes = { viewBox, role: "img", "aria-label": "QR code of the payment link" };
+  return svg("svg.qr", attributes, svg("path", { d: runs.join("") }));
+}

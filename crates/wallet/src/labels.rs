@@ -1,0 +1,183 @@
+//! The owner's labels for addresses and items, and their exchange as BIP329.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Script, ScriptBuf, Txid};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{ImportedLabels, Label};
+use crate::limits::MAX_LABEL_CHARS;
+use crate::record::Record;
+use crate::{Destination, Error, Wallet};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Labelled {
+    /// A script's token address and its base-coin address share one label.
+    Script(ScriptBuf),
+    /// An item keeps its label when a higher fee replaces its transaction.
+    Item(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Text {
+    label: String,
+    /// The address by which a script was named, if that was a token address.
+    token_address: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Labels(BTreeMap<Labelled, Text>);
+
+impl Labels {
+    pub fn set(&mut self, subject: Labelled, text: Text) {
+        match text.label.is_empty() {
+            true => self.0.remove(&subject),
+            false => self.0.insert(subject, text),
+        };
+    }
+
+    pub fn get(&self, subject: &Labelled) -> Option<String> {
+        self.0.get(subject).map(|text| text.label.clone())
+    }
+
+    pub fn of_script(&self, script: &Script) -> Option<String> {
+        self.get(&Labelled::Script(script.into()))
+    }
+}
+
+/// One line of a BIP329 file. Other wallets add fields, which are ignored.
+#[derive(Serialize, Deserialize)]
+struct Bip329 {
+    #[serde(rename = "type")]
+    kind: String,
+    #[serde(rename = "ref")]
+    reference: String,
+    label: Option<String>,
+}
+
+/// A text as one line that can neither command a terminal nor reorder what stands beside it.
+pub(crate) fn one_line(text: &str) -> String {
+    let is_control =
+        |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    Vec::from_iter(text.split(is_control).filter(|part| !part.is_empty())).join(" ").trim().into()
+}
+
+pub(crate) fn read_label(text: &str) -> Result<String, String> {
+    Some(one_line(text))
+        .filter(|label| label.chars().count() <= MAX_LABEL_CHARS)
+        .ok_or_else(|| format!("a label has at most {MAX_LABEL_CHARS} characters"))
+}
+
+impl Wallet {
+    /// Sets or removes a label, and gives it as it is kept.
+    pub fn set_label(&mut self, Label { address, item, label }: Label) -> Result<Label, Error> {
+        let label = read_label(&label).map_err(Error::BadRequest)?;
+        let (subject, token_address) = match (address, item) {
+            (Some(address), None) => self.labelled_address(&address)?,
+            (None, Some(id)) => self.activities.get(id).map(|_| (Labelled::Item(id), None))?,
+            _ => return Err(Error::BadRequest("give either `address` or `item`".into())),
+        };
+        let text = Text { label, token_address };
+        let kept = self.describe_label(&subject, &text);
+        self.record(Record::Labelled { subject, text });
+        Ok(kept)
+    }
+
+    pub(crate) fn label_own_script(&mut self, script: ScriptBuf, label: String) {
+        let text = Text { label, token_address: None };
+        self.record(Record::Labelled { subject: Labelled::Script(script), text });
+    }
+
+    fn labelled_address(&self, address: &str) -> Result<(Labelled, Option<String>), Error> {
+        Ok(match self.network.destination(address)? {
+            Destination::Coin(script) => (Labelled::Script(script), None),
+            Destination::Tokens(owner) => {
+                (Labelled::Script(owner.script().into()), Some(owner.to_string()))
+            }
+        })
+    }
+
+    pub(crate) fn label_of_address(&self, address: &str) -> Option<String> {
+        self.labels.get(&self.labelled_address(address).ok()?.0)
+    }
+
+    /// Those of addresses come first.
+    pub fn labels(&self) -> Vec<Label> {
+        self.labels.0.iter().map(|(subject, text)| self.describe_label(subject, text)).collect()
+    }
+
+    fn describe_label(&self, subject: &Labelled, text: &Text) -> Label {
+        let label = text.label.clone();
+        match subject {
+            Labelled::Item(id) => Label { address: None, item: Some(*id), label },
+            Labelled::Script(script) => {
+                let own = self.keys.owner(script).map(|key| self.address_of(key));
+                let named = own.or_else(|| text.token_address.clone());
+                let address = named.or_else(|| self.network.address_of(script));
+                Label { address, item: None, label }
+            }
+        }
+    }
+
+    /// The labels as BIP329. Other wallets can't read a token address, so each is written as the base
+    /// chain's address of the same script. The format has no name for an item without a transaction.
+    pub fn export_labels(&self) -> String {
+        let records = self.labels.0.iter().filter_map(|(subject, text)| {
+            let (kind, reference) = match subject {
+                Labelled::Script(script) => ("addr", self.network.address_of(script)?),
+                Labelled::Item(id) => ("tx", self.own_txid(*id)?.to_string()),
+            };
+            Some(Bip329 { kind: kind.into(), reference, label: Some(text.label.clone()) })
+        });
+        records.map(|it| serde_json::to_string(&it).expect("strings encode") + "\n").collect()
+    }
+
+    /// The transaction that stands for an item alone. For an offer that is its opening, since one
+    /// purchase may take several offers.
+    fn own_txid(&self, id: u64) -> Option<Txid> {
+        let item = self.activities.get(id).ok()?;
+        let opening = self.listing(item).map(|(lot, _)| lot.txid);
+        opening.or_else(|| self.state_of(item).1).or(item.txs.first().map(|(txid, _)| *txid))
+    }
+
+    /// Adds the labels of a BIP329 file, and replaces none. A file with a bad line adds nothing.
+    pub fn import_labels(&mut self, file: &str) -> Result<ImportedLabels, Error> {
+        let lines = file.trim_start_matches('\u{feff}').lines().zip(1..);
+        let records = lines.filter(|(line, _)| !line.trim().is_empty()).map(|(line, number)| {
+            self.read_record(line)
+                .map_err(|cause| Error::BadRequest(format!("line {number} of the labels: {cause}")))
+        });
+        let mut counts = ImportedLabels::default();
+        for record in records.collect::<Result<Vec<_>, _>>()? {
+            let Some((subject, text)) = record else {
+                counts.skipped += 1;
+                continue;
+            };
+            match self.labels.get(&subject) {
+                Some(own) if own != text.label => counts.conflicting += 1,
+                Some(_) => counts.imported += 1,
+                None => {
+                    self.record(Record::Labelled { subject, text });
+                    counts.imported += 1;
+                }
+            }
+        }
+        Ok(counts)
+    }
+
+    /// None for a record that is sound, and of no use to this wallet.
+    fn read_record(&self, line: &str) -> Result<Option<(Labelled, Text)>, String> {
+        let Bip329 { kind, reference, label } = serde_json::from_str(line).map_err(
+            |_| "BIP329 has one JSON object on each line, with `type`, `ref` and `label`",
+        )?;
+        let item = || self.graph.txs.get(&reference.parse::<Txid>().ok()?)?.activity;
+        let named = match kind.as_str() {
+            "addr" => self.labelled_address(&reference).ok(),
+            "tx" => item().map(|id| (Labelled::Item(id), None)),
+            _ => None,
+        };
+        let Some(((subject, token_address), label)) = named.zip(label) else { return Ok(None) };
+        let label = read_label(&label)?;
+        Ok((!label.is_empty()).then_some((subject, Text { label, token_address })))
+    }
+}

@@ -1,0 +1,36 @@
+# Deposits, labels and payment links
+
+## The problem
+
+A shop could hand out an address for each payer, but no item said which address had been paid. It had to look each transaction up on a full node, which is what a lite node should spare it. The wallet also refused payment links.
+
+## Which address was paid
+
+One `address` on an item was the obvious shape, and it is wrong twice. An exchange's batch of withdrawals can pay two of a shop's customers in one transaction, which is one item. And a withdrawal to another customer of the same wallet has legs of 0.
+So an item has a list, with an outpoint to credit by. The list is read from the transaction each time and is not saved, so old wallets and restores have it too.
+
+A recovery pays its tokens back to the address on which they were detached. If that counted as a deposit, a shop would credit the payer twice.
+
+## Labels
+
+| Choice | Other option | Why |
+|---|---|---|
+| An item's label goes by its id | By txid, as BIP329 does | A higher fee changes the txid, and a quote has none. The export looks up the current one |
+| An address's label goes by its script | By its text | One key has two addresses, and each can be written in two cases |
+| The export writes a token address in the base chain's form | `kst1…` | The `bip329` crate parses `ref` as a Bitcoin address. The cost is that the file holds base-coin addresses which nobody should pay |
+| A labelled address is never fresh again | Replace or keep the label when the ring comes round | Replacing gives the first payer's deposits to the second, and keeping does the reverse. The cost is a refusal after 500 labelled addresses |
+| An import replaces nothing | The file wins | An old file would silently undo newer labels |
+
+Control characters are removed once, where a label comes in, so no terminal or CSV has to think of them. Formulas are guarded only in the CSV, since `-5% discount` is a fair label everywhere else.
+
+## Links
+
+The `bip21` crate takes only the `bitcoin:` scheme and Bitcoin's addresses, so it can serve neither tokens nor Litecoin. It checks our links in the tests instead.
+
+The reader of typed amounts refuses `1.234` as ambiguous, and takes `1,5`. BIP21 wants the opposite of both, so links share only the step from digits to units.
+
+`bitcoin:ADDRESS?amount=40&req-asset=KST` was an option for tokens. A wallet that ignores `req-` would then pay 40 coins. A scheme of its own fails safely.
+
+A link becomes an address and an amount before it becomes an order. So orders, their hashes and their idempotency keys are as they were.
+
+The node gives a QR code as rows of modules, and not as SVG, because the page never turns a string into markup and a terminal needs modules anyway. Two unrelated scanners read it in the tests: `rqrr` from the rows, and jsQR from a screenshot of the page.

@@ -1,0 +1,41 @@
+//! A shop asks for a payment with a link, and knows who has paid.
+
+use kestrel_wallet::api::{Activity, Addresses, History, Labels, PaymentLink, Units};
+
+use crate::floor::Floor;
+use crate::programs::refuses;
+
+#[test]
+fn a_customer_pays_a_link_and_the_shop_sees_whose_deposit_it_is() {
+    let floor = Floor::new();
+    let [shop, customer] = floor.traders(["shop", "customer"]);
+    let to = shop.run::<Addresses>("receive --fresh --only token --label Ann").token_address;
+    let PaymentLink { link, .. } = shop.run(&format!("link {to} 40 --message order#7"));
+    assert_eq!(link, format!("kestrel:{to}?amount=40&message=order%237"));
+    let shown = customer.text(&format!("link {link} --qr")).unwrap();
+    assert!(shown.contains("40 KST") && shown.contains("    █▀▀▀▀▀█ "), "{shown}");
+
+    refuses(&mut customer.command(&format!("send {link} 41 --yes")), "asks for 40 KST");
+    refuses(&mut customer.command(&format!("send {to} --yes")), "give the amount");
+    let paid: Activity = customer.run(&format!("send {link} --yes --key order-7"));
+    assert_eq!(customer.run::<Activity>(&format!("send {to} 40 --yes --key order-7")).id, paid.id);
+    floor.mine(1);
+    shop.holdings();
+    let item = shop.run::<History>("history").items.remove(0);
+    assert_eq!((&item.received[0].address, item.received[0].tokens), (&to, Some(Units(40))));
+    for line in [format!("history {}", item.id), "outputs".into()] {
+        assert!(shop.text(&line).unwrap().contains(&format!("{to}  \"Ann\"")), "{line}");
+    }
+
+    shop.text(&format!("label set {} shipped", item.id)).unwrap();
+    let (labels, file) = (shop.run::<Labels>("label list"), shop.text("label export").unwrap());
+    for subject in [to, item.id.to_string()] {
+        shop.text(&format!("label remove {subject}")).unwrap();
+    }
+    assert_eq!(shop.run::<Labels>("label list").labels, []);
+    // PowerShell saves a command's output as UTF-16.
+    let saved = Vec::from_iter(format!("\u{feff}{file}").encode_utf16().flat_map(u16::to_le_bytes));
+    std::fs::write(shop.folder().join("labels.jsonl"), saved).unwrap();
+    assert!(shop.text("label import labels.jsonl").unwrap().contains("Imported: 2."));
+    assert_eq!(shop.run::<Labels>("label list"), labels);
+}

@@ -1,0 +1,77 @@
+// Payment links, their QR codes, and labels.
+
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import jsqr from "jsqr";
+import { Tab } from "./browser.js";
+
+const LABEL = "<b>Ann</b> & Co";
+
+/**
+ * What a scanner reads from an element as it is drawn.
+ * @param {import("playwright-core").Locator} element
+ */
+async function scan(element) {
+  const png = [...(await element.screenshot())];
+  const { pixels, width, height } = await element.page().evaluate(async (png) => {
+    const image = await createImageBitmap(new Blob([new Uint8Array(png)]));
+    const { width, height } = image;
+    const canvas = new OffscreenCanvas(width, height).getContext("2d");
+    canvas?.drawImage(image, 0, 0);
+    return { pixels: canvas?.getImageData(0, 0, width, height).data.join() ?? "", width, height };
+  }, png);
+  return jsqr.default(Uint8ClampedArray.from(pixels.split(","), Number), width, height)?.data;
+}
+
+/**
+ * @param {import("./world.js").World} world
+ * @param {Promise<import("playwright-core").Browser>} browser
+ */
+export function shops(world, browser) {
+  it("draws a link that a scanner reads, pays it, and shows its label as text", async () => {
+    const node = await world.trader("", 2);
+    const tab = await Tab.open(await browser, node.link);
+    await tab.order("Receive");
+    await tab.page.getByText("Ask for a payment").click();
+    await tab.fill({
+      "Amount to ask for (optional)": "7",
+      "Message to the payer (optional)": "<i>Order</i> 9",
+      "Your own label (optional)": LABEL,
+    });
+    await tab.press("Make a link");
+    await tab.page.emulateMedia({ colorScheme: "dark" });
+    const link = (await scan(tab.page.getByRole("img", { name: "QR code" }))) ?? "";
+    assert.match(link, /^kestrel:kst1\w+\?amount=7&message=%3Ci%3EOrder/);
+    await tab.review("payment-link");
+
+    await tab.order("Send");
+    await tab.fill({ To: link });
+    await tab.press("Preview");
+    await tab.sees("<i>Order</i> 9", tab.dialog);
+    await tab.confirm("Payment sent");
+    const [{ id, received }] = (await node.call("/v1/wallet/history")).items;
+    assert.deepEqual([received[0].tokens, received[0].label], ["7", LABEL]);
+
+    await tab.visit("History");
+    await tab.sees(LABEL, tab.region("History"));
+    await tab.press(new RegExp(`#${id}$`));
+    await tab.sees(received[0].address, tab.dialog);
+    await tab.dialog.getByText("Edit the label").press("Enter");
+    await tab.box("Label of this item").focus();
+    await tab.enter("shipped");
+    await tab.sees("shipped", tab.dialog);
+    await tab.review("labelled-item");
+    await tab.press("Close");
+
+    await tab.visit("Wallet");
+    const buffer = Buffer.from(await tab.download("Export labels"));
+    await tab.fill({ "Address to label": received[0].address });
+    await tab.press("Save the label");
+    await tab.sees("The label is removed.");
+    const file = { name: "labels.jsonl", mimeType: "text/plain", buffer };
+    await tab.page.getByLabel("Import a BIP329 file").setInputFiles(file);
+    await tab.sees("Imported: 2.");
+    assert.equal((await node.call(`/v1/wallet/history/${id}`)).to_label, LABEL);
+    await tab.close();
+  });
+}
