@@ -240,16 +240,20 @@ async fn run_services(
 ) -> Result<(), Error> {
     crate::tuning::prefer_short_turns();
     running.extend(tasks);
-    loop {
+    let result = loop {
         tokio::select! {
-            () = handle.stopping() => return Ok(()),
+            () = handle.stopping() => break Ok(()),
             () = handle.board().watch_lease(handle.clock(), crate::alarm::new) => {}
             Some(ended) = running.join_next() => {
                 // The network thread cancels its tasks when it ends.
                 if ended.is_err_and(|error| error.is_panic()) {
-                    return Err(Error::Crashed("services"));
+                    break Err(Error::Crashed("services"));
                 }
             }
         }
-    }
+    };
+    // The runtime waits for its threads before it drops its tasks, and some threads end only with a task.
+    handle.stop();
+    running.shutdown().await;
+    result
 }

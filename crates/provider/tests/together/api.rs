@@ -55,6 +55,29 @@ fn a_long_poll_ends_at_the_next_block_or_when_its_time_is_up() {
 }
 
 #[test]
+fn a_stop_ends_the_services_tasks_before_it_waits_for_their_threads() {
+    let bench = Bench::new(1);
+    let (tell, told) = std::sync::mpsc::channel();
+    let node = Node::start_with(bench.config("trader"), bench.hooks(), |setup| {
+        setup.spawn(async move {
+            let (_task_lives, task_ends) = std::sync::mpsc::channel::<()>();
+            let work = tokio::task::spawn_blocking(move || {
+                tell.send("began").unwrap();
+                task_ends.recv().unwrap_err();
+                std::thread::sleep(std::time::Duration::from_millis(300));
+                let _ = tell.send("ended");
+            });
+            let _ = work.await;
+        });
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(told.recv(), Ok("began"));
+    node.stop().unwrap();
+    assert_eq!(told.try_recv(), Ok("ended"));
+}
+
+#[test]
 fn bad_and_foreign_calls_are_refused_with_a_code() {
     let bench = Bench::new(1);
     let node = Node::start_with(bench.config("trader"), bench.hooks(), |setup| {
