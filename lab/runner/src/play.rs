@@ -276,6 +276,9 @@ impl Plan {
             chain.witnessed().await?;
         }
         company.fleet.cue_all(|| Cue::Nothing).await;
+        if timeline.handles_wallets() {
+            company.traders.await_balances(timeline.give_up()).await;
+        }
         while stage.watch.now() < timeline.give_up()
             && verdict::is_waiting(
                 &timeline,

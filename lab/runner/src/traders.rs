@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bitcoin::ScriptBuf;
 use kestrel_basechain::Order;
-use kestrel_scenario::{Action, Host, HostEvent, Move, Seen, Timeline};
+use kestrel_scenario::{Action, Host, HostEvent, Millis, Move, Seen, Timeline};
 use kestrel_traders::{SPARE_COINS, item_receipt, keys_receipt};
 use kestrel_traffic::Payment;
 use kestrel_wallet::api::{Activity, Info};
@@ -136,6 +136,17 @@ impl Traders {
                 desk.stage.note(format!("node {node} did not finish {event:?}: {error:#}"));
             }
         });
+    }
+
+    /// Waits until `deadline` for each wallet's balance, since a restore may outlast the timeline.
+    pub async fn await_balances(&self, deadline: Millis) {
+        for (desk, _) in self.holders.values() {
+            // A node that is off, or has no wallet, has no balance to check.
+            tokio::select! {
+                _ = desk.await_balance() => {}
+                () = desk.stage.watch.sleep_until(deadline) => {}
+            }
+        }
     }
 
     pub fn count(&self) -> u32 {

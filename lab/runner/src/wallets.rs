@@ -40,6 +40,14 @@ impl Desk {
         Ok(())
     }
 
+    /// Records the wallet's balance once it has ended any search.
+    pub async fn await_balance(&self) -> Result<()> {
+        let balance: Balance =
+            serde_json::from_value(self.call_until("/balance", None, |_| true).await?)?;
+        self.stage.observe(Seen::WalletBalance { node: self.node, balance: (&balance).into() });
+        Ok(())
+    }
+
     /// Records each new balance and history that the wallet gives, until it is cancelled. A wrong
     /// answer may last only until a search ends, so `gap` should be short.
     pub async fn watch_wallet(self: Arc<Self>, gap: Duration) {
