@@ -41,7 +41,6 @@ fn a_crowd_drains_on_thin_uplinks_under_fast_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "open bug N18")]
 fn a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks() {
     let scenario = "
         [world]
@@ -66,5 +65,5 @@ fn a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks() {
         nodes = 'late'
         event = 'late'";
     let report = report(scenario, 200);
-    assert!(report.waits["late"].max_s < 25.0, "open bug N18\n{report}");
+    assert!(report.waits["late"].max_s < 25.0, "{report}");
 }
