@@ -213,6 +213,6 @@ the network threads had 41% of the time, the services' 26%, and the tunnel and t
 
 **Why that is the product's fault too.** A laptop has 360 times a node's share of those cores. But [starved nodes swamped the providers](bugs/starved-fleet-swamps-providers.md), and so harmed nodes that were not starved.
 Each honest provider sent about 3.4 GB in the second run, which is 270 s of its line. The sample's median block took 2.7 s, but its p99 was 121 s.
-The frozen provider had little to send, and [one restarted node believed it](bugs/K9.md).
+The frozen provider had little to send, and [one restarted node believed it](bugs/stale-minority-is-believed.md). That has been fixed, and not yet tried again at this size.
 
-The run of 200,000 waits for a fix of that.
+The run of 200,000 waits until this one passes.
