@@ -1,18 +1,16 @@
 # Bugs
 
-The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 7 open, 21 no fix possible, 14 not a bug, 561 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
-| N18 | open | [N18.md](bugs/N18.md) | `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
-| common-false-commitment-holds-search | open | [common-false-commitment-holds-search.md](bugs/common-false-commitment-holds-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_that_most_providers_sign_holds_no_search` |
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks` |
 | outbid-order-stops | open | [outbid-order-stops.md](bugs/outbid-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_that_is_outbid_after_its_reply_takes_the_next_row` |
 | restart-ends-order | open | [restart-ends-order.md](bugs/restart-ends-order.md) | `crates/market/tests/market/trading/losers.rs::a_loser_takes_the_next_row_after_a_restart` |
-| stalled-order-stops | open | [stalled-order-stops.md](bugs/stalled-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_whose_maker_stalls_takes_the_next_row` |
+| starved-fleet-swamps-providers | open | [starved-fleet-swamps-providers.md](bugs/starved-fleet-swamps-providers.md) | `lab/model/tests/overload.rs::a_starved_fleet_draws_no_more_copies_from_providers` |
 | K7 | no fix possible | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
 | K8 | no fix possible | [K8.md](bugs/K8.md) | `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
@@ -97,6 +95,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | N13 | fixed | [N13.md](bugs/N13.md) | `crates/wallet/tests/trading/disk_faults.rs::an_order_is_saved_and_sent_exactly_if_its_reply_says_so` |
 | N15 | fixed | [N15.md](bugs/N15.md) | `tests/market/limits.rs::a_restore_takes_the_backup_of_a_swollen_wallet` |
 | N17 | fixed | [N17.md](bugs/N17.md) | `lab/model/tests/overload.rs::a_crowd_drains_on_thin_uplinks_under_fast_blocks` |
+| N18 | fixed | [N18.md](bugs/N18.md) | `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks` |
 | N19 | fixed | [N19.md](bugs/N19.md) | `crates/store/tests/store/snapshots.rs::a_rest_after_a_burst_leaves_its_sorting_to_a_task` |
 | N20 | fixed | [N20.md](bugs/N20.md) | `crates/protocol/tests/wire.rs::the_longest_evidence_of_a_false_proof_fits_a_message` |
 | N21 | fixed | [N21.md](bugs/N21.md) | `tests/page/secrets.js`, "gives the program that takes the port next nothing that opens the wallet" |
@@ -117,7 +116,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | archive-never-mends-its-log | fixed | [archive-never-mends-its-log.md](bugs/archive-never-mends-its-log.md) | `crates/provider/tests/together/history.rs::an_archive_gets_back_the_blocks_that_its_log_has_lost`, `crates/store/tests/store/bundle_log.rs::a_gap_that_is_mended_later_joins_the_blocks_around_it` |
 | archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
 | awake-node-keeps-old-fee-rate | fixed | [awake-node-keeps-old-fee-rate.md](bugs/awake-node-keeps-old-fee-rate.md) | `crates/protocol/tests/rules/annexes.rs::a_node_follows_a_fee_rate_that_changes_between_blocks` |
-| backers-lost-in-a-round-keep-their-votes | fixed | [backers-lost-in-a-round-keep-their-votes.md](bugs/backers-lost-in-a-round-keep-their-votes.md) | `crates/protocol/tests/rules/outages.rs::backers_that_are_lost_before_a_round_calls_do_not_outvote_the_provider_in_reach`, `lab/model/tests/model.rs::backers_that_are_lost_early_in_a_round_do_not_outvote_the_provider_in_reach` |
+| backers-lost-in-a-round-keep-their-votes | fixed | [backers-lost-in-a-round-keep-their-votes.md](bugs/backers-lost-in-a-round-keep-their-votes.md) | `crates/protocol/tests/rules/splits.rs::backers_that_are_lost_before_a_round_calls_do_not_outvote_the_provider_in_reach`, `crates/protocol/tests/rules/splits.rs::no_split_early_in_a_block_round_lets_lost_backers_win`, `crates/protocol/tests/rules/splits.rs::no_split_early_in_a_dissent_round_lets_lost_backers_win`, `crates/protocol/tests/rules/splits.rs::no_split_after_a_block_round_lets_lost_backers_win`, `lab/model/tests/model.rs::backers_that_are_lost_early_in_a_round_do_not_outvote_the_provider_in_reach` |
 | backup-called-unwritten-is-there | fixed | [backup-called-unwritten-is-there.md](bugs/backup-called-unwritten-is-there.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | backup-calls-cancelled-order-conflicted | fixed | [backup-calls-cancelled-order-conflicted.md](bugs/backup-calls-cancelled-order-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_backup_calls_an_order_cancelled_once_another_copys_cancellation_is_mined` |
 | backup-to-latin1-folder-panics | fixed | [backup-to-latin1-folder-panics.md](bugs/backup-to-latin1-folder-panics.md) | `tests/market/seeds.rs::a_backup_is_written_under_a_name_that_is_not_utf8` |
@@ -145,7 +144,11 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | cancel-preview-omits-removed-opening | fixed | [cancel-preview-omits-removed-opening.md](bugs/cancel-preview-omits-removed-opening.md) | `crates/wallet/tests/trading/versions.rs::the_preview_of_a_cancellation_counts_the_fee_of_an_opening_that_a_fork_has_removed` |
 | cancel-without-key-coin-pays-in-a-copy | fixed | [cancel-without-key-coin-pays-in-a-copy.md](bugs/cancel-without-key-coin-pays-in-a-copy.md) | `crates/wallet/tests/trading/preview_keys.rs::a_cancellation_that_leaves_out_the_keys_coin_still_ends_the_key` |
 | cancellation-takes-back-passed-coin | fixed | [cancellation-takes-back-passed-coin.md](bugs/cancellation-takes-back-passed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_cancellation_does_not_take_back_a_coin_that_has_passed_to_a_later_item` |
+| cancelled-limit-order-signs-again | fixed | [cancelled-limit-order-signs-again.md](bugs/cancelled-limit-order-signs-again.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_is_cancelled_in_mid_race_signs_for_no_other_row` |
 | cancelled-offer-sells-on-default-litecoind | fixed | [cancelled-offer-sells-on-default-litecoind.md](bugs/cancelled-offer-sells-on-default-litecoind.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_fee` |
+| cancelled-order-keeps-lots | fixed | [cancelled-order-keeps-lots.md](bugs/cancelled-order-keeps-lots.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::no_lot_of_a_cancelled_order_stays_on_offer_if_a_refused_opening_is_mined_after_all` |
+| cancelled-order-signs-again | fixed | [cancelled-order-signs-again.md](bugs/cancelled-order-signs-again.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_that_is_cancelled_in_mid_swap_signs_no_other_version` |
+| cancelled-order-trades | fixed | [cancelled-order-trades.md](bugs/cancelled-order-trades.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_does_not_read_as_over_while_a_taker_has_its_promise` |
 | cancelled-payment-is-sent-again | fixed | [cancelled-payment-is-sent-again.md](bugs/cancelled-payment-is-sent-again.md) | `crates/wallet/tests/trading/ancestors.rs::a_cancellation_shuts_out_every_version_though_a_fork_has_removed_their_deposit` |
 | cancelling-a-payment-reopens-an-offer | fixed | [cancelling-a-payment-reopens-an-offer.md](bugs/cancelling-a-payment-reopens-an-offer.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_ends_whoever_wins_between_a_payment_and_its_cancellation`, `crates/wallet/tests/trading/random_payments.rs::no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_refused` |
 | cancels-key-stops-another-item | fixed | [cancels-key-stops-another-item.md](bugs/cancels-key-stops-another-item.md) | `crates/wallet/tests/trading/preview_keys.rs::the_key_of_an_amendment_leaves_another_payment_that_has_its_id_and_coin_in_a_copy` |
@@ -162,6 +165,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | command-fails-just-after-wake | fixed | [command-fails-just-after-wake.md](bugs/command-fails-just-after-wake.md) | `tests/market/slips.rs::a_command_waits_for_a_node_that_has_just_woken_and_not_for_one_that_is_offline` |
 | command-revives-paused-quote | fixed | [command-revives-paused-quote.md](bugs/command-revives-paused-quote.md) | `tests/market/trading.rs::a_commands_unlocking_revives_no_quote` |
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
+| common-false-commitment-holds-search | fixed | [common-false-commitment-holds-search.md](bugs/common-false-commitment-holds-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_that_most_providers_sign_holds_no_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::helpers_that_are_too_busy_to_open_their_own_commitment_are_waited_for` |
 | conflicted-key-is-still-mined | fixed | [conflicted-key-is-still-mined.md](bugs/conflicted-key-is-still-mined.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_is_placed_anew_ends_the_key_of_the_one_that_failed` |
 | conflicted-purchase-lists-a-fee | fixed | [conflicted-purchase-lists-a-fee.md](bugs/conflicted-purchase-lists-a-fee.md) | `crates/wallet/tests/trading/replacing.rs::a_lost_purchase_is_cancelling_while_its_cancellation_is_on_its_way` |
 | copies-disagree-past-the-ring | fixed | [copies-disagree-past-the-ring.md](bugs/copies-disagree-past-the-ring.md) | `crates/wallet/tests/trading/reach.rs::what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in` |
@@ -181,6 +185,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | copys-repeat-misstates-price | fixed | [copys-repeat-misstates-price.md](bugs/copys-repeat-misstates-price.md) | `crates/market/tests/market/trading/keys.rs::a_copy_gives_no_figure_for_a_swap_that_it_does_not_know` |
 | copys-version-misstates-price | fixed | [copys-version-misstates-price.md](bugs/copys-version-misstates-price.md) | `crates/wallet/tests/trading/copies.rs::a_purchase_that_another_copy_has_sped_up_keeps_its_price_and_names_the_fee_that_was_paid` |
 | corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
+| correction-is-a-downgrade | fixed | [correction-is-a-downgrade.md](bugs/correction-is-a-downgrade.md) | `tests/operator/downloads.rs::a_correction_is_a_later_release_than_any_snapshot_that_it_revokes` |
 | crash-holds-tokens | fixed | [crash-holds-tokens.md](bugs/crash-holds-tokens.md) | `crates/provider/tests/together/wallet.rs::tokens_wait_for_no_search_after_a_crash` |
 | crashed-takers-test-fails-by-chance | fixed | [crashed-takers-test-fails-by-chance.md](bugs/crashed-takers-test-fails-by-chance.md) | `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | create-leaves-wallet-unlocked | fixed | [create-leaves-wallet-unlocked.md](bugs/create-leaves-wallet-unlocked.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
@@ -198,6 +203,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | disk-fills-during-index-build | fixed | [disk-fills-during-index-build.md](bugs/disk-fills-during-index-build.md) | `crates/provider/src/index/tests.rs::a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned` |
 | disk-image-repeats-event-numbers | fixed | [disk-image-repeats-event-numbers.md](bugs/disk-image-repeats-event-numbers.md) | `crates/wallet/tests/trading/images.rs::a_disk_image_refuses_an_event_number_from_the_state_that_it_has_lost` |
 | disputed-node-waits-for-dead-release | fixed | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
+| done-order-goes-on | fixed | [done-order-goes-on.md](bugs/done-order-goes-on.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_that_has_read_as_done_for_lack_of_a_coin_stays_so_if_that_comes_back` |
 | doubted-ledger-gives-last-verified | fixed | [doubted-ledger-gives-last-verified.md](bugs/doubted-ledger-gives-last-verified.md) | `crates/provider/tests/together/release/corrections.rs::a_ledger_from_an_unsigned_or_revoked_release_is_rebuilt_from_the_genesis` |
 | down-provider-delays-every-wake | fixed | [down-provider-delays-every-wake.md](bugs/down-provider-delays-every-wake.md) | `lab/model/tests/bad_days.rs::a_provider_that_has_long_been_down_holds_no_balance_for_long` |
 | downloading-full-node-refuses-swaps | fixed | [downloading-full-node-refuses-swaps.md](bugs/downloading-full-node-refuses-swaps.md) | `crates/provider/tests/together/refusals.rs::providers_that_lack_the_newest_blocks_do_not_outvote_a_sound_one` |
@@ -209,8 +215,10 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | earlier-release-key-pays-twice | fixed | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_refuse_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
 | earlier-swaps-raise-fee-past-preview | fixed | [earlier-swaps-raise-fee-past-preview.md](bugs/earlier-swaps-raise-fee-past-preview.md) | `crates/wallet/tests/trading/orders.rs::the_most_that_a_swap_can_cost_covers_the_takers_earlier_swaps_with_that_maker` |
 | equal-offers-fail-purchase | fixed | [equal-offers-fail-purchase.md](bugs/equal-offers-fail-purchase.md) | `crates/market/tests/market/shortlists.rs::a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds` |
+| equal-unsigned-orders-pay-once | fixed | [equal-unsigned-orders-pay-once.md](bugs/equal-unsigned-orders-pay-once.md) | `crates/wallet/tests/trading/watching.rs::two_equal_orders_are_not_both_acknowledged_by_one_payment` |
 | event-names-a-later-block | fixed | [event-names-a-later-block.md](bugs/event-names-a-later-block.md) | `crates/wallet/tests/trading/figures/forks.rs::an_event_of_a_history_that_is_held_names_the_block_at_which_its_state_is_true` |
 | events-restart-after-restore | fixed | [events-restart-after-restore.md](bugs/events-restart-after-restore.md) | `crates/provider/tests/together/keys.rs::a_stream_of_events_does_not_resume_on_a_restored_wallet` |
+| every-stop-takes-5-s | fixed | [every-stop-takes-5-s.md](bugs/every-stop-takes-5-s.md) | `crates/provider/tests/together/api.rs::a_stop_ends_the_services_tasks_before_it_waits_for_their_threads` |
 | export-on-failing-disk-omits-payments | fixed | [export-on-failing-disk-omits-payments.md](bugs/export-on-failing-disk-omits-payments.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
 | extension-replaces-wallet-in-use | fixed | [extension-replaces-wallet-in-use.md](bugs/extension-replaces-wallet-in-use.md) | `crates/provider/tests/together/keys.rs::a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty` |
 | failed-orders-coin-spoils-a-split | fixed | [failed-orders-coin-spoils-a-split.md](bugs/failed-orders-coin-spoils-a-split.md) | `crates/wallet/tests/trading/preview_keys.rs::a_split_leaves_the_coin_of_a_failed_order_alone` |
@@ -225,18 +233,23 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | fast-clock-waits-for-a-block | fixed | [fast-clock-waits-for-a-block.md](bugs/fast-clock-waits-for-a-block.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_stays_synced_across_a_restart`, `crates/provider/tests/together/following.rs::a_node_whose_clock_is_fast_needs_no_new_block_after_a_restart` |
 | faulty-provider-freezes-totals | fixed | [faulty-provider-freezes-totals.md](bugs/faulty-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | fifth-invalid-block | fixed | [fifth-invalid-block.md](bugs/fifth-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
+| fills-freeze-the-stock | fixed | [fills-freeze-the-stock.md](bugs/fills-freeze-the-stock.md) | `crates/market/tests/market/trading/stock.rs::six_takers_who_keep_ordering_get_120_fills_in_a_block` |
 | filter-test-fails-under-load | fixed | [filter-test-fails-under-load.md](bugs/filter-test-fails-under-load.md) | `crates/provider/tests/together/filters.rs::a_wallet_takes_filters_from_a_relay_that_has_them` |
 | first-order-after-block-misses-quote | fixed | [first-order-after-block-misses-quote.md](bugs/first-order-after-block-misses-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_first_order_just_after_a_block_finds_a_quote_whose_stake_that_has_spent` |
+| first-packets-unacknowledged | fixed | [first-packets-unacknowledged.md](bugs/first-packets-unacknowledged.md) | `crates/node/src/net/quic/tests.rs::a_callees_first_reply_is_repeated_as_soon_as_later_ones` |
 | first-round-keeps-old-lists | fixed | [first-round-keeps-old-lists.md](bugs/first-round-keeps-old-lists.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
+| first-sync-discards-lookups | fixed | [first-sync-discards-lookups.md](bugs/first-sync-discards-lookups.md) | `crates/wallet/tests/trading/lookups.rs::a_wallet_that_has_never_been_synced_keeps_what_it_fetched_during_the_catch_up` |
 | flood-test-fails-under-load | fixed | [flood-test-fails-under-load.md](bugs/flood-test-fails-under-load.md) | `crates/provider/tests/together/callers.rs::a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed` |
 | folder-put-back-in-place-bricks-wallet | fixed | [folder-put-back-in-place-bricks-wallet.md](bugs/folder-put-back-in-place-bricks-wallet.md) | `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_opens_whole_and_the_newer_files_are_kept`, `crates/wallet/tests/old_folders.rs::a_folder_that_was_put_back_over_itself_opens_whole` |
 | follower-cancels-unasked | fixed | [follower-cancels-unasked.md](bugs/follower-cancels-unasked.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_copy_does_not_replace_a_cancellation_that_a_fork_has_put_back_in_the_mempool` |
 | follower-ends-the-makers-quote | fixed | [follower-ends-the-makers-quote.md](bugs/follower-ends-the-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_backup_that_is_restored_elsewhere_leaves_the_makers_quote_alone` |
 | follower-keeps-dead-deposit | fixed | [follower-keeps-dead-deposit.md](bugs/follower-keeps-dead-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_copy_that_sends_nothing_ends_a_deposit_whose_parent_has_lost_and_what_spent_it` |
 | fork-calls-pooled-purchase-unknown | fixed | [fork-calls-pooled-purchase-unknown.md](bugs/fork-calls-pooled-purchase-unknown.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_the_key_of_a_purchase_whose_offer_a_fork_has_put_back_in_the_mempool` |
+| fork-makes-tokens-wait | fixed | [fork-makes-tokens-wait.md](bugs/fork-makes-tokens-wait.md) | `crates/wallet/tests/trading/reach.rs::tokens_wait_for_a_search_after_a_deep_fork_only_if_the_wallet_missed_its_first_block`, `crates/wallet/tests/trading/reach.rs::tokens_wait_for_no_search_after_a_fork_that_cannot_be_saved` |
 | fork-relists-stopped-makers-quote | fixed | [fork-relists-stopped-makers-quote.md](bugs/fork-relists-stopped-makers-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_withdrawn_quote_does_not_return_with_its_stake_after_its_maker_has_restarted` |
 | fork-relists-withdrawn-quote | fixed | [fork-relists-withdrawn-quote.md](bugs/fork-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::a_sheet_that_a_fork_took_the_stake_from_does_not_return_with_it`, `crates/market/tests/market/trading/faults/listings.rs::a_sheet_does_not_return_when_a_fork_undoes_the_spend_of_its_stake` |
 | fork-revives-unvouched-entries | fixed | [fork-revives-unvouched-entries.md](bugs/fork-revives-unvouched-entries.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `crates/provider/tests/together/release/corrections.rs::a_ledger_from_an_unsigned_or_revoked_release_is_rebuilt_from_the_genesis` |
+| fork-under-signed-swap-costs-a-fee | fixed | [fork-under-signed-swap-costs-a-fee.md](bugs/fork-under-signed-swap-costs-a-fee.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_fork_that_lengthens_the_chain_under_a_signed_swap_costs_its_taker_nothing` |
 | forked-match-discards-ledger | fixed | [forked-match-discards-ledger.md](bugs/forked-match-discards-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_node_that_is_past_the_next_release_goes_on_from_its_own_snapshot` |
 | free-offers-void-shortlists | fixed | [free-offers-void-shortlists.md](bugs/free-offers-void-shortlists.md) | `crates/market/tests/market/best.rs::offers_that_no_order_could_take_do_not_crowd_out_the_best_rows` |
 | free-port-lacks-udp | fixed | [free-port-lacks-udp.md](bugs/free-port-lacks-udp.md) | `crates/node/src/net/mod.rs::a_listener_leaves_a_port_that_is_taken_for_udp_unless_it_was_asked_to_have_that_one` |
@@ -253,6 +266,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | gap-tokens-wait-for-a-block | fixed | [gap-tokens-wait-for-a-block.md](bugs/gap-tokens-wait-for-a-block.md) | `crates/wallet/tests/trading/figures/pruned.rs::tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block` |
 | genesis-block-spend-sells-phantom-tokens | fixed | [genesis-block-spend-sells-phantom-tokens.md](bugs/genesis-block-spend-sells-phantom-tokens.md) | `crates/wallet/tests/trading/claims.rs::a_buyer_counts_no_tokens_from_a_parent_that_the_genesis_block_could_hold` |
 | hard-link-clone-corrupts-wallet | fixed | [hard-link-clone-corrupts-wallet.md](bugs/hard-link-clone-corrupts-wallet.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files`, `crates/wallet/tests/old_folders.rs::a_hard_linked_clone_opens_whole` |
+| healed-split-leaves-majority-absent | fixed | [healed-split-leaves-majority-absent.md](bugs/healed-split-leaves-majority-absent.md) | `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_makes_no_witnesses_of_lost_backers` |
 | held-history-calls-sold-offer-open | fixed | [held-history-calls-sold-offer-open.md](bugs/held-history-calls-sold-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::an_offer_that_the_ledger_lacks_is_not_open_in_a_history_that_is_held_at_the_tip` |
 | held-history-closes-open-offer | fixed | [held-history-closes-open-offer.md](bugs/held-history-closes-open-offer.md) | `crates/wallet/tests/trading/random.rs::a_copy_calls_an_offer_open_that_the_ledger_holds` |
 | held-history-lowers-state-with-no-event | fixed | [held-history-lowers-state-with-no-event.md](bugs/held-history-lowers-state-with-no-event.md) | `crates/wallet/tests/trading/random.rs::an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held` |
@@ -284,6 +298,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | killed-build-spoils-last-release | fixed | [killed-build-spoils-last-release.md](bugs/killed-build-spoils-last-release.md) | `crates/store/tests/store/release.rs::a_build_that_dies_while_it_writes_leaves_the_last_release_whole` |
 | killed-write-leaves-hidden-secret | fixed | [killed-write-leaves-hidden-secret.md](bugs/killed-write-leaves-hidden-secret.md) | `tests/market/seeds.rs::a_killed_backup_leaves_no_file`, `tests/launch/issue.rs::an_issue_that_is_killed_while_it_saves_the_words_leaves_no_file` |
 | lab-disk-hides-births | fixed | [lab-disk-hides-births.md](bugs/lab-disk-hides-births.md) | `lab/runner/src/child/disk.rs::a_journal_that_the_product_wrote_is_no_copy_on_the_labs_disk` |
+| lagging-provider-misses-false-proof | fixed | [lagging-provider-misses-false-proof.md](bugs/lagging-provider-misses-false-proof.md) | `crates/protocol/tests/rules/swarm/runs.rs::only_the_blocks_after_an_interim_run_and_the_newest_sixteen_come_as_bundles` |
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | large-parent-leaves-deposit-open | fixed | [large-parent-leaves-deposit-open.md](bugs/large-parent-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_deposit_ends_though_its_lost_ancestors_fill_more_than_one_answer`, `crates/wallet/tests/trading/ancestors.rs::liars_that_answer_first_with_confirmed_ancestors_do_not_keep_a_deposit_open`, `crates/wallet/tests/trading/ancestors.rs::a_provider_whose_call_for_ancestors_has_failed_is_asked_again_at_the_next_block` |
 | large-spend-leaves-offer-listed | fixed | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown`, `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
@@ -308,6 +323,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | lost-backers-outvote-the-one-heard | fixed | [lost-backers-outvote-the-one-heard.md](bugs/lost-backers-outvote-the-one-heard.md) | `lab/model/tests/model.rs::backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hears` |
 | lost-cancellation-kills-later-payment | fixed | [lost-cancellation-kills-later-payment.md](bugs/lost-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork` |
 | lost-cancellation-waits-after-a-search | fixed | [lost-cancellation-waits-after-a-search.md](bugs/lost-cancellation-waits-after-a-search.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends` |
+| lots-wait-for-a-block | fixed | [lots-wait-for-a-block.md](bugs/lots-wait-for-a-block.md) | `crates/market/tests/market/trading/limit_orders.rs::a_sale_rests_as_lots_that_sell_apart_and_one_step_cancels_the_others` |
 | low-fee-order-refused | fixed | [low-fee-order-refused.md](bugs/low-fee-order-refused.md) | `crates/market/tests/market/trading/faults/orders.rs::a_low_fee_rate_passes_over_only_the_makers_that_want_more` |
 | lower-price-ends-remainder | fixed | [lower-price-ends-remainder.md](bugs/lower-price-ends-remainder.md) | `crates/wallet/tests/trading/changes.rs::a_price_at_which_the_rest_could_not_be_paid_for_is_refused` |
 | lying-maker-blocks-every-order | fixed | [lying-maker-blocks-every-order.md](bugs/lying-maker-blocks-every-order.md) | `crates/market/tests/market/trading/faults/liars.rs::whatever_error_a_maker_causes_its_row_is_passed_over_and_hidden` |
@@ -331,7 +347,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | new-wallet-misses-blocks | fixed | [new-wallet-misses-blocks.md](bugs/new-wallet-misses-blocks.md) | `crates/provider/tests/together/wallet.rs::a_wallet_that_is_made_while_blocks_arrive_waits_for_no_search` |
 | new-wallet-skips-blocks-of-catch-up | fixed | [new-wallet-skips-blocks-of-catch-up.md](bugs/new-wallet-skips-blocks-of-catch-up.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures/totals.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once` |
 | next-release-damages-running-node | fixed | [next-release-damages-running-node.md](bugs/next-release-damages-running-node.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
-| ninth-quote-reads-open-unlisted | fixed | [ninth-quote-reads-open-unlisted.md](bugs/ninth-quote-reads-open-unlisted.md) | `crates/wallet/tests/trading/changes.rs::a_ninth_quote_reads_paused` |
+| ninth-quote-reads-open-unlisted | fixed | [ninth-quote-reads-open-unlisted.md](bugs/ninth-quote-reads-open-unlisted.md) | `crates/wallet/tests/trading/changes.rs::one_quote_too_many_reads_paused` |
 | no-backup-from-a-failing-disk | fixed | [no-backup-from-a-failing-disk.md](bugs/no-backup-from-a-failing-disk.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
 | no-fallback-on-unexpected-change | fixed | [no-fallback-on-unexpected-change.md](bugs/no-fallback-on-unexpected-change.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_the_change_of_a_refused_transaction_that_it_has_bumped` |
 | no-prover-off-linux | fixed | [no-prover-off-linux.md](bugs/no-prover-off-linux.md) | `crates/os/tests/process.rs::a_process_can_go_to_the_background_within_the_machines_memory` |
@@ -354,6 +370,8 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | one-odd-digest-holds-node | fixed | [one-odd-digest-holds-node.md](bugs/one-odd-digest-holds-node.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | operator-tests-fail-by-chance | fixed | [operator-tests-fail-by-chance.md](bugs/operator-tests-fail-by-chance.md) | None, since the faults were in the tests. Run `cargo test --test operator` eight times at once, each in a network namespace of its own |
 | order-in-doubt-leaves-no-trace | fixed | [order-in-doubt-leaves-no-trace.md](bugs/order-in-doubt-leaves-no-trace.md) | `tests/page/consent.js` |
+| order-is-half-cancelled | fixed | [order-is-half-cancelled.md](bugs/order-is-half-cancelled.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_whose_lots_rest_on_a_replaced_swap_is_cancelled_whole` |
+| order-lists-rest-twice | fixed | [order-lists-rest-twice.md](bugs/order-lists-rest-twice.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_has_made_up_for_a_swap_lists_only_its_rest_if_that_is_mined_after_all` |
 | order-on-called-off-swap-is-never-sent | fixed | [order-on-called-off-swap-is-never-sent.md](bugs/order-on-called-off-swap-is-never-sent.md) | `crates/wallet/tests/trading/lost_cancellations.rs::nothing_is_built_on_a_swap_whose_cancellation_is_lost` |
 | order-waits-for-ever | fixed | [order-waits-for-ever.md](bugs/order-waits-for-ever.md) | `lab/fuzz/src/api.rs::the_seeds_get_past_the_guards_and_the_parsers` |
 | orphaned-reward-stays-open | fixed | [orphaned-reward-stays-open.md](bugs/orphaned-reward-stays-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_mining_reward_ends_with_its_block` |
@@ -363,6 +381,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | outvoted-provider-misses-false-release | fixed | [outvoted-provider-misses-false-release.md](bugs/outvoted-provider-misses-false-release.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | overruled-majority | fixed | [overruled-majority.md](bugs/overruled-majority.md) | `crates/protocol/tests/rules/votes.rs::providers_that_were_overruled_one_by_one_still_hold_back_a_lead_of_one` |
 | own-cancellation-freezes-refused-swap | fixed | [own-cancellation-freezes-refused-swap.md](bugs/own-cancellation-freezes-refused-swap.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_holds_nothing_back_though_its_cancellation_is_refused_too` |
+| own-failures-count-as-obstruction | fixed | [own-failures-count-as-obstruction.md](bugs/own-failures-count-as-obstruction.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_provider_its_say_on_tokens`, `crates/wallet/tests/trading/figures/unhelpful.rs::calls_that_failed_before_a_sleep_cost_no_provider_its_say_on_tokens` |
 | own-fee-error-hides-book | fixed | [own-fee-error-hides-book.md](bugs/own-fee-error-hides-book.md) | `crates/market/tests/market/trading/faults/orders.rs::a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller` |
 | own-outage-reads-as-refusal | fixed | [own-outage-reads-as-refusal.md](bugs/own-outage-reads-as-refusal.md) | `crates/protocol/tests/rules/outages.rs::an_outage_is_not_taken_for_the_refusal_of_absent_providers_that_have_returned`, `crates/protocol/tests/rules/outages.rs::a_start_before_the_network_is_up_does_not_let_a_stale_majority_end_the_round`, `lab/model/tests/model.rs::a_node_whose_own_line_drops_its_calls_still_waits_for_providers_that_were_absent` |
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
@@ -399,6 +418,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | pruned-opening-drops-its-fee | fixed | [pruned-opening-drops-its-fee.md](bugs/pruned-opening-drops-its-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_cancelled_offer_gives_no_partial_fee_if_its_opening_lies_in_pruned_blocks` |
 | pruned-opening-gives-other-versions-fee | fixed | [pruned-opening-gives-other-versions-fee.md](bugs/pruned-opening-gives-other-versions-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks` |
 | pruned-restore-counts-far-tokens | fixed | [pruned-restore-counts-far-tokens.md](bugs/pruned-restore-counts-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach` |
+| psbt-spends-removed-deposit | fixed | [psbt-spends-removed-deposit.md](bugs/psbt-spends-removed-deposit.md) | `crates/wallet/tests/trading/watching.rs::a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin` |
 | put-back-folder-fills-quote-again | fixed | [put-back-folder-fills-quote-again.md](bugs/put-back-folder-fills-quote-again.md) | `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign`, `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purchase` |
 | put-back-folder-forgets-a-key | fixed | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_whichever_version_of_its_live_swap_is_mined`, `crates/market/tests/market/trading/restarts.rs::a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_search` |
 | put-back-folder-forgets-a-later-fill | fixed | [put-back-folder-forgets-a-later-fill.md](bugs/put-back-folder-forgets-a-later-fill.md) | `crates/market/tests/market/trading/restarts.rs::an_older_folder_does_not_repeat_an_order_of_which_only_the_second_swap_went_through` |
@@ -410,6 +430,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | put-back-folder-skips-events | fixed | [put-back-folder-skips-events.md](bugs/put-back-folder-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_a_folder_has_no_open_quote_and_other_event_numbers_and_a_restart_keeps_both` |
 | quic-answers-too-much | fixed | [quic-answers-too-much.md](bugs/quic-answers-too-much.md) | `lab/fuzz/src/quic.rs::one_byte_more_does_not_buy_an_unproven_caller_a_whole_datagram` |
 | quic-that-only-greets-blocks-tcp | fixed | [quic-that-only-greets-blocks-tcp.md](bugs/quic-that-only-greets-blocks-tcp.md) | `crates/node/src/driver/delivery.rs::quic_fails_when_it_is_dead_or_throttled_and_tcp_works`, `tests/routers/bad_days.rs::undelivered` |
+| quick-presses-turn-one-page | fixed | [quick-presses-turn-one-page.md](bugs/quick-presses-turn-one-page.md) | `tests/page/odd-replies.js`, "turns back from a page of the book or the history that is no longer there" |
 | quote-key-not-refused | fixed | [quote-key-not-refused.md](bugs/quote-key-not-refused.md) | `tests/market/guards.rs::a_key_serves_only_the_quote_that_it_was_first_used_for` |
 | quote-reads-open-while-unsynced | fixed | [quote-reads-open-while-unsynced.md](bugs/quote-reads-open-while-unsynced.md) | `crates/wallet/tests/trading/changes.rs::a_quote_reads_paused_while_the_node_is_not_synced` |
 | quote-row-changes-its-id | fixed | [quote-row-changes-its-id.md](bugs/quote-row-changes-its-id.md) | `crates/market/tests/market/trading/faults/listings.rs::a_quote_is_found_by_its_old_id_after_a_block_has_spent_its_stake` |
@@ -425,6 +446,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | refused-payment-is-sent-after-restart | fixed | [refused-payment-is-sent-after-restart.md](bugs/refused-payment-is-sent-after-restart.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
 | refused-roster-is-passed-on | fixed | [refused-roster-is-passed-on.md](bugs/refused-roster-is-passed-on.md) | `crates/provider/tests/together/roster.rs::a_refused_roster_is_not_kept_and_a_huge_one_is_too_large` |
 | refused-swap-reads-unsigned | fixed | [refused-swap-reads-unsigned.md](bugs/refused-swap-reads-unsigned.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_swap_that_providers_refuse_reads_as_its_complete_version` |
+| relays-ask-for-addenda-in-a-circle | fixed | [relays-ask-for-addenda-in-a-circle.md](bugs/relays-ask-for-addenda-in-a-circle.md) | `lab/model/tests/bad_days.rs::base_coin_is_counted_at_the_shown_block_while_a_dissent_holds_back_the_next` |
 | relays-wait-for-each-others-book | fixed | [relays-wait-for-each-others-book.md](bugs/relays-wait-for-each-others-book.md) | `crates/market/tests/market/spreading.rs::relays_that_look_together_know_an_empty_book_at_once` |
 | remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | remade-cancellation-overtakes-its-evictor | fixed | [remade-cancellation-overtakes-its-evictor.md](bugs/remade-cancellation-overtakes-its-evictor.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first` |
@@ -451,6 +473,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | restored-reattach-reads-as-offer | fixed | [restored-reattach-reads-as-offer.md](bugs/restored-reattach-reads-as-offer.md) | `crates/wallet/tests/trading/guesses.rs::a_reattached_lot_is_not_restored_as_an_open_offer` |
 | restored-seller-takes-no-key | fixed | [restored-seller-takes-no-key.md](bugs/restored-seller-takes-no-key.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_whose_only_provider_hides_something_takes_a_new_key_in_the_end`, `crates/wallet/tests/trading/repeats.rs::a_sale_to_a_quote_is_no_sign_of_a_gap` |
 | returned-order-is-not-withheld | fixed | [returned-order-is-not-withheld.md](bugs/returned-order-is-not-withheld.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
+| returned-provider-left-unasked | fixed | [returned-provider-left-unasked.md](bugs/returned-provider-left-unasked.md) | `crates/protocol/tests/rules/crowds.rs::a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbeat` |
 | returning-provider-ends-quotes | fixed | [returning-provider-ends-quotes.md](bugs/returning-provider-ends-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
 | returning-relay-forgets-restaking-sheet | fixed | [returning-relay-forgets-restaking-sheet.md](bugs/returning-relay-forgets-restaking-sheet.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among_them` |
 | revived-split-freezes-stock | fixed | [revived-split-freezes-stock.md](bugs/revived-split-freezes-stock.md) | `crates/wallet/tests/trading/making.rs::a_split_of_the_stock_is_sent_again_once_a_fork_has_brought_its_deposit_back` |
@@ -458,6 +481,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | revoked-release-wins-a-dispute | fixed | [revoked-release-wins-a-dispute.md](bugs/revoked-release-wins-a-dispute.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |
 | roster-change-leaves-one-voter | fixed | [roster-change-leaves-one-voter.md](bugs/roster-change-leaves-one-voter.md) | `crates/provider/tests/together/roster.rs::no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_roster` |
+| rounds-never-find-witnesses | fixed | [rounds-never-find-witnesses.md](bugs/rounds-never-find-witnesses.md) | `crates/protocol/tests/rules/splits.rs::providers_that_keep_returning_do_not_make_rounds_repeat_for_ever` |
 | run-proofs-false-keeps-proofs | fixed | [run-proofs-false-keeps-proofs.md](bugs/run-proofs-false-keeps-proofs.md) | `crates/protocol/tests/rules/disputes.rs::a_node_that_restarts_with_proofs_off_goes_back_below_those_that_it_took` |
 | running-copy-relists-withdrawn-quote | fixed | [running-copy-relists-withdrawn-quote.md](bugs/running-copy-relists-withdrawn-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_copy_that_runs_beside_the_maker_never_lists_a_withdrawn_quote` |
 | running-copy-repeats-pooled-key | fixed | [running-copy-repeats-pooled-key.md](bugs/running-copy-repeats-pooled-key.md) | `crates/wallet/tests/trading/standby.rs::a_running_wallet_refuses_the_key_of_an_order_that_another_copy_has_sent_since_its_last`, `crates/provider/tests/together/keys.rs::a_wallet_that_never_stopped_refuses_the_bare_key_of_its_copys_unmined_order` |
@@ -480,6 +504,7 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | shorter-heavier-deep-fork | fixed | [shorter-heavier-deep-fork.md](bugs/shorter-heavier-deep-fork.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
 | shortfall-blames-offers | fixed | [shortfall-blames-offers.md](bugs/shortfall-blames-offers.md) | `crates/wallet/tests/trading/telling.rs::a_shortfall_names_only_what_really_holds_funds` |
 | shrunken-row-stops-order | fixed | [shrunken-row-stops-order.md](bugs/shrunken-row-stops-order.md) | `crates/market/tests/market/trading/faults/listings.rs::an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_others` |
+| silent-liar-holds-restored-tokens | fixed | [silent-liar-holds-restored-tokens.md](bugs/silent-liar-holds-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::no_provider_holds_the_tokens_of_a_wallet_with_a_long_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers` |
 | silent-outage-uses-up-a-round | fixed | [silent-outage-uses-up-a-round.md](bugs/silent-outage-uses-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_line_that_goes_silent_after_the_first_answers_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_firewall_that_swallows_dials_lets_no_minority_carry_a_block` |
 | sleeping-makers-fail-purchase | fixed | [sleeping-makers-fail-purchase.md](bugs/sleeping-makers-fail-purchase.md) | `crates/market/tests/market/trading/faults/silence.rs::an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left` |
 | sleeping-makers-use-up-first-order | fixed | [sleeping-makers-use-up-first-order.md](bugs/sleeping-makers-use-up-first-order.md) | `crates/market/tests/market/trading/faults/silence.rs::a_first_order_gets_past_three_sleeping_makers` |
@@ -487,16 +512,21 @@ The index of every known bug: 9 open, 21 no fix possible, 14 not a bug, 529 fixe
 | slow-full-node-leaves-deposit-open | fixed | [slow-full-node-leaves-deposit-open.md](bugs/slow-full-node-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_a_slow_provider_reads_few_abandoned_blocks_for_each_call` |
 | slow-full-node-stalls-provider | fixed | [slow-full-node-stalls-provider.md](bugs/slow-full-node-stalls-provider.md) | `crates/protocol/tests/rules/signing.rs::a_provider_waits_for_its_full_nodes_headers_longer_than_for_a_strangers` |
 | slow-full-node-unsyncs-nodes | fixed | [slow-full-node-unsyncs-nodes.md](bugs/slow-full-node-unsyncs-nodes.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced`, `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
+| slow-provider-signs-short-digest | fixed | [slow-provider-signs-short-digest.md](bugs/slow-provider-signs-short-digest.md) | `crates/provider/tests/together/filters.rs::a_provider_with_a_slow_full_node_signs_the_same_digest_as_another` |
 | slow-resolver-keeps-node-unsynced | fixed | [slow-resolver-keeps-node-unsynced.md](bugs/slow-resolver-keeps-node-unsynced.md) | `crates/node/src/net/dial/resolver.rs::a_late_answer_serves_later_dials_until_a_newer_one_comes` |
 | slow-search-announces-kept-deposit-reorged | fixed | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept` |
+| slow-start-overshoots | fixed | [slow-start-overshoots.md](bugs/slow-start-overshoots.md) | `crates/node/src/net/quic/tests.rs::random_loss_costs_a_download_little_and_the_line_is_not_flooded` |
 | snapshot-after-damage-is-lost | fixed | [snapshot-after-damage-is-lost.md](bugs/snapshot-after-damage-is-lost.md) | `lab/model/tests/model.rs::a_snapshot_that_a_node_calls_complete_after_damage_outlasts_a_crash`, `crates/store/tests/store/damage.rs::a_snapshot_that_the_store_goes_back_to_has_no_unread_damage` |
 | sold-offer-keeps-its-old-place | fixed | [sold-offer-keeps-its-old-place.md](bugs/sold-offer-keeps-its-old-place.md) | `crates/wallet/tests/trading/telling.rs::an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_split_or_a_merge_spares_the_coin_of_another_copys_order` |
 | stale-catch-up-after-reload | fixed | [stale-catch-up-after-reload.md](bugs/stale-catch-up-after-reload.md) | `crates/provider/tests/together/release/fetching.rs::a_reload_ends_the_catch_up_that_was_under_way` |
 | stale-fee-estimate | fixed | [stale-fee-estimate.md](bugs/stale-fee-estimate.md) | `crates/wallet/tests/trading/figures/totals.rs::a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median` |
+| stale-minority-is-believed | fixed | [stale-minority-is-believed.md](bugs/stale-minority-is-believed.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_lacks_a_block_of_the_nodes_own_does_not_make_it_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_two_monitors_call_behind_does_not_make_a_node_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher_blocks` |
 | stale-provider-lets-cut-off-node-sign | fixed | [stale-provider-lets-cut-off-node-sign.md](bugs/stale-provider-lets-cut-off-node-sign.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_is_behind_is_no_contact_for_a_node_that_is_about_to_sign` |
+| stale-psbt-pays-twice | fixed | [stale-psbt-pays-twice.md](bugs/stale-psbt-pays-twice.md) | `crates/wallet/tests/trading/watching.rs::a_bare_key_whose_psbt_has_gone_stale_pays_once_if_its_signer_sends_that` |
 | stale-refusal-hides-bumped-payment | fixed | [stale-refusal-hides-bumped-payment.md](bugs/stale-refusal-hides-bumped-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_bumped_payment_is_pending_once_its_parcel_has_brought_its_refused_ancestors_back` |
+| stalled-order-stops | fixed | [stalled-order-stops.md](bugs/stalled-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_whose_maker_stalls_takes_the_next_row` |
 | start-after-a-kill-finds-the-lock-held | fixed | [start-after-a-kill-finds-the-lock-held.md](bugs/start-after-a-kill-finds-the-lock-held.md) | `a_start_waits_for_a_process_that_takes_a_second_to_end` in `crates/node/src/folder.rs` |
 | stat-error-destroys-journal-segment | fixed | [stat-error-destroys-journal-segment.md](bugs/stat-error-destroys-journal-segment.md) | `crates/store/tests/journal_copies.rs::files_that_cannot_be_examined_are_not_taken_for_missing_ones` |
 | stat-error-lets-create-replace-keys | fixed | [stat-error-lets-create-replace-keys.md](bugs/stat-error-lets-create-replace-keys.md) | `crates/wallet/tests/trading/disk_faults.rs::a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_lost` |
