@@ -10,7 +10,7 @@ The index of every known bug: 7 open, 21 no fix possible, 14 not a bug, 561 fixe
 | false-commitment-holds-long-search | open | [false-commitment-holds-long-search.md](bugs/false-commitment-holds-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks` |
 | outbid-order-stops | open | [outbid-order-stops.md](bugs/outbid-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_that_is_outbid_after_its_reply_takes_the_next_row` |
 | restart-ends-order | open | [restart-ends-order.md](bugs/restart-ends-order.md) | `crates/market/tests/market/trading/losers.rs::a_loser_takes_the_next_row_after_a_restart` |
-| starved-fleet-swamps-providers | open | [starved-fleet-swamps-providers.md](bugs/starved-fleet-swamps-providers.md) | `lab/model/tests/overload.rs::a_starved_fleet_draws_no_more_copies_from_providers` |
+| starved-fleet-swamps-providers | open | [starved-fleet-swamps-providers.md](bugs/starved-fleet-swamps-providers.md) | `lab/model/tests/overload.rs::a_starved_fleet_leaves_room_on_the_providers_lines` |
 | K7 | no fix possible | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
 | K8 | no fix possible | [K8.md](bugs/K8.md) | `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |

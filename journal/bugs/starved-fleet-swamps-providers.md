@@ -1,7 +1,7 @@
 # starved-fleet-swamps-providers: nodes that are short of processor time fill the providers' lines
 
 - **State:** open
-- **Test:** `lab/model/tests/overload.rs::a_starved_fleet_draws_no_more_copies_from_providers`
+- **Test:** `lab/model/tests/overload.rs::a_starved_fleet_leaves_room_on_the_providers_lines`
 - **Found by:** [20,000 real nodes](../scale.md#the-run-with-traders-failed) on saturated machines
 
 When most relays can't keep up for minutes, nodes turn to the providers. A provider rations a block only while it is new, and then sent up to 882 copies of it.

@@ -1,6 +1,6 @@
 //! Loads that fill the uplinks, and so can keep nodes unsynced beside an honest provider.
 
-use kestrel_model::{Settings, play};
+use kestrel_model::{Outcome, Settings, play};
 use kestrel_scenario::{Mode, Options, Report, Timeline};
 
 fn report(scenario: &str, nodes: u32) -> Report {
@@ -66,4 +66,52 @@ fn a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks() {
         event = 'late'";
     let report = report(scenario, 200);
     assert!(report.waits["late"].max_s < 25.0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "open bug starved-fleet-swamps-providers")]
+fn a_starved_fleet_leaves_room_on_the_providers_lines() {
+    let scenario = "
+        [run]
+        give_up_s = 40
+        [world]
+        live_outputs = 5_000
+        snapshot_age_blocks = 2
+        [providers]
+        count = 3
+        line = { down_mbit = 100, up_mbit = 4, round_trip_ms = 80 }
+        [[fleet]]
+        name = 'starved'
+        [[fleet]]
+        name = 'healthy'
+        share = 0.04
+        [[step]]
+        at_s = 1
+        do = 'slow-cpu'
+        nodes = 'starved'
+        times = 3000
+        [[step]]
+        at_s = 2
+        do = 'mine'
+        repeat = 8
+        every_s = 15
+        event = 'main'
+        [[step]]
+        at_s = 30
+        do = 'sleep'
+        nodes = 'healthy'
+        over_s = 40
+        for_s = 20
+        event = 'nap'";
+    let options = Options { mode: Mode::Model, nodes: Some(600), seed: 1, size: None };
+    let timeline = Timeline::parse("test", scenario, options).unwrap();
+    let Outcome { report, provider_loads, .. } =
+        play(&timeline, &Settings::new(&timeline)).unwrap();
+    // Of the run's 150 s, overloaded visitors may take 38, and members take about 25.
+    let most_bytes = provider_loads.iter().map(|load| load.sent.bytes).max().unwrap();
+    let busy_s = most_bytes * 8 / 4_000_000;
+    assert!(
+        busy_s < 88 && report.waits["nap"].never == 0,
+        "open bug starved-fleet-swamps-providers: {busy_s} s\n{report}"
+    );
 }
