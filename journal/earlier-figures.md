@@ -533,3 +533,20 @@ With a tenth, DSL took 5.2 to 5.5 s, and mobile 14.8 to 15.8 s. The ledger is re
 
 Those catch-ups received 30.8 KB a block, against a target of 33 KB and the release's 95 KB. Modelled ones receive about 29 KB, which is why some beat their floor.
 **On [traffic shaped like Kestrel's own wallets'](run-format.md), the run alone is 35.3 KB a block, and misses the target.**
+
+## The standard world against 0.2.0
+
+0.2.0, here called the release, and `c946a08` took turns three times, with 500 real nodes and a fresh seed for each run, on a 32-core AMD EPYC that ran nothing else. The change is that of the median p99.
+
+| Scenario | Target | Build | p99 of each run | Change | p50 | Copies | Private memory, MB | Peak host CPU |
+|---|---|---|---|---|---|---|---|---|
+| `mean-block` | 1.5 | `c946a08` | 0.604, 0.600, 0.600 | **48% slower** | 0.40 to 0.41 | 14.2 to 15.0 | 7.9 to 8.0 | 28 to 31% |
+| | | Release | 0.414, 0.404, 0.406 | | 0.35 to 0.36 | 12.2 to 12.8 | 5.2 | 13 to 21% |
+| `full-block` | 3 | `c946a08` | 1.632, 1.648, 1.648 | **11% slower** | 1.46 to 1.48 | 8.6 to 8.8 | 10.4 to 11.0 | 69 to 71% |
+| | | Release | 1.520, 1.488, 1.488 | | 1.37 to 1.40 | 8.8 to 9.6 | 8.8 to 9.0 | 25 to 33% |
+| `reorg-storm` | 3 | `c946a08` | 1.744, 1.720, 1.728 | 9% slower | 1.57 to 1.59 | 13.2 to 15.2 | 8.6 to 8.9 | 79 to 82% |
+| | | Release | 1.584, 1.584, 1.560 | | 1.50 to 1.51 | 13.6 to 13.8 | 5.3 to 5.4 | 30 to 35% |
+
+**Mean and full blocks are over 10% slower than in the release**, though every run met its target. The three scenarios also took 1.9 times the release's CPU time, the lab's included.
+[Single runs on 8 cores](transport.md#dead-peers-and-the-cost-of-an-idle-connection) were **26 to 42% slower** with 80 nodes, and up to **77%** with 300, which saturated that host.
+A likely cause is that QUIC has a congestion window, and the lab's standard TCP has none. The other standard scenarios have not been compared this way.
