@@ -205,6 +205,34 @@ The model's TCP and lines were checked again against [the three measured rows](h
 
 All six are 2 to 15% too short.
 
+## A regression that did not repeat
+
+Among 40 real nodes with seed 2, a full block's median wait was once 1.6 s against 0.9 for 0.4.0, a reorganisation's 2.3 s against 0.95, and nodes sent 39 to 56% more packets. We suspected the rarer acknowledgements.
+The same pair, run again, gave 1.43 s against 1.14 for the full block, but 1.24 s against 1.79 for the reorganisation, with 18% fewer packets.
+
+Four more pairs played eight full blocks with that seed. Each pair ran side by side, at a load of about 200 to 550 on 32 cores. A cell has 0.4.0 and then b35f89d7.
+
+| Pair | Leaves, of 11, that no provider supplied | The providers' share of the bytes | The busiest relay's MB a block | A node's packets out a block | Median wait, s |
+|---|---|---|---|---|---|
+| 1 | 0, 4 | 85%, 80% | 0.9, 2.1 | 288, 292 | 0.84, 0.91 |
+| 2 | 0, 1 | 84%, 80% | 0.7, 1.4 | 285, 320 | 1.06, 0.93 |
+| 3 | 2, 0 | 83%, 87% | 1.3, 0.8 | 284, 250 | 0.67, 0.65 |
+| 4 | 3, 6 | 74%, 60% | 2.1, 3.0 | 326, 415 | 1.10, 1.22 |
+
+A node received 716 to 743 KB a block in all eight runs, so the further packets are not repeats. They are slices that relays send in place of providers, and in both builds the busiest relay's load follows the leaves that have no provider.
+The seed does not fix that number. By the code, nodes that start together fill every provider, relays push leaves out and then give most places back, and a leaf with three relays does not ask again.
+The newer build had more such leaves in three pairs of four, which is too few to show or exclude a bias. The model shows none in the waits:
+
+| Modelled, in seconds | 0.4.0: median | p99 | b35f89d7: median | p99 |
+|---|---|---|---|---|
+| A full block among those 40 nodes, six seeds | 0.31-0.32 | 0.95-1.13 | 0.31-0.33 | 0.88-1.04 |
+| Their reorganisation | 0.40-0.42 | 1.08-1.42 | 0.39-0.42 | 1.00-1.33 |
+| A full block after all start within 0.5 s, twelve seeds | 0.32-0.38 | 1.05-1.38 | 0.32-0.35 | 0.87-1.47 |
+| The reorganisation of `day-good`, 500 nodes, three seeds | 0.82-0.84 | 1.29-1.30 | 0.82-0.84 | 1.28-1.29 |
+
+A real `day-stopped` once took 6.0 s after its reorganisation, at a load of about 400. Even its fibre nodes took 4.6 s at the median, which points to the machine. The model gives 1.34 s for those 75 nodes and that seed.
+Played again side by side, at a load of 100 to 220, b35f89d7 took 1.62 s at the median and 2.08 s at most, which still misses the target of 2 s. 0.4.0 took 1.44 and 6.58 s.
+
 ## What comes next
 
 1. The whole fleet visits [a provider that is late](#a-provider-that-is-late) at once. Its limit on greetings sheds most of that crowd.

@@ -57,7 +57,7 @@ These concern bad days and the lab:
 - With metered nodes in `day-mix`, one seed of three had a median of 4.1 s after the reorganisation, against 2.1 s without them.
 - A provider that falsely says that it is busy keeps a book from hiding taken rows until the next block.
 - **The model's processor is kinder than [measured](wake-ups.md#a-second-pass).** [A patch](attempts/measured-costs.patch) charges wake-ups, bytes and names as the profiles do. With it, 43 of the model's 63 tests passed and 19 did not finish. The expected failure in `overload.rs` did not fail, and it has not been run without the patch.
-- **On real processes, large blocks were slower than in 0.4.0 with one seed of two.** Among 40 nodes with seed 2, a full block's median wait was 1.6 s against 0.9, and a reorganisation's 2.3 s against 0.95. Nodes also sent 39 to 56% more packets. It predates [the second pass](wake-ups.md#a-second-pass), and has not been traced.
+- When 40 real nodes start together, up to 6 of 11 leaves end with no provider, though providers have free places. One relay then sends up to 3 MB for a full block. 0.4.0 does that too, [perhaps less often](home-blocks.md#a-regression-that-did-not-repeat).
 
 These concern [crowds that wake](large-model-runs.md#a-mondays-wakes):
 

@@ -101,7 +101,7 @@ Each cell has milliseconds of CPU and wake-ups. A seed's columns ran at the same
 | A reorganisation | 75.4; 235 | 100.4; 318 | **81.1**; 163 |
 | A start | 654; 1,542 | 563; 1,432 | **485**; 1,251 |
 
-So the pass gained 10 to 19%, and every target is still missed. Private memory was 8.7 MB. Our nodes sent 39% more packets than 0.4.0's in the two large events, and we have not traced why.
+So the pass gained 10 to 19%, and every target is still missed. Private memory was 8.7 MB. Our nodes sent 39% more packets than 0.4.0's in the two large events, which [varies with who holds the providers' places](home-blocks.md#a-regression-that-did-not-repeat).
 The median waits for a mean block, a full one and a reorganisation were 0.46, 1.61 and 2.29 s before, and 0.46, 1.54 and 2.32 s after.
 Three runs gave no usable CPU figures, at loads of 300 to 900. In one the sampler probably fell behind, so that blocks landed in the wrong windows. The other two were to give the gain of each group of changes.
 In one of those, private memory reached 13.4 MB with and without the changes to threads, against 10.3 MB for 0.4.0.
