@@ -56,7 +56,7 @@ No run had a wrong balance or broke a promise. Waits are p99, in seconds. The bu
 | `storm-wake`, 14 s of arrivals | 15,000 | 7c68ccc4 | Night **12.6, 14.5, 19.5**, against 2.8, 4.6, 11; block 0.90 | 16.4 | 7 min, 10 min, 6.5 GB |
 | `storm-release`, its first 18 s, small ledger | 1,000 | 45777aa8 | **21.1, 22.7, 37.4**, against 12, 15, 30 | 16.0 | 3 min, 5 min, 3.5 GB |
 
-Only `late-provider-collapse` has finished at full size. The release's row has just the first arrivals on a cold network, whom no relay can help yet.
+Only `late-provider-collapse` and [`storm-wake`](#a-mondays-wakes) have finished at full size. The release's row has just the first arrivals on a cold network, whom no relay can help yet.
 
 With a late provider, the busiest provider sent 0.6 Mbit/s at 10,000 nodes and 1.0 at 200,000, and received 0.1 and 0.8. So its load does grow a little with the fleet.
 In the burst, the busiest second of any provider's 100 Mbit/s line was 69 Mbit out and 58 in.
@@ -73,11 +73,15 @@ In `storm-wake` one provider answers no wallet, so every waking wallet needs an 
 | The same, with that provider stopped instead | 45777aa8 | 2.4 | 2.4 | 7.2 |
 
 I expected the longer run to show a queue that keeps growing, and it did not. Its helpers sent about 0.4 MB for each wake, which is just what the ration allows. In the full world they sent about 0.6 MB.
-The two runs also differ in their commits, so only a long run in the full world can settle it.
+The two runs also differ in their commits, so only a long run in the full world could settle it.
+
+**That run collapsed.** With 200,000 nodes at 45777aa8, 5,911 of the 20,000 waking nodes had no base-coin total when it ended, and the median wait was 93 s. Tokens took 3.6 s at the median and 33 s at the p99.
+Every promise held. It took 51 minutes and 38 GB. Its 1,892 rollbacks, with no reorganisation, have not been traced.
+[Openings have since been halved](unhelpful-providers.md), which ended the queue in a small run at the same load for each helper. The full size has not been run again.
 
 The last row shows a second miss, which I did not trace: with no opening at all, the slowest hundredth of cable nodes takes three times the median. The burst has the same tail.
 
 ### A new dissenter
 
-A provider that begins to dissent [holds back two blocks](false-dissents.md). With blocks 63 s apart, as in `storm-reorg`, the second comes over a minute into the bad day, and its p99 is 65 s at 300 nodes.
+A provider that begins to dissent [holds back two blocks](false-dissents.md). With blocks 63 s apart, as in `storm-reorg`, the second comes over a minute into the bad day, and its p99 is 65 s at 300 nodes and 67 s at 50,000. The reorganisation of that larger run, at 7c68ccc4, took 1.93 s.
 The `day-` scenarios mine those blocks closer together, and don't time the second. Wallets also ask relays for addenda all that while, which made 50,000 nodes handle about 15 times their idle events.

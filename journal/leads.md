@@ -8,7 +8,7 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - A fork can revive a bare key's stale PSBT, if it undoes the block that spent that PSBT's coin.
 - `kestrel history` gives a finished limit order's ordered terms in its columns, beside a smaller amount traded.
 - The audit's `no_fee_is_paid_for_nothing` excuses more fees in runs with limit orders, since each wallet with a rest counts as a maker for ever. `cancelled_orders_gain_no_part` compares only ids, and missed two real bugs.
-- `kestrel wallet restore BACKUP` ends about a second before the wallet gives a balance.
+- `kestrel wallet restore BACKUP` ended about a second before the wallet gave a balance, in four tries of four. Ten later tries did not repeat it.
 - Quotes ended unasked in three recorded loads. In one of them other copies of the wallet were trading, which ends quotes by design. The other two were not traced.
 - A second `take` of an offer that the wallet has bought previews a new purchase, and then gives the first one, whose fee may differ. Nothing more is paid.
 - A restored wallet's offer that a fork has dropped gets no `paused` text.
@@ -65,7 +65,6 @@ These concern [crowds that wake](large-model-runs.md#a-mondays-wakes):
 
 These come from [the runs on many machines](scale.md#the-run-with-traders-failed):
 
-- Three starved nodes had each expelled one to four peers, though no relay lied. The causes were not logged.
 - With relays starved, 45% of hits of a live quote found the maker unreachable, although makers and takers had cores to spare. A third of the traders were cut off for a minute, and a third lost power twice.
 - A provider that had just restarted said that it was waiting for itself, while it was synced.
 

@@ -8,4 +8,4 @@ When most relays can't keep up for minutes, nodes turn to the providers. A provi
 Its line was full, so even nodes with cores to spare stayed unsynced for over two minutes. Every node recovered once the load stopped.
 
 A node that runs late now waits up to 30 s longer before it turns to a provider, which was not enough. A hard limit on copies would strand a node whose relays all withhold.
-A node also takes a long stall for a sleep, and then calls every provider afresh. One of three nodes that were read had done so twice. The share of each cause has not been measured.
+A node also takes a long stall for a sleep, and then calls every provider afresh. [The journal](../starved-fleet.md) has each cause, and an attempt at a fix.
