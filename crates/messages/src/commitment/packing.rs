@@ -1,11 +1,16 @@
 //! Spells an opening's nodes as their kinds, four to a byte, and then a list for each kind's
 //! contents. A byte for each kind would add a twelfth to an opening.
 
-use serde::de::Error;
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Entry, Hash, Node, Sketch};
-use crate::limits::MAX_OPENED_NODES;
+use super::{Entry, Hash, LEAF_ENTRIES, Node, Sketch};
+use crate::limits::{MAX_OPENED_ENTRIES, MAX_OPENED_NODES, MAX_PROVEN_PREFIXES};
+
+/// A sketch either holds a prefix, or lies within one and so opens more entries than a leaf has.
+const MAX_SKETCHES: usize = MAX_PROVEN_PREFIXES + MAX_OPENED_ENTRIES / (LEAF_ENTRIES + 1);
 
 const CLOSED: u8 = 0;
 const FORK: u8 = 1;
@@ -17,7 +22,9 @@ struct Packed {
     count: usize,
     kinds: Vec<u8>,
     hashes: Vec<Hash>,
+    #[serde(deserialize_with = "at_most::<_, _, MAX_OPENED_NODES>")]
     leaves: Vec<Vec<Entry>>,
+    #[serde(deserialize_with = "at_most::<_, _, MAX_SKETCHES>")]
     sketches: Vec<Sketch>,
 }
 
@@ -33,6 +40,33 @@ pub fn serialize<S: Serializer>(nodes: &[Node], serializer: S) -> Result<S::Ok, 
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Node>, D::Error> {
     Packed::deserialize(deserializer)?.nodes().ok_or_else(|| Error::custom("malformed opening"))
+}
+
+/// Stops at the first item too many, since each takes far more room in memory than in a message.
+fn at_most<'de, D: Deserializer<'de>, T: Deserialize<'de>, const MOST: usize>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    deserializer.deserialize_seq(AtMost::<T, MOST>(Vec::new()))
+}
+
+struct AtMost<T, const MOST: usize>(Vec<T>);
+
+impl<'de, T: Deserialize<'de>, const MOST: usize> Visitor<'de> for AtMost<T, MOST> {
+    type Value = Vec<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "at most {MOST} items")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Vec<T>, A::Error> {
+        while let Some(item) = items.next_element()? {
+            if self.0.len() == MOST {
+                return Err(Error::invalid_length(MOST + 1, &self));
+            }
+            self.0.push(item);
+        }
+        Ok(self.0)
+    }
 }
 
 impl Packed {

@@ -1,7 +1,8 @@
 //! A short list of where a subtree has hits. Nearly all of a wallet's keys have none, and a sketch
 //! proves that in fewer bytes than a path to a leaf does.
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Fingerprints, Place, meets};
 use crate::lookup::Fingerprint;
@@ -13,7 +14,10 @@ const SKETCH_ENTRIES: usize = 48;
 
 /// The cells that hold a hit, each less the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sketch(#[serde(with = "crate::rice")] pub(super) Vec<u64>);
+pub struct Sketch(
+    #[serde(serialize_with = "crate::rice::serialize", deserialize_with = "read_steps")]
+    pub(super) Vec<u64>,
+);
 
 impl Sketch {
     /// `fingerprints` must be sorted. None if they are too many, or the place too narrow to cut.
@@ -37,6 +41,13 @@ impl Sketch {
         }
         Some(met)
     }
+}
+
+fn read_steps<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u64>, D::Error> {
+    let steps = crate::rice::deserialize(deserializer)?;
+    (steps.len() <= SKETCH_ENTRIES)
+        .then_some(steps)
+        .ok_or_else(|| Error::custom("malformed sketch"))
 }
 
 /// A place's first fingerprint, and how many lie in each of its cells.

@@ -206,3 +206,82 @@ fn bytes_of_an_opening_for_2_500_keys() {
         println!("{blocks} blocks: {} bytes", opening_bytes(blocks));
     }
 }
+
+/// An opening as it is on the wire, with these lists and no nodes that use them.
+fn spelled(leaves: usize, sketches: usize, steps: usize) -> Vec<u8> {
+    let (none, sketch) = (Vec::<u8>::new(), (steps, 0u8, vec![0u8; steps.div_ceil(8)]));
+    encode(&(&none, 0usize, &none, &none, vec![&none; leaves], vec![sketch; sketches]))
+}
+
+#[test]
+fn an_opening_is_refused_whose_lists_are_longer_than_any_honest_ones() {
+    let is_read =
+        |(leaves, sketches, steps)| decode::<Opening>(&spelled(leaves, sketches, steps)).is_some();
+    assert!(is_read((9, 9, 48)));
+    let excesses = [(0, 1, 49), (0, 2_300, 16_384), (0, 530_000, 48), (4_700_000, 0, 0)];
+    assert_eq!(excesses.map(is_read), [false; 4]);
+}
+
+/// Crowds of every size around fingerprints, so that sketches lie at every depth and on cells' edges.
+#[test]
+fn no_opening_of_a_crowded_part_gives_any_lookup_a_wrong_listing() {
+    let mut all = Vec::from_iter((0..400u32).flat_map(|crowd| {
+        let centre = [0, (1 << FINGERPRINT_BITS) - 1].get(crowd as usize).copied();
+        let centre = centre.unwrap_or(fingerprint(crowd));
+        (0..[1, 4, 5, 47, 48, 49, 130][crowd as usize % 7]).map(move |n| Hit {
+            height: 1 + (crowd + 7 * n) % 591,
+            fingerprint: centre ^ (fingerprint(crowd << 8 | n) % (1 << (crowd % 31))),
+            count: 1 + (n % 15) as u8,
+        })
+    }));
+    all.sort_unstable_by_key(|it| it.fingerprint);
+    let all = &all;
+    let source = |heights: Heights| {
+        Some(move |range: Fingerprints| {
+            let from = all[all.partition_point(|it| it.fingerprint < *range.start())..].iter();
+            let within = from.take_while(|it| range.contains(&it.fingerprint));
+            Some(Vec::from_iter(within.filter(|it| heights.contains(&it.height)).copied()))
+        })
+    };
+    let build = |it: Heights| Trie::build(*it.start(), block(*it.end()), source(it)?);
+    let tries = Vec::from_iter(parts_at(1, TIP).into_iter().filter_map(build).map(Arc::new));
+    let trie = |heights| tries.iter().find(|it| it.part.heights() == heights).cloned();
+    let commitment = Commitment::at(1, TIP, trie).unwrap();
+    for (n, hit) in (0..).zip(all.iter().step_by(5)) {
+        let (first, near) = (1 + n % 591, hit.fingerprint ^ 1 << (n % 29));
+        let lookups = [(first, hit.fingerprint), (first, near), (hit.height, hit.fingerprint)]
+            .map(|(first, it)| Lookup::new(first..=TIP, 1 << (n % 32), &[it]));
+        for own in &lookups {
+            let opening = commitment.open(own, trie, source).unwrap();
+            let opening: Opening = decode(&encode(&opening)).unwrap();
+            assert!(opening.verify(commitment, own).is_some());
+            for lookup in &lookups {
+                let range = lookup.ranges().unwrap().remove(0);
+                let mut truth = source(lookup.first..=591).unwrap()(range).unwrap();
+                truth.sort_unstable();
+                assert!(opening.verify(commitment, lookup).is_none_or(|it| it.hits == truth));
+            }
+        }
+    }
+}
+
+/// 320 keys were paid in each of 1,000 blocks that the wallet has already searched.
+#[test]
+#[should_panic(expected = "open bug busy-keys-get-no-opening")]
+fn hits_before_a_lookups_first_block_do_not_keep_it_from_being_opened() {
+    let mut keys = Vec::from_iter((0..320).map(fingerprint));
+    keys.sort_unstable();
+    let keys = &keys;
+    let source = |heights: Heights| {
+        Some(move |range: Fingerprints| {
+            let paid = |&fingerprint| {
+                (*heights.start()..=1_000).map(move |height| Hit { height, fingerprint, count: 1 })
+            };
+            Some(keys.iter().filter(|it| range.contains(it)).flat_map(paid).collect())
+        })
+    };
+    let trie = |it: Heights| Trie::build(*it.start(), block(*it.end()), source(it)?).map(Arc::new);
+    let commitment = Commitment::at(1, 4_100, trie).unwrap();
+    let opening = commitment.open(&Lookup::new(3_000..=4_100, 1_100, keys), trie, source);
+    assert!(opening.is_some(), "open bug busy-keys-get-no-opening");
+}
