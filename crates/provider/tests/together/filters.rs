@@ -225,8 +225,8 @@ impl Tap for FirstDigest {
     }
 }
 
-/// The full node by way of a line on which a digest's 16 blocks take over 3 s.
-fn slow_rpc(bench: &Bench) -> Rpc {
+/// The full node by way of a line that breaks at each request for a block unless it `passes`.
+fn rpc_through(bench: &Bench, passes: impl Fn(&str) -> bool + Send + Sync + 'static) -> Rpc {
     let (listener, full_node) = (TcpListener::bind("127.0.0.1:0").unwrap(), bench.base.address());
     let rpc = rpc_at(listener.local_addr().unwrap());
     let forward = move |mut near: TcpStream| -> io::Result<()> {
@@ -234,22 +234,24 @@ fn slow_rpc(bench: &Bench) -> Rpc {
         let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
         thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
         while let count @ 1.. = near.read(&mut buffer)? {
-            if String::from_utf8_lossy(&buffer[..count]).contains("\"getblock\"") {
-                thread::sleep(Duration::from_millis(200));
+            let request = String::from_utf8_lossy(&buffer[..count]);
+            if request.contains("\"getblock\"") && !passes(&request) {
+                break;
             }
             far.write_all(&buffer[..count])?;
         }
         far.shutdown(Shutdown::Both)
     };
     thread::spawn(move || {
-        listener.incoming().flatten().for_each(|it| _ = thread::spawn(move || forward(it)));
+        thread::scope(|scope| {
+            listener.incoming().flatten().for_each(|it| _ = scope.spawn(|| forward(it)));
+        });
     });
     rpc
 }
 
-#[test]
-fn a_provider_with_a_slow_full_node_signs_the_same_digest_as_another() {
-    let bench = Bench::with_history(2, 20, LOAD);
+/// Of a provider with this line to the full node, and of one with a sound line.
+fn first_digests(bench: &Bench, line: Rpc) -> [FilterHash; 2] {
     let start = |number, name, rpc| {
         let digest = Arc::default();
         let tap = Box::new(FirstDigest(bench.tip(), Arc::clone(&digest)));
@@ -258,8 +260,28 @@ fn a_provider_with_a_slow_full_node_signs_the_same_digest_as_another() {
             digest,
         )
     };
-    let providers = [start(0, "p0", slow_rpc(&bench)), start(1, "p1", rpc(&bench.base))];
-    let [slow, quick] =
-        providers.each_ref().map(|(_, it)| eventually(|| it.get().ok_or("no annex".into())));
+    let providers = [start(0, "p0", line), start(1, "p1", rpc(&bench.base))];
+    providers.each_ref().map(|(_, it)| *eventually(|| it.get().ok_or("no annex".into())))
+}
+
+#[test]
+fn a_provider_with_a_slow_full_node_signs_the_same_digest_as_another() {
+    let bench = Bench::with_history(2, 20, LOAD);
+    // A digest's 16 blocks take over 3 s.
+    let line = rpc_through(&bench, |_| {
+        thread::sleep(Duration::from_millis(200));
+        true
+    });
+    let [slow, quick] = first_digests(&bench, line);
     assert_eq!(slow, quick);
+}
+
+#[test]
+#[should_panic(expected = "open bug young-network-signs-short-digest")]
+fn a_failed_read_of_the_genesis_block_does_not_shorten_a_young_networks_digest() {
+    let bench = Bench::with_history(2, 5, LOAD);
+    let genesis = bench.network.genesis.block.hash.to_string();
+    let line = rpc_through(&bench, move |request| !request.contains(&genesis));
+    let [failed, sound] = first_digests(&bench, line);
+    assert_eq!(failed, sound, "open bug young-network-signs-short-digest");
 }

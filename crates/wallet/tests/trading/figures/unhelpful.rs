@@ -465,3 +465,44 @@ fn a_whole_block_is_read_again_for_what_it_makes_the_wallet_watch() {
     assert!(is_current(&world, &mut trader));
     assert_eq!(trader.balance(&world).coin.total, copy.balance(&world).coin.total);
 }
+
+#[test]
+fn liars_hide_nothing_in_an_absence_of_any_parts_length() {
+    for blocks in [17, 28, 33, 36, 44, 65, 76, 130, 140, 260, 520, 1020, 1030, 1040, 4200, 4700] {
+        for spend in [false, true] {
+            let (world, mut trader) = missed(spend, blocks);
+            let mut line = signing(&world, [hider(), hider(), hanging()]);
+            pass(&mut line, &world, &mut trader, ALL, 8);
+            assert!(is_current(&world, &mut trader), "{blocks}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug later-failures-count-as-obstruction")]
+fn a_minute_in_which_every_call_fails_costs_no_say_though_liars_have_finished() {
+    let (mut world, lost) = paid_past_its_keys();
+    world.mine(1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let providers = || {
+        [
+            Provider { delay: 19 * SECOND, ..Provider::honest() },
+            Provider::hiding(),
+            Provider::hiding(),
+        ]
+    };
+    let mut line = Line::to(providers());
+    listen(&mut line, &world, &mut trader, 2);
+    line.providers.fill_with(failing);
+    listen(&mut line, &world, &mut trader, 90);
+    line.providers = providers().into();
+    let total = (0..1_000).find_map(|_| {
+        listen(&mut line, &world, &mut trader, 1);
+        unsearched_total(&mut trader, &world)
+    });
+    assert_eq!(
+        total.unwrap(),
+        i128::from(TOKENS) + 5,
+        "open bug later-failures-count-as-obstruction"
+    );
+}
