@@ -11,6 +11,8 @@ use kestrel_chain::Chain;
 
 use super::roster::Roster;
 use super::watch::Watch;
+use crate::limits::MAX_LAG;
+use crate::sync::tree::distance;
 
 pub(super) struct Minority<'a> {
     pub now: Duration,
@@ -26,9 +28,19 @@ impl Minority<'_> {
     pub fn is_stale(&self) -> bool {
         let is_stale = |watch: &Watch| {
             watch.is_reported_behind(self.online_since)
-                || !self.is_following && self.lacks_target(watch)
+                || !self.is_following && (watch.owes_header(self.now) || self.lacks_target(watch))
         };
-        self.roster.current().all(is_stale) && !self.roster.most_are_near(self.now, self.target)
+        self.roster.current().all(is_stale) && !self.most_vouch()
+    }
+
+    /// A provider that owes a header has left its last known tip, which may date from before a sleep.
+    fn most_vouch(&self) -> bool {
+        let vouching = self.roster.those(|watch| {
+            watch.is_credible(self.now)
+                && !watch.owes_header(self.now)
+                && watch.tip.as_ref().is_some_and(|tip| distance(tip, self.target) <= MAX_LAG)
+        });
+        self.roster.is_majority(vouching.len())
     }
 
     fn lacks_target(&self, watch: &Watch) -> bool {

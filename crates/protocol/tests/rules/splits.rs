@@ -187,6 +187,20 @@ fn providers_whose_visits_have_ended_get_a_last_call_too() {
     }
 }
 
+/// The backers are heard between the splits, and both of the round's calls go into one.
+#[test]
+#[should_panic(expected = "open bug two-splits-carry-a-block")]
+fn two_splits_within_one_round_carry_no_block() {
+    let mut bench = before_the_block(0);
+    back(&mut bench, "a2");
+    let all = [BACKERS.as_slice(), &HONEST].concat();
+    for second in 0..40 {
+        split(&mut bench, if second == 3 { &all } else { &HONEST[..1] }, true);
+        bench.wait(1);
+        assert_ne!(bench.shows(), Ok("a2"), "open bug two-splits-carry-a-block");
+    }
+}
+
 #[track_caller]
 fn assert_shows_no_new_block(bench: &mut Bench, seconds: u64) {
     for second in 0..seconds {

@@ -148,3 +148,42 @@ fn a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher
         assert_eq!(bench.shows(), Ok("a5"));
     }
 }
+
+/// The rest answer with `a20`, and its header does not come. Their last known tips are from before the sleep.
+#[test]
+fn providers_that_owe_their_headers_make_no_majority_with_a_stale_minority() {
+    for (arrival, own) in ARRIVALS.into_iter().flat_map(|it| [(it, "a6"), (it, "a4")]) {
+        let mut bench = with_one_provider_in_reach(arrival, own);
+        bench.change(1..ROSTER, |script| (script.mute, script.teases) = (false, true));
+        bench.wait(4);
+        bench.report_first_provider_behind(3);
+        bench.stays_unsynced(120);
+        bench.change(1..ROSTER, |script| script.teases = false);
+        bench.syncs_once_the_rest_answer();
+    }
+}
+
+#[test]
+fn a_late_provider_that_owes_its_header_does_not_vouch_for_its_tip_from_before_the_sleep() {
+    for arrival in ARRIVALS {
+        let mut bench = with_one_provider_in_reach(arrival, "a6");
+        bench.stays_unsynced(15);
+        bench.change(1..2, |script| (script.mute, script.teases) = (false, true));
+        let statement = Arc::new(bench.sign(1, None));
+        // The first provider passes the statement on, and has no header for it.
+        bench.providers[0].teases = true;
+        bench.relay(0, Message::Statements(vec![statement]));
+        bench.stays_unsynced(10);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug stuck-provider-is-excused")]
+fn a_minority_that_admits_to_lacking_a_block_which_the_node_has_shown_is_stale() {
+    for arrival in ARRIVALS {
+        let mut bench = with_one_provider_in_reach(arrival, "a6");
+        bench.change(0..1, |script| script.lacks = Some("a6".into()));
+        bench.wait(30);
+        assert_eq!(bench.shows().ok(), None, "open bug stuck-provider-is-excused");
+    }
+}

@@ -380,6 +380,16 @@ fn only_the_blocks_after_an_interim_run_and_the_newest_sixteen_come_as_bundles()
 }
 
 #[test]
+fn no_block_of_an_interim_run_is_fetched_as_a_bundle_too() {
+    let mut node = CatchUp::behind(2, 60);
+    (0..2).for_each(|relay| node.hear(relay, interim(44)));
+    (0..2).for_each(|relay| node.hear_holds(relay, "a60"));
+    node.serve();
+    (0..2).for_each(|_| _ = node.judge(None));
+    assert_eq!((node.height(), node.bundles.first()), (44, Some(&45)));
+}
+
+#[test]
 fn an_interim_run_gives_way_to_a_longer_one_and_never_to_a_shorter() {
     let mut node = CatchUp::behind(1, 65);
     for last in [39, 49, 44] {
