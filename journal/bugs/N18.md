@@ -4,7 +4,7 @@
 - **Test:** `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks`
 - **Found by:** a run of the model
 
-History gets only the uplink that new blocks leave, so with a full block about every second a late node stays unsynced until they stop. No answer is wrong. [The swarm](../swarm.md#left-as-it-is) has the first attempt.
+History gets only the uplink that new blocks leave, so with a full block about every second a late node stayed unsynced until they stopped. No answer was wrong. [The swarm](../swarm.md#left-as-it-is) has the first attempt.
 
 In the test's world of 200 modelled nodes, with a full block every 0.8 s, the late nodes took up to 41 s, and the others were themselves unsynced half of the time. With one every 1.2 s they took under 5 s, and the others stayed synced.
 
