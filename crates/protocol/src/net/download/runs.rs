@@ -169,8 +169,9 @@ impl Scheduler {
             let (from, to) = (span.first().max(fork + 1), extent.last);
             let Some(last) = target.ancestor(to) else { break };
             let takes_proofs = Some(to) <= self.takes_proofs_to(view);
-            // The newest blocks of a proven run still come as bundles.
-            let used_to = if takes_proofs { to.min(provable_to(target)) } else { to };
+            // The newest blocks of a proven run still come as bundles. A bare run rests on no proof.
+            let is_bare = self.is_offered(extent, false) && !self.is_offered(extent, true);
+            let used_to = if takes_proofs && !is_bare { to.min(provable_to(target)) } else { to };
             let Some(used) = last.ancestor(used_to).filter(|_| used_to >= from) else { continue };
             let has = |block: &Chain| replay.has(block.id());
             if has(used) && last.ancestor(from).is_some_and(has) {
@@ -187,7 +188,8 @@ impl Scheduler {
             let hoped =
                 |run: RunId| if knows_names { run.leading_parts() } else { RunId::ALL_PARTS };
             let mut row = WantedRun::new(last.id(), lacking, hoped);
-            row.logged = [takes_proofs, false].into_iter().find(|it| logged.has(extent, *it));
+            let may_be_proven = takes_proofs && used_to <= provable_to(target);
+            row.logged = [may_be_proven, false].into_iter().find(|it| logged.has(extent, *it));
             self.runs.insert(to, row);
         }
         for row in self.runs.values_mut() {
