@@ -209,10 +209,12 @@ fn copies_of_a_wallet_and_old_folders_give_right_figures_or_none() {
     let world = WORLD.replace("[world]", "[world]\ntraders = 2");
     let steps = include_str!("scenarios/wallets.toml");
     fs::write(folder.path().join("test.toml"), [steps, &world].concat()).unwrap();
-    report(folder.path(), lab(folder.path(), "run test.toml --out out").output().unwrap());
+    let run = lab(folder.path(), "run test.toml --out out").output().unwrap();
+    let notes = said(&run);
+    report(folder.path(), run);
     let record = said(&lab(folder.path(), "record out/machine-0.record").output().unwrap());
     for seen in ["moved", r#"wallet_balance":{"node":2"#, r#"wallet_history":{"node":0"#] {
-        assert!(record.contains(seen), "the record has no {seen}");
+        assert!(record.contains(seen), "the record has no {seen}:\n{notes}");
     }
 }
 

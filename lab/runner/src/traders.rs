@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bitcoin::ScriptBuf;
 use kestrel_basechain::Order;
 use kestrel_scenario::{Action, Host, HostEvent, Millis, Move, Seen, Timeline};
@@ -140,11 +140,14 @@ impl Traders {
 
     /// Waits until `deadline` for each wallet's balance, since a restore may outlast the timeline.
     pub async fn await_balances(&self, deadline: Millis) {
-        for (desk, _) in self.holders.values() {
-            // A node that is off, or has no wallet, has no balance to check.
-            tokio::select! {
-                _ = desk.await_balance() => {}
-                () = desk.stage.watch.sleep_until(deadline) => {}
+        for (node, (desk, _)) in &self.holders {
+            let recorded = tokio::select! {
+                recorded = desk.await_balance() => recorded,
+                () = desk.stage.watch.sleep_until(deadline) => Err(anyhow!("the run gave up")),
+            };
+            // A scenario may leave a node off or without a wallet, so this does not fail the run.
+            if let Err(error) = recorded {
+                desk.stage.note(format!("node {node} gave no last balance: {error:#}"));
             }
         }
     }

@@ -40,8 +40,10 @@ impl Desk {
         Ok(())
     }
 
-    /// Records the wallet's balance once it has ended any search.
+    /// Records the wallet's balance once it has ended its steps and any search.
     pub async fn await_balance(&self) -> Result<()> {
+        // A node has no wallet until its restore has derived the keys.
+        let _turn = self.turn.lock().await;
         let balance: Balance =
             serde_json::from_value(self.call_until("/balance", None, |_| true).await?)?;
         self.stage.observe(Seen::WalletBalance { node: self.node, balance: (&balance).into() });
