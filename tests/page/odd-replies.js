@@ -199,8 +199,10 @@ export function oddReplies(world, browser) {
   });
 
   it("keeps a refusal for long enough to read, though its cause has passed", async () => {
-    const now = Date.now();
-    await tab.page.clock.setFixedTime(now);
+    // The page times this by its monotonic clock, which the driver's fixed time leaves running.
+    const stopClockAt = (/** @type {number} */ ms) =>
+      tab.page.evaluate((ms) => void (performance.now = () => ms), ms);
+    await stopClockAt(0);
     await alter("/v1/wallet/history", () => ({ incomplete_from: 51, incomplete: "searching" }));
     const json = { code: "rescanning", message: "no export yet" };
     await tab.page.route("**/history.csv", (route) => route.fulfill({ status: 503, json }));
@@ -208,10 +210,11 @@ export function oddReplies(world, browser) {
     await tab.region("History").getByText("may be missing").waitFor();
     await tab.press("Export CSV");
     await tab.sees("No export yet");
+    await stopClockAt(4_999);
     await alter("/v1/wallet/history", () => ({ incomplete_from: null }));
     await tab.misses("may be missing");
     assert.match(await tab.region("History").innerText(), /No export yet/);
-    await tab.page.clock.setFixedTime(now + 5_000);
+    await stopClockAt(5_000);
     await tab.misses("No export yet");
   });
 
