@@ -30,7 +30,7 @@ _ERRORS = {
     413: "too_large",
     422: "insufficient_tokens insufficient_coin too_many_inputs offer_unknown unsafe bad_file "
     "no_match",
-    503: "unsynced rescanning busy",
+    503: "unsynced rescanning busy stopping",
     507: "storage outcome_unknown",
 }
 # docs/api.md leaves these to the OpenAPI description.
