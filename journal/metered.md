@@ -38,6 +38,6 @@ the slowest purchase took 1.48 s against 0.60, and the whole fleet's median for 
 
 A carrier bills whole packets. The existing counters of frames miss headers, handshakes, acknowledgements and keep-alives, which are most of what a leaf sends. The interface's own
 counters include other programs. So the node counts at its sockets. That is exact for UDP. For TCP it estimates the headers, since the kernel's figures need a different unsafe call on each platform.
-A test behind a real router holds the count to within 1% of the interface's download over QUIC, and 5% over TCP.
+Behind a real router the count is usually within 1% of the interface's download. [Its test](bugs/network-tests-fail-by-chance.md) can't require that, since TCP may send any number of segments again.
 
 The count is saved after each megabyte and not by a timer, so that it wakes no idle laptop.

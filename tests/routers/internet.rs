@@ -17,12 +17,17 @@ use crate::programs::{Running, eventually, forget_settings, json, kestrel, text}
 use crate::responder::{ROUTER_IP, Speaks};
 
 pub const PROVIDERS: u8 = 3;
+pub const MTU: u64 = 1_500;
 const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
 
 #[track_caller]
 pub fn sh(script: &str) -> String {
     let output = Command::new("sh").args(["-ec", script]).output().unwrap();
     text(output).unwrap_or_else(|said| panic!("{script}\n{said}"))
+}
+
+fn number_after(name: &str, text: &str) -> u64 {
+    text.split_whitespace().skip_while(|&word| word != name).nth(1).unwrap().parse().unwrap()
 }
 
 /// Fails unless this process is alone in namespaces with no way out, and may build routers there.
@@ -82,6 +87,8 @@ pub enum Router {
 
 pub struct Internet {
     family: Family,
+    /// In UTC.
+    start_hour: i64,
     _providers: Vec<Running>,
     base: Process,
     folder: TempDir,
@@ -136,7 +143,8 @@ impl Internet {
             let line = format!("status --data-dir p{number} --wait --timeout 5");
             eventually(|| kestrel(folder.path(), &line));
         }
-        Self { family, _providers: providers, base, folder }
+        let start_hour = (now / 3_600 % 24).into();
+        Self { family, start_hour, _providers: providers, base, folder }
     }
 
     /// A lite node with no router, once providers have found that they can dial it.
@@ -272,7 +280,10 @@ impl Home<'_> {
 
     pub fn start_node(&self, options: &str) -> Running {
         let line = format!("node --network network.toml --log debug {options}");
-        start(self.kestrel(&line), &self.log_path("node"))
+        let mut node = self.kestrel(&line);
+        // It is about noon for the node, since its count of traffic begins again at midnight.
+        node.env("TZ", format!("NOON{}", self.internet.start_hour - 12));
+        start(node, &self.log_path("node"))
     }
 
     pub fn start_responder(&mut self, speaks: Speaks) {
@@ -359,6 +370,28 @@ impl Home<'_> {
         ["rx", "tx"].map(|way| count(way, "bytes") - ETHERNET_HEADER_BYTES * count(way, "packets"))
     }
 
+    /// Each way is counted beyond the link, where batches have been split. Name look-ups are left out.
+    pub fn count_datagrams(&self) {
+        for (place, from) in [("laptop", "wan"), ("router", "!= wan")] {
+            sh(&format!(
+                "ip netns exec {place}{} nft 'table ip datagrams {{ chain arriving {{
+                    type filter hook prerouting priority raw; iifname {from} udp dport != 53 counter; }}; }}'",
+                self.number
+            ));
+        }
+    }
+
+    /// The bytes of UDP packets that the laptop's sockets have received and sent since
+    /// [`Self::count_datagrams`]. One that no socket took counts as having been full.
+    pub fn datagram_bytes(&self) -> [u64; 2] {
+        let at = |place, line| sh(&format!("ip netns exec {place}{} {line}", self.number));
+        let [arrived, sent] = ["laptop", "router"]
+            .map(|place| number_after("bytes", &at(place, "nft list table ip datagrams")));
+        let counters = at("laptop", "nstat --ignore --noupdate --zeros");
+        let lost = number_after("UdpInErrors", &counters) + number_after("UdpNoPorts", &counters);
+        [arrived.saturating_sub(lost * MTU), sent]
+    }
+
     /// Nothing arrives any more from a provider or the open relay.
     pub fn cut_off_from_open_hosts(&self) {
         let family = self.internet.family;
@@ -379,14 +412,7 @@ impl Home<'_> {
     }
 
     fn packets(&self, counter: &str) -> u64 {
-        let counter = self.nft(&format!("list counter inet firewall {counter}"));
-        counter
-            .split_whitespace()
-            .skip_while(|&word| word != "packets")
-            .nth(1)
-            .unwrap()
-            .parse()
-            .unwrap()
+        number_after("packets", &self.nft(&format!("list counter inet firewall {counter}")))
     }
 
     /// The protocols and outside ports that the router's kernel forwards.

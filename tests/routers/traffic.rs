@@ -1,11 +1,36 @@
 //! The day's traffic, against the counters of the laptop's own interface.
 
-use crate::internet::{Family, Home, Internet, Router};
+use crate::internet::{Family, Home, Internet, MTU, Router};
+use crate::programs::eventually;
 use crate::responder::Speaks;
+
+/// What a full packet carries over TCP. Over QUIC it carries less.
+const MOST_PAYLOAD_BYTES: u64 = 1_448;
 
 fn counted(home: &Home) -> [u64; 2] {
     let traffic = &home.status().unwrap()["traffic"];
     ["received_bytes", "sent_bytes"].map(|name| traffic[name].as_u64().unwrap())
+}
+
+/// The line is no lower bound, since the kernel hides the segments that TCP sends again, and how
+/// many those are is chance. The datagrams and the frames give bounds that need no slack.
+fn check_count(home: &Home) -> [u64; 2] {
+    // The node may have yet to count the last datagrams.
+    let (shown, datagrams) = eventually(|| {
+        let [received, sent] = home.datagram_bytes();
+        let frames = u64::from(home.metric("received_bytes_total"));
+        assert!(sent > 0 && frames > 0);
+        let least = [received.max(frames * MTU / MOST_PAYLOAD_BYTES), sent];
+        let shown = counted(home);
+        let covers = (0..2).all(|way| shown[way] >= least[way]);
+        covers.then_some((shown, received)).ok_or(format!("{shown:?} is below {least:?}"))
+    });
+    // The node estimates TCP's headers and acknowledgements, and errs upwards.
+    let line = home.line_bytes();
+    let slack = datagrams / 100 + (line[0] - datagrams) / 20;
+    assert!((0..2).all(|way| shown[way] <= line[way] + slack), "{shown:?} is above {line:?}");
+    println!("{shown:?} counted, {line:?} carried, {datagrams} received as datagrams");
+    shown
 }
 
 pub fn metered() {
@@ -15,16 +40,11 @@ pub fn metered() {
         let mut home = internet.home(number, router);
         home.start_responder(Speaks::Pcp);
         home.split_batches();
+        home.count_datagrams();
         let mut node = home.start_node("--metered");
         (0..4).for_each(|_| home.await_block(&internet.mine()));
 
-        let (before, shown, after) = (home.line_bytes(), counted(&home), home.line_bytes());
-        // How many segments TCP acknowledges at once depends on the load.
-        let slack = after[0] / if router == Router::BlocksUdp { 20 } else { 100 };
-        for way in 0..2 {
-            let is_near = before[way] <= shown[way] + slack && shown[way] <= after[way] + slack;
-            assert!(is_near, "{shown:?} is not between {before:?} and {after:?}");
-        }
+        let shown = check_count(&home);
         assert!(u64::from(home.metric("today_received_bytes")) >= shown[0]);
         let status = home.status().unwrap();
         assert!(status["metered"] == true && status["relaying"] == false, "{status}");

@@ -171,3 +171,30 @@ impl AsyncWrite for CountedStream {
         Pin::new(&mut self.inner).poll_shutdown(cx)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_store::MemoryDisk;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stream_costs_a_header_for_each_segment_and_an_acknowledgement_for_two() {
+        for (remote, header) in [("192.0.2.1:1", 52), ("[2001:db8::1]:1", 72)] {
+            let clock = Arc::new(std::sync::atomic::AtomicU64::new(1_800_000_000));
+            let meter = TrafficMeter::open(Arc::new(MemoryDisk::new()), clock);
+            let bytes = || [meter.today().received_bytes, meter.today().sent_bytes];
+            let (near, mut far) = tokio::io::duplex(1 << 16);
+            let mut near =
+                CountedStream::wrap(Box::new(near), remote.parse().unwrap(), meter.clone());
+            assert_eq!(bytes(), [3 * header; 2]);
+
+            far.write_all(&[0; 12_000]).await.unwrap();
+            near.read_exact(&mut [0; 12_000]).await.unwrap();
+            assert_eq!(bytes(), [12_000 + 13 * header, 8 * header]);
+            near.write_all(&[0; 100]).await.unwrap();
+            assert_eq!(bytes(), [12_000 + 14 * header, 100 + 9 * header]);
+        }
+    }
+}
