@@ -1,7 +1,7 @@
 //! A router's side of port mapping, written from RFC 6887, RFC 6886 and UPnP's IGD. It runs in a
 //! router's namespace, changes that kernel's NAT, and prints what it does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::sync::Mutex;
@@ -39,13 +39,17 @@ struct Table(BTreeMap<(&'static str, u16), SocketAddr>);
 
 impl Table {
     fn forward(&mut self, protocol: &'static str, outside: u16, inside: SocketAddr) -> bool {
-        if outside == TAKEN_PORT || *self.0.entry((protocol, outside)).or_insert(inside) != inside {
+        let holder = self.0.get(&(protocol, outside));
+        if outside == TAKEN_PORT || holder.is_some_and(|&holder| holder != inside) {
             return false;
         }
-        let (ip, port) = (inside.ip(), inside.port());
-        sh(&format!(
-            "nft add element ip nat forwards {{ {protocol} . {outside} : {ip} . {port} }}"
-        ));
+        // A node repeats a request whose answer is late, so a slow `nft` for each would never catch up.
+        if self.0.insert((protocol, outside), inside).is_none() {
+            let (ip, port) = (inside.ip(), inside.port());
+            sh(&format!(
+                "nft add element ip nat forwards {{ {protocol} . {outside} : {ip} . {port} }}"
+            ));
+        }
         println!("forward {protocol} {outside} to {inside}");
         true
     }
@@ -164,12 +168,20 @@ fn serve_pinholes() {
     // The reply must come from the address that was asked.
     let interface = sh("ip -o address show to fe80::1 | cut -d: -f1");
     let socket = UdpSocket::bind(format!("[fe80::1%{}]:5351", interface.trim())).unwrap();
+    let mut open = BTreeSet::new();
     answer_for_ever(socket, |request, from| {
         let (protocol, seconds, inside) = read_pcp(request, from);
         let verb = if seconds == 0 { "delete" } else { "add" };
         let element = format!("{protocol} . {from} . {}", inside.port());
-        sh(&format!("nft {verb} element inet firewall pinholes {{ {element} }}"));
-        println!("{verb} {element}");
+        // A node repeats a request whose answer is late, and the answer is then the same.
+        let changes =
+            if seconds == 0 { open.remove(&element) } else { open.insert(element.clone()) };
+        if changes {
+            sh(&format!("nft {verb} element inet firewall pinholes {{ {element} }}"));
+        }
+        if changes || seconds > 0 {
+            println!("{verb} {element}");
+        }
         pcp_reply(request, seconds, inside.port(), &request[8..24])
     });
 }
