@@ -26,6 +26,9 @@ pub fn endpoint(identity: &Identity) -> EndpointConfig {
     let mut config = EndpointConfig::new(Arc::new(key));
     config.cid_generator(|| Box::<RandomConnectionIdGenerator>::default());
     config.min_reset_interval(RESET_INTERVAL).grease_quic_bit(false);
+    // The library skips packet numbers and changes keys at random, which shifts a simulation's losses.
+    #[cfg(test)]
+    config.rng_seed(Some(identity.reset_secret));
     config
 }
 
