@@ -1,5 +1,6 @@
 mod common;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
 use bitcoin::OutPoint;
@@ -52,9 +53,13 @@ fn competing_miners_fork_by_themselves_and_agree_in_the_end() {
         clients.iter().all(|c| statuses(c).len() > 3 && c.tip().unwrap().height > start + 30)
     });
     clients.iter().for_each(|client| client.set_mining(&Mining::STOPPED).unwrap());
+    // Equal counts would not do, since each node may have as many blocks on their way.
+    let known = |client: &Client| {
+        BTreeSet::from_iter(client.blocks(0).unwrap().iter().map(|seen| seen.id.hash))
+    };
     eventually("all blocks spread", || {
-        let counts = clients.each_ref().map(|client| client.blocks(0).unwrap().len());
-        counts.iter().all(|&count| count == counts[0])
+        let [first, others @ ..] = clients.each_ref().map(known);
+        others.iter().all(|other| *other == first)
     });
     let winner = clients[0].mine(&Order::extend(1, SMALL)).unwrap()[0];
     eventually("the nodes agree", || clients.iter().all(|client| client.tip().unwrap() == winner));
