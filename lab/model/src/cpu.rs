@@ -76,6 +76,11 @@ pub struct Cpu {
 }
 
 impl Cpu {
+    /// When the machine's thread turns to a timer that is due `at` that time. A timer interrupts no work.
+    pub fn tick(&self, at: Nanos) -> Nanos {
+        at.max(self.machine)
+    }
+
     /// When the machine's thread turns to a packet that is whole at `at`.
     pub fn receive(&mut self, at: Nanos, packet: &Packet, slowdown: u64) -> Nanos {
         let signatures = match packet {

@@ -306,8 +306,8 @@ impl Process {
             None => self.machine.deadline(),
         };
         // Timers fire on whole milliseconds, as tokio's do.
-        self.tick_at =
-            self.at(deadline).max(context.now + 1).checked_next_multiple_of(MS).unwrap_or(NEVER);
+        let due = self.cpu.tick(self.at(deadline));
+        self.tick_at = due.max(context.now + 1).checked_next_multiple_of(MS).unwrap_or(NEVER);
         self.wallet_at = self.wallet_due();
         self.reply(now, host, context);
         if self.run_market(now, host, context) {
