@@ -256,3 +256,20 @@ fn members_that_come_and_go_get_no_more_copies_of_a_new_block_than_visitors_woul
     });
     assert_eq!(served, [true, true, true, false, false, true]);
 }
+
+#[test]
+fn short_answers_do_not_each_wait_for_a_bundle() {
+    let mut provider = Provider::new();
+    provider.slice_bytes = 100_000;
+    let wallets = [(); 30].map(|()| provider.visit(Hello::default()));
+    (0..20).for_each(|_| drop(provider.hear(MEMBER, provider.whole("a1"))));
+    for peer in wallets {
+        let message = Message::Ask { call: 0, service: Service::Wallet, body: Default::default() };
+        provider.give(Input::Received { peer, message });
+        let body = Some(vec![0; 1_500].into());
+        provider.give(Input::Command(Command::Answer { peer, call: 0, body }));
+    }
+    (0..30).for_each(|_| provider.pass(Duration::from_millis(10)));
+    let answers = provider.sent.iter().filter(|it| matches!(it, Message::Answer { .. }));
+    assert_eq!(answers.count(), wallets.len());
+}

@@ -6,6 +6,7 @@
 
 mod announce;
 mod history;
+mod lanes;
 mod payback;
 mod pushes;
 mod ration;
@@ -19,6 +20,7 @@ use kestrel_chain::{BlockId, Chain};
 
 use self::announce::Announcer;
 use self::history::{ClientHistory, History};
+use self::lanes::{LANES, Lane, PRIORITY_LANES, Turns};
 use self::payback::Payback;
 use self::pushes::Pushes;
 use self::ration::ClientRation;
@@ -119,20 +121,6 @@ impl Clients {
     }
 }
 
-/// The queues that share the uplink. The first three hold slices and outlines.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Lane {
-    Relays,
-    Leaves,
-    Visitors,
-    Replies,
-    History,
-}
-
-const LANES: [Lane; 5] = [Lane::Relays, Lane::Leaves, Lane::Visitors, Lane::Replies, Lane::History];
-/// So many of the lanes go first, in their order. The others take turns.
-const PRIORITY_LANES: usize = 2;
-
 #[derive(Default)]
 pub(crate) struct Uploader {
     clients: Clients,
@@ -147,8 +135,9 @@ pub(crate) struct Uploader {
     pushes: Pushes,
     payback: Payback,
     announcer: Announcer,
-    /// Where the lanes that take turns go on.
-    next_lane: usize,
+    turns: Turns,
+    /// The length of the newest message, which its lane is charged.
+    last_sent_bytes: usize,
     events: VecDeque<UploadEvent>,
     alarm: Alarm,
 }
@@ -235,6 +224,7 @@ impl Uploader {
     }
 
     fn transmit(&mut self, out: &mut Outbox, id: PeerId, message: Message, bytes: usize) {
+        self.last_sent_bytes = bytes;
         let client = self.clients.entry(id);
         client.unconfirmed_bytes += bytes;
         let confirm = client.unconfirmed_bytes >= CONFIRM_BYTES;
@@ -287,13 +277,13 @@ impl Uploader {
         if LANES[..first].iter().any(|lane| self.send_slice(cx, *lane)) {
             return true;
         }
-        let in_turn = LANES.into_iter().cycle().skip(self.next_lane).take(LANES.len());
+        let in_turn = self.turns.order().into_iter();
         let served = in_turn.filter(|lane| *lane as usize >= first).find(|&lane| match lane {
             Lane::Replies => self.send_queued_reply(cx.out),
             Lane::History => self.send_part(cx, history),
             _ => self.send_slice(cx, lane),
         });
-        served.inspect(|lane| self.next_lane = *lane as usize + 1).is_some()
+        served.inspect(|lane| self.turns.on_sent(*lane, self.last_sent_bytes)).is_some()
     }
 
     fn send_queued_reply(&mut self, out: &mut Outbox) -> bool {
