@@ -472,6 +472,11 @@ pub(crate) const CHRONIC_LATENESS: Duration = ms(25);
 /// The most that one missed deadline counts for, on a node that was punctual and on any.
 pub(crate) const FIRST_LATENESS: Duration = ms(60);
 pub(crate) const LONGEST_LATENESS: Duration = secs(1);
+/// A node is overloaded while the delays beyond `CHRONIC_LATENESS` add up to more than this...
+pub(crate) const OVERLOADED_FROM: Duration = secs(1);
+/// ...where the sum is at most this, and falls by one part in so many of the time that passes.
+pub(crate) const LONGEST_ARREARS: Duration = secs(2);
+pub(crate) const ARREARS_DECAY: u32 = 30;
 /// A peer that delivers nothing it was asked for in this long is replaced.
 pub(crate) const DELIVERY_TIMEOUT: Duration = secs(20);
 /// So is one whose requests others had to fill this many times in a row...

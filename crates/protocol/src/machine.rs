@@ -208,7 +208,7 @@ impl Machine {
     pub fn handle(&mut self, now: Now, input: Input) {
         let gap = now.gap_since(self.out.time());
         (self.out.now, self.out.unix) = (self.out.now.max(now.elapsed), now.unix);
-        self.out.lateness.on_input(self.out.now);
+        self.out.lateness.on_input(self.out.now, matches!(input, Input::Woke));
         if let Some(peer) = self.queries.concerned_by(&input) {
             return self.on_query_input(peer, input);
         }

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use crate::limits::{CHRONIC_LATENESS, FIRST_LATENESS, FIRST_RETRY, LONGEST_LATENESS};
+use crate::limits::{
+    ARREARS_DECAY, CHRONIC_LATENESS, FIRST_LATENESS, FIRST_RETRY, LONGEST_ARREARS,
+    LONGEST_LATENESS, OVERLOADED_FROM,
+};
 
 /// When one part of the machine next has work. That part sets it again each time it runs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,6 +57,9 @@ pub(crate) struct Lateness {
     /// The deadline that the driver was last given.
     due: Option<Duration>,
     mean: Duration,
+    /// The sum of recent delays, and the time of the input at which that was last counted.
+    arrears: Duration,
+    counted_at: Duration,
 }
 
 impl Lateness {
@@ -61,11 +67,19 @@ impl Lateness {
         self.due = Some(due);
     }
 
-    pub fn on_input(&mut self, now: Duration) {
+    pub fn on_input(&mut self, now: Duration, has_slept: bool) {
+        let passed = now.saturating_sub(std::mem::replace(&mut self.counted_at, now));
+        self.arrears = self.arrears.saturating_sub(passed / ARREARS_DECAY);
         if let Some(due) = self.due.take_if(|due| *due <= now) {
             // It takes a few in a row to count in full, so that one pause changes nothing.
             let most = (FIRST_LATENESS + self.mean * 8).min(LONGEST_LATENESS);
-            self.mean = (self.mean * 3 + (now - due).min(most)) / 4;
+            let delay = (now - due).min(most);
+            self.mean = (self.mean * 3 + delay) / 4;
+            // However often a laptop naps, that does not show that it is overloaded.
+            if !has_slept {
+                self.arrears =
+                    (self.arrears + delay.saturating_sub(CHRONIC_LATENESS)).min(LONGEST_ARREARS);
+            }
         }
     }
 
@@ -77,6 +91,11 @@ impl Lateness {
     /// Whether the node's own processor, more than its peers, sets the pace.
     pub fn is_chronic(self) -> bool {
         self.mean > CHRONIC_LATENESS
+    }
+
+    /// Whether that has lasted. Unlike the mean, this outlasts the lull between two blocks.
+    pub fn is_overloaded(self) -> bool {
+        self.arrears > OVERLOADED_FROM
     }
 }
 

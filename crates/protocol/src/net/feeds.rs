@@ -103,7 +103,8 @@ impl Feeds {
     pub fn run(&mut self, out: &mut Outbox, peers: &mut Peers, is_relay: bool) {
         self.alarm = Alarm::silent();
         let narrowing = self.wide_until.take_if(|until| self.alarm.reached(out.now, *until));
-        let wide = self.wide_until.is_some();
+        // An overloaded node is late with the statements that it has, and more copies would make it later.
+        let wide = self.wide_until.is_some() && !out.lateness.is_overloaded();
         let members = peers.iter_mut().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut ranked: Vec<_> = members.collect();
         ranked.sort_by_key(|(_, peer)| {

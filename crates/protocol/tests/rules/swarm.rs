@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod lines;
+mod overload;
 mod runs;
 mod stripes;
 
