@@ -17,9 +17,11 @@ Two nodes ran the main job over a private network of seven Tor processes, agains
 - One node restored a wallet, paid the other and posted a quote. The other bought from it in 0.5 s, restarted and caught up.
 - The captures had no packet but those to the proxy and the API. A datagram that we sent as a control did show.
 - Tor's control port listed six circuits with streams, and each led to one provider.
-- The third provider was on loopback, to be reached through an exit, and was never reached. So no exit has been tried, and the restart took the 45 s that any dead provider costs.
+- The third provider was on loopback, to be reached through an exit, and was never reached. So the restart took the 45 s that any dead provider costs.
 
-That run takes over two minutes and is not in the suite. The suite has `microsocks`, with named providers, a relay, and a firewall that counts every other packet.
+`scripts/check-tor.sh` now keeps such a run, without the capture: it lists each trader's sockets at the end. A buyer sleeps through 20 blocks, wakes, and takes a standing offer and a live quote.
+One of its two providers is reached through an exit. Its exits accept every address, in a namespace that has only loopback; those of the first run accepted only `127.0.0.0/8`, which is the likely reason that no client chose them.
+The script took 118 s on a saturated machine, 96 s of them before Tor carried both providers, and so is not in the suite. The suite has `microsocks`, with named providers, a relay, and a firewall that counts every other packet.
 
 ## What remains
 
