@@ -2,6 +2,7 @@
 
 Usage: sign-with-bdk.py WORDS_FILE COIN_TYPE PSBT_FILE...
 
+COIN_TYPE is the number after `86h/` in the wallet's descriptors.
 It signs whatever it is given, and shows nothing: BDK does not know the token rules.
 """
 
@@ -44,4 +45,6 @@ def main(words_file: str, coin_type: str, *files: str) -> None:
 
 
 if __name__ == "__main__":
+    if not sys.argv[3:]:
+        sys.exit(__doc__)
     main(*sys.argv[1:])
