@@ -71,7 +71,7 @@ The last is the cheapest that closes the gap. The wallet keeps the highest block
 | Gets a new block or a fork, wakes, or starts after a stop or a crash | Needs no search |
 | Catches up by proven runs | Needs no search. Their transactions lead it to further keys, although it can't yet place them. Tokens that they put outside the rings wait for their Merkle branches, as before |
 | Rescans, or a provider returns or joins | Needs no search, because a block that was once whole stays read |
-| Is restored or put back, or jumps to a release | Waits until the missed blocks are whole, or a provider [obstructs the search](unhelpful-providers.md#kst-goes-on-without-it) |
+| Is restored or put back, or jumps to a release | Waits until the missed blocks are whole |
 | First opens an earlier release's file | The same, for the blocks since its last write |
 
 Base coin waits for the same blocks and for later ones, so the wait for both balances never grows. Orders don't wait for this either.

@@ -159,32 +159,49 @@ The wait is long and random because one liar can start this in every wallet at o
 
 Evidence from one whole block was planned and not built. It needs the liar's signed data for that block, and a liar that signs a bare hash and answers nothing gives none. So it would convict only providers that already answer.
 Nor does a hash say in which block two indexes differ. So a silent liar looks like the only honest provider on a failing line, until the wallet has read every block.
-[A search of over 1,024 blocks](bugs/false-commitment-holds-long-search.md) still gives no base-coin total. None of these ways out was taken:
+It therefore [reads them all](#whole-blocks-without-a-limit). None of these quicker ways was taken:
 
 | Option | What it gives up |
 |---|---|
 | A provider forfeits if it does not open its commitment in time | An honest one on a bad line loses its say to 13 liars |
-| Read every block whole | It [was built](attempts/unlimited-whole-blocks.patch), and taken out again. One liar could make a laptop download the whole chain unasked, also on a metered line, and honest providers would have to send it. By arithmetic a restore of two years takes about 300 GB, and 29 hours at one block for each 100 ms. The wallet keeps its place across restarts |
 | Bisect two commitments down to one block | Each step needs the silent provider's answer. An honest one would have to broadcast its steps, against a majority that need not show it theirs |
 | Monitors ask each provider to open its commitment, and report one that won't | A liar answers the monitors alone |
-| Monitors pass a wallet's own lookups on, and return the opening or a signed refusal | This would close the bug. It trusts two monitors not to call an honest index silent, shows them wallets' lookups, and sends about 22 MB through them for each restore. It is the one to build next |
+| Monitors pass a wallet's own lookups on, and return the opening or a signed refusal | A restore would take seconds again. It trusts two monitors not to call an honest index silent, shows them wallets' lookups, and sends about 22 MB through them for each restore. It is the one to build next |
 | Chain each block's root to the last commitment, so that two statements and one block convict | It misses a liar that signs nothing, skips blocks, or lied before the wallet's first block |
+
+## Whole blocks without a limit
+
+Wallets at first read at most 1,024 blocks whole. An earlier try to lift that limit was taken out again, because one liar could make a laptop download the chain unasked. But the limit let that liar [hold a restore for ever](bugs/false-commitment-holds-long-search.md),
+and [the exception for KST](#kst-goes-on-without-it) that eased this gave wrong totals twice. A slow answer is better than either, so the limit and the exception both went. The limit stays on a metered line, whose owner has said that bytes cost money.
+
+| Beside one silent liar with a false commitment | Before | Now |
+|---|---|---|
+| A restore of 1,100 small blocks at 100 ms a call, in the wallet's tests | KST within 119 s, with a caveat. No base-coin total | Both totals within 119 s |
+| The same, if only one helper is honest and it takes 19 s a call | KST within 1,000 s | Within 6,225 s |
+| A restore of two years, by arithmetic | KST in two minutes | 300 GB, which is 21 hours of one helper's whole ration |
+
+**The last row is a real loss.** It also holds beside an honest provider that is still building its index, until that is built. Wallets share the ration, so a crowd takes longer in proportion, and the maintainer's `roster drop` is then the only quick way out.
+No run has put a fleet into a long search. By arithmetic, 200,000 refused wallets make 330 calls a second with pauses of ten minutes, where the usual minute would give 3,300.
+
+Lifting the limit was not enough by itself:
+
+- One block at a time takes 110 s for the first row's blocks, so a wallet asks for up to four. It starts again with one after a failure, which a slow line needs.
+- A liar that claimed to have pruned one more block at each call started its minute again each time. Its times and its failed openings now stand through such a claim.
+- A liar could claim to have its first block again, which takes its search back there. The wallet remembers which blocks it has read whole, until it watches something new or meets a fork. That memory is not saved, so after a restart the liar can do it again.
+
+The two further minutes for a provider with no commitment come from the earlier try, whose test required them. They cover a provider's start, and not the building of an index.
 
 ## KST goes on without it
 
-KST waits for missed blocks only because they [may lead to further keys](counted-keys.md#when-kst-waits). The ledger answers for any key, so a wallet with its far keys can miss only tokens that lie beyond 10,000 empty keys.
-Release 0.4.0 took that risk at every restore. Now a wallet takes it only when all of these hold, and its balance says so until the blocks are whole:
+This rule is gone. KST waits for missed blocks only because they [may lead to further keys](counted-keys.md#when-kst-waits), so a wallet with its far keys can miss only tokens that lie beyond 10,000 empty keys.
+The wallet took that risk, and said so, once a provider had failed its calls for a minute while it trailed by over 1,024 blocks.
 
-- Every provider has shown the missed blocks, but for those that *obstruct* the search.
-- Each of those has failed calls for a minute without moving on, and signs no commitment that most others share. [Throughout that minute](bugs/own-failures-count-as-obstruction.md) it trailed by over 1,024 blocks, and the node has been online since.
-- Every entry on the wallet's keys is known to count, so no hidden transaction could change their sum.
-
-Beside a provider that hangs, KST comes after one to two minutes, with no whole block read. A restart does not repeat the wait.
-A figure that is too low needs such a gap of keys, every provider that answers to hide the way there, and every honest one to fail for that minute. Liars could already do the same while the honest ones were unheard for 45 s.
+The guess was that such a minute shows a bad provider. It [did not](bugs/own-failures-count-as-obstruction.md), even [after a fix](bugs/later-failures-count-as-obstruction.md): the node's own line fails calls in just the same way.
 
 | Other rule | Why it lost |
 |---|---|
 | Go on once most providers are searched and one has trailed for a minute or two | It was built first. It cut off an honest provider that answered each call in 19 s, since a restore takes many calls |
+| Count a failure only if another provider has answered since | Liars answer such calls, so an honest provider's bad minute still gives a wrong total |
 | Count only failed calls | A liar answers each call that it has pruned one more block |
 | Let tokens count only on the first 10,500 keys, so that no search matters | The heaviest wallets of 0.2.0 would open with a lower total |
 

@@ -1,10 +1,12 @@
 # false-commitment-holds-long-search: a silent provider with a false commitment holds a restore's base coin
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_restore_ends_though_a_silent_provider_commits_to_nothing`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_liar_that_keeps_regaining_a_pruned_block_has_no_block_read_twice`
 - **Found by:** a model, while it designed the commitment
 
-A provider answers no wallet, and signs a commitment that no other can open, or none. A wallet then reads whole blocks, but at most 1,024. A longer search gives no base-coin total and no CSV until the maintainer drops that provider.
-No figure is wrong. A wallet that has missed those blocks [gives its KST](silent-liar-holds-restored-tokens.md), unless most providers sign that same commitment, or it has tokens on a far key that may not count.
+A provider answered no wallet, and signed a commitment that no other could open, or none. A wallet then read whole blocks, but at most 1,024. A longer search gave no base-coin total and no CSV until the maintainer dropped that provider. No figure was wrong.
 
-[The journal](../unhelpful-providers.md#a-commitment-of-its-own-or-none) has the ways out, and what each gives up.
+**Fix.** The wallet [reads every block whole](../unhelpful-providers.md#whole-blocks-without-a-limit).
+
+**What remains.** That takes a day or more for two years, and a restore's KST waits too. The wait still has no end on a metered line, or if every other provider has pruned the blocks.
+A liar that claims to have regained a pruned block can start the reading again after a restart or a fork.

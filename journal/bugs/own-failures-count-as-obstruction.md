@@ -9,6 +9,4 @@ The same happened if the honest provider's calls had failed before a sleep. The 
 
 **Cause.** A provider's failures counted until it had finished a whole page. They counted while no other provider did better, and only a further failure dropped those from before a sleep.
 
-**Fix.** A failure counts only while the provider trails by over 1,024 blocks, and only until the node's next sleep or outage. The minute beside a provider that hangs therefore starts once the others are that far ahead.
-
-**What remains.** A provider that has failed for that minute and then recovers is left out until it has finished a page. That is [the stated limit](../unhelpful-providers.md#kst-goes-on-without-it).
+**Fix.** At first, a failure counted only while the provider trailed by over 1,024 blocks, and only until the node's next sleep or outage. [That left a case](later-failures-count-as-obstruction.md), so failures now cost no provider its say.

@@ -47,10 +47,12 @@ pub(crate) const REPORT_PATIENCE: Duration = Duration::from_secs(4);
 /// How long it may trail with nothing that others can prove, before the wallet reads whole blocks.
 /// Each wallet adds up to as much again, which spreads the fleet.
 pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
-/// The most blocks that a wallet reads whole for one provider: 18 hours', or about 300 MB.
-pub(crate) const MAX_WHOLE_BLOCKS: u32 = 1_024;
-/// How long a provider must have kept failing a longer search, before the token balance goes on without it.
-pub(crate) const OBSTRUCTION_TAKES: Duration = Duration::from_secs(60);
+/// A search by more whole blocks than this is *long*. They are 18 hours', or about 300 MB.
+pub(crate) const MANY_WHOLE_BLOCKS: u32 = 1_024;
+/// The further time that a provider with no commitment gets before a long one, since it may be starting.
+pub(crate) const COMMITMENT_PATIENCE: Duration = Duration::from_secs(120);
+/// The most whole blocks that are asked for at once.
+pub(crate) const WHOLE_BLOCK_CALLS: u32 = 4;
 /// Tries after which a commitment that few providers share counts as one that nobody can open.
 pub(crate) const OPENING_TRIES: u32 = 3;
 

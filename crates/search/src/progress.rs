@@ -94,8 +94,6 @@ pub struct Witnesses {
     pub expected: Vec<ProviderKey>,
     /// The same, until each has been searched up to this height.
     pub stuck: BTreeMap<ProviderKey, u32>,
-    /// Those of all these that keep failing, where neither proofs nor whole blocks can stand in for them.
-    pub obstructing: Vec<ProviderKey>,
 }
 
 impl Witnesses {
@@ -132,8 +130,6 @@ pub struct Search {
     pub known_before_loss: usize,
     /// The providers that answer and are not blamed.
     answering: Vec<ProviderKey>,
-    /// What the whole height would be without the witnesses that obstruct the search, if any does.
-    unobstructed: Option<u32>,
     /// The witnesses that have not been searched beyond the whole height.
     hindmost: Vec<ProviderKey>,
     /// Providers that have not moved on since a search with them failed.
@@ -144,6 +140,8 @@ pub struct Search {
     pruned: BTreeMap<ProviderKey, u32>,
     /// The fingerprints that each filter read so far has matched.
     matched: BTreeMap<(BlockId, FilterHash), Vec<Fingerprint>>,
+    /// The heights of the whole blocks that have been read for all that the wallet watches.
+    read_whole: BTreeSet<u32>,
 }
 
 /// Some blocks of the ledger's chain, the newest first.
@@ -409,7 +407,7 @@ impl Search {
     pub fn fall_back(&mut self, last: u32) {
         let Position { cursors, front, .. } = &mut self.position;
         let others = [front, &mut self.findings.seen_before, &mut self.completeness.whole];
-        for height in cursors.values_mut().chain(others).chain(&mut self.unobstructed) {
+        for height in cursors.values_mut().chain(others) {
             *height = last.min(*height);
         }
         self.forget_matches_above(last);
@@ -590,24 +588,13 @@ impl Search {
 
     /// Moves the whole height, up or down, to where all `witnesses` have been searched.
     pub fn complete(&mut self, witnesses: &Witnesses) {
-        let present = witnesses.present.iter().map(|key| (key, self.cursor(key)));
+        let present = witnesses.present.iter().map(|key| self.cursor(key));
         let unfinished = witnesses.stuck.iter().filter(|(key, last)| self.cursor(key) < **last);
         let others = Vec::from_iter(witnesses.expected.iter().chain(unfinished.map(|it| it.0)));
-        let expected =
-            others.iter().map(|&key| (key, self.cursor(key).max(self.completeness.whole)));
-        let lowest = |without: &[ProviderKey]| {
-            let heights = present.clone().chain(expected.clone());
-            let counted = heights.filter(|(key, _)| !without.contains(key));
-            counted.map(|(_, height)| height).fold(self.searched(), u32::min)
-        };
-        let obstructing = Some(&witnesses.obstructing[..]).filter(|it| !it.is_empty());
-        (self.completeness.whole, self.unobstructed) = (lowest(&[]), obstructing.map(lowest));
+        let expected = others.iter().map(|key| self.cursor(key).max(self.completeness.whole));
+        self.completeness.whole = present.chain(expected).fold(self.searched(), u32::min);
         let all = witnesses.present.iter().chain(others).copied();
         self.hindmost = all.filter(|key| self.cursor(key) <= self.completeness.whole).collect();
-    }
-
-    pub fn unobstructed(&self) -> Option<u32> {
-        self.unobstructed
     }
 
     /// The providers that the whole height waits for, if it is below the tip.
@@ -631,8 +618,18 @@ impl Search {
         self.matched.insert((block, filter), found);
     }
 
-    /// New keys and coins may match filters that have been read.
+    pub(crate) fn remember_whole_block(&mut self, height: u32) {
+        self.read_whole.insert(height);
+    }
+
+    /// The height up to which every block above `height` has been read whole.
+    pub(crate) fn read_whole_after(&self, height: u32) -> u32 {
+        (height + 1..).take_while(|it| self.read_whole.contains(it)).last().unwrap_or(height)
+    }
+
+    /// New keys and coins may match filters and whole blocks that have been read.
     pub fn forget_matches_above(&mut self, height: u32) {
         self.matched.retain(|(block, _), _| block.height <= height);
+        self.read_whole.split_off(&height.saturating_add(1));
     }
 }

@@ -46,8 +46,7 @@ impl Wallet {
 
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
         let coverage = self.current(ledger)?;
-        let far_keys_suffice = self.reading.is_obstructed() && Reach::of(self).counts_every_entry();
-        if !self.reading.is_whole() && !far_keys_suffice {
+        if !self.reading.is_whole() {
             return Err(Error::MissedBlocks(coverage.searching()));
         }
         self.balance_of_known_keys(ledger)

@@ -50,7 +50,7 @@ impl<'a> Reach<'a> {
     }
 
     /// No search can then change the token balance of the keys that this copy has.
-    pub fn counts_every_entry(&self) -> bool {
+    fn counts_every_entry(&self) -> bool {
         self.wallet.entries.keys().all(|entry| self.counts(entry))
     }
 
@@ -109,11 +109,9 @@ impl<'a> Reach<'a> {
         let genesis = wallet.network.genesis_height;
         let older = (wallet.coverage().first)
             .map(|_| format!("base coin that these words received before block {genesis}"));
-        let pruned = wallet.search.lost_below().map(|_| "the pruned blocks");
-        let silent = wallet.reading.is_obstructed().then_some("a provider that does not answer");
-        let further = pruned.or(silent).map(|source| {
+        let further = wallet.search.lost_below().map(|_| {
             let far = wallet.network.far_keys;
-            format!("any KST over {far} addresses past the last one known to be paid, which only {source} can show")
+            format!("any KST over {far} addresses past the last one known to be paid, which only the pruned blocks can show")
         });
         let parts = Vec::from_iter(found.into_iter().chain(older).chain(further));
         (!parts.is_empty()).then(|| format!("Not counted: {}.", parts.join("; ")))

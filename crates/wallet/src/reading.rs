@@ -4,7 +4,7 @@
 //! So a wallet that has been shown every block needs no search for its token balance. One that has
 //! missed a block gives none until the search has passed that block once.
 //!
-//! Where no search can end, the wallet asks the ledger about its far keys instead, and its balance says
+//! If every provider has pruned that block, the wallet asks the ledger about its far keys instead, and its balance says
 //! what that leaves out.
 
 use std::ops::RangeInclusive;
@@ -23,8 +23,6 @@ pub(crate) struct Heights {
     passed: u32,
     /// It holds every block up to there that neither a replay nor a search has shown.
     unread: Option<RangeInclusive<u32>>,
-    /// Every provider has shown those blocks, but for some that obstruct the search.
-    is_obstructed: bool,
 }
 
 #[derive(Default)]
@@ -58,10 +56,6 @@ impl Reading {
 
     pub fn is_whole(&self) -> bool {
         self.now.unread.is_none()
-    }
-
-    pub fn is_obstructed(&self) -> bool {
-        self.now.is_obstructed
     }
 
     pub fn note_replayed(&mut self, height: u32) {
@@ -102,7 +96,6 @@ impl Reading {
         if first <= last {
             let (from, to) = self.now.unread.take().map_or((first, last), |it| it.into_inner());
             self.now.unread = Some(from.min(first)..=to.max(last));
-            self.now.is_obstructed = false;
         }
     }
 }
@@ -125,17 +118,14 @@ impl Wallet {
         let (Some(unread), coverage) = (self.reading.now.unread.clone(), self.coverage()) else {
             return;
         };
-        let covers = |height| Some(height) >= coverage.tip.min(Some(*unread.end()));
-        let is_whole = covers(coverage.whole);
-        let has_news = is_whole
-            || self.search.unobstructed().is_some_and(covers) && !self.reading.is_obstructed();
-        if !has_news || !self.has_entries_at_tip() {
+        if Some(coverage.whole) < coverage.tip.min(Some(*unread.end()))
+            || !self.has_entries_at_tip()
+        {
             return;
         }
-        self.reading.now.unread.take_if(|_| is_whole);
-        self.reading.now.is_obstructed = !is_whole;
+        self.reading.now.unread = None;
         self.record_reading();
-        if !is_whole || self.search.lost_below() > Some(*unread.start()) {
+        if self.search.lost_below() > Some(*unread.start()) {
             // The search can't tell for certain where those blocks led, so the ledger is asked about the far keys.
             self.record(Record::ReachedFar);
             self.derive();

@@ -8,7 +8,6 @@ mod addenda;
 mod calls;
 mod excerpts;
 mod filters;
-mod obstruction;
 mod pages;
 mod pool;
 mod stand_in;
@@ -24,7 +23,6 @@ pub use self::calls::Calls;
 use self::calls::Purpose;
 use self::excerpts::Excerpts;
 use self::filters::{FilterSearch, Filters};
-use self::obstruction::Letdowns;
 use self::pages::{NEAR_BLOCKS, Pages};
 use self::pool::Pool;
 use self::stand_in::{Helper, Pace, StandIn};
@@ -46,6 +44,8 @@ pub struct Situation {
     pub attended_at: Duration,
     /// When the node last started, woke, or came back from an outage of its own.
     pub online_since: Duration,
+    /// Whether the line is paid for by the byte.
+    pub is_metered: bool,
     /// The height that the ledger is catching up to.
     pub target: u32,
     pub providers: Vec<Provider>,
@@ -106,7 +106,6 @@ struct Lane {
     paused_until: Duration,
     /// When the search failed, and how many times in a row. Nobody waits for such a provider.
     failure: Option<(Duration, u32)>,
-    letdowns: Letdowns,
     /// When a provider that the node has not heard was first asked, if it has answered nothing since.
     silent_since: Option<Duration>,
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
@@ -161,7 +160,7 @@ impl Searcher {
         self.follow_roster(situation);
         wallet.enrol(self.lanes.keys().copied().collect());
         self.shared.calls.begin_poll();
-        let mut witnesses = situation.witnesses();
+        let witnesses = situation.witnesses();
         let goal = if is_ready { ledger.block().height } else { situation.target };
         let is_wanted = wallet.is_expecting()
             || goal.saturating_sub(wallet.progress().front()) >= IDLE_LAG_BLOCKS
@@ -193,12 +192,10 @@ impl Searcher {
                 (context.provider, context.helper) = (provider, None);
                 if context.cursor() > cursor {
                     self.stand_in.paces.entry(provider).or_default().is_quiet = true;
-                    lane.letdowns = Letdowns::default();
                     lane.drop_moot_calls(&mut context);
                 }
             }
             misled.clear();
-            witnesses.obstructing = self.obstructing(wallet, situation);
             self.conclude(wallet, situation, &witnesses);
             // A lane that has moved may have moved the front, and so let others go on.
             let cursors = self.lanes.keys().map(|provider| wallet.progress().cursor(provider));
@@ -231,13 +228,6 @@ impl Searcher {
             }
             lane.silent_since.take_if(|_| provider.heard_at.is_some());
         }
-    }
-
-    fn obstructing(&self, wallet: &dyn Subject, situation: &Situation) -> Vec<ProviderKey> {
-        let obstructs = |it: &&Provider| {
-            self.lanes[&it.key].letdowns.obstruct(it, situation, wallet.progress())
-        };
-        situation.providers.iter().filter(obstructs).map(|it| it.key).collect()
     }
 
     fn conclude(&mut self, wallet: &mut dyn Subject, situation: &Situation, witnesses: &Witnesses) {
@@ -283,7 +273,7 @@ impl Situation {
             .filter_map(|it| Some((it.key, it.stuck_at?)))
             .collect();
         let (present, expected) = (keys(Presence::Present), keys(Presence::Expected));
-        Witnesses { present, expected, stuck, obstructing: Vec::new() }
+        Witnesses { present, expected, stuck }
     }
 
     /// Whether most witnesses have signed the same as `provider`.
@@ -333,7 +323,7 @@ impl Lane {
         let before = context.cursor();
         let outcome = if is_misled { Err(Setback::Lagging) } else { self.advance(context, pace) };
         if context.cursor() > before {
-            (self.setbacks, self.failure, self.letdowns) = Default::default();
+            (self.setbacks, self.failure) = Default::default();
         }
         if let Err(setback) = outcome {
             self.set_back(setback, context);
@@ -362,10 +352,6 @@ impl Lane {
         {
             pace.is_quiet &= answer.is_none();
             self.silent_since.take_if(|_| answer.is_some());
-            // A provider could otherwise claim to have pruned one more block at each call.
-            if let (Purpose::Pages(_), Some(Answer::Pruned { .. })) = (&purpose, &answer) {
-                self.letdowns.note(context);
-            }
             match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
                 (Purpose::Probe | Purpose::HelpedPages(_) | Purpose::Block(_), _) => {}
@@ -435,7 +421,6 @@ impl Lane {
             self.paused_until = now + LAGGARD_PAUSE;
             return;
         }
-        self.letdowns.note(context);
         let times = self.failure.map_or(0, |(_, times)| times);
         self.failure = Some((now, times.saturating_add(1)));
         self.paused_until = now + doubled(times).min(SEARCH_BACKOFF.end);
@@ -475,12 +460,16 @@ impl<'a> Context<'a> {
     /// Whether to leave to another lane what it is already fetching. `until` holds the end of the
     /// wait, so that all other providers together can hold this one back for only `patience`.
     fn defers(&mut self, until: &mut Option<Duration>, patience: Duration) -> bool {
-        let until = *until.get_or_insert(self.situation.now + patience);
-        let defers = self.situation.now < until;
-        if defers {
-            self.shared.calls.wake_at(until);
+        self.waits_until(*until.get_or_insert(self.situation.now + patience))
+    }
+
+    /// Whether `time` is still to come. If so, the searcher gets a turn then.
+    fn waits_until(&mut self, time: Duration) -> bool {
+        let waits = self.situation.now < time;
+        if waits {
+            self.shared.calls.wake_at(time);
         }
-        defers
+        waits
     }
 
     fn estimated(&mut self, fee_rate: Option<u64>) {

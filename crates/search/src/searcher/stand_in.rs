@@ -5,6 +5,7 @@
 //! meanwhile, so helpers that lie or stall can't take a slow honest provider's say.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
@@ -17,8 +18,8 @@ use crate::ProviderKey;
 use crate::commitment::Commitment;
 use crate::filter::Indexed;
 use crate::limits::{
-    MAX_WHOLE_BLOCKS, OPENING_TRIES, REPORT_PATIENCE, SEARCH_BACKOFF, STAND_IN_PATIENCE,
-    WHOLE_BLOCK_PATIENCE,
+    COMMITMENT_PATIENCE, IDLE_SEARCH, MANY_WHOLE_BLOCKS, OPENING_TRIES, REPORT_PATIENCE,
+    SEARCH_BACKOFF, STAND_IN_PATIENCE, WHOLE_BLOCK_CALLS, WHOLE_BLOCK_PATIENCE,
 };
 use crate::query::{Answer, Query};
 
@@ -43,6 +44,8 @@ pub(super) struct Pace {
     /// When proofs are due. It takes most witnesses to be ahead, so that a crowd which slows all
     /// providers does not add to their load.
     proofs_due: Option<Duration>,
+    /// Since it fell behind.
+    failed_openings: u32,
 }
 
 /// It serves one lane at a time, and what it proves counts for all that have committed to the same.
@@ -65,12 +68,61 @@ struct Job {
     commitment: Option<Commitment>,
     /// Since the provider last moved on.
     failures: u32,
-    failed_openings: u32,
+    /// The whole blocks that have come since the last failure. As many more are asked for at once, so
+    /// a line that is too slow for several still gets them one by one.
+    streak: u32,
     paused_until: Duration,
 }
 
 fn witnesses(situation: &Situation) -> impl Iterator<Item = &Provider> {
     situation.providers.iter().filter(|it| it.is_witness())
+}
+
+fn is_long(context: &Context) -> bool {
+    context.ledger.block().height.saturating_sub(context.cursor()) > MANY_WHOLE_BLOCKS
+}
+
+/// A block that has come early waits for those before it.
+fn next_answer(context: &mut Context) -> Option<(Purpose, Option<Answer>)> {
+    let next = context.cursor() + 1;
+    context.shared.calls.take_answer_to(&context.provider, |call| match call {
+        Purpose::Block(block) => block.height <= next,
+        other => other.is_stand_in(),
+    })
+}
+
+/// Leaves one call open for each of the ledger's blocks at these heights, and for no other block.
+fn ask_for_blocks(heights: Range<u32>, helper: ProviderKey, context: &mut Context) {
+    let (ledger, calls) = (context.ledger, &mut context.shared.calls);
+    let blocks =
+        heights.map_while(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }));
+    let blocks = Vec::from_iter(blocks);
+    calls.retain(|_, call| !matches!(call, Purpose::Block(it) if !blocks.contains(it)));
+    for block in blocks {
+        if !calls.iter().any(|(_, call)| matches!(call, Purpose::Block(it) if *it == block)) {
+            calls.ask_instead(
+                context.provider,
+                helper,
+                Query::Block(block.hash),
+                Purpose::Block(block),
+            );
+        }
+    }
+}
+
+impl Pace {
+    /// Whether the context's provider has had all its time, so that the wallet may read any block whole.
+    fn are_blocks_due(&self, context: &mut Context) -> bool {
+        let (listed, is_long) = (context.listed(), is_long(context));
+        let further = match listed.commitment {
+            None if is_long => COMMITMENT_PATIENCE,
+            _ => Duration::ZERO,
+        };
+        // A provider that is down or late will lapse, which costs the others nothing.
+        listed.presence == Presence::Present
+            && !(is_long && context.situation.is_metered)
+            && self.blocks_due.is_some_and(|due| !context.waits_until(due + further))
+    }
 }
 
 impl StandIn {
@@ -97,13 +149,18 @@ impl StandIn {
         let turn = context.situation.now.subsec_micros() as usize;
         let job = self.job.get_or_insert_with(|| Job { provider, turn, ..Job::default() });
         (context.provider, job.helpers) = (provider, helpers);
-        if job.advance(&self.paces[&provider], context).is_err() {
-            job.fail(context);
+        let pace = self.paces.entry(provider).or_default();
+        if job.advance(pace, context).is_err() {
+            job.fail(pace, context);
         }
     }
 
     /// The witnesses that are ahead of the context's provider, once it has had its time.
     fn helpers_if_overdue(&mut self, context: &mut Context) -> Option<Vec<ProviderKey>> {
+        // Its times stand, or it could start them again by claiming to have pruned one more block.
+        if context.wallet.progress().lacks_next(&context.provider) {
+            return None;
+        }
         let (situation, now) = (context.situation, context.situation.now);
         // During a catch-up, providers' listings end at their own tips.
         let level = self.paces[&context.provider].reach.saturating_add(if context.is_ready {
@@ -111,14 +168,15 @@ impl StandIn {
         } else {
             NEAR_BLOCKS
         });
-        let is_asked =
-            context.is_wanted && !context.wallet.progress().lacks_next(&context.provider);
-        let may_lag = is_asked && self.paces.values().any(|pace| pace.reach > level);
+        let may_lag = context.is_wanted && self.paces.values().any(|pace| pace.reach > level);
         let ahead = witnesses(situation)
             .map(|it| it.key)
             .filter(|key| may_lag && self.paces[key].reach > level);
         let ahead = Vec::from_iter(ahead);
         let pace = self.paces.get_mut(&context.provider)?;
+        if ahead.is_empty() {
+            pace.failed_openings = 0;
+        }
         let spread = WHOLE_BLOCK_PATIENCE * (now.subsec_micros() % 1_000) / 1_000;
         pace.blocks_due = (!ahead.is_empty())
             .then(|| pace.blocks_due.unwrap_or(now + WHOLE_BLOCK_PATIENCE + spread));
@@ -149,9 +207,7 @@ impl Job {
         }
         let helper = *self.helper.get_or_insert(self.helpers[self.turn % self.helpers.len()]);
         context.helper = self.commitment.map(|commitment| Helper { key: helper, commitment });
-        while let Some((call, answer)) =
-            context.shared.calls.take_answer_to(&context.provider, Purpose::is_stand_in)
-        {
+        while let Some((call, answer)) = next_answer(context) {
             match call {
                 Purpose::HelpedPages(call) => self.pages.take(call, answer, context)?,
                 Purpose::Block(block) => {
@@ -160,31 +216,26 @@ impl Job {
                 _ => {}
             }
         }
-        let next = context.cursor() + 1;
-        let left = context.ledger.block().height.saturating_sub(context.cursor());
-        // A provider that is down or late will lapse, which costs the others nothing.
-        let is_last_resort = pace.blocks_due.is_some_and(|due| due <= now)
-            && left <= MAX_WHOLE_BLOCKS
-            && context.listed().presence == Presence::Present;
+        // A provider goes back whenever it says that it has its pruned blocks again.
+        if context.is_ready {
+            let read = context.wallet.progress().read_whole_after(context.cursor());
+            self.pass(context.cursor(), read, |_| true, context);
+        }
+        let (next, is_last_resort) = (context.cursor() + 1, pace.are_blocks_due(context));
         // Helpers that fail to open their own commitment are busy, and whole blocks would cost them more.
         let (situation, listed) = (context.situation, context.listed());
         let is_own = |it: &Provider| it.key == helper && it.commitment == listed.commitment;
         let is_busy =
             witnesses(situation).any(is_own) && situation.is_common(listed, |it| it.commitment);
-        let is_hopeless = self.failed_openings >= OPENING_TRIES && !is_busy;
+        let is_hopeless = pace.failed_openings >= OPENING_TRIES && !is_busy;
         if !(is_last_resort && is_hopeless) && self.look_up(helper, context)? {
             return Ok(());
         }
         // A filter of the provider's own could match in every wallet, and send them all to the helpers at once.
         let is_match = pace.matched_at == Some(next) && situation.is_common(listed, |it| it.annex);
-        if (is_match || is_last_resort)
-            && context.is_ready
-            && context.cursor() < next
-            && !context.shared.calls.iter().any(|(_, call)| call.is_stand_in())
-            && let Some(hash) = context.ledger.hash_at(next)
-        {
-            let call = Purpose::Block(BlockId { height: next, hash });
-            context.shared.calls.ask_instead(context.provider, helper, Query::Block(hash), call);
+        if (is_match || is_last_resort) && context.is_ready && context.cursor() < next {
+            let count = if is_last_resort { WHOLE_BLOCK_CALLS.min(self.streak + 1) } else { 1 };
+            ask_for_blocks(next..next + count, helper, context);
         }
         Ok(())
     }
@@ -218,6 +269,8 @@ impl Job {
         {
             let watched = watched(block.height, context);
             if watched.iter().all(|it| asked.binary_search(it).is_ok()) {
+                context.wallet.progress_mut().remember_whole_block(block.height);
+                self.streak += 1;
                 self.pass(block.height - 1, block.height, |_| true, context);
                 break;
             }
@@ -245,13 +298,17 @@ impl Job {
         }
     }
 
-    fn fail(&mut self, context: &mut Context) {
+    fn fail(&mut self, pace: &mut Pace, context: &mut Context) {
         context.shared.calls.retain(|_, call| !call.is_stand_in());
-        self.failed_openings += u32::from(self.commitment.take().is_some());
+        // A provider that joins can put the whole fleet into a long search, and the ration serves few.
+        let longest = match self.commitment {
+            None if is_long(context) => IDLE_SEARCH,
+            _ => SEARCH_BACKOFF.end,
+        };
+        pace.failed_openings += u32::from(self.commitment.take().is_some());
         (self.pages, self.helper, self.turn) = (Pages::default(), None, self.turn + 1);
-        self.paused_until =
-            context.situation.now + (doubled(2 * self.failures) / 4).min(SEARCH_BACKOFF.end);
-        self.failures += 1;
+        self.paused_until = context.situation.now + (doubled(2 * self.failures) / 4).min(longest);
+        (self.failures, self.streak) = (self.failures + 1, 0);
         context.shared.calls.wake_at(self.paused_until);
     }
 }

@@ -252,14 +252,12 @@ fn whole_blocks_end_the_wait_for_a_commitment_that_is_missing_false_or_changing(
 }
 
 #[test]
-#[should_panic(expected = "open bug false-commitment-holds-long-search")]
 fn a_false_commitment_holds_no_search_of_over_1_024_blocks() {
     let ends = outlasts(1_030, |honest, _| Some(Commitment { hash: [7; 16], ..honest }));
-    assert!(ends, "open bug false-commitment-holds-long-search");
+    assert!(ends);
 }
 
 #[test]
-#[should_panic(expected = "open bug false-commitment-holds-long-search")]
 fn a_restore_ends_though_a_silent_provider_commits_to_nothing() {
     let (world, lost) = missed(false, 1_100);
     let mut trader = lost.restored_unsynced(&world, 0);
@@ -268,10 +266,7 @@ fn a_restore_ends_though_a_silent_provider_commits_to_nothing() {
     pass(&mut line, &world, &mut trader, ALL, 170);
     assert_eq!(whole_blocks(&line), 0);
     pass(&mut line, &world, &mut trader, ALL, 200);
-    assert!(
-        is_current(&world, &mut trader) && trader.wallet.csv().is_ok(),
-        "open bug false-commitment-holds-long-search"
-    );
+    assert!(is_current(&world, &mut trader) && trader.wallet.csv().is_ok());
 }
 
 /// It signs a false commitment, which it opens for nobody.
@@ -329,15 +324,59 @@ fn no_provider_holds_the_tokens_of_a_wallet_with_a_long_search() {
             trader.restart(&world);
             let balance = trader.wallet.balance(&world.shown()).unwrap();
             assert_eq!(balance.tokens.total.0, i128::from(TOKENS) + 5, "{case}");
-            assert!(balance.not_counted.unwrap().contains("any KST over"));
-            assert!(!is_current(&world, &mut trader) && whole_blocks(&line) == 0);
-
-            let mut line = signing(&world, [(); 3].map(|()| Provider::honest()));
-            listen(&mut line, &world, &mut trader, 5);
-            let caveat = trader.wallet.balance(&world.shown()).unwrap().not_counted;
-            assert!(caveat.is_none_or(|it| !it.contains("any KST over")));
+            assert!(balance.not_counted.is_none_or(|it| !it.contains("any KST over")));
+            assert!(is_current(&world, &mut trader), "{case}");
         }
     }
+}
+
+/// A restore of over 1,024 blocks, in which `third` signs a false commitment.
+fn long_restore(helper: fn() -> Provider, third: Provider) -> (World, Trader, Line) {
+    let (mut world, lost) = paid_past_its_keys();
+    world.mine(1_100);
+    let trader = lost.restored_unsynced(&world, 0);
+    let mut line = signing(&world, [helper(), helper(), third]);
+    commit_falsely(&mut line.providers[2]);
+    (world, trader, line)
+}
+
+#[test]
+fn tokens_stay_unknown_while_the_honest_provider_fails_and_liars_give_no_block() {
+    let (world, mut trader, mut line) = long_restore(Provider::hiding, failing());
+    listen(&mut line, &world, &mut trader, 600);
+    assert_eq!(unsearched_total(&mut trader, &world), None);
+    line.providers[2] = Provider::honest();
+    listen(&mut line, &world, &mut trader, 70);
+    assert_eq!(unsearched_total(&mut trader, &world), Some(i128::from(TOKENS) + 5));
+}
+
+#[test]
+fn a_metered_line_reads_whole_blocks_only_in_a_short_search() {
+    for (blocks, ends) in [(40, true), (1_100, false)] {
+        let (world, mut trader) = missed(false, blocks);
+        let mut line = Line::to([Provider::honest(), Provider::honest(), hanging()]);
+        line.is_metered = true;
+        pass(&mut line, &world, &mut trader, ALL, 300);
+        assert_eq!((is_current(&world, &mut trader), whole_blocks(&line) > 0), (ends, ends));
+    }
+}
+
+#[test]
+fn a_liar_that_keeps_regaining_a_pruned_block_has_no_block_read_twice() {
+    let mut oldest = None;
+    let fickle = Provider::new(move |world, query| match query {
+        Query::Lookup(probe) if probe.first == probe.last => world.answer(query),
+        Query::Lookup(lookup) if lookup.first == *oldest.get_or_insert(lookup.first) => {
+            Some(Answer::Pruned { first: lookup.first + 1 })
+        }
+        _ => None,
+    });
+    let (world, mut trader, mut line) = long_restore(Provider::honest, fickle);
+    // The reading then lasts longer than any pause between two probes.
+    line.providers[..2].iter_mut().for_each(|helper| helper.delay = 3 * SECOND);
+    listen(&mut line, &world, &mut trader, 1_500);
+    assert_eq!(unsearched_total(&mut trader, &world), Some(i128::from(TOKENS) + 5));
+    assert!(whole_blocks(&line) < 1_200, "{}", whole_blocks(&line));
 }
 
 #[test]
@@ -347,7 +386,8 @@ fn tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers() 
     let mut trader = lost.restored_unsynced(&world, 0);
     let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
     let mut line = Line::to([slow, Provider::hiding(), Provider::hiding(), failing()]);
-    let first = (0..1_000).find_map(|second| {
+    // Only the slow one gives whole blocks, four at a time.
+    let first = (0..1_000 + 1_100 / 4 * 19).find_map(|second| {
         listen(&mut line, &world, &mut trader, 1);
         Some((second > 60, unsearched_total(&mut trader, &world)?))
     });
@@ -479,7 +519,6 @@ fn liars_hide_nothing_in_an_absence_of_any_parts_length() {
 }
 
 #[test]
-#[should_panic(expected = "open bug later-failures-count-as-obstruction")]
 fn a_minute_in_which_every_call_fails_costs_no_say_though_liars_have_finished() {
     let (mut world, lost) = paid_past_its_keys();
     world.mine(1_100);
@@ -500,9 +539,5 @@ fn a_minute_in_which_every_call_fails_costs_no_say_though_liars_have_finished() 
         listen(&mut line, &world, &mut trader, 1);
         unsearched_total(&mut trader, &world)
     });
-    assert_eq!(
-        total.unwrap(),
-        i128::from(TOKENS) + 5,
-        "open bug later-failures-count-as-obstruction"
-    );
+    assert_eq!(total.unwrap(), i128::from(TOKENS) + 5);
 }
