@@ -49,6 +49,9 @@ pub const MAX_HITS: usize = 8_192;
 pub const MAX_PROVEN_PREFIXES: usize = 4_096;
 /// Entries in one opening, so that it fits a message even if it asks about the busiest keys.
 pub(crate) const MAX_OPENED_ENTRIES: usize = 300_000;
+/// An opening may stop once it has this many of the hits that were asked for. The rest of its room is
+/// for its last bucket, and for the hits' neighbours.
+pub(crate) const FULL_OPENING_HITS: usize = MAX_OPENED_ENTRIES / 3;
 /// Nodes in one opening. They take 2 bits each in a message, and far more in memory.
 pub(crate) const MAX_OPENED_NODES: usize = 1 << 20;
 /// The bytes a second that a provider sends in openings and whole blocks: a third of its line.

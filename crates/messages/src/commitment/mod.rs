@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::sketch::Sketch;
 use crate::filter;
-use crate::limits::{MAX_OPENED_ENTRIES, MAX_PROVEN_PREFIXES};
+use crate::limits::{FULL_OPENING_HITS, MAX_OPENED_ENTRIES, MAX_PROVEN_PREFIXES};
 use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, Listing, Lookup, MANY};
 
 type Hash = [u8; 16];
@@ -84,6 +84,15 @@ pub struct Opening {
     pub nodes: Vec<Node>,
 }
 
+/// What an opening proves.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Proven {
+    /// What the commitment's signer would have listed for the fingerprints below `end`.
+    pub listing: Listing,
+    /// It is above all that were asked for, unless the opening was full.
+    pub end: Fingerprint,
+}
+
 /// Gives one part's hits for some fingerprints, in any order. None if they can't be read.
 pub trait Source: FnMut(Fingerprints) -> Option<Vec<Hit>> {}
 impl<T: FnMut(Fingerprints) -> Option<Vec<Hit>>> Source for T {}
@@ -137,24 +146,27 @@ impl Commitment {
         let (parts, mut nodes) = (Vec::from_iter(tries.iter().map(|trie| trie.part)), Vec::new());
         (Self::to(&parts)? == self).then_some(())?;
         let trie = tries.iter().find(|trie| trie.part.heights().contains(&lookup.first))?;
-        trie.open(Place::ROOT, &asked, &mut source(trie.part.heights())?, &mut nodes)?;
-        let entries = nodes.iter().map(|it| if let Node::Leaf(leaf) = it { leaf.len() } else { 0 });
-        (entries.sum::<usize>() <= MAX_OPENED_ENTRIES).then_some(Opening { parts, nodes })
+        let (mut source, mut room) = (source(trie.part.heights())?, FULL_OPENING_HITS);
+        trie.open(Place::ROOT, &asked, &mut source, &mut room, &mut nodes)?;
+        (entries_in(&nodes).count() <= MAX_OPENED_ENTRIES).then_some(Opening { parts, nodes })
     }
 }
 
 impl Opening {
-    /// The listing that the commitment's signer would have given. None unless that is proven.
-    pub fn verify(&self, commitment: Commitment, lookup: &Lookup) -> Option<Listing> {
+    /// None unless it fits the commitment, and is either complete or full.
+    pub fn verify(&self, commitment: Commitment, lookup: &Lookup) -> Option<Proven> {
         (Commitment::to(&self.parts)? == commitment).then_some(())?;
         let part = self.parts.iter().find(|part| part.heights().contains(&lookup.first))?;
         let (asked, mut nodes, mut hits) = (lookup.ranges()?, self.nodes.iter(), Vec::new());
-        let root = part.read(Place::ROOT, false, &asked, &mut nodes, &mut hits)?;
-        hits.retain(|it| {
-            it.height >= lookup.first && meets(&asked, it.fingerprint..=it.fingerprint)
-        });
+        let mut end = Fingerprint::MAX;
+        let root = part.read(Place::ROOT, false, &asked, &mut nodes, &mut hits, &mut end)?;
+        hits.retain(|it| it.fingerprint < end && meets(&asked, it.fingerprint..=it.fingerprint));
+        // A helper could otherwise make a wallet ask again for each of its keys, or for ever.
+        let is_full = hits.len() >= FULL_OPENING_HITS && *asked[0].end() < end;
+        hits.retain(|it| it.height >= lookup.first);
         hits.sort_unstable();
-        (root == part.root).then_some(Listing { last: part.last, hits })
+        (root == part.root && (end == Fingerprint::MAX || is_full))
+            .then_some(Proven { listing: Listing { last: part.last, hits }, end })
     }
 }
 
@@ -175,6 +187,10 @@ impl Place {
     fn children(self) -> Option<[Self; 2]> {
         (self.0 >> FINGERPRINT_BITS == 0).then_some([Self(2 * self.0), Self(2 * self.0 + 1)])
     }
+}
+
+fn entries_in(nodes: &[Node]) -> impl Iterator<Item = &Entry> {
+    nodes.iter().flat_map(|it| if let Node::Leaf(leaf) = it { &leaf[..] } else { &[] })
 }
 
 fn meets(asked: &[Fingerprints], range: Fingerprints) -> bool {
@@ -272,7 +288,8 @@ impl Part {
         hash
     }
 
-    /// Gives the hash of the next subtree, and adds its hits. None if it hides anything that was asked.
+    /// Gives the hash of the next subtree, and adds its hits. It lowers `end` to the first
+    /// fingerprint of any closed subtree that was asked about.
     fn read(
         &self,
         place: Place,
@@ -280,21 +297,27 @@ impl Part {
         asked: &[Fingerprints],
         nodes: &mut std::slice::Iter<Node>,
         hits: &mut Vec<Hit>,
+        end: &mut Fingerprint,
     ) -> Option<Hash> {
         match nodes.next()? {
-            Node::Closed(hash) => (!meets(asked, place.fingerprints())).then_some(*hash),
+            Node::Closed(hash) => {
+                if meets(asked, place.fingerprints()) {
+                    *end = (*end).min(*place.fingerprints().start());
+                }
+                Some(*hash)
+            }
             Node::Fork => {
                 let [left, right] = place.children()?;
                 Some(self.fork([
-                    self.read(left, is_sketched, asked, nodes, hits)?,
-                    self.read(right, is_sketched, asked, nodes, hits)?,
+                    self.read(left, is_sketched, asked, nodes, hits, end)?,
+                    self.read(right, is_sketched, asked, nodes, hits, end)?,
                 ]))
             }
             // A sketch adds no depth, so nothing else would bound a run of them.
             Node::Sketch(_) if is_sketched => None,
             Node::Sketch(sketch) => {
                 let asked = sketch.narrow(place, asked)?;
-                Some(self.sketched(sketch, self.read(place, true, &asked, nodes, hits)?))
+                Some(self.sketched(sketch, self.read(place, true, &asked, nodes, hits, end)?))
             }
             Node::Leaf(entries) => {
                 hits.extend(entries.iter().map(|it| u64::from_be_bytes(*it)).map(|packed| Hit {
@@ -344,21 +367,26 @@ impl Trie {
         Some(Self::above(part, buckets)).filter(|trie| trie.part == part)
     }
 
+    /// It closes every bucket after those that have used up the `room` for hits.
     fn open(
         &self,
         place: Place,
         asked: &[Fingerprints],
         source: &mut impl Source,
+        room: &mut usize,
         nodes: &mut Vec<Node>,
     ) -> Option<()> {
-        if !meets(asked, place.fingerprints()) {
+        if *room == 0 || !meets(asked, place.fingerprints()) {
             nodes.push(Node::Closed(self.hashes[place.0 as usize]));
         } else if place.0 as usize >= self.part.buckets() {
+            let start = nodes.len();
             self.part.bucket(place, asked, source, nodes)?;
+            let shown = entries_in(&nodes[start..]).map(|it| u64::from_be_bytes(*it) >> 20);
+            *room = room.saturating_sub(shown.filter(|&it| meets(asked, it..=it)).count());
         } else {
             nodes.push(Node::Fork);
             for child in place.children()? {
-                self.open(child, asked, source, nodes)?;
+                self.open(child, asked, source, room, nodes)?;
             }
         }
         Some(())

@@ -84,7 +84,11 @@ fn an_opening_gives_exactly_the_hits_that_were_asked_for() {
         let (asked, mut expected) = (lookup.ranges().unwrap(), hits(first..=last));
         expected.retain(|hit| asked.iter().any(|range| range.contains(&hit.fingerprint)));
         expected.sort_unstable();
-        let listing = commitment.open(&lookup, trie, source).unwrap().verify(commitment, &lookup);
+        let listing = commitment
+            .open(&lookup, trie, source)
+            .unwrap()
+            .verify(commitment, &lookup)
+            .map(|it| it.listing);
         assert_eq!(listing, Some(Listing { last: block(last), hits: expected }));
     }
 }
@@ -259,7 +263,9 @@ fn no_opening_of_a_crowded_part_gives_any_lookup_a_wrong_listing() {
                 let range = lookup.ranges().unwrap().remove(0);
                 let mut truth = source(lookup.first..=591).unwrap()(range).unwrap();
                 truth.sort_unstable();
-                assert!(opening.verify(commitment, lookup).is_none_or(|it| it.hits == truth));
+                assert!(
+                    opening.verify(commitment, lookup).is_none_or(|it| it.listing.hits == truth)
+                );
             }
         }
     }
@@ -267,7 +273,6 @@ fn no_opening_of_a_crowded_part_gives_any_lookup_a_wrong_listing() {
 
 /// 320 keys were paid in each of 1,000 blocks that the wallet has already searched.
 #[test]
-#[should_panic(expected = "open bug busy-keys-get-no-opening")]
 fn hits_before_a_lookups_first_block_do_not_keep_it_from_being_opened() {
     let mut keys = Vec::from_iter((0..320).map(fingerprint));
     keys.sort_unstable();
@@ -282,6 +287,15 @@ fn hits_before_a_lookups_first_block_do_not_keep_it_from_being_opened() {
     };
     let trie = |it: Heights| Trie::build(*it.start(), block(*it.end()), source(it)?).map(Arc::new);
     let commitment = Commitment::at(1, 4_100, trie).unwrap();
-    let opening = commitment.open(&Lookup::new(3_000..=4_100, 1_100, keys), trie, source);
-    assert!(opening.is_some(), "open bug busy-keys-get-no-opening");
+    let about = |keys| Lookup::new(3_000..=4_100, 1_100, keys);
+    let (mut left, mut openings) = (&keys[..], 0);
+    while !left.is_empty() {
+        let opening = commitment.open(&about(left), trie, source).unwrap();
+        let end = opening.verify(commitment, &about(left)).unwrap().end;
+        (left, openings) = (&left[left.partition_point(|&it| it < end)..], openings + 1);
+    }
+    assert_eq!(openings, 4);
+
+    let short = commitment.open(&about(&keys[..90]), trie, source).unwrap();
+    assert_eq!(short.verify(commitment, &about(keys)), None);
 }

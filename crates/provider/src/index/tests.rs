@@ -109,7 +109,7 @@ fn providers_commit_to_the_same_whatever_forks_restarts_and_damage_they_have_see
         let lookup = Lookup::new(600..=2_559, 1, &[0, 77 << 30]);
         let opening = tries.open(commitment, &lookup, &chain).unwrap();
         assert_eq!(
-            opening.verify(commitment, &lookup).unwrap(),
+            opening.verify(commitment, &lookup).unwrap().listing,
             index.look_up(&lookup, &chain).unwrap()
         );
     }

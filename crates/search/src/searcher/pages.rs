@@ -13,6 +13,7 @@ use kestrel_chain::{BlockId, Header};
 use super::calls::Purpose;
 use super::pool::Fetched;
 use super::{Context, Outcome, Setback};
+use crate::commitment::Proven;
 use crate::filter::Indexed;
 use crate::limits::{
     FREE_DECOYS, LOOKUP_BLOCKS, MAX_PAGES, MAX_PREFIXES, MAX_PROOF_PAGES, MAX_PROVEN_PREFIXES,
@@ -175,11 +176,16 @@ impl Pages {
 
     pub fn take(&mut self, call: Call, answer: Option<Answer>, context: &mut Context) -> Outcome {
         match (call, answer) {
-            (Call::Lookup { lookup, asked, .. }, answer) if let Some(helper) = context.helper => {
+            (Call::Lookup { lookup, mut asked, .. }, answer)
+                if let Some(helper) = context.helper =>
+            {
                 let Some(Answer::Opening(opening)) = answer else { return Err(Setback::Failed) };
-                let listing = opening.verify(helper.commitment, &lookup);
-                let listing = listing.filter(|it| lookup.is_met_by(it, lookup.first));
-                self.add(lookup.first, listing.ok_or(Setback::Failed)?, asked, context);
+                let proven = opening.verify(helper.commitment, &lookup);
+                let proven = proven.filter(|it| lookup.is_met_by(&it.listing, lookup.first));
+                let Proven { listing, end } = proven.ok_or(Setback::Failed)?;
+                // The page asks again about what a full opening had no room for.
+                asked.retain(|&fingerprint| fingerprint < end);
+                self.add(lookup.first, listing, asked, context);
                 Ok(())
             }
             // The ledger has gone back. The pool may drop what it can't verify, and the hit would stay proven.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kestrel_chain::BlockId;
 use kestrel_wallet::commitment::{Commitment, Node, Trie};
+use kestrel_wallet::lookup::{Fingerprint, Hit};
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Annex, Archive, Ledger};
 
@@ -476,6 +477,48 @@ fn an_opening_counts_only_for_the_providers_that_signed_its_commitment() {
 #[test]
 fn a_commitment_to_a_replaced_chain_hides_nothing() {
     outlives_an_empty_index(2, 1);
+}
+
+#[test]
+fn liars_hide_nothing_from_a_wallet_whose_keys_have_more_hits_than_an_opening_holds() {
+    for is_spend in [false, true] {
+        let (world, mut trader) = missed(is_spend, 40);
+        let mut watched =
+            kestrel_search::Subject::watched_up_to(&trader.wallet, world.height(), true);
+        watched.sort_unstable();
+        // Each of the lowest four fills an opening, with hits that count no transaction.
+        let busy: [Fingerprint; 4] = *watched.first_chunk().unwrap();
+        let source = move |world: &World, heights: RangeInclusive<u32>| {
+            let idle =
+                busy.map(|fingerprint| Hit { height: *heights.start(), fingerprint, count: 0 });
+            let block = |height| world.indexed(world.block_at(height).unwrap().hash).unwrap();
+            let all = [0..=Fingerprint::MAX];
+            let real = Vec::from_iter(heights.flat_map(|height| block(height).hits(height, &all)));
+            move |range: RangeInclusive<Fingerprint>| {
+                let is_in = |hit: &&Hit| range.contains(&hit.fingerprint);
+                let idle = idle.iter().filter(is_in).flat_map(|&hit| vec![hit; 100_000]);
+                Some(idle.chain(real.iter().filter(is_in).copied()).collect())
+            }
+        };
+        let trie = move |world: &World, heights: RangeInclusive<u32>| {
+            let last = world.block_at(*heights.end())?;
+            Trie::build(*heights.start(), last, source(world, heights)).map(Arc::new)
+        };
+        let opener = || {
+            let mut hide = hider().behaviour;
+            Provider::new(move |world, query| {
+                let Query::Opening(commitment, lookup) = query else { return hide(world, query) };
+                let opening =
+                    commitment.open(lookup, |it| trie(world, it), |it| Some(source(world, it)));
+                opening.map(Answer::Opening)
+            })
+        };
+        let mut line = signing(&world, [opener(), opener(), hanging()]);
+        let signed = Commitment::at(world.genesis_height(), world.height(), |it| trie(&world, it));
+        line.providers.iter_mut().for_each(|provider| provider.commitment = signed);
+        pass(&mut line, &world, &mut trader, ALL, 8);
+        assert!(is_current(&world, &mut trader) && whole_blocks(&line) == 0, "{is_spend}");
+    }
 }
 
 #[test]
