@@ -39,8 +39,11 @@ pub trait Archive {
 
     /// The block and as many of its ancestors as a digest covers, newest first.
     fn recent(&self, block: BlockHash) -> Vec<&Indexed> {
-        let blocks = std::iter::successors(self.indexed(block), |it| self.indexed(it.parent()));
-        blocks.take(MAX_QUERY_BLOCKS).collect()
+        let genesis = self.block_at(self.genesis_height()).map(|it| it.hash);
+        let parent =
+            |&it: &BlockHash| Some(self.indexed(it).filter(|_| Some(it) != genesis)?.parent());
+        let blocks = std::iter::successors(Some(block), parent).take(MAX_QUERY_BLOCKS);
+        blocks.map_while(|it| self.indexed(it)).collect()
     }
 
     fn digest(&self, block: BlockHash) -> Digest {

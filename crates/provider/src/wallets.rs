@@ -290,12 +290,15 @@ impl Caller {
     /// The digest for a block, and the filters that it names. It is whole however long that takes,
     /// or None. Nodes keep a provider's first digest for a block, and nobody could serve a short one.
     async fn digest(&self, block: BlockId) -> Option<(Digest, Vec<Arc<Filter>>)> {
-        let filters = self.series(|last| Some(last.map_or(block.hash, |last| last.parent))).await;
+        // No search begins below the genesis.
+        let genesis = self.desk.handle.network().genesis.block.height;
+        let length = MAX_QUERY_BLOCKS.min(block.height.saturating_sub(genesis) as usize + 1);
+        let mut depths = 0..length;
+        let filters = self
+            .series(|last| depths.next().map(|_| last.map_or(block.hash, |it| it.parent)))
+            .await;
         let missing = filters.last()?.parent;
-        let is_whole = filters.len() == MAX_QUERY_BLOCKS
-            || block.height
-                <= self.desk.handle.network().genesis.block.height + filters.len() as u32
-            || self.pruned_below(missing).await.is_some();
+        let is_whole = filters.len() == length || self.pruned_below(missing).await.is_some();
         is_whole.then(|| (Digest(filters.iter().map(|filter| filter.hash).collect()), filters))
     }
 

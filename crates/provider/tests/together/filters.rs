@@ -11,10 +11,10 @@ use kestrel_basechain::Order;
 use kestrel_chain::BlockId;
 use kestrel_node::{Config, Hooks, Peer};
 use kestrel_protocol::{Command, Input, Machine, Message, Now, Service, Tap, Target};
-use kestrel_provider::Rpc;
+use kestrel_provider::{BaseNode, Rpc};
 use kestrel_scenario::Lie;
 use kestrel_store::MemoryDisk;
-use kestrel_wallet::filter::FilterHash;
+use kestrel_wallet::filter::{FilterHash, Indexed};
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Digest, Excerpt, filter};
 use serde_json::json;
@@ -277,11 +277,24 @@ fn a_provider_with_a_slow_full_node_signs_the_same_digest_as_another() {
 }
 
 #[test]
-#[should_panic(expected = "open bug young-network-signs-short-digest")]
+fn a_failed_read_below_the_genesis_block_does_not_shorten_a_young_networks_digest() {
+    let bench = Bench::with_history(2, 5, LOAD);
+    let genesis =
+        BaseNode::new(rpc(&bench.base)).raw_block(bench.network.genesis.block.hash).unwrap();
+    let older = Indexed::new(&genesis, bench.network.mark).unwrap().parent().to_string();
+    let line = rpc_through(&bench, move |request| !request.contains(&older));
+    let [failed, sound] = first_digests(&bench, line);
+    assert_eq!(failed, sound);
+}
+
+#[test]
 fn a_failed_read_of_the_genesis_block_does_not_shorten_a_young_networks_digest() {
     let bench = Bench::with_history(2, 5, LOAD);
-    let genesis = bench.network.genesis.block.hash.to_string();
-    let line = rpc_through(&bench, move |request| !request.contains(&genesis));
+    let (genesis, reads) = (bench.network.genesis.block.hash.to_string(), AtomicUsize::new(0));
+    // The index reads that block too, and takes some of the failures.
+    let line = rpc_through(&bench, move |request| {
+        !request.contains(&genesis) || reads.fetch_add(1, Ordering::Relaxed) >= 4
+    });
     let [failed, sound] = first_digests(&bench, line);
-    assert_eq!(failed, sound, "open bug young-network-signs-short-digest");
+    assert_eq!(failed, sound);
 }
