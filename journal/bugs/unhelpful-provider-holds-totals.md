@@ -7,4 +7,4 @@
 A wallet gives a base-coin total at a block only once every provider that it hears has been searched that far, since any one of them may be the only honest one.
 A provider that keeps signing statements and answers no lookup was therefore waited for without end. Tokens were not affected, and no figure was wrong.
 
-Statements now commit to the index, and [another provider proves the lookups](../unhelpful-providers.md). [One case is left](false-commitment-holds-long-search.md).
+Statements now commit to the index, and [another provider proves the lookups](../unhelpful-providers.md). [Whole blocks end the wait](false-commitment-holds-long-search.md) if nobody can.
