@@ -47,6 +47,31 @@ The first rule was in the wrong place. A deadline that has started does not stop
 A provider that signs every 10 s can miss the 5.5 s between the two calls. If the block needs its vote, that costs a second round. Providers sign every 5 s while they lack a majority, so it happens only when the node reaches fewer of them than they do.
 That round calls it, because [waiting for its heartbeat could fail in every round](bugs/rounds-never-find-witnesses.md).
 
+## A witness belongs to one call
+
+**Problem.** Any backer that was heard between a round's two calls was a witness, so [two splits](bugs/two-splits-carry-a-block.md) that each met one call carried a block.
+Now the node calls the missing providers when it hears a backer, and only that call makes the witness. These are the runs, of 2,000, that showed an invalid block. Each has three splits, with gaps of 0.8 to 3 s, and relays hide the honest providers' heartbeats.
+
+| Each split leaves in reach | Before | Now |
+|---|---|---|
+| One honest provider, with no delays | 136 | 0 |
+| The same, and a visit takes up to 0.4 s | 140 | 4 |
+| One or two honest providers and at most as many backers, drawn afresh | 61 | 3 |
+
+With gaps under 0.8 s, the first two rows now give 0 and 12. We did not trace the runs that still fail. The last two rows allow [the cases that remain](bugs/two-splits-carry-a-block.md#what-remains), and the first does not.
+
+| Other option, not built | Why it lost |
+|---|---|
+| Call the missing providers at fixed, shorter intervals | A gap can still lie between two calls, and every slow round pays |
+| Dial backers and missing providers together, and count only that one call's answers | It would also stop backers that take turns. But 200,000 nodes would dial the few providers that are left, at every block |
+| Demand that the statement be under a second old | A slow provider's never is, and a liar can date its own |
+
+**What failed.** The dialler drops a call to a provider whose last visit began under 0.7 s before. So a call for a witness could go into a firewall and take the last call's place, which an older test caught. Those calls now always dial.
+We also guessed that a silence round needs no witnesses. But a block that is already held up wins by that round's absences, and it waited for another round.
+
+**The cost** is usually one more dial to each missing provider, in a round that lasts over 3 s, since the calls stop once the witnesses suffice. With 100 modelled nodes and 11 of 14 providers hung or killed, no p99 wait grew.
+That run was made before the two mends above.
+
 ## The price
 
 | Case | Before | Now |

@@ -17,6 +17,6 @@ In the other they are stale, and the missing one is honest and answers just afte
 The brief requires it to be synced in the first, and one bad source must not stop it. So every finite wait has this fault.
 
 The node does use what it can know: a relayed statement of a higher block moves its target, and it corrects itself as soon as the slow provider answers.
-It also [believes no minority](stale-minority-is-believed.md) that lacks a block of its own, or that the monitors call behind. Overload makes such a minority ordinary, and a real run met one.
-The fault therefore needs a stale majority, or a minority against which the node has neither kind of evidence in time. A liar can arrange that by claiming to reject the block after its tip,
-as an honest provider does whose peers have gone with an invalid branch. A provider whose full node is stuck dissents as `lacking`, so only the monitors expose it. The last test named above is the expected failure.
+It also [believes no minority](stale-minority-is-believed.md) that lacks a block of its own, that admits to lacking one, or that the monitors call behind. Overload makes such a minority ordinary, and a real run met one.
+The fault therefore needs a stale majority, or a minority against which the node has no such evidence in time. A liar can arrange that by claiming to reject the block after its tip,
+as an honest provider does whose peers have gone with an invalid branch. The last test named above is the expected failure.

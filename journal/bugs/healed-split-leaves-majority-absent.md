@@ -16,4 +16,4 @@ In 9 of 12,000 drawn splits, the node showed an invalid block in spite of the [w
 **What failed.** The first fix made no witness of any provider that was heard after a missing one's visit had failed. It covered six of the nine. But a visit counts from its connection, so a lone honest provider
 with a dial of one or two seconds came after the others' refusals in every round, and its node could stay unsynced.
 
-**What remains.** A dial that went into a split hangs on after the split has healed. So does the last call, if a second split meets it.
+The last call could still meet a second split, which was [a further bug](two-splits-carry-a-block.md).

@@ -24,6 +24,6 @@ The round also gets its 20 s once the providers with higher statements outnumber
 | Count a hang-up at a provider's door as a sign of life | Nothing signs it, and a router or a dead provider's proxy does the same |
 | Have monitors report the best height | Two false monitors could name a height that no chain reaches. A report about one provider at one block ends with its next block |
 
-**The cost.** A node that reaches only an honest minority, and holds a header that they lack, waits until one of them signs as much work or dissents. A stranger can cause that wait, for the price of a block's work. Two false monitors can hold such a node until that provider's next block.
+**The cost.** A node that reaches only an honest minority, and holds a header that they lack, waits until one of them signs as much work or rejects it. A stranger can cause that wait, for the price of a block's work. Two false monitors can hold such a node until that provider's next block.
 
 **What remains** is [K9](K9.md), for a node with no such evidence.

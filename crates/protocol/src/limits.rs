@@ -103,6 +103,8 @@ pub const SILENCE: Duration = secs(45);
 pub(crate) const OUT_OF_TOUCH: Duration = secs(19);
 /// A provider that is in reach usually answers a new visit in this time.
 pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
+/// Dials that begin within this time are taken to meet the same network.
+pub(crate) const SAME_INSTANT: Duration = ms(100);
 /// A provider that has not answered a round in this time has no vote until it is heard again.
 /// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);

@@ -86,6 +86,8 @@ pub(crate) enum CheckEvent {
     Resolved(ProviderId),
     /// This provider should be sent a new nonce.
     Ask(ProviderId),
+    /// The same, on a dial of this instant, since any earlier one may have met a split.
+    AskAnew(ProviderId),
     /// The monitors should be sent a nonce.
     AskMonitors,
     /// The node should dial a host that is known to be up.
@@ -221,10 +223,17 @@ impl CrossCheck {
         self.alarm.ring();
     }
 
-    /// Takes the checked answer to a nonce that was sent at `asked_at`.
-    pub fn on_answer(&mut self, now: Duration, asked_at: Duration, answer: Statement) {
-        self.rounds.open_mut().for_each(|round| round.on_connected(asked_at));
-        if self.roster[answer.claim.provider].anchor(now, asked_at, answer.claim.time_ms) {
+    /// Takes the checked answer to a nonce that was sent at `asked_at`, on a visit of `dialled_at`.
+    pub fn on_answer(
+        &mut self,
+        now: Duration,
+        dialled_at: Duration,
+        asked_at: Duration,
+        answer: Statement,
+    ) {
+        let provider = answer.claim.provider;
+        self.rounds.open_mut().for_each(|round| round.on_answer(provider, dialled_at, asked_at));
+        if self.roster[provider].anchor(now, asked_at, answer.claim.time_ms) {
             self.on_statement(now, Arc::new(answer));
         }
         self.alarm.ring();
@@ -456,6 +465,7 @@ impl CrossCheck {
             let progress =
                 self.rounds.advance(now, alarm, &mut self.roster, &choice, wanted.as_ref());
             self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));
+            self.events.extend(progress.calls.ask_anew.iter().map(CheckEvent::AskAnew));
             self.events.extend(progress.calls.line_test.map(CheckEvent::TestLine));
             if !progress.has_ended {
                 break (choice, wanted);
@@ -486,7 +496,7 @@ impl CrossCheck {
                 wanted,
             ));
         }
-        let vouched = wanted.filter(|_| !self.minority(now, &choice).is_stale());
+        let vouched = wanted.filter(|_| !self.minority(view, &choice).is_stale());
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, vouched);
         self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         let shown = if is_held { Shown::Trailing } else { shown };
@@ -527,12 +537,13 @@ impl CrossCheck {
         Vote { now, roster: &self.roster, target: &choice.target, shown: self.showing.confirmed() }
     }
 
-    fn minority<'a>(&'a self, now: Duration, choice: &'a Choice) -> Minority<'a> {
+    fn minority<'a>(&'a self, view: &View<'a>, choice: &'a Choice) -> Minority<'a> {
         Minority {
-            now,
+            now: view.now.elapsed,
             online_since: self.rounds.online_since(),
             roster: &self.roster,
             target: &choice.target,
+            branches: view.tree.tips(),
             is_following: self.showing.is_following(),
         }
     }

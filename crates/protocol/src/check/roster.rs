@@ -79,11 +79,16 @@ impl Roster {
         credible.filter_map(|watch| watch.tip.as_ref())
     }
 
-    /// Whether most of the roster are credible, and have tips near `target`.
+    /// Whether most of the roster are credible, and have tips near `target`. One that is absent or owes a
+    /// header may have left its last known tip, which can date from before a sleep or an outage.
     pub(super) fn most_are_near(&self, now: Duration, target: &Chain) -> bool {
-        self.is_majority(
-            self.credible_tips(now).filter(|tip| distance(tip, target) <= MAX_LAG).count(),
-        )
+        let near = self.those(|watch| {
+            watch.is_credible(now)
+                && !watch.is_absent()
+                && !watch.owes_header(now)
+                && watch.tip.as_ref().is_some_and(|tip| distance(tip, target) <= MAX_LAG)
+        });
+        self.is_majority(near.len())
     }
 
     /// How a provider's own tip keeps up with those that most of the credible others have proved.

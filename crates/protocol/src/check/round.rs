@@ -72,6 +72,8 @@ pub(crate) struct LineTest {
 pub(super) struct Calls {
     /// The providers that get a nonce.
     pub ask: ProviderSet,
+    /// These get one even if a visit to them has only just begun.
+    pub ask_anew: ProviderSet,
     pub line_test: Option<LineTest>,
 }
 
@@ -79,6 +81,8 @@ pub(super) struct Calls {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Tally {
     pub answered: ProviderSet,
+    /// Those of them whose signatures could carry the block in question.
+    pub backers: ProviderSet,
     /// The providers that have had their time, whatever has become of their visits.
     pub overdue: ProviderSet,
     /// The providers that missed an earlier deadline.
@@ -120,7 +124,7 @@ impl Round {
             retry,
             blockage,
             last_test: LastTest::default(),
-            witnesses: Witnesses::since(now),
+            witnesses: Witnesses::default(),
             summoned: ProviderSet::default(),
             absent_before: None,
         }
@@ -132,7 +136,9 @@ impl Round {
 
     /// A round whose nonces have just been sent.
     pub fn asked(now: Duration, missing: ProviderSet) -> Self {
-        Self { stage: Stage::Calling, ..Self::listening(now, missing) }
+        let mut witnesses = Witnesses::since(now);
+        witnesses.on_call(now);
+        Self { stage: Stage::Calling, witnesses, ..Self::listening(now, missing) }
     }
 
     pub fn timer(&self) -> &Timer {
@@ -189,8 +195,16 @@ impl Round {
         }
     }
 
+    /// A visit that was dialled at `dialled_at` has brought the answer to its nonce of `asked_at`.
+    pub fn on_answer(&mut self, provider: ProviderId, dialled_at: Duration, asked_at: Duration) {
+        self.on_connected(asked_at);
+        if asked_at < self.last_call_at() {
+            self.witnesses.on_answer(provider, dialled_at);
+        }
+    }
+
     /// A test or a visit that began at `began` has got through.
-    pub fn on_connected(&mut self, began: Duration) {
+    fn on_connected(&mut self, began: Duration) {
         self.blockage.on_connected(began);
         self.last_test.on_connected(began);
     }
@@ -218,6 +232,7 @@ impl Round {
     fn call(&mut self, now: Duration) -> ProviderSet {
         (self.called_at, self.failed, self.retry) = (Some(now), ProviderSet::default(), None);
         self.has_tested = false;
+        self.witnesses.on_call(now);
         self.poll.awaited()
     }
 
@@ -252,6 +267,7 @@ impl Round {
         Calls {
             ask: if would_end { awaited } else { ProviderSet::default() },
             line_test: Some(self.line_test()),
+            ..Calls::default()
         }
     }
 
@@ -291,8 +307,48 @@ impl Round {
         self.timer().deadline().map_or(Duration::MAX, |deadline| deadline - ANSWER_TAKES)
     }
 
-    pub fn review_witnesses(&mut self, now: Duration, roster: &Roster) {
-        self.witnesses.review(now, self.last_call_at(), roster);
+    pub fn review_witnesses(&mut self, now: Duration, roster: &Roster, tally: Tally) {
+        let absent_before = *self.absent_before.get_or_insert(tally.absent);
+        let missing = self.poll.awaited().without(tally.answered);
+        let were_lost =
+            missing.without(tally.absent).with(missing.without(absent_before)).is_empty();
+        if now < self.last_call_at() {
+            let outlasting = if were_lost { tally.answered } else { ProviderSet::default() };
+            self.witnesses.review(now, roster, outlasting);
+        }
+    }
+
+    /// The providers that have answered, and that the block may still need as witnesses.
+    fn wanted_witnesses(&self, tally: Tally) -> ProviderSet {
+        let unseen = tally.answered.without(self.witnesses.seen());
+        let suffice =
+            tally.backers.without(unseen).len() > tally.answered.without(tally.backers).len();
+        let is_wanted = |id| self.summoned.contains(id) || !suffice && tally.backers.contains(id);
+        unseen.iter().filter(|provider| is_wanted(*provider)).collect()
+    }
+
+    fn witness_call_due(&self, tally: Tally) -> Option<Duration> {
+        let may_call = match self.stage {
+            Stage::Listening => self.called_at.is_some(),
+            Stage::Calling => !self.timer().is_cut_off(),
+            Stage::LastCall => false,
+        };
+        self.witnesses.call_due(self.wanted_witnesses(tally)).filter(|_| may_call)
+    }
+
+    /// Calls the missing providers again if a wanted witness has just been heard.
+    fn call_for_witnesses(&mut self, now: Duration, tally: Tally) -> ProviderSet {
+        match self.witness_call_due(tally) {
+            Some(due) if now >= due => {
+                self.witnesses.on_call(now);
+                // Refusals from before this call must not end the round.
+                self.retry.take_if(|_| self.poll.awaited().without(tally.absent).is_empty());
+                return self.poll.awaited();
+            }
+            Some(_) => {}
+            None => self.witnesses.dismiss_candidates(),
+        }
+        ProviderSet::default()
     }
 
     fn stage_ends(&self, tally: Tally) -> Duration {
@@ -317,6 +373,7 @@ impl Round {
     pub fn decide(&mut self, now: Duration, tally: Tally) -> Decision {
         self.record(tally.answered);
         let (mut ask, is_due) = (ProviderSet::default(), now >= self.stage_ends(tally));
+        let mut ask_anew = ProviderSet::default();
         let missing = self.poll.awaited();
         let present = missing.without(tally.absent);
         let blockage = self.blockage.step(now);
@@ -328,7 +385,7 @@ impl Round {
         if self.is_listening() {
             if is_due || !tally.relays_suffice {
                 self.poll.timer.on_asked(now);
-                self.witnesses = Witnesses::since(now);
+                self.witnesses.stop_listening(now);
                 (self.stage, ask) = (Stage::Calling, self.call(now).with(self.summoned));
             } else if self.called_at.is_none() && present.without(tally.blamed).is_empty() {
                 // Relays are unlikely to bring these answers, and a call costs the sound providers nothing.
@@ -337,8 +394,14 @@ impl Round {
         } else if proven_at.is_some_and(|at| self.poll.timer.on_heard(now, at)) {
             (self.timed_out, ask) = (ProviderSet::default(), self.call(now));
         } else if self.stage == Stage::Calling && is_due {
+            // A call for a witness must not take the last call's place.
+            if now < self.witnesses.next_call_from() {
+                ask_anew = missing;
+            }
+            self.witnesses.on_last_call();
             (self.stage, ask) = (Stage::LastCall, missing);
         }
+        ask_anew = ask_anew.with(self.call_for_witnesses(now, tally));
 
         let last_test = self.advance_last_test(now, tally);
         let last_test_due = self.last_test_due(now, tally);
@@ -351,15 +414,11 @@ impl Round {
             (true, false) => missing.without(self.refused()),
             (false, _) => missing,
         };
-        // Providers that were absent before this round cannot have been lost along with one that has answered it.
-        let absent_before = *self.absent_before.get_or_insert(tally.absent);
-        if present.with(missing.without(absent_before)).is_empty() && now < self.last_call_at() {
-            self.witnesses.add(tally.answered);
-        }
         let witnesses = self.witnesses.seen();
         let has_run_out = trusts_silence && self.stage == Stage::LastCall && now >= stage_ends;
+        let all_refuse = present.is_empty() && missing.without(self.refused()).is_empty();
         if has_run_out && !in_reach.is_empty()
-            || present.is_empty() && missing.without(self.refused()).is_empty()
+            || all_refuse && self.wanted_witnesses(tally).is_empty()
         {
             Decision::End { absent: missing, witnesses }
         } else if self.poll.meets(Rule::AllHeard(needed)) {
@@ -368,9 +427,15 @@ impl Round {
             let calls = self.examine_failures(now, tally);
             let retest = (blockage == Some(Step::TestLine)).then_some(self.line_test());
             let line_test = retest.or(last_test).or(calls.line_test);
-            let calls = Calls { ask: ask.with(calls.ask), line_test };
+            let calls = Calls { ask: ask.with(calls.ask), ask_anew, line_test };
             let stage_ends = Some(stage_ends).filter(|end| *end > now || trusts_silence);
-            let times = [stage_ends, self.blockage.deadline(), self.test_due(tally), last_test_due];
+            let times = [
+                stage_ends,
+                self.blockage.deadline(),
+                self.test_due(tally),
+                last_test_due,
+                self.witness_call_due(tally),
+            ];
             Decision::Continue {
                 calls,
                 until: times.into_iter().flatten().min().unwrap_or(Duration::MAX),

@@ -76,6 +76,19 @@ impl Open {
         }
     }
 
+    /// Whether this provider's signature could count against those that miss the round.
+    fn is_backed_by(&self, watch: &Watch) -> bool {
+        let has_signed = match &self.question {
+            Question::Tip => true,
+            Question::Dissent(held) => {
+                held.dissents.iter().any(|(_, block)| watch.has_signed(*block))
+            }
+            Question::Block(block) => watch.has_signed(*block),
+            Question::Silence => self.covers.iter().any(|block| watch.has_signed(block.id())),
+        };
+        has_signed && watch.blamed.is_none() && !watch.is_absent()
+    }
+
     /// Whether the missing providers have been asked since this block was known, or have yet to be.
     fn may_cover(&self, block: BlockId) -> bool {
         self.round.is_listening() || self.covers.as_ref().is_some_and(|it| it.contains(block))
@@ -110,6 +123,8 @@ impl Open {
                 && !roster.is_majority(answered().count())
                 && (roster.is_majority(known()) || known() > 2 * answered().count()),
             answered: answered().map(|(provider, _)| provider).collect(),
+            backers: roster
+                .those(|watch| self.has_answered(now, watch) && self.is_backed_by(watch)),
             absent: roster.those(|watch| is_about_block && watch.is_absent()),
             blamed: roster.those(|watch| is_about_block && watch.blamed.is_some()),
             // The other questions lapse by themselves once enough providers have spoken.
@@ -117,7 +132,7 @@ impl Open {
                 && roster.is_majority(answered().filter(agrees).count()),
             last_signed: roster.last_signed(),
         };
-        self.round.review_witnesses(now, roster);
+        self.round.review_witnesses(now, roster, tally);
         self.round.decide(now, tally)
     }
 }
@@ -234,6 +249,7 @@ impl Rounds {
                     }
                     alarm.set(until);
                     progress.calls.ask = progress.calls.ask.with(calls.ask);
+                    progress.calls.ask_anew = progress.calls.ask_anew.with(calls.ask_anew);
                     progress.calls.line_test = progress.calls.line_test.or(calls.line_test);
                 }
                 Decision::End { absent, witnesses } => {

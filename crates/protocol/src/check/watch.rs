@@ -235,11 +235,6 @@ impl Watch {
         self.absence.map(|absence| absence.witnesses)
     }
 
-    /// When the node made the last call that it has answered.
-    pub(super) fn answered_call_of(&self) -> Option<Duration> {
-        self.anchor.map(|anchor| anchor.asked_at)
-    }
-
     /// Whether it missed a deadline and has been heard since.
     pub(super) fn has_returned(&self) -> bool {
         self.absence.is_some_and(|absence| self.heard >= Some(absence.since))
@@ -318,6 +313,22 @@ impl Watch {
 
     fn grounds_against(&self, branch: &Chain) -> impl Iterator<Item = Ground> {
         self.standing_dissents().filter(|it| branch.contains(it.block())).map(|it| it.ground)
+    }
+
+    /// Whether it says itself that its full node has not followed a heavier branch.
+    pub(super) fn admits_lag(&self) -> bool {
+        self.standing_dissents().any(|dissent| dissent.ground == Ground::Lacking)
+    }
+
+    /// Whether `branch` has more work than its tip, below any block of it that it rejects.
+    pub(super) fn is_outweighed_by(&self, branch: &Chain) -> bool {
+        let rejected = self.standing_dissents().filter(|it| it.ground == Ground::Rejected);
+        let cuts = rejected.map(Dissent::block).filter(|block| branch.contains(*block));
+        let end = cuts.map(|block| block.height.saturating_sub(1)).fold(branch.height(), u32::min);
+        branch
+            .ancestor(end)
+            .zip(self.tip.as_ref())
+            .is_some_and(|(end, tip)| tip.work() < end.work())
     }
 
     /// Whether its false dissents discount every one that it now has from this branch.

@@ -49,7 +49,8 @@ impl Machine {
             return false;
         }
         self.dialler.on_visit_served(self.out.now, provider);
-        self.check.on_answer(self.out.now, asked_at, statement);
+        let dialled_at = self.peers.get(&from).map_or(asked_at, |peer| peer.since);
+        self.check.on_answer(self.out.now, dialled_at, asked_at, statement);
         if let Some(latest) = &self.check.roster[provider].latest {
             self.want_header(from, latest.claim.block);
         }

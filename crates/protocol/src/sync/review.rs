@@ -61,6 +61,7 @@ impl Machine {
                     self.take_annex(provider);
                 }
                 CheckEvent::Ask(provider) => self.dialler.ask(provider),
+                CheckEvent::AskAnew(provider) => self.dialler.ask_anew(provider),
                 CheckEvent::AskMonitors if self.monitor.is_some() => {}
                 CheckEvent::AskMonitors => self.call_monitors(),
                 CheckEvent::HearingEnded { signed_at } => {

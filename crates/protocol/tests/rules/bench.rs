@@ -250,8 +250,12 @@ impl Bench {
 
     /// Lets time pass, with heartbeats.
     pub fn wait(&mut self, seconds: u64) {
+        self.wait_tenths(10 * seconds);
+    }
+
+    pub fn wait_tenths(&mut self, tenths: u64) {
         self.settle();
-        for _ in 0..10 * seconds {
+        for _ in 0..tenths {
             self.now += Duration::from_millis(100);
             self.inputs.push_back(Input::Tick);
             if self.now.as_millis().is_multiple_of(self.heartbeat.as_millis()) {

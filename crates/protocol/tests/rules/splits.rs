@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
-use kestrel_protocol::Message;
 use kestrel_protocol::limits::HEARTBEAT;
+use kestrel_protocol::{Message, Standing};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::bench::Bench;
 use crate::outages::assert_never_shows;
@@ -189,7 +192,6 @@ fn providers_whose_visits_have_ended_get_a_last_call_too() {
 
 /// The backers are heard between the splits, and both of the round's calls go into one.
 #[test]
-#[should_panic(expected = "open bug two-splits-carry-a-block")]
 fn two_splits_within_one_round_carry_no_block() {
     let mut bench = before_the_block(0);
     back(&mut bench, "a2");
@@ -197,7 +199,56 @@ fn two_splits_within_one_round_carry_no_block() {
     for second in 0..40 {
         split(&mut bench, if second == 3 { &all } else { &HONEST[..1] }, true);
         bench.wait(1);
-        assert_ne!(bench.shows(), Ok("a2"), "open bug two-splits-carry-a-block");
+        assert_ne!(bench.shows(), Ok("a2"), "after {second} s");
+    }
+}
+
+/// Splits that each leave one honest provider and no backer in reach, with gaps of so many tenths of a second.
+/// The block comes in one of the gaps.
+fn drawn_splits_carry_the_block(seed: u64, splits: u32, gaps: Range<u64>) -> bool {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut bench = before_the_block(rng.random_range(0..5));
+    bench.heartbeat = HEARTBEAT / *[2, 10].choose(&mut rng).unwrap();
+    let (block_in, is_refused) = (rng.random_range(0..splits), rng.random());
+    let all = [BACKERS.as_slice(), &HONEST].concat();
+    let shows_within = |bench: &mut Bench, tenths| {
+        (0..tenths).any(|_| {
+            bench.wait_tenths(1);
+            bench.shows() == Ok("a2")
+        })
+    };
+    let is_shown = (0..splits).any(|gap| {
+        if gap == block_in {
+            back(&mut bench, "a2");
+        }
+        let in_gap = shows_within(&mut bench, rng.random_range(gaps.clone()));
+        split(&mut bench, &HONEST[..1], is_refused);
+        let longest = *[80, 400].choose(&mut rng).unwrap();
+        let in_split = shows_within(&mut bench, rng.random_range(1..longest));
+        split(&mut bench, &all, false);
+        in_gap || in_split
+    });
+    is_shown || shows_within(&mut bench, 250)
+}
+
+#[test]
+fn no_number_of_splits_carries_a_block() {
+    let carries = |seed: &u64| drawn_splits_carry_the_block(*seed, 8, 8..30);
+    assert_eq!(Vec::from_iter((0..150).filter(carries)), []);
+}
+
+/// The honest providers are absent before the block comes, so its round would end on their refusal.
+#[test]
+fn a_block_that_slips_through_a_long_split_is_not_carried() {
+    for (phase, is_refused) in (0..5).flat_map(|phase| [(phase, true), (phase, false)]) {
+        let mut bench = before_the_block(phase);
+        split(&mut bench, &[0, 1, 2, 3], is_refused);
+        bench.reach(1..4, "a2");
+        bench.wait(25);
+        assert_eq!((bench.shows(), bench.standing(4)), (Ok("a2"), Standing::Silent));
+        back(&mut bench, "a3");
+        split(&mut bench, &HONEST[..1], is_refused);
+        assert_never_shows(&mut bench, "a3", 60);
     }
 }
 

@@ -178,12 +178,61 @@ fn a_late_provider_that_owes_its_header_does_not_vouch_for_its_tip_from_before_t
 }
 
 #[test]
-#[should_panic(expected = "open bug stuck-provider-is-excused")]
-fn a_minority_that_admits_to_lacking_a_block_which_the_node_has_shown_is_stale() {
+fn a_minority_that_admits_to_lacking_a_block_is_stale() {
+    // At `a2` the node has no header of that block.
+    for (arrival, own) in ARRIVALS.into_iter().flat_map(|it| [(it, "a2"), (it, "a6"), (it, "a7")]) {
+        let mut bench = with_one_provider_in_reach(arrival, own);
+        bench.change(0..1, |script| script.lacks = Some("a6".into()));
+        bench.stays_unsynced(120);
+        bench.syncs_once_the_rest_answer();
+    }
+}
+
+#[test]
+fn a_stuck_providers_dissent_does_not_excuse_a_frozen_one() {
     for arrival in ARRIVALS {
         let mut bench = with_one_provider_in_reach(arrival, "a6");
         bench.change(0..1, |script| script.lacks = Some("a6".into()));
-        bench.wait(30);
-        assert_eq!(bench.shows().ok(), None, "open bug stuck-provider-is-excused");
+        bench.change(1..2, |script| (script.tip, script.mute) = ("a5".into(), false));
+        bench.stays_unsynced(120);
     }
+}
+
+#[test]
+fn a_withheld_block_holds_a_node_only_until_its_one_provider_signs_as_much_work() {
+    for arrival in ARRIVALS {
+        let mut bench = with_one_provider_in_reach(arrival, "a6");
+        bench.change(0..1, |script| script.lacks = Some("a6".into()));
+        bench.stays_unsynced(30);
+        bench.fork("b", "a5", 1);
+        bench.change(0..1, |script| (script.tip, script.lacks) = ("b6".into(), None));
+        bench.wait(10);
+        assert_eq!(bench.shows(), Ok("b6"), "{arrival:?}");
+    }
+}
+
+#[test]
+fn a_withheld_block_holds_no_node_that_hears_most_of_the_roster() {
+    for arrival in ARRIVALS {
+        let mut bench = with_one_provider_in_reach(arrival, "a6");
+        bench.change(0..ROSTER, |script| {
+            (script.tip, script.lacks, script.mute) = ("a5".into(), Some("a6".into()), false);
+        });
+        bench.wait(10);
+        assert_eq!(bench.shows(), Ok("a5"), "{arrival:?}");
+    }
+}
+
+/// The rest were heard under 45 s before the round after the outage ends.
+#[test]
+fn providers_that_missed_the_round_after_an_outage_make_no_majority_with_a_stale_minority() {
+    let mut bench = Bench::synced(ROSTER);
+    bench.reach(0..1, "a5");
+    bench.reach(1..ROSTER, "a6");
+    bench.change(0..ROSTER, |script| script.mute = true);
+    bench.reach(1..ROSTER, "a20");
+    bench.wait(20);
+    bench.change(0..1, |script| script.mute = false);
+    bench.stays_unsynced(120);
+    bench.syncs_once_the_rest_answer();
 }

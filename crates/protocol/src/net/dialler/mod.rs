@@ -222,6 +222,11 @@ impl Dialler {
         self.providers.ask(provider);
     }
 
+    /// The same, even if a visit to it has only just begun.
+    pub fn ask_anew(&mut self, provider: ProviderId) {
+        self.providers.ask_anew(provider);
+    }
+
     /// A provider with a free place asks this relay to take it.
     pub fn on_invitation(&mut self, provider: ProviderId) {
         self.providers.on_invitation(provider);

@@ -25,6 +25,7 @@ use crate::{PeerId, ProviderId, Target};
 enum Summons {
     Invited,
     Asked,
+    AskedAnew,
     Starting,
 }
 
@@ -77,6 +78,10 @@ impl ProviderVisits {
         self.summon(provider, Summons::Asked);
     }
 
+    pub fn ask_anew(&mut self, provider: ProviderId) {
+        self.summon(provider, Summons::AskedAnew);
+    }
+
     pub fn on_invitation(&mut self, provider: ProviderId) {
         self.summon(provider, Summons::Invited);
     }
@@ -105,6 +110,7 @@ impl ProviderVisits {
                 Some(Summons::Asked) if !has_just_asked(view, provider) => {
                     plan.dial(Target::Provider(provider), Errand::Listen);
                 }
+                Some(Summons::AskedAnew) => plan.dial(Target::Provider(provider), Errand::Listen),
                 Some(Summons::Invited) if self.accepts_invitation(view, provider) => {
                     self.visit(view, plan, provider, Errand::Join);
                 }
