@@ -1,4 +1,4 @@
-# Deposits, labels and payment links
+# Shops and exchanges
 
 ## The problem
 
@@ -34,3 +34,18 @@ The reader of typed amounts refuses `1.234` as ambiguous, and takes `1,5`. BIP21
 A link becomes an address and an amount before it becomes an order. So orders, their hashes and their idempotency keys are as they were.
 
 The node gives a QR code as rows of modules, and not as SVG, because the page never turns a string into markup and a terminal needs modules anyway. Two unrelated scanners read it in the tests: `rqrr` from the rows, and jsQR from a screenshot of the page.
+
+## Paying many
+
+Single payments chain on their change, and the wallet stops a chain at 20, so 200 withdrawals took many blocks. Base coin needs only more outputs. Tokens are bound by the payload of 83 bytes, in which an amount takes 2 to 11.
+
+| Option | Verdict |
+|---|---|
+| A longer payload, or one amount for many outputs | Full nodes don't relay the first, and the second changes the token's rules |
+| A split, and then independent children | One can be cancelled alone. But it takes one more transaction, and a key's line has no branches, so the proof that a repeat pays nobody twice would not carry over |
+| A loop of ordinary payments | A later one can be short of funds after the first is signed, and the preview can't know the fee |
+| **A chain whose first transaction gathers all the funds** | Chosen. The later ones have fixed inputs, so the preview is exact, and they lie on the key's line as a market order's swaps do |
+
+Only the last was built. The packing leaves room for the largest change that there can be. That costs two or three payees in each transaction, and lets any copy tell from the list alone how many transactions to look for.
+
+The gate before a signature needs a transaction's parents in the wallet, so the parts are checked and signed in turn, and saved in one write. Should a later check fail, the earlier parts stand and the order gives `partly_placed`.

@@ -74,6 +74,8 @@ enum Command {
     Balance(trade::balance::Args),
     /// Pay tokens or base coin
     Send(trade::send::Args),
+    /// Pay a list of payees with one order
+    SendMany(trade::send::Many),
     /// Buy tokens with base coin
     Buy(trade::buy::Args),
     /// Sell tokens for base coin
@@ -151,6 +153,7 @@ fn main() -> ExitCode {
         Command::Label(command) => trade::label::run(command, &context),
         Command::Balance(args) => trade::balance::run(args, &context),
         Command::Send(args) => trade::send::run(args, &context),
+        Command::SendMany(args) => trade::send::many(args, &context),
         Command::Buy(args) => trade::buy::run(args, &context),
         Command::Sell(args) => trade::sell::run(args, &context),
         Command::Offer(command) => trade::offer::run(command, &context),

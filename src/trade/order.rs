@@ -179,8 +179,8 @@ fn describe(preview: &Preview) -> String {
         ("fees in all", preview.total_fee.map(|it| it.named(Asset::COIN))),
         ("to", preview.to.clone()),
     ]);
-    let warnings = warnings(&preview.advice);
-    format!("Preview, checked at {}\n{lines}{warnings}", text::block(preview.block))
+    let (payees, warnings) = (text::payees(&preview.payees), warnings(&preview.advice));
+    format!("Preview, checked at {}\n{payees}{lines}{warnings}", text::block(preview.block))
 }
 
 /// The last line of a dry run.

@@ -1,11 +1,13 @@
-//! `kestrel send`: a payment of tokens or base coin.
+//! `kestrel send` and `send-many`: payments of tokens or base coin.
+
+use std::path::PathBuf;
 
 use anyhow::ensure;
-use kestrel_wallet::api::{Options, Send, Units};
+use kestrel_wallet::api::{Options, Send, SendMany, Units};
 
-use super::link;
 use super::order::Consent;
-use crate::cli::Context;
+use super::{link, secret};
+use crate::cli::{Context, parse};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,5 +38,21 @@ pub fn run(Args { address, amount, consent }: Args, context: &Context) -> anyhow
         fee_rate,
         dry_run,
         agreed,
+    })
+}
+
+#[derive(clap::Args)]
+pub struct Many {
+    /// A file with an address and an amount on each line, such as a CSV, or - for standard input
+    #[arg(value_parser = parse::path())]
+    file: PathBuf,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+pub fn many(Many { file, consent }: Many, context: &Context) -> anyhow::Result<()> {
+    let list = secret::read_text(&file)?;
+    consent.place(context, "/v1/wallet/send-many", |Options { fee_rate, dry_run, agreed }| {
+        SendMany { payees: None, list: Some(list.to_string()), fee_rate, dry_run, agreed }
     })
 }

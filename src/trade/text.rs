@@ -2,7 +2,7 @@
 
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{
-    Activity, Deposit, LimitOrder, Listed, LiveQuote, RefusedPart, State, Units,
+    Activity, Deposit, LimitOrder, Listed, LiveQuote, Payee, RefusedPart, State, Units,
 };
 use kestrel_wallet::limits::FINAL_DEPTH;
 use kestrel_wallet::{Asset, Side, utc};
@@ -98,6 +98,7 @@ pub fn item(item: &Activity) -> String {
         ("unplaced", order.and_then(|order| some(order.unplaced))),
         ("ends", order.and_then(|order| order.ends.map(utc)).or(open_offer.and_then(end))),
         ("parts", order.and_then(|order| item_list(&order.parts))),
+        ("batch", item_list(&item.batch).filter(|_| item.batch.len() > 1)),
         ("part of", item.part_of.map(|order| format!("order {order}"))),
         ("to", item.to.as_ref().map(|to| labelled(to, &item.to_label))),
         ("label", item.label.clone()),
@@ -121,8 +122,15 @@ pub fn item(item: &Activity) -> String {
         ("offer", open_offer.and_then(|offer| offer.text.clone())),
     ];
     let deposits = item.received.iter().map(|it| ("received", Some(deposit(it))));
-    let lines = table(lines.into_iter().chain(deposits));
+    let lines = table(lines.into_iter().chain(deposits)) + &payees(&item.payees);
     format!("{} {}, {}\n{lines}", kind(item), item.id, item.utc())
+}
+
+pub fn payees(payees: &[Payee]) -> String {
+    table(payees.iter().map(|Payee { to, amount }| {
+        let asset = if to.starts_with("kst1") { Asset::TOKEN } else { Asset::COIN };
+        ("pays", Some(format!("{to}  {}", amount.named(asset))))
+    }))
 }
 
 fn deposit(Deposit { address, label, tokens, coin, .. }: &Deposit) -> String {

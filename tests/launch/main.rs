@@ -14,5 +14,6 @@ mod outside_signers;
 mod programs;
 mod replacing;
 mod replies;
+mod shops;
 mod trading;
 mod walk_through;

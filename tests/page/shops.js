@@ -71,6 +71,18 @@ export function shops(world, browser) {
     const file = { name: "labels.jsonl", mimeType: "text/plain", buffer };
     await tab.page.getByLabel("Import a BIP329 file").setInputFiles(file);
     await tab.sees("Imported: 2.");
+
+    await tab.fill({
+      Payees: `address\tamount\n${received[0].address}\t2\n${received[0].address}\t3`,
+    });
+    await tab.press("Preview the payments");
+    await tab.sees("2 payees", tab.dialog);
+    await tab.confirm("Payments sent");
+    const [batch] = (await node.call("/v1/wallet/history")).items;
+    assert.deepEqual(
+      batch.payees.map((/** @type {Payee} */ it) => it.amount),
+      ["2", "3"],
+    );
     assert.equal((await node.call(`/v1/wallet/history/${id}`)).to_label, LABEL);
     await tab.close();
   });

@@ -110,6 +110,11 @@ interface Addresses {
   coin_reused: boolean;
 }
 
+interface Payee {
+  to: string;
+  amount: Units;
+}
+
 interface Deposit {
   address: string;
   label: string | null;
@@ -133,6 +138,7 @@ interface Advice {
 }
 
 interface Preview extends Advice {
+  payees: Payee[];
   block: Block;
   tokens: Units;
   coin: Units;
@@ -152,6 +158,8 @@ interface Activity {
   label: string | null;
   to_label: string | null;
   received: Deposit[];
+  payees: Payee[];
+  batch: number[];
   kind: "receive" | "send" | "buy" | "sell" | "reattach" | "detach" | "unknown" | "order";
   state:
     | "negotiating"

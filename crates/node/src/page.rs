@@ -46,6 +46,7 @@ const FILES: &[(&str, &str)] = files![
     "unsettled.js",
     "views.css",
     "views/balance.js",
+    "views/batch.js",
     "views/book.js",
     "views/chart.js",
     "views/fields.js",

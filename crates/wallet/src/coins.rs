@@ -35,6 +35,22 @@ pub(crate) struct Spendable {
 }
 
 impl Spendable {
+    /// The change of an earlier transaction of the same order.
+    pub fn unconfirmed(outpoint: OutPoint, key: KeyId, value: u64, tokens: u64) -> Self {
+        let (recovered, confirmed, is_promised, may_be_spent) = Default::default();
+        Self {
+            outpoint,
+            key,
+            value,
+            tokens,
+            recovered,
+            confirmed,
+            chain: 1,
+            is_promised,
+            may_be_spent,
+        }
+    }
+
     /// Its tokens for a seller, or its base coin for a buyer.
     pub fn worth(&self, side: Side) -> u64 {
         if side == Side::Sell { self.tokens } else { self.value }

@@ -85,6 +85,8 @@ pub enum Error {
     BookUnknown,
     #[error("refused to sign: {0}")]
     Unsafe(String),
+    #[error("{0}")]
+    PartlyPlaced(String),
     #[error(
         "all {count} of the wallet's {} addresses have been handed out and are still unpaid or have labels; remove the label of a paid one, share one between payers, or use a second wallet",
         .kind.name()
@@ -127,6 +129,16 @@ pub enum Error {
 }
 
 impl Error {
+    /// Says in which `place` of a long input a bad value is.
+    pub(crate) fn within(mut self, place: &str) -> Self {
+        if let Self::BadRequest(cause) | Self::BadAddress(cause) | Self::BadAmount(cause) =
+            &mut self
+        {
+            *cause = format!("{place}: {cause}");
+        }
+        self
+    }
+
     pub fn code(&self) -> &'static str {
         match self {
             Self::NoWallet => "no_wallet",
@@ -153,6 +165,7 @@ impl Error {
             Self::Changed(_) => "changed",
             Self::Crossed(_) => "crossed",
             Self::Unsafe(_) => "unsafe",
+            Self::PartlyPlaced(_) => "partly_placed",
             Self::NoFreshAddress { .. } => "no_fresh_address",
             Self::NotFound(_) | Self::NoUnsignedOrder(_) => "not_found",
             Self::WrongState(_) | Self::OrderHeld(_) => "wrong_state",

@@ -137,6 +137,7 @@ impl Wallet {
         let kind =
             activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send);
         let payment = deal.filter(|_| listing.is_none());
+        let (payees, batch) = self.batches.of(id).unwrap_or_default();
         Ok(api::Activity {
             id,
             kind,
@@ -153,6 +154,8 @@ impl Wallet {
             to: activity.to.clone(),
             to_label: activity.to.as_ref().and_then(|to| self.label_of_address(to)),
             received: payment.map_or(Vec::new(), |txid| self.deposits(txid, kind)),
+            payees,
+            batch,
             label: self.labels.get(&Labelled::Item(id)),
             offer: listing.map(|(outpoint, offer)| Listed {
                 text: offer.as_ref().map(Offer::to_string),

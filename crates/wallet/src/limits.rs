@@ -125,3 +125,5 @@ pub(crate) const MAX_LABEL_CHARS: usize = 255;
 pub const MAX_LABELS_FILE_BYTES: usize = 8 << 20;
 /// A payment link, without the parameters that the wallet ignores.
 pub(crate) const MAX_LINK_BYTES: usize = 4_096;
+/// Payees of one order. Their outputs take under half of the largest standard transaction.
+pub(crate) const MAX_PAYEES: usize = 1_000;

@@ -7,7 +7,7 @@ use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Role;
-use crate::api::{Advice, Agreed, Holding, Kind, Outcome, Preview, Purpose, Units};
+use crate::api::{Advice, Agreed, Holding, Kind, Outcome, Payee, Preview, Purpose, Units};
 use crate::check::Checked;
 use crate::draft::Funded;
 use crate::error::items;
@@ -54,6 +54,8 @@ pub enum Action {
         asset: Holding,
         outputs: Vec<OutPoint>,
     },
+    /// Pays a [batch](crate::batch).
+    SendMany(Vec<Payee>),
 }
 
 impl Action {
@@ -61,7 +63,20 @@ impl Action {
     pub(crate) fn tidied(&self) -> Self {
         match self {
             Self::Send { to, amount } => Self::Send { to: tidy_address(to), amount: *amount },
+            Self::SendMany(payees) => {
+                let tidy = |payee: &Payee| Payee { to: tidy_address(&payee.to), ..*payee };
+                Self::SendMany(payees.iter().map(tidy).collect())
+            }
             other => other.clone(),
+        }
+    }
+
+    /// The addresses that a payment names.
+    fn addresses(&self) -> Vec<&str> {
+        match self {
+            Self::Send { to, .. } => vec![to],
+            Self::SendMany(payees) => payees.iter().map(|payee| payee.to.as_str()).collect(),
+            _ => Vec::new(),
         }
     }
 
@@ -78,7 +93,7 @@ impl Action {
 
     /// Whether it gives or offers something to others.
     pub(crate) fn pays(&self) -> bool {
-        matches!(self, Self::Send { .. } | Self::Sell { .. } | Self::Take(_))
+        matches!(self, Self::Send { .. } | Self::SendMany(_) | Self::Sell { .. } | Self::Take(_))
     }
 
     /// Whether it acts on an earlier item, whose coins decide what it spends.
@@ -94,7 +109,10 @@ impl Action {
     /// Whether its transaction may have no payload.
     pub(crate) fn may_be_plain(&self, network: &Network) -> bool {
         match self {
-            Self::Send { to, .. } => matches!(network.destination(to), Ok(Destination::Coin(_))),
+            Self::Send { .. } | Self::SendMany(_) => {
+                let is_coin = |to| matches!(network.destination(to), Ok(Destination::Coin(_)));
+                self.addresses().into_iter().any(is_coin)
+            }
             Self::Split { asset, .. } | Self::Merge { asset, .. } => *asset == Holding::Coin,
             Self::Sell { .. } | Self::Take(_) | Self::Reattach => false,
             Self::Migrate | Self::Cancel(_) | Self::Bump(_) => true,
@@ -137,11 +155,13 @@ impl Wallet {
     ) -> Result<Outcome, Error> {
         let (key, request) = (order.key.as_deref(), (order.action.tidied(), order.fee_rate));
         if let Some(id) = self.item_of_key(order)? {
+            self.batches.require_whole(id)?;
             return self.repeat(ledger, id, order);
         }
         let outcome = self.place_tagged(ledger, time, order, key)?;
         if let Outcome::Placed(item) = &outcome {
             self.remember(key, &request, item.id);
+            self.batches.require_whole(item.id)?;
         }
         Ok(outcome)
     }
@@ -158,6 +178,9 @@ impl Wallet {
         let elsewhere = self.items_elsewhere(key, &action, |known| {
             !action.may_only_take_back() && self.only_takes_back(known)
         })?;
+        if let (Action::SendMany(payees), [_, ..]) = (&action, &elsewhere[..]) {
+            self.require_whole_elsewhere(payees, &elsewhere)?;
+        }
         Ok(elsewhere.first().copied().or(own))
     }
 
@@ -230,7 +253,7 @@ impl Wallet {
                 order.agreed.allows(&preview, is_sweep)?;
                 let purpose =
                     order.action.purpose().filter(|_| matches!(plan.item, Item::New { .. }));
-                let id = self.sign_plan(ledger, time, plan, &checked)?;
+                let id = self.sign_order(ledger, (time, key), &order.action, plan, &checked)?;
                 if let Some((purpose, raises)) = purpose {
                     self.record(Record::Purposed { id, purpose, raises });
                 }
@@ -289,7 +312,11 @@ impl Wallet {
         action: &Action,
         key: Option<&str>,
     ) -> Result<Option<OutPoint>, Error> {
-        if let Action::Send { to, .. } = action {
+        if let Action::SendMany(payees) = action {
+            // Only this refusal says which payee's address is bad.
+            self.pack(payees)?;
+        }
+        for to in action.addresses() {
             match self.network.destination(to)? {
                 Destination::Coin(script) => self.require_no_untagged_payment(key, &script)?,
                 Destination::Tokens(owner) => {
@@ -341,7 +368,8 @@ impl Wallet {
             Some((tokens, price)) => (-i128::from(tokens.0), price.into()),
             None => (checked.net.tokens, checked.net.coin + i128::from(fee)),
         };
-        let (tokens, coin) = (Units(tokens), Units(coin));
+        let (later, fee) = (plan.later.net, fee + plan.later.fee);
+        let (tokens, coin) = (Units(tokens + later.tokens), Units(coin + later.coin));
         let is_trade = matches!(action, Action::Sell { .. } | Action::Take(_));
         let mut preview = Preview {
             fee_rate: rate as f64 / 1000.0,
@@ -365,8 +393,28 @@ impl Wallet {
             preview.total_fee =
                 self.fees_with_children(*id).map(|paid| Units(paid + i128::from(fee)));
         }
+        if let Action::SendMany(payees) = action.tidied() {
+            preview.payees = payees;
+        }
         preview.agreed.stops.clone_from(&plan.stops);
         preview
+    }
+
+    /// Signs an order's transaction, and any that follow it.
+    pub(crate) fn sign_order(
+        &mut self,
+        ledger: &dyn Ledger,
+        (time, key): (u64, Option<&str>),
+        action: &Action,
+        plan: Plan,
+        checked: &Checked,
+    ) -> Result<u64, Error> {
+        let later = (plan.later.clone(), plan.funded.rate);
+        let id = self.sign_plan(ledger, time, plan, checked)?;
+        if let Action::SendMany(payees) = action.tidied() {
+            self.complete_batch(ledger, (time, key), id, &payees, later);
+        }
+        Ok(id)
     }
 
     pub(crate) fn sign_plan(

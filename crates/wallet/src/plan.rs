@@ -1,10 +1,11 @@
 //! The transaction that each new order needs, with its coins chosen.
 
-use bitcoin::{OutPoint, ScriptBuf};
+use bitcoin::{OutPoint, ScriptBuf, TxOut};
 use kestrel_ledger::{Payload, RECOVERY_BLOCKS, SpendProof, Tokens};
 
 use crate::activity::Role;
 use crate::api::{Kind, Units};
+use crate::batch::Later;
 use crate::check::Net;
 use crate::coins::{Coins, Funds};
 use crate::draft::{Draft, Fee, Funded, INPUT_VBYTES, output};
@@ -29,13 +30,14 @@ pub(crate) struct Plan {
     /// Other items that can't be mined if this is.
     pub stops: Vec<u64>,
     pub warnings: Vec<String>,
+    pub later: Later,
 }
 
 impl Plan {
     /// A plan that may cost nothing but its fee.
     pub fn of(item: Item, role: Role, funded: Funded) -> Self {
-        let (least, offer, is_sweep, stops, warnings) = Default::default();
-        Self { item, role, funded, least, offer, ends: None, is_sweep, stops, warnings }
+        let (least, offer, is_sweep, stops, warnings, later) = Default::default();
+        Self { item, role, funded, least, offer, ends: None, is_sweep, stops, warnings, later }
     }
 
     pub fn new(kind: Kind, to: Option<String>, funded: Funded, tokens: i128, coin: i128) -> Self {
@@ -57,6 +59,7 @@ impl Wallet {
                 Destination::Tokens(owner) => self.plan_tokens(owner, *amount, fee),
                 Destination::Coin(script) => self.plan_coin(script, to, *amount, fee),
             },
+            Action::SendMany(payees) => self.plan_batch(payees, fee),
             Action::Sell { tokens, price, seconds } => {
                 let ends = seconds.map(|seconds| end_after(time, seconds)).transpose()?;
                 let lot = (amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?);
@@ -75,6 +78,17 @@ impl Wallet {
         }
     }
 
+    pub(crate) fn carrier_for(&self, to: &kestrel_ledger::Owner) -> TxOut {
+        output(self.network.dust_for(to.script()).max(self.network.dust), to.script().into())
+    }
+
+    pub(crate) fn coin_payment(&self, script: ScriptBuf, units: Units) -> Result<TxOut, Error> {
+        let (value, least) = (amount(units, MAX_COIN)?, self.network.dust_for(&script));
+        (value >= least).then(|| output(value, script)).ok_or_else(|| {
+            Error::BadAmount(format!("full nodes relay no payment of under {}", coin(least)))
+        })
+    }
+
     fn plan_tokens(
         &self,
         to: kestrel_ledger::Owner,
@@ -84,9 +98,9 @@ impl Wallet {
         let funds = self.funds();
         let all = funds.tokens.iter().map(|output| output.tokens).sum::<u64>().max(1);
         let tokens = units.map_or(Ok(all), |units| amount(units, u64::MAX))?;
-        let carrier = self.network.dust_for(to.script()).max(self.network.dust);
         let mut draft = Draft::default();
-        draft.pay_tokens(output(carrier, to.script().into()), tokens);
+        draft.pay_tokens(self.carrier_for(&to), tokens);
+        let carrier = draft.outputs[0].value.to_sat();
         self.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
         let funded = self.fund(draft, funds.coin, fee)?;
         Ok(Plan::new(
@@ -105,18 +119,11 @@ impl Wallet {
         units: Option<Units>,
         fee: Fee,
     ) -> Result<Plan, Error> {
-        let (mut coins, least) = (self.funds().coin, self.network.dust_for(&script));
-        let mut draft = Draft { outputs: vec![output(0, script)], ..Draft::default() };
+        let mut coins = self.funds().coin;
+        let mut draft = Draft { outputs: vec![output(0, script.clone())], ..Draft::default() };
         let (value, funded) = if let Some(units) = units {
-            let value = amount(units, MAX_COIN)?;
-            if value < least {
-                return Err(Error::BadAmount(format!(
-                    "full nodes relay no payment of under {}",
-                    coin(least)
-                )));
-            }
-            draft.outputs[0].value = bitcoin::Amount::from_sat(value);
-            (value, self.fund(draft, coins, fee)?)
+            draft.outputs[0] = self.coin_payment(script, units)?;
+            (draft.outputs[0].value.to_sat(), self.fund(draft, coins, fee)?)
         } else {
             coins.retain(|coin| {
                 coin.value > fee.of(INPUT_VBYTES) || Some(coin.outpoint) == fee.key_coin

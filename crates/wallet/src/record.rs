@@ -228,6 +228,7 @@ pub(crate) enum Record {
         subject: crate::labels::Labelled,
         text: crate::labels::Text,
     },
+    Batched(crate::batch::Batch),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -140,16 +140,8 @@ impl Wallet {
             check_own_inputs(draft.inputs.len() - 1)?;
         }
         funds.retain(|output| draft.spends().all(|from| from != output.outpoint));
-        let made = |vout, branch, value, tokens| Spendable {
-            outpoint: made_up(vout),
-            key: self.keys.next(branch),
-            value,
-            tokens,
-            recovered: false,
-            confirmed: false,
-            chain: 1,
-            is_promised: false,
-            may_be_spent: false,
+        let made = |vout, branch, value, tokens| {
+            Spendable::unconfirmed(made_up(vout), self.keys.next(branch), value, tokens)
         };
         funds.coin.push(made(2 * nth, Branch::CoinChange, change, 0));
         if token_change > 0 {
@@ -191,6 +183,6 @@ impl Wallet {
 }
 
 /// An output of a swap that is only rehearsed.
-fn made_up(vout: u32) -> OutPoint {
+pub(crate) fn made_up(vout: u32) -> OutPoint {
     OutPoint::new(bitcoin::Txid::all_zeros(), vout)
 }

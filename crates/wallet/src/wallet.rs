@@ -7,6 +7,7 @@ use bitcoin::bip32::Xpub;
 
 use crate::activity::{Activities, Activity};
 use crate::api::{Change, Info};
+use crate::batch::Batches;
 use crate::copies::Copies;
 use crate::custody::Custody;
 use crate::descriptor;
@@ -47,6 +48,7 @@ pub struct Wallet {
     pub(crate) entries: Entries,
     pub(crate) reading: Reading,
     pub(crate) activities: Activities,
+    pub(crate) batches: Batches,
     pub(crate) labels: Labels,
     pub(crate) postings: Postings,
     pub(crate) limit_orders: LimitOrders,
@@ -192,6 +194,7 @@ impl Wallet {
             keys: Keychain::new(public, network.ring_keys, network.far_keys),
             graph: Graph::default(),
             activities: Activities::default(),
+            batches: Batches::default(),
             labels: Labels::default(),
             postings: Postings::default(),
             limit_orders: LimitOrders::default(),
@@ -354,6 +357,7 @@ impl Wallet {
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
             Record::Prepared(prepared) => self.waiting.push(*prepared),
             Record::Unprepared(number) => self.waiting.remove(number)?,
+            Record::Batched(batch) => self.batches.insert(batch)?,
             Record::Labelled { subject, text } => self.labels.set(subject, text),
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {

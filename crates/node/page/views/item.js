@@ -10,6 +10,7 @@ import { review } from "../review.js";
 import { canTrade, itemFeed } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, copyable, facts, field, form, unknown } from "../widgets.js";
+import { payeeList } from "./batch.js";
 import { itemLabelForm, labelled } from "./labels.js";
 import { askChange } from "./quotes.js";
 import { describeState, FINAL_DEPTH, figures, timeOf, titleOf } from "./states.js";
@@ -60,6 +61,11 @@ function details(item, task) {
       ["Fee raised by", item.raised_by.length > 0 && item.raised_by.map(link)],
       ["Label", item.label && h("bdi.label", {}, item.label)],
       ["To", item.to && labelled(item.to, item.to_label)],
+      ["Pays", payeeList(item.payees)],
+      [
+        "One order with",
+        item.batch.length > 1 && item.batch.filter((id) => id !== item.id).map(link),
+      ],
       ["Received", item.received.length > 0 && item.received.map(deposit)],
       ["Ends", item.state === "negotiating" && item.expires !== null && dateTime(item.expires)],
       ...(offer?.ends && item.state === "signed" ? ending(offer.ends, offer.end_held_by ?? 0) : []),

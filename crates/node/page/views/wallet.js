@@ -20,6 +20,7 @@ import {
   submitButton,
   unknown,
 } from "../widgets.js";
+import { batchCard } from "./batch.js";
 import { labelsCard } from "./labels.js";
 import { outputsCard } from "./outputs.js";
 import { quotesCard } from "./quotes.js";
@@ -48,6 +49,7 @@ export function walletView() {
       ? unsignedCard((item) => showReceipt({ title: "Order placed", items: [item] }))
       : [urgentFirst, quotesCard()],
     outputsCard(),
+    batchCard(),
     backup(info),
     labelsCard(),
     descriptorsCard(info),

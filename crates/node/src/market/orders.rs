@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use kestrel_market::BestRows;
 use kestrel_wallet::api::{
-    Merge, Options, Outcome, Placement, Sell, Send, Split, Take, UnsignedOrder,
+    Merge, Options, Outcome, Placement, Sell, Send, SendMany, Split, Take, UnsignedOrder,
 };
 use kestrel_wallet::{Action, Order, Side, Terms};
 use tokio::time::timeout;
@@ -24,6 +24,7 @@ use crate::wallet::{Body, Keyed, Refusal, bad_request, idempotency_key};
 pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new()
         .routes(routes!(send))
+        .routes(routes!(send_many))
         .routes(routes!(sell))
         .routes(routes!(take))
         .routes(routes!(reattach))
@@ -116,6 +117,19 @@ async fn send(desk: Desk, Body(body): Body<Send>) -> Result<Placed, ApiError> {
         Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },
     )
     .await
+}
+
+/// Pays many payees with one order. It may take several transactions, and the reply is the first one's item.
+#[utoipa::path(post, path = "/v1/wallet/send-many", tag = "wallet", request_body = SendMany, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), (status = ACCEPTED, body = UnsignedOrder), Refusal))]
+async fn send_many(desk: Desk, Body(body): Body<SendMany>) -> Result<Placed, ApiError> {
+    let SendMany { payees, list, fee_rate, dry_run, agreed } = body;
+    let payees = match (payees, list) {
+        (Some(payees), None) => payees,
+        (None, Some(list)) => desk.market.0.purse.network().read_payees(&list)?,
+        _ => return Err(bad_request("give either `payees` or `list`")),
+    };
+    desk.place(Action::SendMany(payees), Options { fee_rate, dry_run, agreed }).await
 }
 
 /// Sets tokens apart and signs a standing offer of them. The signature never expires.

@@ -29,7 +29,7 @@ impl From<Error> for ApiError {
             | KeyUsedElsewhere(_) | KeyUnverifiable(_) | KeyUndecided(_) | KeyExpired => {
                 StatusCode::CONFLICT
             }
-            NoFreshAddress { .. } | Crossed(_) | StalePsbt(_) | OtherOrder(_) => {
+            NoFreshAddress { .. } | Crossed(_) | StalePsbt(_) | OtherOrder(_) | PartlyPlaced(_) => {
                 StatusCode::CONFLICT
             }
             EventsExpired => StatusCode::GONE,

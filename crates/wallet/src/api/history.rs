@@ -5,7 +5,7 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Block, Cursor, Deposit, Units};
+use super::{Block, Cursor, Deposit, Payee, Units};
 use crate::Side;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -88,6 +88,12 @@ pub struct Activity {
     /// What it pays to the wallet's addresses, change aside. One transaction may pay several.
     #[serde(default)]
     pub received: Vec<Deposit>,
+    /// Whom it pays, if it is part of an order for many payees that was placed on this node.
+    #[serde(default)]
+    pub payees: Vec<Payee>,
+    /// All the items of that order, first to last.
+    #[serde(default)]
+    pub batch: Vec<u64>,
     /// The item's own label.
     pub label: Option<String>,
     pub offer: Option<Listed>,

@@ -5,7 +5,7 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Activity, Block, Holding, Units};
+use super::{Activity, Block, Holding, Payee, Units};
 use crate::PreviewKey;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -195,6 +195,9 @@ pub struct Preview {
     pub fee: Units,
     pub fee_rate: f64,
     pub to: Option<String>,
+    /// For an order that pays many, each payee as the node has read it.
+    #[serde(default)]
+    pub payees: Vec<Payee>,
     #[serde(flatten)]
     pub advice: Advice,
     /// Pass this back with the order, so that it does no worse than this preview.
@@ -229,6 +232,7 @@ impl Preview {
             fee,
             fee_rate: 1.0,
             to,
+            payees: Vec::new(),
             advice,
             agreed,
             key: Some(PreviewKey::default()),

@@ -1,10 +1,10 @@
-//! Deposits, labels and payment links.
+//! Deposits, labels, payment links and batches.
 
 use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{AddressKind, Units};
+use super::{AddressKind, Agreed, Units};
 
 /// An output that pays one of the wallet's addresses. It has moved only if its item is `confirmed` or `final`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -77,4 +77,26 @@ pub struct PaymentLink {
     /// The rows of the link's QR code with its margin, in which `1` is dark and `0` light. Null if the
     /// link is too long for one.
     pub qr: Option<Vec<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Payee {
+    /// A token address is paid tokens, and a base-coin address base coin.
+    pub to: String,
+    pub amount: Units,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SendMany {
+    /// Up to 1,000. Give this or `list`.
+    pub payees: Option<Vec<Payee>>,
+    /// Lines of an address and an amount in whole tokens or coins, as a spreadsheet saves them.
+    pub list: Option<String>,
+    pub fee_rate: Option<f64>,
+    #[serde(default)]
+    pub dry_run: bool,
+    #[serde(default)]
+    pub agreed: Agreed,
 }

@@ -254,7 +254,13 @@ impl Wallet {
                     .action
                     .purpose()
                     .filter(|_| matches!(plan, Plan { item: Item::New { .. }, .. }));
-                let id = self.sign_plan(ledger, time, plan, &checked)?;
+                let id = self.sign_order(
+                    ledger,
+                    (time, order.key.as_deref()),
+                    &order.action,
+                    plan,
+                    &checked,
+                )?;
                 if let Some((purpose, raises)) = purpose {
                     self.record(Record::Purposed { id, purpose, raises });
                 }

@@ -168,6 +168,7 @@ impl Prepared {
     ) -> UnsignedOrder {
         let title = match self.action.0 {
             Action::Send { .. } => "payment".into(),
+            Action::SendMany(ref payees) => format!("payment to a list of {}", payees.len()),
             Action::Sell { .. } => "offer".into(),
             Action::Take(_) => "purchase".into(),
             Action::Reattach => "recovery".into(),

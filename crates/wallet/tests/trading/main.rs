@@ -3,6 +3,7 @@
 mod addresses;
 mod ancestors;
 mod annexes;
+mod batches;
 mod cancelling;
 mod chains;
 mod changes;

@@ -1,0 +1,199 @@
+//! One order that pays many payees.
+
+use bitcoin::bech32::{Hrp, segwit};
+use kestrel_wallet::api::{Activity, Outcome, Payee, Placement, Preview, State, Units};
+use kestrel_wallet::{Action, Destination, Error, Order};
+
+use crate::trader::Trader;
+use crate::world::World;
+
+fn exchange() -> (World, Trader) {
+    let mut world = World::new();
+    let mut exchange = Trader::new(&mut world, 1);
+    let to = exchange.wallet.receive(true);
+    for _ in 0..2 {
+        world.pay(&to.token_script, 546, 30_000);
+        world.pay(&to.coin_script, 200_000, 0);
+    }
+    world.mine(1);
+    exchange.sync(&mut world);
+    (world, exchange)
+}
+
+/// Strangers, of whom the nth gets 200 + n tokens or 1,000 + n base units.
+fn payees(payer: &mut Trader, count: u32, gets_tokens: fn(u32) -> bool) -> Vec<Payee> {
+    let (coin, ..) = segwit::decode(&payer.wallet.receive(false).coin_address).unwrap();
+    let payee = |nth: u32| {
+        let (prefix, least) =
+            if gets_tokens(nth) { (Hrp::parse_unchecked("kst"), 200) } else { (coin, 1_000) };
+        let to = segwit::encode_v1(prefix, blake3::hash(&nth.to_le_bytes()).as_bytes()).unwrap();
+        Payee { to, amount: Units((least + nth).into()) }
+    };
+    (0..count).map(payee).collect()
+}
+
+fn previewed(world: &World, payer: &mut Trader, payees: &[Payee]) -> (Order, Preview) {
+    let order = Order { fee_rate: Some(2.0), ..Action::SendMany(payees.into()).into() };
+    let outcome = payer.wallet.place(&world.shown(), 0, &Order { dry_run: true, ..order.clone() });
+    let Outcome::Preview(preview) = outcome.unwrap() else { panic!("a dry run has placed it") };
+    (Order { key: preview.key.map(String::from), agreed: preview.agreed.clone(), ..order }, preview)
+}
+
+fn times_paid(world: &World, payees: &[Payee]) -> Vec<usize> {
+    let count = |payee: &Payee| match world.network.destination(&payee.to).unwrap() {
+        Destination::Tokens(owner) => world.payments_to(owner.script()),
+        Destination::Coin(script) => world.payments_to(&script),
+    };
+    payees.iter().map(count).collect()
+}
+
+#[test]
+fn two_hundred_payees_are_paid_in_one_block_for_what_the_preview_said() {
+    let mixes: [fn(u32) -> bool; 4] = [|_| true, |_| false, |nth| nth % 2 == 0, |nth| nth > 150];
+    for gets_tokens in mixes {
+        let (mut world, mut payer) = exchange();
+        let mut customer = Trader::new(&mut world, 2);
+        let mut payees = payees(&mut payer, 198, gets_tokens);
+        for trader in [&mut payer, &mut customer] {
+            payees.push(Payee { to: trader.wallet.receive(true).token_address, amount: Units(77) });
+        }
+        let (order, preview) = previewed(&world, &mut payer, &payees);
+        let first = payer.place(&mut world, order.clone());
+        payer.restart(&world);
+        assert_eq!(payer.place(&mut world, order).id, first.id);
+        world.mine(1);
+        payer.sync(&mut world);
+        customer.sync(&mut world);
+
+        let parts =
+            Vec::from_iter(first.batch.iter().map(|&id| payer.wallet.activity(id).unwrap()));
+        assert!(parts.iter().all(|part| part.state == State::Confirmed));
+        assert_eq!(Vec::from_iter(parts.iter().flat_map(|part| part.payees.clone())), payees);
+        assert_eq!(times_paid(&world, &payees), [1; 200]);
+        let held = (60_000 + preview.tokens.0, 401_092 + preview.coin.0 - preview.fee.0);
+        let balance = payer.balance(&world);
+        assert_eq!((balance.tokens.total.0, balance.coin.total.unwrap().0), held);
+        payer.audit(&mut world);
+        assert_eq!(customer.audit(&mut world).0, 77);
+    }
+}
+
+#[test]
+fn a_batch_can_pay_out_every_token() {
+    let (mut world, mut payer) = exchange();
+    let all =
+        payees(&mut payer, 60, |_| true).into_iter().map(|it| Payee { amount: Units(1_000), ..it });
+    payer.place(&mut world, Action::SendMany(all.collect()));
+    world.mine(1);
+    payer.sync(&mut world);
+    assert_eq!(payer.audit(&mut world).0, 0);
+}
+
+#[test]
+fn a_copy_pays_nobody_twice_and_does_not_call_half_a_batch_placed() {
+    let (mut world, mut payer) = exchange();
+    let payees = payees(&mut payer, 50, |_| true);
+    let (order, _) = previewed(&world, &mut payer, &payees);
+    let (mut eager, mut late) = (payer.copied(&world), payer.copied(&world));
+    let first = payer.place(&mut world, order.clone());
+    eager.sync(&mut world);
+    let rival = eager.order(&mut world, Order { fee_rate: Some(1.0), ..order.clone() });
+    assert!(rival.unwrap().rejected.is_some(), "both spend the key's coin");
+
+    world.mine_only(vec![world.transaction(first.txid.unwrap()).unwrap().clone()]);
+    late.sync(&mut world);
+    let refusal = late.order(&mut world, order.clone()).unwrap_err();
+    let paid = format!("only the first {} payees", first.payees.len());
+    assert!(matches!(&refusal, Error::PartlyPlaced(why) if why.contains(&paid)), "{refusal}");
+    world.mine(1);
+    for copy in [&mut payer, &mut eager, &mut late] {
+        copy.sync(&mut world);
+        assert_eq!(copy.place(&mut world, order.clone()).txid, first.txid);
+    }
+    world.mine(1);
+    assert_eq!(times_paid(&world, &payees), [1; 50]);
+}
+
+#[test]
+fn a_cancellation_stops_the_later_payees_and_a_bump_stops_none() {
+    for cancels in [true, false] {
+        let (mut world, mut payer) = exchange();
+        let payees = payees(&mut payer, 50, |_| true);
+        let Activity { batch, payees: first, .. } =
+            payer.place(&mut world, Action::SendMany(payees.clone()));
+        let mut order =
+            Order::from(if cancels { Action::Cancel(batch[1]) } else { Action::Bump(batch[0]) });
+        order.agreed.stops = batch[2..].into();
+        payer.place(&mut world, order);
+        world.mine(1);
+        payer.sync(&mut world);
+        let expected = (0..50).map(|nth| usize::from(!cancels || nth < first.len()));
+        assert_eq!(times_paid(&world, &payees), Vec::from_iter(expected));
+        payer.audit(&mut world);
+    }
+}
+
+#[test]
+fn a_batch_with_any_fault_signs_nothing() {
+    let (mut world, mut payer) = exchange();
+    let (all, before) = (payees(&mut payer, 1_001, |_| true), payer.items());
+    let mut mistyped = all[..100].to_vec();
+    mistyped[99].to.pop();
+    let small = all[..900].iter().map(|it| Payee { amount: Units(1), ..it.clone() }).collect();
+    for (payees, cause) in [
+        (mistyped, "payee 100"),
+        (small, "too long a chain"),
+        (all[..250].to_vec(), "60000"),
+        (all, "1 to 1000"),
+        (Vec::new(), "1 to 1000"),
+    ] {
+        let refusal = payer.order(&mut world, Action::SendMany(payees)).unwrap_err();
+        assert!(refusal.to_string().contains(cause), "{refusal}");
+    }
+    // The coin covers the first transaction's fee, and not the others'.
+    let dear = Order {
+        fee_rate: Some(200.0),
+        ..Action::SendMany(payees(&mut payer, 100, |_| true)).into()
+    };
+    assert!(matches!(payer.order(&mut world, dear), Err(Error::InsufficientCoin { .. })));
+    assert_eq!(payer.items(), before);
+}
+
+#[test]
+fn a_watch_only_wallet_prepares_only_a_batch_of_one_transaction() {
+    let (mut world, mut payer) = exchange();
+    let (payees, mut watcher) = (payees(&mut payer, 50, |_| true), payer.watched(&mut world));
+    let mut prepare = |payees: &[Payee]| {
+        let order = Action::SendMany(payees.into()).into();
+        watcher.wallet.place_or_prepare(&world.shown(), 0, &order, true)
+    };
+    let refusal = prepare(&payees).unwrap_err().to_string();
+    assert!(refusal.contains("only the first 20"), "{refusal}");
+    assert!(matches!(prepare(&payees[..20]), Ok(Placement::Unsigned(_))));
+}
+
+#[test]
+fn a_list_is_read_as_spreadsheets_save_it() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false).coin_address;
+    for list in [
+        format!("\u{feff}address,amount\r\n{to},1.5\r\n,\r\n"),
+        format!("{to};1,5"),
+        format!("\"{to}\",\"1,5\"\r"),
+        format!("\n {to}\t1.50 coin\n"),
+        format!("{to} 1,5"),
+    ] {
+        let expected = vec![Payee { to: to.clone(), amount: Units(150_000_000) }];
+        assert_eq!(world.network.read_payees(&list), Ok(expected), "{list}");
+    }
+    for line in [
+        format!("{to},1,5"),
+        format!("{to} 1 500"),
+        format!("{to};1,500"),
+        format!("5,{to}"),
+        to.clone(),
+    ] {
+        let refusal = world.network.read_payees(&format!("{to},1\r\n{line}")).unwrap_err();
+        assert!(refusal.to_string().contains("line 2"), "{refusal}");
+    }
+}

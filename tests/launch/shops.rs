@@ -1,0 +1,36 @@
+//! An exchange's withdrawals, within a real full node's limits on payloads and chains.
+
+use bitcoin::bech32::{Hrp, segwit};
+
+use crate::base::Base;
+use crate::programs::eventually;
+use crate::replacing::mempool;
+use crate::trading::{Node, launch};
+
+#[test]
+fn one_order_pays_two_hundred_payees_in_one_block() {
+    let (base, folder) = (&Base::litecoind(), tempfile::tempdir().unwrap());
+    let _providers = launch(folder.path(), base);
+    let [exchange, customer] =
+        ["exchange", "customer"].map(|name| Node::start(folder.path(), base, name, "node"));
+    exchange.at_tip("status");
+    exchange.run("wallet restore launch/issuer.words --no-passphrase").unwrap();
+    customer.at_tip("status");
+    customer.run("wallet create --no-passphrase").unwrap();
+    let to = customer.run("receive").unwrap()["token_address"].as_str().unwrap().to_owned();
+    let others =
+        (1..200).map(|nth| segwit::encode_v1(Hrp::parse_unchecked("kst"), &[nth; 32]).unwrap());
+    let list = String::from_iter(others.chain([to.clone()]).map(|to| to + ",4000\r\n"));
+    std::fs::write(folder.path().join("payees.csv"), list).unwrap();
+
+    exchange.tokens();
+    let batch = exchange.run("send-many payees.csv --yes").unwrap()["batch"].take();
+    let parts = batch.as_array().unwrap();
+    eventually(|| {
+        let held = mempool(base).len();
+        (held == parts.len()).then_some(()).ok_or(format!("the mempool holds {held} of {batch}"))
+    });
+    base.mine(1);
+    assert_eq!([&exchange.tokens()["total"], &customer.tokens()["total"]], ["200000", "4000"]);
+    assert_eq!(customer.at_tip("history")["items"][0]["received"][0]["address"], to);
+}
