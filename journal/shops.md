@@ -49,3 +49,8 @@ Single payments chain on their change, and the wallet stops a chain at 20, so 20
 Only the last was built. The packing leaves room for the largest change that there can be. That costs two or three payees in each transaction, and lets any copy tell from the list alone how many transactions to look for.
 
 The gate before a signature needs a transaction's parents in the wallet, so the parts are checked and signed in turn, and saved in one write. Should a later check fail, the earlier parts stand and the order gives `partly_placed`.
+
+## Unmined payments
+
+A look-up takes `&self`, so it can't make a fact, and no balance or item can come to rest on it. It goes by txid, because the txid then vouches for the bytes. A look-up by address would spare the payer a step,
+but any one provider could then make up a payment of any size.

@@ -85,6 +85,8 @@ enum Command {
     Offer(trade::offer::Command),
     /// Show payments and swaps, with their depth
     History(trade::history::Args),
+    /// Look up an incoming payment that is not yet mined
+    Unmined(trade::unmined::Args),
     /// Raise the fee of something that is not yet confirmed
     Bump(trade::history::Amend),
     /// Withdraw an offer, or try to stop something that is not yet confirmed
@@ -158,6 +160,7 @@ fn main() -> ExitCode {
         Command::Sell(args) => trade::sell::run(args, &context),
         Command::Offer(command) => trade::offer::run(command, &context),
         Command::History(args) => trade::history::run(args, &context),
+        Command::Unmined(args) => trade::unmined::run(args, &context),
         Command::Bump(amend) => amend.run("bump", &context),
         Command::Cancel(amend) => amend.run("cancel", &context),
         Command::Outputs(args) => trade::outputs::run(args, &context),

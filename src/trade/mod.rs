@@ -20,4 +20,5 @@ pub mod sell;
 pub mod send;
 pub mod signer;
 mod text;
+pub mod unmined;
 pub mod wallet;

@@ -133,7 +133,7 @@ pub fn payees(payees: &[Payee]) -> String {
     }))
 }
 
-fn deposit(Deposit { address, label, tokens, coin, .. }: &Deposit) -> String {
+pub fn deposit(Deposit { address, label, tokens, coin, .. }: &Deposit) -> String {
     let amount = match tokens {
         Some(Units(0)) => change(Some(*coin), Asset::COIN),
         _ => change(*tokens, Asset::TOKEN),

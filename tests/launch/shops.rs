@@ -30,6 +30,22 @@ fn one_order_pays_two_hundred_payees_in_one_block() {
         let held = mempool(base).len();
         (held == parts.len()).then_some(()).ok_or(format!("the mempool holds {held} of {batch}"))
     });
+    let txid = exchange.run(&format!("history {}", parts.last().unwrap())).unwrap()["txid"].take();
+    let look_up = |txid: &str| {
+        eventually(|| {
+            let found = customer.run(&format!("unmined {txid}"))?;
+            (found["answered"] == 2).then_some(found.clone()).ok_or(found.to_string())
+        })
+    };
+    let (found, absent) = (look_up(txid.as_str().unwrap()), look_up(&"ab".repeat(32)));
+    assert_eq!([&found["held_by"], &absent["held_by"]], [2, 0]);
+    assert_eq!(
+        [&found["unverified"][0]["tokens"], &found["unverified"][0]["address"]],
+        ["4000", &to]
+    );
+    let held = customer.tokens();
+    assert_eq!([&held["total"], &held["pending"]], ["0", "0"]);
+
     base.mine(1);
     assert_eq!([&exchange.tokens()["total"], &customer.tokens()["total"]], ["200000", "4000"]);
     assert_eq!(customer.at_tip("history")["items"][0]["received"][0]["address"], to);

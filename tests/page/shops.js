@@ -84,6 +84,19 @@ export function shops(world, browser) {
       ["2", "3"],
     );
     assert.equal((await node.call(`/v1/wallet/history/${id}`)).to_label, LABEL);
+
+    await tab.visit("Trade");
+    await tab.order("Receive");
+    await tab.page.getByText("Look up a payment").click();
+    await tab.fill({ "Transaction id, from the payer": "ab".repeat(32) });
+    // The demo mines too soon for a real payment to stay unmined.
+    await tab.page.route("**/v1/wallet/unmined?*", async (route) => {
+      const real = await (await route.fetch()).json();
+      return route.fulfill({ json: { ...real, unverified: received } });
+    });
+    await tab.press("Look it up");
+    await tab.sees("Unverified.", tab.dialog);
+    await tab.sees(LABEL, tab.dialog);
     await tab.close();
   });
 }

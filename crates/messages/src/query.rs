@@ -57,6 +57,8 @@ pub enum Query {
     StaleTips,
     /// An offer's raw [`Ending`](crate::Ending), to send when it is due. `Accepted` says that it is on disk.
     Keep(Vec<u8>),
+    /// A transaction in the mempool.
+    Unmined(Txid),
 }
 
 impl Query {
@@ -109,6 +111,8 @@ pub enum Answer {
     Block(Bytes),
     /// The [highest](crate::highest_tips) of them.
     StaleTips(Vec<BlockId>),
+    /// It has no witnesses. None if the full node does not have it.
+    Unmined(Option<Vec<u8>>),
 }
 
 /// A query that a driver is to send.

@@ -122,6 +122,14 @@ interface Deposit {
   coin: Units;
 }
 
+interface Unmined {
+  unverified: Deposit[] | null;
+  warning: string;
+  answered: number;
+  held_by: number;
+  item: number | null;
+}
+
 interface PaymentLink {
   link: string;
   address: string;

@@ -214,6 +214,8 @@ pub const API_BODY_BYTES: usize = 256 << 10;
 pub const PSBT_BODY_BYTES: usize = 2 << 20;
 /// Escaping the quotes of a file of labels can at most double it.
 pub const LABELS_BODY_BYTES: usize = 2 * kestrel_wallet::limits::MAX_LABELS_FILE_BYTES;
+/// How long a look-up of an unmined transaction waits for each provider.
+pub const UNMINED_WAIT: Duration = Duration::from_secs(5);
 /// A request's line and headers. A query for 500 balances takes 36 KB.
 pub const API_HEAD_BYTES: usize = 64 << 10;
 pub const API_CONNECTIONS: usize = 512;

@@ -66,6 +66,7 @@ const FILES: &[(&str, &str)] = files![
     "views/standings.js",
     "views/states.js",
     "views/ticket.js",
+    "views/unmined.js",
     "views/unsigned.js",
     "views/wallet.js",
     "views/welcome.js",

@@ -190,6 +190,7 @@ impl Caller {
             Query::Ancestors { wanted, block } => {
                 self.ancestors(Ancestors::new(&wanted, block)).await
             }
+            Query::Unmined(txid) => self.unmined(txid).await,
             Query::StaleTips => self.stale_tips().await.map(Answer::StaleTips),
             Query::Tags(owners) => {
                 self.can_judge().then_some(())?;
@@ -369,6 +370,16 @@ impl Caller {
             Indexed::new(&desk.base.raw_block(hash).ok()?, desk.mark).map(Arc::new)
         };
         self.cached(&self.desk.blocks, hash, index).await
+    }
+
+    async fn unmined(&self, txid: bitcoin::Txid) -> Option<Answer> {
+        let read = move |desk: &Desk| {
+            let Some(raw) = desk.base.pending(&[txid]).ok()?.pop()? else { return Some(None) };
+            let mut tx: bitcoin::Transaction = bitcoin::consensus::deserialize(&raw).ok()?;
+            tx.input.iter_mut().for_each(|input| input.witness.clear());
+            Some(Some(bitcoin::consensus::serialize(&tx)))
+        };
+        self.in_turn(&self.desk.indexing, read).await.map(Answer::Unmined)
     }
 
     async fn stale_tips(&self) -> Option<Vec<BlockId>> {

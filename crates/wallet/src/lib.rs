@@ -81,6 +81,7 @@ mod tags;
 mod terms;
 mod ties;
 pub mod typed;
+mod unmined;
 mod verdicts;
 mod versions;
 mod view;

@@ -83,7 +83,7 @@ function details(item, task) {
 }
 
 /** @param {Deposit} deposit */
-function deposit({ address, label, tokens, coin }) {
+export function deposit({ address, label, tokens, coin }) {
   const sum = tokens === "0" ? change(coin, "coin") : change(tokens, "token");
   return h("div", {}, sum, " at ", labelled(address, label));
 }

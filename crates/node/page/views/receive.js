@@ -6,6 +6,7 @@ import { feeds } from "../state.js";
 import { Task } from "../task.js";
 import { button, copyable, note, unknown } from "../widgets.js";
 import { requestForm } from "./link.js";
+import { unminedForm } from "./unmined.js";
 
 const REUSED = "The wallet has used all its addresses, so this one has been paid before.";
 
@@ -40,5 +41,6 @@ export function receive() {
       button("New base-coin address only", () => ask({ fresh: true, only: "coin" })),
     ],
     requestForm(wallet),
+    unminedForm(),
   );
 }

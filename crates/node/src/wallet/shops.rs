@@ -1,17 +1,25 @@
-//! Labels and payment links over HTTP.
+//! Labels, payment links and unmined payments over HTTP.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use kestrel_wallet::api::{ImportLabels, ImportedLabels, Label, Labels, LinkRequest, PaymentLink};
+use futures_util::future::join_all;
+use kestrel_wallet::api::{
+    ImportLabels, ImportedLabels, Label, Labels, LinkRequest, PaymentLink, Unmined,
+};
+use kestrel_wallet::query::{self, Recipient, Request};
+use serde::Deserialize;
+use tokio::time::timeout;
+use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::Purse;
-use super::http::{Body, Refusal, Reply};
+use super::http::{Body, Refusal, Reply, bad_request};
+use super::{Purse, keys_of};
 use crate::api::ApiError;
-use crate::limits::LABELS_BODY_BYTES;
+use crate::limits::{LABELS_BODY_BYTES, UNMINED_WAIT};
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new()
@@ -19,6 +27,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
         .routes(routes!(export_labels))
         .routes(routes!(import_labels))
         .routes(routes!(payment_link))
+        .routes(routes!(unmined))
 }
 
 /// Every label of an address or an item.
@@ -61,4 +70,30 @@ async fn payment_link(
     Body(request): Body<LinkRequest>,
 ) -> Reply<PaymentLink> {
     Ok(Json(purse.network().payment_link(&request)?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Sought {
+    /// The transaction's id, from its payer.
+    txid: String,
+}
+
+/// Asks every provider for an unmined transaction. What it claims to pay is unverified, and in no balance.
+#[utoipa::path(get, path = "/v1/wallet/unmined", tag = "wallet", params(Sought), security(("token" = [])),
+    responses((status = OK, body = Unmined), Refusal))]
+async fn unmined(
+    State(purse): State<Purse>,
+    sought: Result<Query<Sought>, QueryRejection>,
+) -> Reply<Unmined> {
+    let Query(Sought { txid }) = sought.map_err(bad_request)?;
+    let txid = kestrel_ledger::unpaste(&txid).parse();
+    let txid = txid.map_err(|_| bad_request("a transaction id has 64 hexadecimal digits"))?;
+    let calls = keys_of(&purse.0.handle.roster()).into_iter().map(|key| {
+        let (to, query) = (Recipient::Provider(key), query::Query::Unmined(txid));
+        timeout(UNMINED_WAIT, purse.send(Request { id: 0, to, query }))
+    });
+    let answers = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
+    purse.reply(move |wallet, _| Ok(wallet.unmined(txid, &answers))).await
 }

@@ -1,6 +1,6 @@
 //! Deposits, labels, payment links and batches.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,7 +14,7 @@ pub struct Deposit {
     pub label: Option<String>,
     #[schema(value_type = String)]
     pub outpoint: OutPoint,
-    /// Null if a restore could not find it out.
+    /// Null if it is unknown.
     pub tokens: Option<Units>,
     pub coin: Units,
 }
@@ -99,4 +99,20 @@ pub struct SendMany {
     pub dry_run: bool,
     #[serde(default)]
     pub agreed: Agreed,
+}
+
+/// What providers show of a transaction that may not be mined. None of it is in any balance.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Unmined {
+    #[schema(value_type = String)]
+    pub txid: Txid,
+    /// What it claims to pay the wallet. Null if no provider has shown it.
+    pub unverified: Option<Vec<Deposit>>,
+    /// Show this beside those claims.
+    pub warning: String,
+    /// How many providers answered in time, and how many of those say that they have it.
+    pub answered: usize,
+    pub held_by: usize,
+    /// Its item, if the history has it. Go by that item then, since this may be an old payment.
+    pub item: Option<u64>,
 }

@@ -51,6 +51,7 @@ mod telling;
 mod trader;
 mod truth;
 mod two_years;
+mod unmined;
 mod upgrading;
 mod versions;
 mod watching;

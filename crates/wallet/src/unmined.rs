@@ -1,0 +1,57 @@
+//! What an unmined transaction claims to pay the wallet. It is only read, and never becomes a fact.
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use kestrel_chain::is_marked;
+use kestrel_ledger::Payload;
+
+use crate::Wallet;
+use crate::api::{Deposit, Units, Unmined};
+use crate::query::Answer;
+
+const WARNING: &str = "Unverified. Until a block has this transaction, its payer can replace it, and it may \
+    name tokens that it does not have. Credit only what the history shows.";
+
+impl Wallet {
+    /// Sums up providers' answers about a transaction. One that shows other bytes counts as no answer.
+    pub fn unmined(&self, txid: Txid, answers: &[Answer]) -> Unmined {
+        let shown = answers.iter().filter_map(|answer| match answer {
+            Answer::Unmined(None) => Some(None),
+            Answer::Unmined(Some(raw)) => {
+                let tx: Transaction = bitcoin::consensus::deserialize(raw).ok()?;
+                (tx.compute_txid() == txid).then_some(Some(tx))
+            }
+            _ => None,
+        });
+        let shown = Vec::from_iter(shown);
+        Unmined {
+            txid,
+            warning: WARNING.into(),
+            answered: shown.len(),
+            held_by: shown.iter().flatten().count(),
+            unverified: shown.iter().flatten().next().map(|tx| self.claims_of(txid, tx)),
+            item: self.graph.txs.get(&txid).and_then(|known| known.activity),
+        }
+    }
+
+    fn claims_of(&self, txid: Txid, tx: &Transaction) -> Vec<Deposit> {
+        let payload =
+            Payload::from_transaction(tx).ok().filter(|_| is_marked(txid, self.network.mark));
+        let tokens = |vout| match &payload {
+            Some(Payload::Transfer { remainder, .. }) if *remainder == vout => None,
+            Some(Payload::Transfer { amounts, .. }) => {
+                Some(amounts.iter().find(|(at, _)| *at == vout).map_or(0, |(_, it)| it.0).into())
+            }
+            _ => Some(Units(0)),
+        };
+        let claims = (0..).zip(&tx.output).filter_map(|(vout, output)| {
+            Some(Deposit {
+                address: self.address_of(self.keys.owner(&output.script_pubkey)?),
+                label: self.labels.of_script(&output.script_pubkey),
+                outpoint: OutPoint::new(txid, vout),
+                tokens: tokens(vout),
+                coin: output.value.to_sat().into(),
+            })
+        });
+        claims.collect()
+    }
+}
