@@ -478,6 +478,9 @@ impl Trader {
                 expected(world, &items).iter().map(|item| item.coin.unwrap().0).sum();
             assert_eq!(Units(moved + unmined - fees), coin_total, "{items:#?}");
         }
+        for item in items.iter().filter(|item| item.kind == Kind::Reattach) {
+            assert_eq!(item.received, [], "recovered tokens are no deposit");
+        }
         (tokens.total.0, coin_total.0 - i128::from(CARRIER))
     }
 
