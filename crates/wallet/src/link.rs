@@ -23,7 +23,7 @@ impl Network {
     /// can't contradict its amount.
     pub fn payment_link(&self, request: &LinkRequest) -> Result<PaymentLink, Error> {
         let (scheme, read) = match trim_paste(&request.to).split_once(':') {
-            Some((scheme, rest)) => (Some(unpaste(scheme).to_lowercase()), read_link(rest)?),
+            Some((scheme, rest)) => (Some(unpaste(scheme).to_lowercase()), read_link(self, rest)?),
             None => (None, LinkRequest { to: request.to.clone(), ..LinkRequest::default() }),
         };
         let (kind, own_scheme, most) = match self.destination(&read.to)? {
@@ -83,11 +83,10 @@ impl Network {
 }
 
 /// Reads what follows a link's scheme.
-fn read_link(text: &str) -> Result<LinkRequest, Error> {
+fn read_link(network: &Network, text: &str) -> Result<LinkRequest, Error> {
     let (address, query) = text.split_once('?').unwrap_or((text, ""));
     let to = unpaste(address).trim_matches('/').to_owned();
-    let is_token = to.to_lowercase().starts_with("kst1");
-    let asset = if is_token { Asset::TOKEN } else { Asset::COIN };
+    let asset = network.destination(&to)?.asset();
     let (mut amount, mut label, mut message) = (None, None, None);
     // A link that is copied from a page's source has its ampersands escaped.
     for pair in query.replace("&amp;", "&").split('&') {
@@ -199,6 +198,8 @@ mod tests {
         ] {
             assert_eq!(read(&text), Ok(clean.clone()), "{text}");
         }
+        let quoted = read(&format!("kestrel://<{}>?amount=5", address("kst"))).unwrap();
+        assert_eq!(quoted.amount, Some(Units(5)));
         let hostile = read(&format!("bitcoin:{ADDRESS}?label=a%1B[2J%0D%0Ab%E2%80%AE")).unwrap();
         assert_eq!(hostile.label.unwrap(), "a [2J b");
     }

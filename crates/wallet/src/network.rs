@@ -7,8 +7,8 @@ use bitcoin::{
 };
 use kestrel_ledger::{Address, AddressError, Owner, is_mixed_case, unpaste};
 
-use crate::Error;
 use crate::limits::{FAR_KEYS, RING_KEYS};
+use crate::{Asset, Error};
 
 const MWEB_PREFIXES: [&str; 2] = ["ltcmweb1", "tmweb1"];
 const UNGUARDED: &str = "anyone could spend what is sent to this kind of address";
@@ -41,6 +41,15 @@ pub struct Network {
 pub enum Destination {
     Tokens(Owner),
     Coin(ScriptBuf),
+}
+
+impl Destination {
+    pub(crate) fn asset(&self) -> Asset {
+        match self {
+            Self::Tokens(_) => Asset::TOKEN,
+            Self::Coin(_) => Asset::COIN,
+        }
+    }
 }
 
 impl Network {
