@@ -25,6 +25,7 @@ An output's amount is believed if its transaction is known to have been valid. A
 - A valid transfer of the wallet's own inputs could not have been valid without it. The wallet follows up to 100 of those.
 
 The layout is the order of the outputs, the value of each carrier, the branch of each change output, the version, the lock time, and the lowest nonce that marks the txid. The builders of all three releases agree on it.
+Since one order can pay a list, a payment may have any number of payees.
 A transfer with that layout is still not believed if the ledger lacks the tokens that it names for an unspent output of the wallet's.
 
 | Shared transfer | What vouches for it |

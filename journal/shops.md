@@ -50,6 +50,9 @@ Only the last was built. The packing leaves room for the largest change that the
 
 The gate before a signature needs a transaction's parents in the wallet, so the parts are checked and signed in turn, and saved in one write. Should a later check fail, the earlier parts stand and the order gives `partly_placed`.
 
+The proof that no key pays twice held, and it was not enough. A second model found that copies [called paid payees unpaid](bugs/losing-batch-reads-unpaid.md) and [miscounted them](bugs/copy-miscounts-batch.md), after which a client pays again under a new key.
+A random test of three copies now compares each reply with the chain, payee by payee.
+
 ## Unmined payments
 
 A look-up takes `&self`, so it can't make a fact, and no balance or item can come to rest on it. It goes by txid, because the txid then vouches for the bytes. A look-up by address would spare the payer a step,

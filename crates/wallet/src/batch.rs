@@ -4,16 +4,16 @@
 //! own item. The first gathers all the funds, and each later one spends the change of the one before. So
 //! none can be short of funds, and all lie on the [line](crate::key_coin) of the order's key.
 
-use std::collections::BTreeMap;
+mod placed;
 
 use bitcoin::OutPoint;
-use serde::{Deserialize, Serialize};
+use kestrel_ledger::Tokens;
 
+pub(crate) use self::placed::{Batch, Batches};
 use crate::api::{Kind, Payee};
 use crate::check::Net;
 use crate::coins::Spendable;
 use crate::draft::{Draft, Fee, Funded, OUTPUT_VBYTES, check_relay, output, value_of};
-use crate::error::items;
 use crate::graph::spends;
 use crate::keys::Branch;
 use crate::limits::{
@@ -24,50 +24,6 @@ use crate::pending::cluster;
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::{Destination, Error, Ledger, Wallet};
-
-/// A batch as it was signed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Batch {
-    /// Each item with its payees, in the order given.
-    parts: Vec<(u64, Vec<Payee>)>,
-    /// Why the remaining payees have no transaction, if any remain.
-    cut_short: Option<String>,
-}
-
-/// By their first items.
-#[derive(Default)]
-pub(crate) struct Batches(BTreeMap<u64, Batch>);
-
-impl Batches {
-    pub fn insert(&mut self, batch: Batch) -> Option<()> {
-        self.0.insert(batch.parts.first()?.0, batch);
-        Some(())
-    }
-
-    /// An item's payees, and all the items of its batch.
-    pub fn of(&self, id: u64) -> Option<(Vec<Payee>, Vec<u64>)> {
-        let (_, batch) = self.0.range(..=id).next_back()?;
-        let (_, payees) = batch.parts.iter().find(|(part, _)| *part == id)?;
-        Some((payees.clone(), batch.parts.iter().map(|(part, _)| *part).collect()))
-    }
-
-    /// Refuses to pass a batch that was cut short for one that is placed.
-    pub fn require_whole(&self, first: u64) -> Result<(), Error> {
-        let Some(Batch { parts, cut_short: Some(cause) }) = self.0.get(&first) else {
-            return Ok(());
-        };
-        let (ids, counts): (Vec<_>, Vec<_>) =
-            parts.iter().map(|(id, paid)| (*id, paid.len())).unzip();
-        Err(partly_placed(&ids, counts.iter().sum(), &format!("were not signed: {cause}")))
-    }
-}
-
-fn partly_placed(ids: &[u64], paid: usize, fate: &str) -> Error {
-    Error::PartlyPlaced(format!(
-        "only the first {paid} payees are paid, by {}; the others {fate}",
-        items(ids)
-    ))
-}
 
 /// A batch's transactions after its first.
 #[derive(Clone, Default)]
@@ -96,10 +52,10 @@ impl Wallet {
                 self.add_payee(draft, payee)
                     .map_err(|cause| cause.within(&format!("payee {number}")))
             };
-            let (outputs, amounts) = (draft.outputs.len(), draft.amounts.len());
-            add(&mut draft)?;
+            let amounts = draft.amounts.len();
+            let vout = add(&mut draft)?;
             if !self.has_room_for_change(&mut draft) {
-                draft.outputs.truncate(outputs);
+                draft.outputs.remove(vout);
                 draft.amounts.truncate(amounts);
                 drafts.push(std::mem::take(&mut draft));
                 add(&mut draft)?;
@@ -109,18 +65,22 @@ impl Wallet {
         Ok(drafts)
     }
 
+    /// Gives the payee's output. Tokens go first, since a transfer with none on output 0 reads as a swap.
     fn add_payee(
         &self,
         draft: &mut Draft,
         Payee { to, amount: units }: &Payee,
-    ) -> Result<(), Error> {
-        match self.network.destination(to)? {
+    ) -> Result<usize, Error> {
+        let (vout, payment) = match self.network.destination(to)? {
             Destination::Tokens(owner) => {
-                draft.pay_tokens(self.carrier_for(&owner), amount(*units, u64::MAX)?)
+                let vout = draft.amounts.len();
+                draft.amounts.push((vout as u32, Tokens(amount(*units, u64::MAX)?)));
+                (vout, self.carrier_for(&owner))
             }
-            Destination::Coin(script) => draft.outputs.push(self.coin_payment(script, *units)?),
-        }
-        Ok(())
+            Destination::Coin(script) => (draft.outputs.len(), self.coin_payment(script, *units)?),
+        };
+        draft.outputs.insert(vout, payment);
+        Ok(vout)
     }
 
     fn has_room_for_change(&self, draft: &mut Draft) -> bool {
@@ -286,23 +246,5 @@ impl Wallet {
             ))
         };
         (own(payees), own(known.tx.output.len() - 1).expect("every part has change"))
-    }
-
-    /// Refuses to pass another copy's batch for placed while only the items `found` of it are mined.
-    pub(crate) fn require_whole_elsewhere(
-        &self,
-        payees: &[Payee],
-        found: &[u64],
-    ) -> Result<(), Error> {
-        let drafts = self.pack(payees)?;
-        if found.len() >= drafts.len() {
-            return Ok(());
-        }
-        let paid = drafts[..found.len()].iter().map(|draft| draft.outputs.len()).sum();
-        Err(partly_placed(
-            found,
-            paid,
-            "are in transactions that another copy has signed, and that may yet be mined",
-        ))
     }
 }

@@ -54,7 +54,7 @@ impl Wallet {
     }
 
     /// The coin for the swap that follows a transaction, if that is itself part of the key's order.
-    fn next_coin(&self, tagger: &Tagger, txid: Txid, known: &Known) -> Option<OutPoint> {
+    pub(crate) fn next_coin(&self, tagger: &Tagger, txid: Txid, known: &Known) -> Option<OutPoint> {
         let is_order = tagger.has_tagged(txid, &known.tx) && !self.only_takes_back(known);
         known.outpoints(txid).last().filter(|last| is_order && self.is_base_coin(last))
     }
@@ -217,7 +217,7 @@ impl Wallet {
     }
 
     /// Whether a final block has spent a coin, or has replaced one of its ancestors.
-    fn is_gone_for_good(&self, named: OutPoint) -> bool {
+    pub(crate) fn is_gone_for_good(&self, named: OutPoint) -> bool {
         let final_spender =
             |coin| self.graph.mined_spender(&coin).filter(|(_, known)| self.is_final(known));
         if final_spender(named).is_some() {

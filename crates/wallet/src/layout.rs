@@ -27,7 +27,7 @@ impl Wallet {
             self.keys.owner(&tx.output[vout as usize].script_pubkey).map(|key| key.branch)
         };
         let is_swap = Self::is_swap(known);
-        let carriers = u32::from(is_swap)..u32::from(is_swap) + amounts.len() as u32;
+        let carriers = Vec::from_iter(amounts.iter().map(|(vout, _)| *vout));
         let is_carrier = |vout: u32| {
             let (output, network) = (&tx.output[vout as usize], &self.network);
             let dust = network.dust_for(&output.script_pubkey).max(network.dust);
@@ -43,23 +43,22 @@ impl Wallet {
             && payload.value == Amount::ZERO
             && remainder as usize == payments.len() + 1
             && !amounts.is_empty()
-            && amounts.iter().map(|(vout, _)| *vout).eq(carriers.clone())
-            && carriers.clone().all(is_carrier);
+            && carriers.is_sorted()
+            && carriers.iter().copied().all(is_carrier);
         let change_branch =
             |vout| if carriers.contains(&vout) { Branch::TokenChange } else { Branch::CoinChange };
         let is_change = |vout| branch(vout) == Some(change_branch(vout));
         let has_own_side = || match is_swap {
             // An offer's signature covers none of what its buyer builds.
             true => {
-                is_change(0) != is_change(1)
+                carriers.iter().copied().eq(1..=carriers.len() as u32)
+                    && is_change(0) != is_change(1)
                     && (0..=remainder).all(|vout| branch(vout).is_none() || is_change(vout))
                     && !self.is_all_own(known)
                     && self.sales_in(known).is_empty()
             }
-            false => {
-                self.is_all_own(known)
-                    && (1..payments.len() as u32).chain([remainder]).all(is_change)
-            }
+            // A batch pays both assets to any payees, in the order of its list.
+            false => self.is_all_own(known) && is_change(remainder),
         };
         has_frame
             && self.spends_own(known)

@@ -7,7 +7,9 @@ use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Role;
-use crate::api::{Advice, Agreed, Holding, Kind, Outcome, Payee, Preview, Purpose, Units};
+use crate::api::{
+    Activity, Advice, Agreed, Holding, Kind, Outcome, Payee, Preview, Purpose, Units,
+};
 use crate::check::Checked;
 use crate::draft::Funded;
 use crate::error::items;
@@ -155,6 +157,11 @@ impl Wallet {
     ) -> Result<Outcome, Error> {
         let (key, request) = (order.key.as_deref(), (order.action.tidied(), order.fee_rate));
         if let Some(id) = self.item_of_key(order)? {
+            if let Some(batch) = self.batch_elsewhere(order)?
+                && !self.batches.contains(&batch)
+            {
+                self.record(Record::Batched(batch));
+            }
             self.batches.require_whole(id)?;
             return self.repeat(ledger, id, order);
         }
@@ -175,12 +182,12 @@ impl Wallet {
         };
         // A saved key may stand for the address as it was typed.
         let own = recall(&action).or_else(|_| recall(&order.action))?;
+        if let Some(batch) = self.batch_elsewhere(order)? {
+            return Ok(batch.items().first().copied());
+        }
         let elsewhere = self.items_elsewhere(key, &action, |known| {
             !action.may_only_take_back() && self.only_takes_back(known)
         })?;
-        if let (Action::SendMany(payees), [_, ..]) = (&action, &elsewhere[..]) {
-            self.require_whole_elsewhere(payees, &elsewhere)?;
-        }
         Ok(elsewhere.first().copied().or(own))
     }
 
@@ -191,7 +198,7 @@ impl Wallet {
         if !order.dry_run {
             return Ok(Outcome::Placed(item));
         }
-        if [item.tokens, item.coin, item.fee].contains(&None) {
+        if self.sums_of(&item).contains(&None) {
             return Err(Error::WrongState(format!(
                 "this order is already placed, as item {id}, and the wallet does not know all of its figures"
             )));
@@ -208,8 +215,18 @@ impl Wallet {
 
     fn figures_of(&self, ledger: &dyn Ledger, id: u64) -> Result<Preview, Error> {
         let item = self.activity(id)?;
-        let [tokens, coin, fee] = [item.tokens, item.coin, item.fee].map(Option::unwrap_or_default);
+        let [tokens, coin, fee] = self.sums_of(&item).map(Option::unwrap_or_default);
         Ok(Preview { to: item.to, ..Preview::new(ledger.block(), tokens, coin, fee) })
+    }
+
+    /// The tokens, coin and fee of an item and of the rest of its batch.
+    fn sums_of(&self, first: &Activity) -> [Option<Units>; 3] {
+        let rest = Vec::from_iter(first.batch.iter().skip(1).flat_map(|&id| self.activity(id)));
+        let sum = |figure: fn(&Activity) -> Option<Units>| {
+            let figures = rest.iter().chain([first]).map(|item| Some(figure(item)?.0));
+            figures.sum::<Option<_>>().map(Units)
+        };
+        [sum(|item| item.tokens), sum(|item| item.coin), sum(|item| item.fee)]
     }
 
     /// As [`Wallet::place`], for a caller that recalls and remembers `key` itself. It ignores the order's own.

@@ -28,7 +28,9 @@ impl Wallet {
             let role = if is_version { role } else { cancels().then_some(Role::Cancel)? };
             Some(((is_version, !old.dead, old.order), id, role))
         });
-        let Some((_, id, role)) = versions.max_by_key(|(preference, ..)| *preference) else {
+        let best = versions.max_by_key(|(preference, ..)| *preference);
+        let later_part = || Some((self.item_of_later_part(new)?, Role::Deal));
+        let Some((id, role)) = best.map(|(_, id, role)| (id, role)).or_else(later_part) else {
             return;
         };
         let lot = OutPoint::new(txid, 0);

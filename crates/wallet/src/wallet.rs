@@ -357,7 +357,7 @@ impl Wallet {
             Record::OnlyCopy { height } => self.copies.declare(height, self.graph.txs.len()),
             Record::Prepared(prepared) => self.waiting.push(*prepared),
             Record::Unprepared(number) => self.waiting.remove(number)?,
-            Record::Batched(batch) => self.batches.insert(batch)?,
+            Record::Batched(batch) => self.batches.insert(batch),
             Record::Labelled { subject, text } => self.labels.set(subject, text),
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {

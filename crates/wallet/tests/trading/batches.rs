@@ -4,7 +4,9 @@ use bitcoin::bech32::{Hrp, segwit};
 use kestrel_wallet::api::{Activity, Outcome, Payee, Placement, Preview, State, Units};
 use kestrel_wallet::{Action, Destination, Error, Order};
 
+use crate::steps::signed;
 use crate::trader::Trader;
+use crate::truth::has_moved;
 use crate::world::World;
 
 fn exchange() -> (World, Trader) {
@@ -21,7 +23,7 @@ fn exchange() -> (World, Trader) {
 }
 
 /// Strangers, of whom the nth gets 200 + n tokens or 1,000 + n base units.
-fn payees(payer: &mut Trader, count: u32, gets_tokens: fn(u32) -> bool) -> Vec<Payee> {
+pub fn payees(payer: &mut Trader, count: u32, gets_tokens: fn(u32) -> bool) -> Vec<Payee> {
     let (coin, ..) = segwit::decode(&payer.wallet.receive(false).coin_address).unwrap();
     let payee = |nth: u32| {
         let (prefix, least) =
@@ -32,19 +34,34 @@ fn payees(payer: &mut Trader, count: u32, gets_tokens: fn(u32) -> bool) -> Vec<P
     (0..count).map(payee).collect()
 }
 
-fn previewed(world: &World, payer: &mut Trader, payees: &[Payee]) -> (Order, Preview) {
+pub fn previewed(world: &World, payer: &mut Trader, payees: &[Payee]) -> (Order, Preview) {
     let order = Order { fee_rate: Some(2.0), ..Action::SendMany(payees.into()).into() };
     let outcome = payer.wallet.place(&world.shown(), 0, &Order { dry_run: true, ..order.clone() });
     let Outcome::Preview(preview) = outcome.unwrap() else { panic!("a dry run has placed it") };
     (Order { key: preview.key.map(String::from), agreed: preview.agreed.clone(), ..order }, preview)
 }
 
-fn times_paid(world: &World, payees: &[Payee]) -> Vec<usize> {
-    let count = |payee: &Payee| match world.network.destination(&payee.to).unwrap() {
-        Destination::Tokens(owner) => world.payments_to(owner.script()),
-        Destination::Coin(script) => world.payments_to(&script),
+pub fn times_paid(world: &World, payees: &[Payee]) -> Vec<usize> {
+    let blocks = (2..=world.base.tip().height()).filter(|_| !payees.is_empty());
+    let blocks = Vec::from_iter(blocks.map(|height| world.shown_at(height).at));
+    let outputs = || blocks.iter().flat_map(|block| &block.transactions).flat_map(|tx| &tx.output);
+    let count = |payee: &Payee| {
+        let script = match world.network.destination(&payee.to).unwrap() {
+            Destination::Tokens(owner) => owner.script().into(),
+            Destination::Coin(script) => script,
+        };
+        outputs().filter(|output| output.script_pubkey == script).count()
     };
     payees.iter().map(count).collect()
+}
+
+/// Checks that a client which follows a reply's `batch` learns of each payee whether it is paid.
+#[track_caller]
+pub fn assert_tells_of_all(world: &World, payer: &Trader, reply: &Activity, payees: &[Payee]) {
+    let parts = Vec::from_iter(reply.batch.iter().map(|&id| payer.wallet.activity(id).unwrap()));
+    assert!(parts.iter().flat_map(|part| &part.payees).eq(payees), "{:?}", reply.batch);
+    let told = parts.iter().flat_map(|part| vec![usize::from(has_moved(part)); part.payees.len()]);
+    assert_eq!(Vec::from_iter(told), times_paid(world, payees));
 }
 
 #[test]
@@ -74,6 +91,7 @@ fn two_hundred_payees_are_paid_in_one_block_for_what_the_preview_said() {
         let balance = payer.balance(&world);
         assert_eq!((balance.tokens.total.0, balance.coin.total.unwrap().0), held);
         payer.audit(&mut world);
+        assert_eq!(payer.restored(&mut world, 0).facts(), payer.facts());
         assert_eq!(customer.audit(&mut world).0, 77);
     }
 }
@@ -100,7 +118,7 @@ fn a_copy_pays_nobody_twice_and_does_not_call_half_a_batch_placed() {
     let rival = eager.order(&mut world, Order { fee_rate: Some(1.0), ..order.clone() });
     assert!(rival.unwrap().rejected.is_some(), "both spend the key's coin");
 
-    world.mine_only(vec![world.transaction(first.txid.unwrap()).unwrap().clone()]);
+    world.mine_only(vec![signed(&world, &first)]);
     late.sync(&mut world);
     let refusal = late.order(&mut world, order.clone()).unwrap_err();
     let paid = format!("only the first {} payees", first.payees.len());
@@ -112,6 +130,58 @@ fn a_copy_pays_nobody_twice_and_does_not_call_half_a_batch_placed() {
     }
     world.mine(1);
     assert_eq!(times_paid(&world, &payees), [1; 50]);
+}
+
+#[test]
+fn the_copy_whose_chain_lost_does_not_call_paid_payees_unpaid() {
+    let (mut world, mut payer) = exchange();
+    let payees = payees(&mut payer, 50, |_| true);
+    let (order, _) = previewed(&world, &mut payer, &payees);
+    let mut loser = payer.copied(&world);
+    let reply = loser.place(&mut world, Order { fee_rate: Some(1.0), ..order.clone() });
+    world.base.forget_pending();
+    payer.place(&mut world, order);
+    world.mine(1);
+    loser.audit(&mut world);
+    assert_eq!(times_paid(&world, &payees), [1; 50]);
+    assert_tells_of_all(&world, &loser, &reply, &payees);
+}
+
+#[test]
+fn a_repeat_in_any_copy_tells_of_the_whole_list() {
+    let (mut world, mut payer) = exchange();
+    let payees = payees(&mut payer, 50, |_| true);
+    let (order, preview) = previewed(&world, &mut payer, &payees);
+    let batch = payer.place(&mut world, order.clone()).batch;
+    let backup = payer.backed_up(&world);
+    payer.place(&mut world, Action::Bump(batch[2]));
+    world.mine(1);
+    for mut copy in [backup, payer.restored(&mut world, 0), payer] {
+        copy.sync(&mut world);
+        let again = copy.wallet.place(&world.shown(), 0, &Order { dry_run: true, ..order.clone() });
+        let Outcome::Preview(again) = again.unwrap() else { panic!("a dry run has placed it") };
+        assert_eq!((again.tokens, again.coin), (preview.tokens, preview.coin));
+        let reply = copy.place(&mut world, order.clone());
+        copy.restart(&world);
+        assert_tells_of_all(&world, &copy, &reply, &payees);
+    }
+}
+
+#[test]
+fn a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid() {
+    let (mut world, mut payer) = exchange();
+    let payees = payees(&mut payer, 30, |_| true);
+    let (order, _) = previewed(&world, &mut payer, &payees);
+    let mut copy = payer.copied(&world);
+    let batch = payer.place(&mut world, order.clone()).batch;
+    payer.place(&mut world, Action::Cancel(batch[1]));
+    world.mine(1);
+    for fate in ["has spent the coin", "may yet be mined"] {
+        copy.sync(&mut world);
+        let refusal = copy.order(&mut world, order.clone()).unwrap_err();
+        assert!(matches!(&refusal, Error::PartlyPlaced(why) if why.contains(fate)), "{refusal}");
+        world.reorganise(1, Vec::new());
+    }
 }
 
 #[test]
@@ -195,5 +265,17 @@ fn a_list_is_read_as_spreadsheets_save_it() {
     ] {
         let refusal = world.network.read_payees(&format!("{to},1\r\n{line}")).unwrap_err();
         assert!(refusal.to_string().contains("line 2"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_decimal_comma_is_never_taken_for_a_separator() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false).coin_address;
+    for list in [format!("{to};,5"), format!("{to}\t,5"), format!("{to},\",5\"")] {
+        assert_eq!(world.network.read_payees(&list).unwrap()[0].amount, Units(50_000_000));
+    }
+    for list in [format!("{to},,5"), format!("{to} ,5")] {
+        world.network.read_payees(&list).unwrap_err();
     }
 }

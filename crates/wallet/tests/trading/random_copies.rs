@@ -2,15 +2,18 @@
 //!
 //! Every copy's totals are the chain's. A payment is made at most once, and its item reads as mined just
 //! when a version of it is, whichever copy signed that. No copy sends a payment, or shows an offer as open,
-//! once it has reported that as cancelled.
+//! once it has reported that as cancelled. A list of payees is paid at most once, however often copies
+//! repeat its key, and no reply calls a payee unpaid who is paid.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{ScriptBuf, Transaction};
-use kestrel_wallet::api::{Kind, State};
+use kestrel_wallet::api::{Kind, Payee, State, Units};
 use kestrel_wallet::{Action, Error, Order};
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
+use crate::batches::{assert_tells_of_all, payees, previewed, times_paid};
 use crate::orders::preview;
 use crate::steps::stranger;
 use crate::trader::{Trader, sell, send};
@@ -21,6 +24,8 @@ use crate::world::World;
 enum Move {
     Pay,
     Sell,
+    /// Orders one list of payees, always with the same key.
+    PayMany,
     Bump,
     Cancel,
     Deposit,
@@ -36,9 +41,9 @@ enum Move {
     FromFolder,
 }
 
-fn moves() -> impl Strategy<Value = Vec<(Move, usize, u64)>> {
+fn moves(orders: &'static [Move]) -> impl Strategy<Value = Vec<(Move, usize, u64)>> {
     use Move::*;
-    let orders = prop::sample::select(vec![Pay, Sell, Bump, Cancel]);
+    let orders = prop::sample::select(orders);
     let events = prop::sample::select(vec![
         Deposit,
         Mine,
@@ -73,6 +78,7 @@ struct Desk {
     /// Each payment's address and script, which no other pays.
     payees: BTreeMap<String, ScriptBuf>,
     offers: u64,
+    batch: (Order, Vec<Payee>),
 }
 
 impl Desk {
@@ -80,6 +86,22 @@ impl Desk {
         let trader = &mut self.copies[who].trader;
         let agreed = preview(trader, &self.world, action.clone())?.agreed;
         trader.order(&mut self.world, Order { agreed, ..action.into() }).map(drop)
+    }
+
+    fn pay_many(&mut self, who: usize, fee_rate: f64) -> Result<(), Error> {
+        let (trader, (order, payees)) = (&mut self.copies[who].trader, &self.batch);
+        let order = Order { fee_rate: Some(fee_rate), agreed: Default::default(), ..order.clone() };
+        let reply = trader.order(&mut self.world, order);
+        let paid: usize = times_paid(&self.world, payees).iter().sum();
+        match &reply {
+            Ok(item) => assert_tells_of_all(&self.world, trader, item, payees),
+            Err(Error::PartlyPlaced(why)) => {
+                let told = why.split(' ').find_map(|word| word.parse().ok());
+                assert!(told >= Some(paid) && !why.contains("not signed"), "{paid} paid: {why}");
+            }
+            Err(refusal) => assert_eq!(paid, 0, "{refusal}"),
+        }
+        reply.map(drop)
     }
 
     fn mine_any(&mut self, draw: u64) {
@@ -96,7 +118,7 @@ impl Desk {
     }
 
     fn play(&mut self, (what, who, size): (Move, usize, u64)) -> Result<(), Error> {
-        let Self { world, copies, payees, offers } = self;
+        let Self { world, copies, payees, offers, .. } = self;
         let open = copies[who].trader.wallet.history(None, usize::MAX, true).items.into_iter();
         let open = open.filter(|item| item.kind != Kind::Receive && !has_moved(item));
         let chosen = open.cycle().nth(size as usize).map_or(1, |item| item.id);
@@ -111,6 +133,7 @@ impl Desk {
                 *offers += 1;
                 self.order(who, sell(self.offers, 9_000))?;
             }
+            Move::PayMany => self.pay_many(who, [1.0, 2.0, 20.0][size as usize % 3])?,
             Move::Bump => self.order(who, Action::Bump(chosen))?,
             Move::Cancel => self.order(who, Action::Cancel(chosen))?,
             Move::Deposit => {
@@ -152,6 +175,8 @@ impl Desk {
             (trader.balance(world), Truth::of(world, trader).holdings(u32::MAX));
         assert_eq!((balance.tokens.total, balance.coin.total), (tokens, Some(coin)));
         for item in trader.items() {
+            let told = vec![usize::from(has_moved(&item)); item.payees.len()];
+            assert_eq!(times_paid(world, &item.payees), told, "item {}", item.id);
             if let Some(payee) = item.to.as_ref().map(|to| &self.payees[to]) {
                 assert_eq!(world.payments_to(payee), usize::from(has_moved(&item)), "{item:?}");
                 if matches!(item.state, State::Cancelled | State::Conflicted) {
@@ -174,8 +199,11 @@ fn run(moves: &[(Move, usize, u64)]) {
     let mut first = Trader::funded(&mut world, 1);
     world.mine(10);
     first.sync(&mut world);
+    let list = payees(&mut first, 60, |_| true).into_iter();
+    let list = Vec::from_iter(list.map(|payee| Payee { amount: Units(3), ..payee }));
+    let batch = (previewed(&world, &mut first.copied(&world), &list).0, list);
     let copies = [first.copied(&world), first.backed_up(&world), first].map(Running::from);
-    let mut desk = Desk { world, copies, payees: BTreeMap::new(), offers: 0 };
+    let mut desk = Desk { world, copies, payees: BTreeMap::new(), offers: 0, batch };
     for &step in moves {
         desk.tend_and_check(step.1);
         let outcome = desk.play(step);
@@ -197,7 +225,29 @@ proptest! {
     #![proptest_config(crate::random::config())]
 
     #[test]
-    fn running_copies_agree_with_the_chain_and_keep_their_word(moves in moves()) {
+    fn running_copies_agree_with_the_chain_and_keep_their_word(
+        moves in moves(&[Move::Pay, Move::Sell, Move::Bump, Move::Cancel]),
+    ) {
+        run(&moves);
+    }
+}
+
+/// It draws the same cases each time, unless `PROPTEST_RNG_SEED` names others.
+fn seeded() -> ProptestConfig {
+    let mut config = crate::random::config();
+    if config.rng_seed == RngSeed::Random {
+        config.rng_seed = RngSeed::Fixed(1);
+    }
+    config
+}
+
+proptest! {
+    #![proptest_config(seeded())]
+
+    #[test]
+    fn running_copies_pay_a_list_once_and_say_who_is_paid(
+        moves in moves(&[Move::PayMany, Move::PayMany, Move::PayMany, Move::Pay, Move::Bump, Move::Cancel]),
+    ) {
         run(&moves);
     }
 }
