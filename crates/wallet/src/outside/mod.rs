@@ -109,10 +109,7 @@ impl Wallet {
     /// The coin that a bare key's next order must spend, since the signer may have signed its last one.
     pub(crate) fn coin_of_unsigned_order(&self, key: Option<&str>) -> Option<OutPoint> {
         let (_, prepared) = self.waiting.under(key).filter(|(_, it)| it.order().action.pays())?;
-        let coin = self.tagged_input(prepared.transaction())?;
-        let is_gone =
-            self.graph.txs.get(&coin.txid)?.dead || self.graph.mined_spender(&coin).is_some();
-        (!is_gone).then_some(coin)
+        self.tagged_input(prepared.transaction()).filter(|&coin| !self.is_gone_for_good(coin))
     }
 
     pub fn unsigned_orders(

@@ -5,9 +5,10 @@ use bitcoin::key::Secp256k1;
 use bitcoin::{Amount, NetworkKind, Psbt, Sequence, TapSighashType};
 use kestrel_ledger::{Payload, find_nonce};
 use kestrel_wallet::api::{Activity, Holding, Outcome, Placement, State, Units, UnsignedOrder};
-use kestrel_wallet::limits::MAX_UNSIGNED_ORDERS;
+use kestrel_wallet::limits::{FINAL_DEPTH, MAX_UNSIGNED_ORDERS};
 use kestrel_wallet::{Action, Error, Order, Returned, Review, Signer, read_psbts};
 
+use crate::steps::{deposit, wait};
 use crate::trader::{COIN, TOKENS, Trader, figures, market, offer_of, sell, send};
 use crate::world::{MARK, World};
 
@@ -457,4 +458,28 @@ fn a_bare_key_whose_psbt_has_gone_stale_pays_once_if_its_signer_sends_that() {
     world.send(finished(&first)).unwrap();
     world.mine(1);
     assert_eq!(world.payments_to(&to.coin_script), 1);
+}
+
+#[test]
+fn a_bare_key_pays_once_if_a_fork_frees_the_coin_of_its_stale_psbt() {
+    for is_undone in [true, false] {
+        let (mut world, mut watcher, _, mut other) = watched_market();
+        let [rival, to] = [(); 2].map(|()| other.wallet.receive(true));
+        watcher.wallet.declare_only_copy(&world.shown()).unwrap();
+        let order = Order { key: Some("rent".into()), ..send(&to.coin_address, 5_000).into() };
+        let first = watcher.signed(&world, order.clone()).remove(0);
+        let rival = watcher.signed(&world, send(&rival.coin_address, 1_000));
+        deposit(&mut world, &mut watcher, 50_000);
+        watcher.submit(&mut world, &rival).unwrap();
+        wait(&mut world, &mut watcher, if is_undone { 1 } else { 1 + FINAL_DEPTH });
+        if let Ok(Placement::Unsigned(again)) = watcher.ask(&world, order) {
+            let psbts = watcher.sign(&world, &again);
+            watcher.submit(&mut world, &psbts).unwrap();
+        }
+        if is_undone {
+            world.reorganise(1, vec![finished(&first)]);
+        }
+        wait(&mut world, &mut watcher, 1);
+        assert_eq!(world.payments_to(&to.coin_script), 1);
+    }
 }
