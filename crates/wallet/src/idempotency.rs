@@ -25,6 +25,9 @@ use crate::{Action, Error, Ledger, PreviewKey, RunId, Wallet};
 /// A hash of a request.
 pub(crate) type Fingerprint = [u8; 16];
 
+/// Items count from 1.
+const NO_ITEM: u64 = 0;
+
 #[derive(Default)]
 pub(crate) struct Requests {
     /// Each idempotency key's request, and the item that it made.
@@ -220,6 +223,17 @@ impl Wallet {
     pub fn remember(&mut self, key: Option<&str>, request: &impl Serialize, id: u64) {
         if let Some(key) = key.filter(|_| self.activities.get(id).is_ok()) {
             self.record(Record::Keyed { key: key.into(), request: fingerprint(request), id });
+        }
+    }
+
+    /// The same for a request that found nothing to change. Its repeat might find something.
+    pub(crate) fn remember_without_item(&mut self, key: Option<&str>, request: &impl Serialize) {
+        if let Some(key) = key {
+            self.record(Record::Keyed {
+                key: key.into(),
+                request: fingerprint(request),
+                id: NO_ITEM,
+            });
         }
     }
 }

@@ -141,6 +141,11 @@ impl Postings {
         self.rungs.contains(&quote)
     }
 
+    /// It includes the rungs that have ended, so that no later count can equal one from before a fill.
+    pub fn fills_of_rungs(&self) -> usize {
+        self.rungs.iter().map(|quote| self.all[quote].fills.len()).sum()
+    }
+
     pub fn paying_rungs(&self) -> impl Iterator<Item = &Posted> {
         self.paying_rungs.iter().map(|quote| &self.all[quote])
     }

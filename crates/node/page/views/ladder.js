@@ -78,7 +78,7 @@ function ladderOrder(quotes, seconds) {
   return async () => {
     /** @type {Preview} */
     const preview = await post(PATH, { quotes, seconds, dry_run: true });
-    const onTop = "These amounts come on top of all that the ladder has traded so far.";
+    const onTop = "These amounts come on top of all that your ladders have traded so far.";
     return {
       title: `A ladder of ${counted(quotes)}`,
       path: PATH,

@@ -50,10 +50,6 @@ impl Wallet {
         rungs
     }
 
-    fn ladder_fills(&self, time: u64) -> usize {
-        self.rungs(time).iter().map(|(_, posted)| posted.fills.len()).sum()
-    }
-
     pub fn plan_ladder(
         &mut self,
         ledger: &dyn Ledger,
@@ -69,7 +65,7 @@ impl Wallet {
         }
         if !ladder.quotes.is_empty() {
             self.ready_to_sign(ledger)?;
-            if ladder.fills.is_some_and(|fills| fills != self.ladder_fills(time)) {
+            if ladder.fills.is_some_and(|fills| fills != self.postings.fills_of_rungs()) {
                 return Err(Error::Changed("the ladder has traded since the preview".into()));
             }
         }
@@ -156,7 +152,7 @@ impl Wallet {
         Ok(Preview {
             advice: Advice::new(None, warnings),
             fee_budget,
-            fills: Some(self.ladder_fills(time)),
+            fills: Some(self.postings.fills_of_rungs()),
             ..Preview::new(ledger.block(), Units(tokens), Units(coin), Units(0))
         })
     }
@@ -179,8 +175,9 @@ impl Wallet {
                 check(self, &plan)?;
                 self.check_unlocked()?;
             }
-            if let Some(item) = self.replace_rungs(time, plan) {
-                self.remember(key, &ladder.identity(), item);
+            match self.replace_rungs(time, plan) {
+                Some(item) => self.remember(key, &ladder.identity(), item),
+                None => self.remember_without_item(key, &ladder.identity()),
             }
         }
         let items = self.rungs(time).into_iter().map(|(_, posted)| self.activity(posted.item));

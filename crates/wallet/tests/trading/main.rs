@@ -21,6 +21,7 @@ mod figures;
 mod guesses;
 mod images;
 mod labels;
+mod ladders;
 mod large_blocks;
 mod last_release;
 mod late;

@@ -1,0 +1,50 @@
+//! Changes of a ladder that arrive late.
+
+use kestrel_wallet::api::{Ladder, Rung, Rungs, Units};
+use kestrel_wallet::{Error, Side};
+
+use crate::quotes::swap;
+use crate::trader::{Trader, market};
+use crate::world::World;
+
+fn one_ask() -> Ladder {
+    let ask = Rung { side: Side::Sell, tokens: Units(300), price: Units(90_000), least: None };
+    Ladder { quotes: vec![ask], seconds: Some(60), ..Ladder::default() }
+}
+
+fn set(
+    world: &World,
+    maker: &mut Trader,
+    time: u64,
+    change: (&Ladder, Option<&str>),
+) -> Result<Rungs, Error> {
+    let rungs = maker.wallet.set_ladder(&world.shown(), time, change, |_, _| Ok(()));
+    maker.save();
+    rungs
+}
+
+#[test]
+fn the_repeat_of_a_clearing_that_found_nothing_leaves_a_later_ladder() {
+    let (world, mut maker, _) = market();
+    let clearing = (&Ladder::default(), Some("at the start"));
+    set(&world, &mut maker, 0, clearing).unwrap();
+    set(&world, &mut maker, 0, (&one_ask(), None)).unwrap();
+    maker.restart(&world);
+    assert_eq!(set(&world, &mut maker, 0, clearing).unwrap().items.len(), 1);
+}
+
+#[test]
+fn a_change_hears_of_a_fill_since_its_preview_though_the_ladder_has_expired() {
+    let (mut world, mut maker, mut taker) = market();
+    let quote = set(&world, &mut maker, 0, (&one_ask(), None)).unwrap().items[0].id;
+    let previewed = |world: &World, maker: &mut Trader, time| {
+        let plan = maker.wallet.plan_ladder(&world.shown(), time, &one_ask()).unwrap();
+        let preview = maker.wallet.preview_ladder(&world.shown(), time, &plan).unwrap();
+        Ladder { fills: preview.fills, ..one_ask() }
+    };
+    let change = previewed(&world, &mut maker, 0);
+    swap(&mut world, &mut maker, &mut taker, quote, 300);
+    assert!(matches!(set(&world, &mut maker, 61, (&change, None)), Err(Error::Changed(_))));
+    let change = previewed(&world, &mut maker, 61);
+    set(&world, &mut maker, 61, (&change, None)).unwrap();
+}
