@@ -24,10 +24,24 @@ pub fn kind(item: &Activity) -> String {
 }
 
 /// An item's tokens, coin and fee. For a limit order, the first two are what was ordered.
-pub fn figures(item: &Activity) -> [Option<Units>; 3] {
+fn figures(item: &Activity) -> [Option<Units>; 3] {
     let Some(order) = &item.order else { return [item.tokens, item.coin, item.fee] };
+    order_figures(order, order.tokens, Some(order.limit))
+}
+
+/// The same for a column, in which whatever reads as mined must be what has moved.
+pub fn listed_figures(item: &Activity) -> [Option<Units>; 3] {
+    match (&item.order, item.state) {
+        (Some(order), State::Confirmed | State::Final) => {
+            order_figures(order, order.traded, order.price)
+        }
+        _ => figures(item),
+    }
+}
+
+fn order_figures(order: &LimitOrder, tokens: Units, price: Option<Units>) -> [Option<Units>; 3] {
     let sign = if order.side == Side::Buy { 1 } else { -1 };
-    [Some(Units(sign * order.tokens.0)), Some(Units(-sign * order.limit.0)), order.fee]
+    [Some(Units(sign * tokens.0)), price.map(|price| Units(-sign * price.0)), order.fee]
 }
 
 fn order_state(item: &Activity, order: &LimitOrder) -> String {

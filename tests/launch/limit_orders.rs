@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::base::Base;
 use crate::issue::script;
-use crate::programs::eventually;
+use crate::programs::{command, eventually};
 use crate::trading::{Node, launch};
 
 #[test]
@@ -48,6 +48,11 @@ fn lots_sell_and_end_while_their_seller_is_away() {
     buyer.run(&format!("cancel {} --yes", purchase["id"])).unwrap();
     mine_mempool_of(1);
     assert_eq!(buyer.item(&purchase)["state"], "confirmed");
+    eventually(|| {
+        let listed = command(folder.path(), "--data-dir buyer history").output().unwrap().stdout;
+        let listed = String::from_utf8(listed).unwrap();
+        listed.contains("+200 KST").then_some(()).ok_or(listed)
+    });
 
     drop(other_provider);
     base.call::<()>("setmocktime", json!([sale["order"]["ends"].as_u64().unwrap() + 1]));

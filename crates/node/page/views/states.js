@@ -127,6 +127,19 @@ export function figures(item) {
 }
 
 /**
+ * The same for a column, in which whatever reads as mined must be what has moved.
+ * @param {Activity} item
+ */
+export function listedFigures(item) {
+  const { order, state } = item;
+  if (!order || (state !== "confirmed" && state !== "final")) return figures(item);
+  const { side, traded, price } = order;
+  return side === "buy"
+    ? { tokens: traded, coin: price && `-${price}` }
+    : { tokens: `-${traded}`, coin: price };
+}
+
+/**
  * @param {Activity} item
  * @returns {Description}
  */
