@@ -263,3 +263,15 @@ A model that wrote none of these changes read each against the one that it repla
 | The audit's `quote_terms` reads ladders | As strict for single quotes. **Loose for ladders:** each quote may spend the whole ladder's budget |
 | `liars_who_dispute_true_proofs_…` counts anew after a sleep and a higher proof | Right in its aim, since promise 1 gives a convicted provider its say again then. The limit holds for each stretch, and a new one needs a sleep |
 | The same count compares with the ledger's proofs at the wake | This model's own change, which nobody else has read. The count had compared with the highest proof ever taken. In seed 26 a fork undid proofs up to block 59 before the sleep, and the node then rightly heard the liars on the new branch's lower ones |
+
+## Limit orders in the wallet's audit, and the CSV's new columns
+
+A model that wrote none of the first three compared them with fe9a9631.
+
+| Check | Verdict |
+|---|---|
+| `expected` in the wallet's `trader.rs` leaves out a limit order's own item | As strict. That item has no transaction and legs of 0, and no older item has `order`. Its parts count as before. A wrong fee on it, or a wrong leg once it is confirmed, still breaks the sums |
+| The CSV's header and rows in `payments.rs` | As strict. They are still compared whole, and the two new cells must be empty |
+| `telling.rs` reads `purpose` as column 12 | As strict. It also compares that column's heading |
+| `random_copies.rs` has a second family, with lists of payees | This model's own change. The first family draws the same moves, and keeps every assertion |
+| The audit's `cancelled_orders_gain_no_part` and `no_fee_is_paid_for_nothing` | This model's own changes, and both stricter. No lot of a cancelled order may be open unless there was a fork, and a rest excuses a wasted fee only until a history shows its order over. The first still misses a new version of a swap, which only the market's tests check |

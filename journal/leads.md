@@ -2,12 +2,6 @@
 
 Each was seen once or read from the code by a model that tested Kestrel, and has not been reproduced. Those about money come first.
 
-- Clearing an empty ladder does not save its key, so a late repeat would clear a later ladder.
-- A ladder's guard on `fills` counts only running rungs, so it misses a fill if the ladder expires between the preview and the call.
-- The offline signer shows base coin that is paid to a token key as "to you", though the wallet does not count such coin as spendable.
-- A fork can revive a bare key's stale PSBT, if it undoes the block that spent that PSBT's coin.
-- `kestrel history` gives a finished limit order's ordered terms in its columns, beside a smaller amount traded.
-- The audit's `no_fee_is_paid_for_nothing` excuses more fees in runs with limit orders, since each wallet with a rest counts as a maker for ever. `cancelled_orders_gain_no_part` compares only ids, and missed two real bugs.
 - `kestrel wallet restore BACKUP` ended about a second before the wallet gave a balance, in four tries of four. Ten later tries did not repeat it.
 - Quotes ended unasked in three recorded loads. In one of them other copies of the wallet were trading, which ends quotes by design. The other two were not traced.
 - A second `take` of an offer that the wallet has bought previews a new purchase, and then gives the first one, whose fee may differ. Nothing more is paid.

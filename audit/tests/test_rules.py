@@ -25,7 +25,7 @@ from kestrel_audit.judge.rules.orders import keys_give_the_same_items, restores_
 from kestrel_audit.judge.rules.quotes import fills_have_a_recent_price
 from kestrel_audit.judge.rules.service import rosters_only_rise
 from kestrel_audit.judge.verdict import examine, report
-from kestrel_audit.record import Event, Mempool, Played, Upgraded, What
+from kestrel_audit.record import Event, Mempool, Played, Upgraded, Wallet, What
 
 from .story import (
     BANK,
@@ -300,6 +300,19 @@ def limit_order(**terms: str) -> Forgery:
     return forge
 
 
+def waste_a_fee_after_a_rest_has_ended(story: Story) -> None:
+    """The wallet that had the rest is not at work during the purchase, which is no excuse."""
+    body = {"tokens": "50", "limit": "2000", "rest": {"kind": "live"}}
+    order = story.items[5] | {"id": 9}
+    history = story.calls["history"].reply | {"items": [order]}
+    story.lines.append(Wallet(30, "gone", "third words", "new"))
+    story.change(30, "gone", "start", "up")
+    story.call("rest", 31, "/v1/market/sell", {"order": order}, 200, body, "rest").host = "gone"
+    story.call("ended", 32, "/v1/wallet/history", history).host = "gone"
+    story.change(33, "gone", "kill", "down")
+    item(4, state="cancelled")(story)
+
+
 FORGERIES: dict[str, list[Forgery]] = {
     "limit_orders_keep_to_amount_and_limit": [
         limit_order(tokens="49"),
@@ -308,7 +321,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     ],
     "lone_limit_orders_hold_on_every_fork": [limit_order(tokens="49"), limit_order(limit="1999")],
     "keys_give_the_same_limit_order": [reply("limit again", "order", id=10)],
-    "cancelled_orders_gain_no_part": [item(7, part_of=9)],
+    "cancelled_orders_gain_no_part": [item(7, part_of=9), item(3, part_of=9)],
     "offers_end": [lambda story: story.item("last history", 3)["offer"].update(ends=-1)],
     "blocks_are_real": [
         reply("served", "block", hash="00" * 32),
@@ -399,7 +412,11 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("fresh 20", coin_address=address(COIN_RING[0]), coin_reused=True),
     ],
     "fresh_addresses_run_out_last": [answer("fresh 400", 409, {"code": "no_fresh_address"})],
-    "no_fee_is_paid_for_nothing": [item(4, state="cancelled"), item(4, state="conflicted")],
+    "no_fee_is_paid_for_nothing": [
+        item(4, state="cancelled"),
+        item(4, state="conflicted"),
+        waste_a_fee_after_a_rest_has_ended,
+    ],
     "true_proofs_are_never_called_false": [
         lambda story: story.change(520, "node", "proofs", detail=("false-proof-1.evidence",))
     ],

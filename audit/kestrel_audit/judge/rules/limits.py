@@ -13,6 +13,8 @@ from ..tree import Link
 
 # Blocks in which a provider sends an ending that is due, and a miner takes it.
 _ENDING_BLOCKS = 5
+# For this long after it was overtaken, a synced node may still show a block.
+_LAG_S = 60
 _OTHER_ROUTES = {"buy": "/v1/wallet/take", "sell": "/v1/wallet/sell"}
 
 
@@ -56,7 +58,10 @@ def keys_give_the_same_limit_order(case: Case) -> Iterator[Check]:
 
 
 def cancelled_orders_gain_no_part(case: Case) -> Iterator[Check]:
-    """After the reply to its cancellation, a limit order has no open quote, and signs no more."""
+    """After the reply to its cancellation, a limit order has no open quote, and signs no more.
+
+    A lot is on offer again only after a fork, which may have undone its sale or its conflict.
+    """
     for purse, placed in _placed(case):
         number, before = placed.reply["order"]["id"], None
         done = (c for c in purse.amendments(number) if c.ok and c.route.endswith("/cancel"))
@@ -64,6 +69,8 @@ def cancelled_orders_gain_no_part(case: Case) -> Iterator[Check]:
             parts = [item for item in view.items.values() if item.get("part_of") == number]
             before = {item["id"] for item in parts} if before is None else before
             new = [i for i in parts if i["id"] not in before or i["state"] == "negotiating"]
+            if call and all(view.tip.holds(tip) for tip in _tips_since(case, call, view.call)):
+                new += [item for item in parts if item["offer"] and item["offer"]["open"]]
             yield Check(not new, view.call, new)
 
 
@@ -80,6 +87,11 @@ def offers_end(case: Case) -> Iterator[Check]:
 
 def _placed(case: Case) -> Iterator[tuple[Purse, Call]]:
     return ((p, call) for p in case.purses for call in p.acknowledged() if is_limit_order(call))
+
+
+def _tips_since(case: Case, first: Call, last: Call) -> list[Link]:
+    """The blocks that a node may have shown between two calls."""
+    return case.tree.best(first.sent - _LAG_S, last.got)
 
 
 def _trades(call: Call, side: str) -> bool:

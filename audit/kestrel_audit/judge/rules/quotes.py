@@ -95,7 +95,7 @@ def no_fee_is_paid_for_nothing(case: Case) -> Iterator[Check]:
     """
     makers = [(purse, _quoting(purse)) for purse in case.purses if quote_terms(purse)]
     makers += [
-        (purse, (call.sent, call.got + call.body["rest"].get("seconds", inf) + _OLD_PRICE_S))
+        (purse, _resting(purse, call))
         for purse in case.purses
         for call in purse.calls
         if call.key and is_limit_order(call) and call.body["rest"].get("kind") != "standing"
@@ -159,3 +159,16 @@ def _quoting(purse: Purse) -> tuple[float, float]:
     live = [v for v in purse.views if any(i["state"] == "negotiating" for i in v.items.values())]
     last = max([posted, *(view.call.got for view in live)])
     return began, min((v.call.got for v in purse.views if v.call.sent > last), default=inf)
+
+
+def _resting(purse: Purse, order: Call) -> tuple[float, float]:
+    """From a limit order until its end, or until the history after the last that shows it open."""
+    end = order.got + order.body["rest"].get("seconds", inf)
+    if order.ok:
+        views = list(purse.views_after(order))
+        states = (view.items.get(order.reply["order"]["id"], {}).get("state") for view in views)
+        for view, state in reversed(list(zip(views, states, strict=True))):
+            if state in (None, "negotiating", "cancelling"):
+                break
+            end = min(end, view.call.got)
+    return order.sent, end + _OLD_PRICE_S
