@@ -11,7 +11,6 @@ use bitcoin::{ScriptBuf, Transaction};
 use kestrel_wallet::api::{Kind, Payee, State, Units};
 use kestrel_wallet::{Action, Error, Order};
 use proptest::prelude::*;
-use proptest::test_runner::RngSeed;
 
 use crate::batches::{assert_tells_of_all, payees, previewed, times_paid};
 use crate::orders::preview;
@@ -230,19 +229,6 @@ proptest! {
     ) {
         run(&moves);
     }
-}
-
-/// It draws the same cases each time, unless `PROPTEST_RNG_SEED` names others.
-fn seeded() -> ProptestConfig {
-    let mut config = crate::random::config();
-    if config.rng_seed == RngSeed::Random {
-        config.rng_seed = RngSeed::Fixed(1);
-    }
-    config
-}
-
-proptest! {
-    #![proptest_config(seeded())]
 
     #[test]
     fn running_copies_pay_a_list_once_and_say_who_is_paid(
