@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bitcoin::consensus::deserialize;
 use bitcoin::hashes::Hash as _;
 use bitcoin::{Block, OutPoint};
 use kestrel_basechain::{Client, Credentials};
-use kestrel_market::api::Traded;
+use kestrel_market::api::{Order, Traded};
+use kestrel_node::api::ErrorBody;
 use kestrel_scenario::{Hash, Seen};
 use kestrel_traders::{Stock, pay_out, purchased};
 use kestrel_wallet::Offer;
@@ -88,12 +89,9 @@ pub async fn buy(stage: Arc<Stage>, node: u32, mut member: Member, step: usize) 
         // The node's earlier steps, such as its start, come first.
         let _ = member.cue(Cue::Nothing).await;
         member.latest.wait_for(|reply| confirmed(reply).is_some()).await?;
-        let (desk, order) = (Desk::at(&stage, node)?, serde_json::to_string(&Stock::order())?);
-        let key = format!("step-{step}");
-        let began = Instant::now();
+        let (desk, began) = (Desk::at(&stage, node)?, Instant::now());
         loop {
-            match desk.persist::<Traded>("POST", "/v1/market/buy", Some(&key), &order).await?.reply
-            {
+            match preview_and_buy(&desk).await? {
                 Err(refusal) if matches!(refusal.code.as_str(), "unsynced" | "rescanning") => {
                     sleep(gap_after(began.elapsed())).await
                 }
@@ -102,6 +100,21 @@ pub async fn buy(stage: Arc<Stage>, node: u32, mut member: Member, step: usize) 
         }
     };
     stage.observe(purchased(step, bought.await.as_ref().map_err(|error| format!("{error:#}"))));
+}
+
+/// Orders with its preview's key, as the command and the page do. A bare key would wait for slow providers.
+async fn preview_and_buy(desk: &Desk) -> Result<Result<Traded, ErrorBody>> {
+    let preview = match post(desk, None).await? {
+        Ok(preview) => preview,
+        refused => return Ok(refused),
+    };
+    post(desk, Some(&preview.key.context("the preview has no key")?.to_string())).await
+}
+
+/// Without a key the order is a dry run.
+async fn post(desk: &Desk, key: Option<&str>) -> Result<Result<Traded, ErrorBody>> {
+    let order = serde_json::to_string(&Order { dry_run: key.is_none(), ..Stock::order() })?;
+    Ok(desk.persist("POST", "/v1/market/buy", key, &order).await?.reply)
 }
 
 /// Records when each transaction reached the miner's mempool.
