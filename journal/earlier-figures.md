@@ -1,7 +1,7 @@
 # Earlier figures
 
 This is the manual's performance page as it stood at commit `ee1cdeb`, without its plot. Most of its runs predate QUIC and run proofs, and each names its commit.
-[Performance](../docs/performance.md) has the current figures.
+[The last part](#on-the-way-to-050) is that page at `3896c661`. [Performance](../docs/performance.md) has the current figures.
 
 ## The home world
 
@@ -550,3 +550,178 @@ Those catch-ups received 30.8 KB a block, against a target of 33 KB and the rele
 **Mean and full blocks are over 10% slower than in the release**, though every run met its target. The three scenarios also took 1.9 times the release's CPU time, the lab's included.
 [Single runs on 8 cores](transport.md#dead-peers-and-the-cost-of-an-idle-connection) were **26 to 42% slower** with 80 nodes, and up to **77%** with 300, which saturated that host.
 A likely cause is that QUIC has a congestion window, and the lab's standard TCP has none. The other standard scenarios have not been compared this way.
+
+## On the way to 0.5.0
+
+This was the performance page at `3896c661`. It mixes many builds, and "now" means the build of that row. A commit beside a figure is the one that was run, or the one that recorded the run.
+Waits are p99, in seconds, and misses are bold. 0.4.0 is `a42652a4`, and the baseline is `481b82b`.
+
+### Against 0.4.0
+
+0.4.0 and `656c924e` took turns three times on a 32-core AMD EPYC, with real processes, no proofs and seeds 7201 to 7203. Each turn ran seven scenarios side by side, and the host peaked at 98% CPU.
+Six had `--nodes 100 --size small`. The bad day had 75 nodes in the home world. Two providers were stopped and two hung, and a minute later 30 of the nodes woke from a nap of 10 blocks and bought.
+
+| | Target | 0.4.0 | `656c924e` |
+|---|---|---|---|
+| Bad day: ready after the nap | 3 | 45.7, 45.6, 45.7 | **3.10**, 2.47, 2.55 |
+| Bad day: from the wake until bought | | 47.4, 47.8, 47.6 | 4.4, 4.0, 3.5 |
+| Bad day: a new block | 1.2 | 39.0, 38.8, 39.1 | 0.58, 0.70, 0.79 |
+| Bad day: three blocks replace two | 2 | 35.0, 34.8, 35.1 | 0.92, **2.31**, 1.02 |
+| `home-block`: a mean block | 1.2 | 0.73, 0.71, 0.67 | 0.80, 0.81, 0.71 |
+| `home-block`: a full block | 2 | 1.22, 1.34, 1.31 | 1.31, 1.29, 1.22 |
+| `home-reorg` | 2 | 3.31, 4.02, 3.12 | **2.16, 2.02, 2.05** |
+| `mean-block` | 1.5 | 0.44, 0.46, 0.46 | 0.43, 0.44, 0.43 |
+| `full-block` | 3 | 1.27, 1.31, 1.29 | 1.02, 1.18, 1.11 |
+| `reorg-storm` | 3 | 1.15, 1.12, 1.13 | 0.98, 1.00, 0.97 |
+| `wake` | 8 | 4.51, 4.46, 4.49 | 4.29, 4.35, 4.25 |
+
+In [one run of 40 nodes](wake-ups.md#a-second-pass) on a busy machine, a following node took **0.65** of 0.4.0's CPU time when idle (target 0.35). It took **0.89** for a mean block, **1.00** for a full one and **1.08** for a reorganisation (target 0.5). Its number of packets bounds that.
+[A proven catch-up](catch-up-cpu.md) takes about **3.7 ms** of CPU time a block (target 1): 3.0 ms with filler for proofs, and 0.7 ms for a real proof's check, timed apart.
+
+### The home world, from 0.3.0 on
+
+[The home world](../docs/lab.md#homes) has uneven lines that lose packets, routers in front of most laptops, and a wallet in every node. Measured runs used 8-core machines.
+0.2.0's figures are modelled with 2,000 nodes and no wallets. Where the model was compared with real lines, its waits were 2 to 15% too short.
+
+#### New blocks
+
+| Event | Target | Floor | Measured, 80 nodes, `7536894` | Measured, 160 nodes, `f1e1e93` | Modelled, `d57aea7` | 0.2.0 |
+|---|---|---|---|---|---|---|
+| A mean block, in `home-block` | 1.2 | 0.37 | 0.57 | 0.86 | 0.84, with 200,000 nodes | 17 |
+| A full block, in `home-block` | 2 | 0.80 | 1.40 | 1.64 | 1.62, with 200,000 | 18 |
+| `home-reorg`: 7 blocks replace 6, and 6 providers lie | 2 | About 0.8 | 1.42, 1.65, 1.94 | **2.05** | 1.72, with 60,000 | 20 |
+
+The 160 nodes ran with seed 59101 on [two machines](../docs/lab.md#on-many-machines), and their providers on a third. Those hosts peaked at 97 to 100% CPU.
+That build had a change for late providers, `5163445`, which has since been removed.
+The runs with 200,000 nodes are of a build just before `be2e28e`. A measured reorganisation at `d57aea7` took **2.12 s**. Modelled nodes that block UDP took 0.76, 1.61 and 1.75 s. A provider sent at most 16.6 copies of a block, against a limit of 20.
+
+The world's shares are assumptions, so [each was halved and doubled](home-blocks.md#other-worlds) in the model. These worlds miss:
+
+| World | Full block | Reorganisation |
+|---|---|---|
+| Half as many routers are open or map a port | 1.94 | **2.27** |
+| Twice as many pick ports at random | **2.32** | **2.75** |
+| Twice as many lines are cable, for the nodes that block UDP | 1.72 | **2.15** |
+| Only 0.5% of 60,000 nodes can be dialled | **14.5**, with **197 copies** | Not run |
+
+#### Bad days
+
+These are [single modelled runs](bad-days.md) of `scenarios/day-*.toml`, on builds from `f0fca41a` to `17f32c0d`. Each provider has been bad for over a minute. Targets are in brackets.
+
+| Day | Nodes | After a nap | After a block | After a reorganisation | Until bought |
+|---|---|---|---|---|---|
+| `good` | 2,000 | 2.18 (2.2) | **0.84** (0.8) | **1.60** (1.3) | 0.51 (0.6) |
+| `stopped` | 20,000 | 2.83 (3) | **1.29** (1.2) | 1.70 (2) | 0.44 (1) |
+| `dissent` | 2,000 | 2.27 (3) | 0.83 (1.2) | 1.57 (2) | 0.89 (1) |
+| `ignoring` | 600 | 3.68 (5) | 0.84 (1.2) | 1.38 (2) | 0.60 (1) |
+| `slow6` | 600 | 7.07 (9) | 6.75 (7.5) | 6.62 (8) | 0.61 (1) |
+| `flap`, with pauses of 20 s | 600 | 16.4 | 16.4 | 16.5 | 0.60 (1) |
+| `mix` | 600 | 3.76 (4.5) | 2.29 (3.5) | 2.26 (4) | 0.60 (1) |
+
+The first block after a provider stopped held base-coin totals for 30 s. In `day-mix` a provider sent **21** copies of a block, against a limit of 20.
+
+These are [larger modelled runs](large-model-runs.md):
+
+| Scenario | Nodes | Target | Result |
+|---|---|---|---|
+| `late-provider-collapse` | 200,000 | 1.5 | 1.33, with 15.8 copies |
+| `home-burst`, for 15 s of its 4 minutes: ready after a nap | 30,000 | 4 | 2.40 |
+| `storm-wake`: ready after a night, while a provider answers no wallet | 200,000 | 2.8 on cable | **30% had no base-coin total by the end.** [A fix](unhelpful-providers.md) has been tried only at a small size |
+| `storm-reorg`: the reorganisation | 50,000 | 2 | 1.93 |
+| The same run: blocks soon after a provider begins to dissent | 50,000 | 1.2 | **67** |
+
+#### Catching up
+
+Each cell gives cable, DSL and mobile lines. Nodes use [run proofs](../docs/run-proofs.md), as they do by default. These are [single modelled runs](names.md) at full size, with up to 2,000 nodes. The floors are for 16 KB a block.
+
+| Scenario | Target | Floor | Now | KB a block (target 18) | 0.4.0 |
+|---|---|---|---|---|---|
+| [`home-wake`](interim-runs.md): 514 blocks | 1.8, 3.6, 10 | 0.8, 2.4, 7.5 | **2.3**, 3.5, 9.6 | **20.5** | 2.8, 6.2, 17 |
+| The same with `traffic = "wallets"` | | | 2.6, 5.4, 15.1 | **33** (target 22) | |
+| `home-trade`: a night and a purchase | 2.3, 4.2, 11 | | 2.3, **4.8, 13.1** | | 3.2, 6.2, 14.4 |
+| `home-weekend`: 3,600 blocks | 7, 19, 58 | 4.8, 15, 47 | **9.3**, 18.3, 53.9 | 17.7 | 11, 31, 87 |
+| `home-weeks-away`: 28,800 blocks | 45, 145, 420 | 37, 123, 368 | 40, 129, not run | 16.1 | 77, 250, 677 |
+| [`home-release-storm`](home-storm.md): a cold network | 12, 15, 30 | 1.8, 5.9, 18 | **19, 21, 34** | | 35, 35, 56 |
+| [`full-night`](home-storm.md#a-full-night-is-bound-by-its-bytes): 514 full blocks | 10, 26, 75 | | **23, 32, 95** | | 37, 38, 110 |
+
+Only the first row, with 200 nodes, is of the present rule for the newest blocks. The wallets' traffic and the full night would now take more bytes. Only four nodes returned from the three weeks.
+
+Without proofs a block is about 90 KB. The target is then 1.3 times its download time, or twice the storm's target. These runs are of [earlier builds](history-shares.md#results).
+
+| Without proofs | Target | Wait |
+|---|---|---|
+| `home-wake`, measured | 4.8, 16, 48 | **5.4**, 14.3, 40.4 |
+| `home-weekend`, modelled | 34, 112, 337 | **132**, **147**, 273 |
+| `home-weeks-away`, modelled before relays shared history | 270, 900, 2,700 | **594**, 776, **gave up** |
+| `home-release-storm`, modelled | 90, 100, 140 | **108**, **108**, **155** |
+
+### The standard world
+
+Here every line is 100/20 Mbit/s and 80 ms with no loss, a fifth of the nodes relay, and there are no wallets. No scenario should be over 10% slower than [in 0.4.0](#against-040).
+
+#### The baseline and b72c6db
+
+The baseline and `b72c6db` took turns three times, with 1,000 real nodes and a fresh seed for each run, on an otherwise idle 32-core AMD EPYC.
+
+| Scenario | Target | Floor | `b72c6db` | Its copies | Baseline | Its copies |
+|---|---|---|---|---|---|---|
+| `full-block` | 3 | 1.6 | 2.01, 2.01, 1.98 | 10 to 11 | 33.0, 27.3, 21.1 | 316 to 535 |
+| `reorg-storm` | 3 | 1.4 | 2.32, 2.11, 2.13 | 15 | 47.4, 46.6, 48.1 | 378 to 760 |
+
+The host peaked at 100% CPU under `b72c6db`, so those waits partly measure the host. Under the baseline it peaked at 26 to 44%.
+
+### Failures, trading and the laptop
+
+| | Target | Now | 0.2.0 | Method |
+|---|---|---|---|---|
+| A full block just after a quarter of the nodes and 6 providers vanish | 3 s | **15.3 s** | 2.3 s, in the standard world | `home-vanish`, modelled, 200 nodes, `508e31e` |
+| A reorganisation within about 80 s of a provider's freezing, until the base-coin total is current | 2 s | **2.9 s** | 1.2 s at 0.3.0 | `home-reorg`, small, modelled, 100 nodes, `b488b96` |
+| The first block after 11 providers vanish | 12 s | 10.4 s | 25 to 33 s | `providers-gone`, modelled, 200,000 nodes, `0f7e480` |
+| The fleet's return after all providers were away | 5 s | 1.0 s | 14 s | `outage`, likewise |
+| Each later block while 11 providers are gone | Nothing extra | **10.3 s** | Up to 1.8 s extra | `providers-vanish`, modelled, 100 nodes, `ac87503` |
+| From taking an offer to a miner's mempool | 1 s | 0.28 to 0.76 s | | [`market`](trading-turns.md), six measured runs of 100 to 400 nodes, `c62c0f2` |
+| The same for part of a live quote | 1 s | **1.1 to 4.1 s** | | The same runs, on a nearly saturated host |
+| Part of a live quote in the home world, with four bad providers | 1.2 s | 1.14 s | | `home-fleet-outage`, modelled, 160 nodes of which 80 trade, `50da5754` |
+| The same on loopback, when the three best makers have just gone to sleep | 2.5 s | 1.53 s | `busy` after 15 s | [Measured](makers.md#sleeping-makers), the slowest of six, `50da5754` |
+| Taking an offer, and part of a live quote, on three machines | 1 s | 0.52 s and **1.46 s** | | `market`, measured, 160 nodes, `f1e1e93` |
+| Until bought, at 63, 200 and 1,250 orders a second, with four providers down. Every order bought | 2, 4 and 15 s | 0.58, 0.63 and 1.43 s | | [`trading-hour`, `price-crash` and `price-crash-hard`](lost-races.md#results), modelled, 2,500 to 5,000 nodes, `5a5b702e` |
+| Swaps in one block by a maker with one deposit, who re-prices every 2 s | 50 | 50, if the deposit was split a block before; otherwise **20** | 1 | [Measured](market-making.md) beside `litecoind`, `1c7a696` |
+| One maker's fills in a block, with six takers who have 1 to 4 coins each | 120 | 126 to 241 | 62 to 79 | [Measured](makers.md#keeping-chains-apart) beside `litecoind`, `50da5754` |
+| Delay that serving history adds, on uplinks of 2 to 100 Mbit/s | 50 ms | 10 to 41 ms; **112 ms** at worst | Not measured | [Measured](uplink.md#results) behind a deep queue, `b4aadb7` |
+| Private memory of a following node with a wallet | 25 MB | 7 to 10.5 MB | 10 to 18 MB | Measured at rest, `b4aadb7` |
+
+The first row misses because the base-coin total [waits 45 s from a silent provider's last statement](../docs/search.md#slow-providers). That provider may be the only honest one.
+An upload that begins while history fills the line waits up to **200 ms** during its first two seconds.
+One provider that [disputes a proof](disputes.md) and falls silent adds **10 s** to a catch-up.
+
+### Loss, with QUIC
+
+An ordinary node [fetched 15 MB](transport.md#the-two-designs-in-the-real-node) from 14 providers and 60 relays, over an emulated line of 100 Mbit/s and 80 ms. The floor is 1.2 s, and the commit `b4aadb7`.
+
+| Median wait | No loss | 1% each way | Ratio (target 1.2) |
+|---|---|---|---|
+| QUIC, five runs | 1.90 | 2.01 | 1.06 |
+| TCP with Reno, where UDP is blocked, seven runs | 2.49 | 3.55 | **1.43** |
+
+Those runs had no proofs. With them, 0.5% loss makes a modelled catch-up over TCP take **1.34 times** as long.
+
+### The quick provers
+
+One proof for 30 mean blocks is 169 KB, in place of 1.9 MB of txids, and its prover needs 7.1 GB. These are [three runs each](prover-speed.md) of `kestrel lab bench run --load mean --blocks 30`, on six cores of an AMD EPYC.
+
+| | Target | A release archive | An ordinary `cargo` build | 0.4.0 |
+|---|---|---|---|---|
+| Making it | 30 s | 15 to 21 s | 48 to 49 s | 240 to 253 s |
+| Checking it, on one core | | 26 to 37 ms | The same | 34 ms |
+
+### Older figures
+
+Nothing newer replaces these. All were measured, the first four on a 32-core AMD EPYC, and each link has the method.
+
+| What | Commit | Result |
+|---|---|---|
+| [Replay](#replay) of full blocks: `kestrel lab bench replay` | `0c638b8` | One core replays 429,000 to 478,000 token transactions a second. Eight are 4.0 to 4.4 times as fast (target 4). Replay takes **4.2 to 4.4 times** as long as plain hashing (target 1.5) |
+| [A million blocks](#a-million-blocks): `kestrel lab history` | `b09afa5` | They took 35 minutes, 17 MB of private memory and 3.0 GB of disk. A restart took 0.31 s (target 0.5 s) |
+| [A balance call](#one-node-and-one-provider) while blocks arrive: `kestrel lab bench node` | `557e1e6` | The p99 was 0.38 ms (target 2 ms), and up to **4.5 ms** with no idle core |
+| [A wallet with 100,000 swaps](#a-large-wallet): `kestrel lab bench wallet` | `00e6ec7` | A balance or an order takes 35 to 52 ms. After a restart, wallet calls wait **0.9 to 1.2 s** (target 0.5 s) |
+| [50,000 real nodes](#50000-nodes) on 84 machines, with six providers lying | `8a00aae` | All 1,649,292 replies were right. The hosts were saturated: a mean block took **6.9 s**, a full one **33 s** and a reorganisation **49 s**, with up to **444 copies** |

@@ -26,7 +26,7 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - In one run of `tests/deep_reorganisation.rs` on a loaded machine, one process had no API for 180 s, so it had ended or never finished starting. Its log was lost. Over 80 more runs, and over 200 restarts of all six processes after the fork, did not repeat it. A failure now prints each log and how each process ended.
 - Twice on a loaded machine, a script's first node was not synced 60 s after it and its provider had started, and the logs are lost. That did not recur in 2,700 starts, 32 of them with pauses. The script could give two processes one port, about once in 1,600 starts. A provider that takes over 30 s to start would also do it, since the node then dials only every 30 s.
 - One run of `home-reorg` reported a block that nobody mined, while the machine's wall clock jumped. The lab dates blocks by that clock, and replies by the monotonic one.
-- A frozen provider [delays the base-coin total](../docs/performance.md#failures-trading-and-the-laptop) by 2 s for about 80 s. The likely cause is the wait for its filters while it still [counts in the search](whole-blocks.md).
+- A frozen provider [delays the base-coin total](earlier-figures.md#failures-trading-and-the-laptop) by 2 s for about 80 s. The likely cause is the wait for its filters while it still [counts in the search](whole-blocks.md).
 
 Not tried: false proofs on real nodes, since the unchanged verifier accepts none; a very large mempool; and a laptop that really sleeps.
 
