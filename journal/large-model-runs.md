@@ -79,7 +79,25 @@ The two runs also differ in their commits, so only a long run in the full world 
 Every promise held. It took 51 minutes and 38 GB. Its 1,892 rollbacks, with no reorganisation, have not been traced.
 [Openings have since been halved](unhelpful-providers.md), which ended the queue in a small run at the same load for each helper. The full size has not been run again.
 
-The last row shows a second miss, which I did not trace: with no opening at all, the slowest hundredth of cable nodes takes three times the median. The burst has the same tail.
+### The slow tail of a crowd
+
+In the last row above, with no opening at all, the slowest hundredth of cable nodes took three times the median. The burst had the same tail. I had kept the full rate of arrivals to load the providers fully,
+and overlooked that a smaller fleet has fewer relays to serve them. These runs of `storm-wake` vary the rate and the fleet apart. Each has the small ledger, and stops the provider that would answer no wallet.
+
+| Wakes a second | Nodes awake before | Wakes a second for each 1,000 of them | Cable: median, p99 and longest | Fibre: longest |
+|---|---|---|---|---|
+| 11 for 45 s | 3,500 | 3 | 2.1, 3.2, 3.7 | 2.0 |
+| 110 for 4.5 s | 19,500 | 6 | 2.2, 3.3, 3.4 | 1.9 |
+| 11 for 45 s | 500 | 22 | 2.3, 3.8, **6.3** | **6.0** |
+| 110 for 45 s, the run above | 5,000 | 22 | 2.1, **7.2**, **10.2** | **7.0** |
+| 110 for 4.5 s | 3,500 | 31 | 2.5, 4.3, 4.8 | 3.7 |
+
+**The tail follows the arrivals for each relay, and not the rate.** A night is about 12 MB, so 110 wakes a second take over 10 Gbit/s. The 500 dialable relays among 5,000 nodes have about 15 Gbit/s in all.
+Every node begins with those, and three in ten can use no others. I traced one of the slowest nodes in each of four small, crowded runs whose downlinks were all fast. Each had a `random-ports` router.
+It had its headers within 0.3 s, and then waited on dialable relays, many of which asked it to move.
+
+The full `storm-wake` has 0.6 wakes a second for each 1,000 nodes, so I changed nothing. Two doubts remain. Each new run has only 250 cable wakes, and none of them reached a p99 of 7 s, so the older run may have had a second cause.
+And with relays to spare the p99 is still 3.2 s, against a target of 2.8.
 
 ### A new dissenter
 

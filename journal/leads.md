@@ -55,7 +55,8 @@ These concern bad days and the lab:
 
 These concern [crowds that wake](large-model-runs.md#a-mondays-wakes):
 
-- At 110 night wakes a second or more, cable nodes' p99 is 6 to 7 s and their median 2 to 3 s, even when no opening is needed. The cause is unknown.
+- With four providers bad and [relays to spare](large-model-runs.md#the-slow-tail-of-a-crowd), cable nodes' p99 after a night is 3.2 s, against a target of 2.8 s.
+- `storm-wake` has not run with 200,000 nodes since openings were halved, and that run's 1,892 rollbacks have not been traced.
 
 These come from [the runs on many machines](scale.md#the-run-with-traders-failed):
 
