@@ -172,12 +172,12 @@ It therefore [reads them all](#whole-blocks-without-a-limit). None of these quic
 ## Whole blocks without a limit
 
 Wallets at first read at most 1,024 blocks whole. An earlier try to lift that limit was taken out again, because one liar could make a laptop download the chain unasked. But the limit let that liar [hold a restore for ever](bugs/false-commitment-holds-long-search.md),
-and [the exception for KST](#kst-goes-on-without-it) that eased this gave wrong totals twice. A slow answer is better than either, so the limit and the exception both went. The limit stays on a metered line, whose owner has said that bytes cost money.
+and [the exception for KST](#kst-goes-on-without-it) that eased this gave wrong totals twice. A slow answer is better than either, so the limit and the exception both went. The limit stays on a metered line, whose owner has said that bytes cost money, and where a wallet [goes back for one provider](#going-back-for-one-provider).
 
 | Beside one silent liar with a false commitment | Before | Now |
 |---|---|---|
 | A restore of 1,100 small blocks at 100 ms a call, in the wallet's tests | KST within 119 s, with a caveat. No base-coin total | Both totals within 119 s |
-| The same, if only one helper is honest and it takes 19 s a call | KST within 1,000 s | Within 6,225 s |
+| The same, if only one helper is honest and it takes 19 s a call | KST within 1,000 s | Within 6,225 s, which is [an open bug](bugs/silent-liar-delays-restored-tokens.md) |
 | A restore of two years, by arithmetic | KST in two minutes | 300 GB, which is 21 hours of one helper's whole ration |
 
 **The last row is a real loss.** It also holds beside an honest provider that is still building its index, until that is built. Wallets share the ration, so a crowd takes longer in proportion, and the maintainer's `roster drop` is then the only quick way out.
@@ -187,9 +187,25 @@ Lifting the limit was not enough by itself:
 
 - One block at a time takes 110 s for the first row's blocks, so a wallet asks for up to four. It starts again with one after a failure, which a slow line needs.
 - A liar that claimed to have pruned one more block at each call started its minute again each time. Its times and its failed openings now stand through such a claim.
-- A liar could claim to have its first block again, which takes its search back there. The wallet remembers which blocks it has read whole, until it watches something new or meets a fork. That memory is not saved, so after a restart the liar can do it again.
+- A liar could claim to have its first block again, which takes its search back there. The wallet remembers which blocks it has read whole, until it watches something new or meets a fork. That memory is not saved, so after a restart the wallet reads up to 1,024 of them again, or waits if there are more.
 
 The two further minutes for a provider with no commitment come from the earlier try, whose test required them. They cover a provider's start, and not the building of an index.
+
+## Going back for one provider
+
+The limit was at first lifted for every search, which was a mistake. Every wallet searches its past with a provider that joins, so [an honest newcomer](bugs/newcomer-has-the-chain-read-whole.md) with no index yet would send 200,000 laptops for up to 300 GB each.
+That would also use up the ration that short searches need.
+
+The search now remembers the highest that its whole height has been. It reads no whole blocks as a last resort for a provider that is over 1,024 blocks below that mark. The wallet's file has every whole height that was saved, so the mark outlasts a restart with no new record.
+A fork or a rescan lowers the mark, since those blocks must then be searched with every provider.
+
+| Other rule | Why it lost |
+|---|---|
+| Go by the whole height itself | It falls to the newcomer's height as soon as the node hears the newcomer |
+| Allow a long search only in a restore or a rescan | One liar would hold the total for ever after a long absence |
+| Allow none if any of its blocks was whole before | A liar that was unheard for the last block before a long absence would do the same |
+
+The price is that a liar which joins or returns [holds the base-coin total](bugs/newcomer-has-the-chain-read-whole.md) until it is dropped, as it did under the old limit. It now holds KST too after missed blocks, since the exception below has gone.
 
 ## KST goes on without it
 

@@ -9,4 +9,4 @@ A provider answered no wallet, and signed a commitment that no other could open,
 **Fix.** The wallet [reads every block whole](../unhelpful-providers.md#whole-blocks-without-a-limit).
 
 **What remains.** That takes a day or more for two years, and a restore's KST waits too. The wait still has no end on a metered line, or if every other provider has pruned the blocks.
-A liar that claims to have regained a pruned block can start the reading again after a restart or a fork.
+Nor has it an end if the liar [takes the wallet back](newcomer-has-the-chain-read-whole.md) over more than 1,024 blocks that were whole already.

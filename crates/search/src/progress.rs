@@ -118,6 +118,9 @@ pub struct Search {
     saved: (Position, Findings, Option<Completeness>),
     /// The height of the highest block that the wallet has ever followed.
     peak: u32,
+    /// The highest that the whole height has been. One provider that goes back does not lower it,
+    /// but a fork or a rescan does. It is not saved, since the file's earlier records give it.
+    once_whole: u32,
     /// How far the search stood when the wallet was made, or less if a fork has gone far below that.
     born: Option<u32>,
     /// The trail of the chain on which the wallet was made, which the node may not have confirmed.
@@ -182,15 +185,17 @@ impl Search {
         }
         self.born.get_or_insert(position.front);
         self.lower_birth(position.front);
+        self.once_whole = self.once_whole.min(position.front);
         (self.saved.0, self.position) = (position.clone(), position);
         self.peak = self.peak.max(self.tip().map_or(0, |tip| tip.height));
         if self.saved.2.is_none() {
-            self.completeness.whole = self.behind().min().unwrap_or(self.position.front);
+            self.set_whole(self.behind().min().unwrap_or(self.position.front));
             self.skipped();
         }
     }
 
     pub fn load_completeness(&mut self, completeness: Completeness) {
+        self.set_whole(completeness.whole);
         (self.saved.2, self.completeness) = (Some(completeness.clone()), completeness);
     }
 
@@ -407,7 +412,7 @@ impl Search {
     pub fn fall_back(&mut self, last: u32) {
         let Position { cursors, front, .. } = &mut self.position;
         let others = [front, &mut self.findings.seen_before, &mut self.completeness.whole];
-        for height in cursors.values_mut().chain(others) {
+        for height in cursors.values_mut().chain(others).chain([&mut self.once_whole]) {
             *height = last.min(*height);
         }
         self.forget_matches_above(last);
@@ -592,9 +597,19 @@ impl Search {
         let unfinished = witnesses.stuck.iter().filter(|(key, last)| self.cursor(key) < **last);
         let others = Vec::from_iter(witnesses.expected.iter().chain(unfinished.map(|it| it.0)));
         let expected = others.iter().map(|key| self.cursor(key).max(self.completeness.whole));
-        self.completeness.whole = present.chain(expected).fold(self.searched(), u32::min);
+        self.set_whole(present.chain(expected).fold(self.searched(), u32::min));
         let all = witnesses.present.iter().chain(others).copied();
         self.hindmost = all.filter(|key| self.cursor(key) <= self.completeness.whole).collect();
+    }
+
+    fn set_whole(&mut self, height: u32) {
+        self.completeness.whole = height;
+        self.once_whole = self.once_whole.max(height);
+    }
+
+    /// How many of the blocks that are left to search with `provider` have been whole without it.
+    pub(crate) fn revisited_blocks(&self, provider: &ProviderKey) -> u32 {
+        self.once_whole.saturating_sub(self.cursor(provider))
     }
 
     /// The providers that the whole height waits for, if it is below the tip.

@@ -118,8 +118,11 @@ impl Pace {
             None if is_long => COMMITMENT_PATIENCE,
             _ => Duration::ZERO,
         };
+        // A provider that joins or returns would send every wallet over its whole past at once.
+        let revisited = context.wallet.progress().revisited_blocks(&context.provider);
         // A provider that is down or late will lapse, which costs the others nothing.
         listed.presence == Presence::Present
+            && revisited <= MANY_WHOLE_BLOCKS
             && !(is_long && context.situation.is_metered)
             && self.blocks_due.is_some_and(|due| !context.waits_until(due + further))
     }
@@ -300,7 +303,7 @@ impl Job {
 
     fn fail(&mut self, pace: &mut Pace, context: &mut Context) {
         context.shared.calls.retain(|_, call| !call.is_stand_in());
-        // A provider that joins can put the whole fleet into a long search, and the ration serves few.
+        // One provider can put every restore into a long search, and the ration serves few.
         let longest = match self.commitment {
             None if is_long(context) => IDLE_SEARCH,
             _ => SEARCH_BACKOFF.end,

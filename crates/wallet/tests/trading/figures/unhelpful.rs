@@ -380,18 +380,83 @@ fn a_liar_that_keeps_regaining_a_pruned_block_has_no_block_read_twice() {
     assert!(whole_blocks(&line) < 1_200, "{}", whole_blocks(&line));
 }
 
+/// A wallet that has had over 1,024 blocks whole, while it heard only the first two providers.
+fn long_past(line: &mut Line) -> (World, Trader) {
+    let (world, lost) = missed(false, 1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    pass(line, &world, &mut trader, &[0, 1], 60);
+    assert!(is_current(&world, &mut trader));
+    trader.save();
+    (world, trader)
+}
+
 #[test]
-fn tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers() {
+fn a_provider_that_joins_or_returns_has_no_long_past_read_whole() {
+    for (joins, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let roster = || Line::to([Provider::honest(), Provider::honest(), failing()]);
+        let mut line = roster();
+        line.providers.truncate(if joins { 2 } else { 3 });
+        let (mut world, mut trader) = long_past(&mut line);
+        if restarts {
+            // Enough blocks come for the wallet to save the whole height that has gone back.
+            world.mine(60);
+            trader.skip(&world);
+            pass(&mut roster(), &world, &mut trader, ALL, 30);
+            trader.save();
+            trader.restart(&world);
+        }
+        let mut line = roster();
+        pass(&mut line, &world, &mut trader, ALL, 400);
+        assert_eq!(whole_blocks(&line), 0, "{joins} {restarts}");
+        assert!(!is_current(&world, &mut trader));
+        if !restarts {
+            assert_eq!(unsearched_total(&mut trader, &world), Some(i128::from(TOKENS)));
+        }
+        line.providers[2] = Provider::honest();
+        pass(&mut line, &world, &mut trader, ALL, 70);
+        assert!(is_current(&world, &mut trader), "{joins} {restarts}");
+    }
+}
+
+#[test]
+fn a_long_absence_is_read_whole_though_the_silent_provider_trailed_before_it() {
+    let mut line = Line::to([(); 3].map(|()| Provider::honest()));
+    let (mut world, mut trader) = long_past(&mut line);
+    line.providers[2] = failing();
+    for (blocks, heard) in [(40, &[0, 1][..]), (1_100, ALL)] {
+        world.mine(blocks);
+        trader.skip(&world);
+        pass(&mut line, &world, &mut trader, heard, 400);
+        assert!(is_current(&world, &mut trader), "{blocks}");
+    }
+    assert!((1_140..1_200).contains(&whole_blocks(&line)), "{}", whole_blocks(&line));
+}
+
+/// The first KST total that a restore gives within `seconds`, and whether it took over a minute.
+fn first_total_beside_a_silent_provider(seconds: u32) -> Option<(bool, i128)> {
     let (mut world, lost) = paid_past_its_keys();
     world.mine(1_100);
     let mut trader = lost.restored_unsynced(&world, 0);
     let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
     let mut line = Line::to([slow, Provider::hiding(), Provider::hiding(), failing()]);
-    // Only the slow one gives whole blocks, four at a time.
-    let first = (0..1_000 + 1_100 / 4 * 19).find_map(|second| {
+    (0..seconds).find_map(|second| {
         listen(&mut line, &world, &mut trader, 1);
         Some((second > 60, unsearched_total(&mut trader, &world)?))
-    });
+    })
+}
+
+#[test]
+#[should_panic(expected = "open bug silent-liar-delays-restored-tokens")]
+fn tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers() {
+    let first = first_total_beside_a_silent_provider(1_000);
+    let first = first.expect("open bug silent-liar-delays-restored-tokens");
+    assert_eq!(first, (true, i128::from(TOKENS) + 5));
+}
+
+#[test]
+fn tokens_come_right_in_the_end_beside_a_provider_that_never_answers() {
+    // Only the slow provider gives whole blocks, four at a time.
+    let first = first_total_beside_a_silent_provider(1_000 + 1_100 / 4 * 19);
     assert_eq!(first, Some((true, i128::from(TOKENS) + 5)));
 }
 
