@@ -7,4 +7,4 @@
 A node has no wallet until its restore has derived the keys. With about 2 cores for all of `lab_run`, that outlasted the scenario's 38 s. The runner asked for a last balance, got `no_wallet`, and dropped
 the error, because a scenario may leave a node with no wallet. The report said that every promise held, and the test, which wants that balance in the record, failed in 4 of 4 runs.
 
-The runner now waits for each wallet's steps before it asks, and prints why a node gave no last balance. It still gives each call 60 s. A restore outlasted that too in a run that had under 2 cores, and the test then fails and says so.
+The runner now waits for each wallet's steps before it asks, and prints why a node gave no last balance. A restore can also outlast its call's 60 s, so the runner then waits for the wallet to appear.

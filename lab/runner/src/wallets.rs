@@ -9,10 +9,11 @@ use kestrel_scenario::{HostEvent, Seen, WalletHistory};
 use kestrel_wallet::api::{Balance, History};
 use serde_json::json;
 use tokio::task::spawn_blocking;
+use tokio::time::error::Elapsed;
 use tokio::time::sleep;
 
-use crate::desk::Desk;
-use crate::historian::WHOLE_HISTORY;
+use crate::desk::{Desk, POLL};
+use crate::historian::{NO_WALLET, WHOLE_HISTORY};
 
 impl Desk {
     /// Carries out one step, after the node's earlier ones. `words` are those of its wallet.
@@ -33,9 +34,20 @@ impl Desk {
                 let tip = spawn_blocking(move || chain.tip()).await??;
                 let from_height = late.then_some(tip.height);
                 let order = json!({ "words": words, "passphrase": "", "from_height": from_height });
-                self.call_until("/restore", Some(order), |_| true).await?;
+                match self.call_until("/restore", Some(order), |_| true).await {
+                    // The node goes on deriving the keys after its caller has hung up.
+                    Err(error) if error.is::<Elapsed>() => self.await_wallet().await?,
+                    reply => drop(reply?),
+                }
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    async fn await_wallet(&self) -> Result<()> {
+        while self.exchange("GET", "/v1/wallet", None, "").await?.status == NO_WALLET {
+            sleep(POLL).await;
         }
         Ok(())
     }
