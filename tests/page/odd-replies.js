@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, it } from "node:test";
 import { NARROW, Tab } from "./browser.js";
+import { eventually } from "./world.js";
 
 const MARKUP = `<img src=x onerror="document.title='run'"><b>bold</b>`;
 
@@ -65,6 +66,18 @@ export function oddReplies(world, browser) {
     await notice.waitFor({ state: "detached" });
   });
 
+  it("keeps a half-typed order as reminders come and go", async () => {
+    await tab.sees("not written down yet");
+    await tab.fill({ Amount: "5" });
+    await alter("/v1/wallet", () => ({ words_backed_up: true }));
+    await tab.misses("not written down yet");
+    assert.equal(await tab.box("Amount").inputValue(), "5");
+    const quote = { id: 9, kind: "buy", state: "negotiating", live: { needs_resume: true } };
+    await alter("/v1/market/quotes", () => ({ items: [quote] }));
+    await tab.sees("because the node has restarted");
+    assert.equal(await tab.box("Amount").inputValue(), "5");
+  });
+
   it("names the providers that the base coin or a start waits for", async () => {
     await alter("/v1/wallet/balance", () => ({ waiting_for: [MARKUP] }));
     await tab.sees(`Waiting for the provider ${MARKUP}.`, tab.region("Balance"));
@@ -113,7 +126,7 @@ export function oddReplies(world, browser) {
         0,
       );
       assert.ok(await tab.button("Trading is off").isDisabled());
-      assert.equal(await tab.page.title(), `${label} · Kestrel`);
+      await eventually(async () => (await tab.page.title()) === `${label} · Kestrel`);
       await tab.review(status.state);
     }
   });

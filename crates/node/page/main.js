@@ -65,6 +65,8 @@ function draw() {
     unsettledOrders(),
     updateNotice(),
   );
+  // The content is known by its place among the siblings that have no key. A reminder with a key
+  // would shift that place as it came or went, and all that was typed would be lost.
   patch(app, [top, h("main", attributes, reminder, resumeReminder(), content)]);
   drawDialog();
   document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;

@@ -51,7 +51,7 @@ export function resumeReminder() {
     feeds.quotes.value?.items.some(({ live }) => live?.needs_resume) &&
     h(
       "div.stack",
-      { key: "resume" },
+      {},
       note([
         "Your live quotes are paused, because the node has restarted. ",
         button("Resume quotes", () => resuming.run(resume), {

@@ -50,7 +50,7 @@ export function seedReminder() {
   return (
     !seed &&
     feeds.wallet.value?.words_backed_up === false &&
-    note([text, h("a", { href: "#wallet" }, "Write them down")], { key: "reminder" })
+    note([text, h("a", { href: "#wallet" }, "Write them down")])
   );
 }
 
