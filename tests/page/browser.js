@@ -153,6 +153,14 @@ export class Tab {
   }
 
   /**
+   * The texts of a list, once it is there. The page hides words and figures while its node is slow to answer.
+   * @param {import("playwright-core").Locator} items
+   */
+  texts(items) {
+    return eventually(() => items.allInnerTexts().then((all) => (all.length > 0 ? all : null)));
+  }
+
+  /**
    * Waits for text to be gone.
    * @param {string | RegExp} text
    */

@@ -65,11 +65,11 @@ export function journey(world, browser) {
     await tab.fill({ "Repeat it": PASSPHRASE });
     await tab.press("Create the wallet");
     await tab.sees("Write down your seed words");
-    const list = await tab.page.getByRole("listitem").allInnerTexts();
+    const list = await tab.texts(tab.page.getByRole("listitem"));
     words = list.join(" ");
     await tab.review("seed");
     await tab.press("I have written them down");
-    const asked = await tab.page.getByText(/^Word \d+$/).allInnerTexts();
+    const asked = await tab.texts(tab.page.getByText(/^Word \d+$/));
     await tab.fill(Object.fromEntries(asked.map((label) => [label, "wrong"])));
     await tab.press("Finish");
     await tab.sees("That is not word");

@@ -277,7 +277,7 @@ export function oddReplies(world, browser) {
       ["KST balance", 1],
       ["coin balance", 1e8],
     ])) {
-      const lines = await tab.page.getByRole("group", { name }).locator("dd").allInnerTexts();
+      const lines = await tab.texts(tab.page.getByRole("group", { name }).locator("dd"));
       const [pending, ...rest] = lines.map((it) =>
         Math.round(parseFloat(it.replace("−", "-")) * unit),
       );

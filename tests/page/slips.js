@@ -305,7 +305,7 @@ export function slips(world, browser) {
     await tab.fill({ "Choose a passphrase": PASSPHRASE, "Repeat it": PASSPHRASE });
     await tab.press("Create the wallet");
     await tab.sees("Write down your seed words");
-    const words = await tab.page.getByRole("listitem").allInnerTexts();
+    const words = await tab.texts(tab.page.getByRole("listitem"));
     await fresh.kill();
     await fresh.start();
     await tab.page.goto("about:blank");
@@ -320,9 +320,9 @@ export function slips(world, browser) {
     await tab.fill({ "Passphrase, to show them": PASSPHRASE });
     await tab.press("Show the words");
     await tab.sees("Write down your seed words");
-    assert.deepEqual(await tab.page.getByRole("listitem").allInnerTexts(), words);
+    assert.deepEqual(await tab.texts(tab.page.getByRole("listitem")), words);
     await tab.press("I have written them down");
-    for (const label of await tab.page.getByText(/^Word \d+$/).allInnerTexts()) {
+    for (const label of await tab.texts(tab.page.getByText(/^Word \d+$/))) {
       await tab.fill({ [label]: words[Number(label.slice(5)) - 1] });
     }
     await tab.press("Finish");
