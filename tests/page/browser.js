@@ -200,9 +200,12 @@ export class Tab {
    * Presses a button whose call must succeed. A new block can make the node answer that it is still searching.
    * @param {string} name
    * @param {string} path
+   * @param {Record<string, string>} values They are typed at the last moment, since the form for
+   *   another try goes, with its secrets, whenever the page has no confirmed balance.
    */
-  async pressOnceSearched(name, path) {
+  async pressOnceSearched(name, path, values = {}) {
     const reply = await eventually(async () => {
+      await this.fill(values);
       const answered = this.page.waitForResponse(
         async (it) => it.url().endsWith(path) && (it.ok() || (await it.json()).code !== "unsynced"),
       );

@@ -305,9 +305,10 @@ export function journey(world, browser) {
     await other.fill({ "Repeat the extension": "slip" });
     await other.press("Restore");
     await other.visit("Did you expect funds here?");
-    await other.fill({ "This wallet’s passphrase": "new" });
+    const typed = { "This wallet’s passphrase": "new" };
+    await other.fill(typed);
     await other.review("extension");
-    await other.pressOnceSearched("Restore again", "/v1/wallet/extension");
+    await other.pressOnceSearched("Restore again", "/v1/wallet/extension", typed);
     await other.visit("Trade");
     await holds(tokens, other);
     await other.close();

@@ -121,9 +121,10 @@ export function secrets(world, browser) {
     await searched();
     await tab.visit("Did you expect funds here?");
     await tab.press("Other words");
-    await tab.fill({ "Seed words": FUNDED, ...CHOSEN });
+    const typed = { "Seed words": FUNDED, ...CHOSEN };
+    await tab.fill(typed);
     await tab.review("other-words");
-    await tab.pressOnceSearched("Restore", "/v1/wallet/restore");
+    await tab.pressOnceSearched("Restore", "/v1/wallet/restore", typed);
     assert.deepEqual((await info()).descriptors, descriptors);
     await tab.visit("Trade");
     await tab.sees(/^[1-9][\d\s]* KST$/, tab.page.getByRole("group", { name: "KST balance" }));
@@ -140,8 +141,7 @@ export function secrets(world, browser) {
       "Repeat the extension": "guess",
       "This wallet’s passphrase": PASSPHRASE,
     };
-    await tab.fill(typed);
-    await tab.pressOnceSearched("Restore again", "/v1/wallet/extension");
+    await tab.pressOnceSearched("Restore again", "/v1/wallet/extension", typed);
     await tab.button("Restore again").waitFor();
     for (const label of Object.keys(typed)) assert.equal(await tab.box(label).inputValue(), "");
     assert.ok((await info()).locked);
