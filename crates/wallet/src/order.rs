@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::Role;
 use crate::api::{
-    Activity, Advice, Agreed, Holding, Kind, Outcome, Payee, Preview, Purpose, Units,
+    Activity, Advice, Agreed, Holding, Kind, Outcome, Payee, Preview, Purpose, State, Units,
 };
 use crate::check::Checked;
 use crate::draft::Funded;
@@ -188,6 +188,13 @@ impl Wallet {
         let elsewhere = self.items_elsewhere(key, &action, |known| {
             !action.may_only_take_back() && self.only_takes_back(known)
         })?;
+        if let (Action::SendMany(_), Some(&id)) = (&action, elsewhere.first())
+            && self.batches.of(id).is_none()
+            && matches!(self.activities.get(id)?.state, Some(State::Conflicted | State::Cancelled))
+        {
+            // The item would tell nothing of the payees in parts that this copy has never seen.
+            return Err(Error::KeyUsedElsewhere(format!("a list that failed whole in item {id}")));
+        }
         Ok(elsewhere.first().copied().or(own))
     }
 

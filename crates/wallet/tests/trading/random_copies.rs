@@ -220,6 +220,12 @@ fn a_deposit_that_was_lost_and_is_made_again_counts_once() {
     run(&[deposit, (Reorganise, 0, 1), (FromWords, 0, 1), (ForgetMempool, 0, 1), deposit]);
 }
 
+#[test]
+fn a_copy_that_saw_a_list_fail_gives_no_item_without_payees() {
+    use Move::*;
+    run(&[(PayMany, 0, 1), (Pay, 1, 46), (Deposit, 2, 1), (Reorganise, 0, 172), (PayMany, 2, 1)]);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
