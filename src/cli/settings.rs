@@ -15,7 +15,9 @@ use toml_edit::{DocumentMut, Item, TableLike};
 use super::log::{self, LogFormat};
 use super::{Context, parse};
 
-pub const SETTINGS_FILE: &str = "kestrel.toml";
+const SETTINGS_FILE: &str = "kestrel.toml";
+/// Notepad adds this ending, and Windows hides it. To pass over the file would be to start without its proxy.
+const SETTINGS_TEXT_FILE: &str = "kestrel.toml.txt";
 /// Looked for beside the network file.
 const SNAPSHOT_FILE: &str = "release.snapshot";
 const USUAL_API: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7412);
@@ -160,7 +162,17 @@ fn set_values(file: &mut dyn TableLike, given: &toml_edit::Table) {
 
 impl Settings {
     pub fn file(&self, context: &Context) -> anyhow::Result<PathBuf> {
-        self.config.clone().map_or_else(|| Ok(context.folder()?.join(SETTINGS_FILE)), Ok)
+        if let Some(named) = &self.config {
+            return Ok(named.clone());
+        }
+        let folder = context.folder()?;
+        let [usual, text] = [SETTINGS_FILE, SETTINGS_TEXT_FILE].map(|name| folder.join(name));
+        ensure!(
+            !(usual.exists() && text.exists()),
+            "{} has both {SETTINGS_FILE} and {SETTINGS_TEXT_FILE}; keep only one",
+            folder.display()
+        );
+        Ok(if text.exists() { text } else { usual })
     }
 
     /// Takes from the settings file whatever the flags and the environment left unsaid.
@@ -170,6 +182,12 @@ impl Settings {
             Err(error) if error.is_missing() && self.config.is_none() => Self::default(),
             file => file?,
         };
+        // In double quotes, TOML reads the `\t` of `D:\token` as a tab.
+        ensure!(
+            !file.paths().any(|named| named.to_string_lossy().contains(char::is_control)),
+            "a path in {} has a control character; put a path that has backslashes in single quotes",
+            path.display()
+        );
         file.anchor_paths(path.parent().unwrap_or(Path::new("")));
         if self.provider.rpc_cookie.is_some() {
             (file.provider.rpc_user, file.provider.rpc_password) = (None, None);
@@ -250,12 +268,13 @@ impl Settings {
         Ok(self.provider.address.as_deref().map_or(Ok(()), check_addresses)?)
     }
 
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.network, &mut self.snapshot, &mut self.provider.rpc_cookie].into_iter().flatten()
+    }
+
     /// Makes relative paths start at `folder`, and `~` at the home folder, as no shell does it for a file.
     pub fn anchor_paths(&mut self, folder: &Path) {
-        for path in [&mut self.network, &mut self.snapshot, &mut self.provider.rpc_cookie]
-            .into_iter()
-            .flatten()
-        {
+        for path in self.paths() {
             *path = parse::under_home(path).unwrap_or_else(|| folder.join(&path));
         }
     }

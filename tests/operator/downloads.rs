@@ -106,11 +106,11 @@ fn a_download_is_checked_as_a_browser_saves_it() {
         refuses(&mut site.command(&verify("setup(1).exe")), &format!("{name} is missing"));
         let saved = format!("{name}.txt");
         fs::rename(site.path("9.1.0").join(name), site.path(&saved)).unwrap();
-        site.edit(&saved, |text| format!("\u{feff}{}", text.trim().replace('\n', "\r\n")));
+        site.edit(&saved, |text| format!("\u{feff}{}", text.trim().replace('\n', " \r\n")));
     }
     assert_eq!(site.json(&verify("setup(1).exe"))["package"], "kestrel-9.1.0-setup.exe");
     site.edit("SHA256SUMS.sig.txt", |_| "<html>Not found</html>".into());
-    refuses(&mut site.command(&verify("setup(1).exe")), "is not a valid signature");
+    refuses(&mut site.command(&verify("setup(1).exe")), "signature: download it again");
 }
 
 #[test]

@@ -108,6 +108,21 @@ fn the_browser_shows_as_text_why_a_node_did_not_start() {
 }
 
 #[test]
+fn settings_are_read_as_notepad_saves_them_or_refused_with_the_cause() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::create_dir_all(laptop.data("")).unwrap();
+    for (name, text, complaint) in [
+        ("kestrel.toml.txt", "proxy = 'none'", "the setting `proxy`"),
+        ("kestrel.toml.txt", r#"snapshot = "C:\Users\ann""#, "single quotes"),
+        ("kestrel.toml.txt", r#"snapshot = "D:\token\release.snapshot""#, "single quotes"),
+        ("kestrel.toml", "", "keep only one"),
+    ] {
+        fs::write(laptop.data(name), text).unwrap();
+        refuses(&mut laptop.command("start"), complaint);
+    }
+}
+
+#[test]
 fn a_folder_takes_up_a_packages_network_file_only_if_that_is_newer() {
     let site = Site::new();
     let pinning = |height: u8| {

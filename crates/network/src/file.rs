@@ -99,13 +99,21 @@ pub(crate) fn read_text(path: &Path, kind: &'static str) -> Result<String, FileE
 fn located(error: &toml::de::Error, text: &str, path: &Path, kind: &'static str) -> FileError {
     let start = error.span().map_or(0, |span| span.start);
     let line = text.bytes().take(start).filter(|&byte| byte == b'\n').count();
-    // A paste from a web page brings these along, and the parser's complaint makes no sense of them.
-    let is_unseen = |c: char| !c.is_ascii() && c.is_whitespace();
-    let hint = match text.lines().nth(line).is_some_and(|line| line.contains(is_unseen)) {
-        true => " (the line has a no-break space or the like; type its spaces again)",
-        false => "",
-    };
+    let hint = hint_for(text.lines().nth(line).unwrap_or_default());
     FileError::invalid(path, kind, format!("line {}: {}{hint}", line + 1, error.message()))
+}
+
+/// Names what web pages, editors and Windows paths bring along, of which the parser's complaint makes no sense.
+fn hint_for(line: &str) -> &'static str {
+    if line.contains(|c: char| !c.is_ascii() && c.is_whitespace()) {
+        " (the line has a no-break space or the like; type its spaces again)"
+    } else if line.contains(['“', '”', '‘', '’']) {
+        " (the line has curly quotes; a value needs straight quotes)"
+    } else if line.contains('\\') && line.contains('"') {
+        " (put a value that has backslashes in single quotes)"
+    } else {
+        ""
+    }
 }
 
 /// Writes a file that only its owner can read. Its name appears once all its bytes are on disk.

@@ -68,7 +68,8 @@ impl Sums {
         const KIND: &str = "list of hashes";
         let list = read_download(folder, LIST_FILE, KIND)?;
         let signature = SshSig::from_pem(read_download(folder, SIGNATURE_FILE, "signature")?)
-            .map_err(|cause| {
+            .map_err(|_| {
+                let cause = "download it again, since it is damaged or is another kind of file";
                 FileError::invalid(&folder.join(SIGNATURE_FILE), "signature", cause)
             })?;
         if !is_signed(&list, &signature, maintainer) {
@@ -104,12 +105,12 @@ impl Sums {
     }
 }
 
-/// Undoes what a browser or an editor does to a text file: `.txt`, another encoding, and other line ends.
+/// Undoes what a browser or an editor does to a text file: `.txt`, another encoding, other line ends, and spaces around lines.
 fn read_download(folder: &Path, name: &str, kind: &'static str) -> Result<String, SumsError> {
     let paths = [folder.join(name), folder.join(format!("{name}.txt"))];
     let path = paths.iter().find(|path| path.exists());
     let text = read_text(path.ok_or_else(|| SumsError::Missing(folder.join(name)))?, kind)?;
-    Ok(text.trim().lines().flat_map(|line| [line, "\n"]).collect())
+    Ok(text.trim().lines().flat_map(|line| [line.trim(), "\n"]).collect())
 }
 
 fn sign(list: &str, key: &SigningKey) -> ssh_key::Result<String> {

@@ -81,6 +81,7 @@ fn a_network_file_that_is_cut_short_or_wrong_is_refused() {
         ("bcrt", "", "coin_prefix"),
         ("mark = \"4b\"", "mark = 75", "line 4: "),
         ("mark = ", "mark\u{a0}= ", "no-break space"),
+        ("\"4b\"", "“4b”", "straight quotes"),
     ] {
         let error = read(text.replace(from, to)).unwrap_err();
         assert!(error.contains(complaint), "{error}");
