@@ -275,3 +275,20 @@ A model that wrote none of the first three compared them with fe9a9631.
 | `telling.rs` reads `purpose` as column 12 | As strict. It also compares that column's heading |
 | `random_copies.rs` has a second family, with lists of payees | This model's own change. The first family draws the same moves, and keeps every assertion |
 | The audit's `cancelled_orders_gain_no_part` and `no_fee_is_paid_for_nothing` | This model's own changes, and both stricter. No lot of a cancelled order may be open unless there was a fork, and a rest excuses a wasted fee only until a history shows its order over. The first still misses a new version of a swap, which only the market's tests check |
+
+## Witnesses' calls, long searches, overload and tests that failed by chance
+
+A model that wrote none of these changes read each against the one that it replaced. The changes for overload only added tests.
+
+| Check | Verdict |
+|---|---|
+| `a_minority_that_admits_to_lacking_a_block_is_stale` | Stricter. It must pass, has two more cases, looks every second for 120 s, and requires the node to sync afterwards |
+| `tokens_still_wait_for_a_slow_honest_provider_…` | As strict on the total. **Weaker on time:** its limit went from 1,000 s to 6,225 s after it failed, because the product became slower. The old limit belongs in an expected failure |
+| `no_provider_holds_the_tokens_of_a_wallet_with_a_long_search` | Stricter on figures, with the same liars and times. **Weaker on cost:** it required that no whole block be read, and now bounds none. Another test allows 1,200 for 1,100 blocks, with one kind of liar |
+| `a_failed_read_of_the_genesis_block_…` | Right in its aim, since a digest needs that block. **It may miss the bug in a given run,** because nothing requires that a digest's read, and not the index's, takes one of the four failures |
+| `hits_before_a_lookups_first_block_…` | Stricter. It must pass, verifies each opening, counts them, and refuses one that stops early |
+| Three tests that take `.listing` from a verified opening, and three that lose `should_panic` | The first are the same, and the others stricter |
+| The day's traffic behind a router | Stricter for datagrams, which have no slack now. The upper bound is the same, or looser if a node with UDP also uses TCP. Over TCP the lower bound is higher, but **rests on the node's own count of frames,** and no longer on the line. A unit test holds the estimate exactly |
+| The test router's responder | Set-up only. It logs no deletion of a pinhole that is not open, so a test that awaits one still needs a real one |
+| Seeds for property tests, the QUIC library and a lossy download | As strict in one run, since no limit or count changed. **Weaker over many runs,** which no longer try new cases. The download missed its bound with 1 seed in about 180, by being too quick |
+| `competing_miners_fork_by_themselves_…` | Stricter. Equal sets have equal counts |

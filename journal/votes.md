@@ -58,7 +58,11 @@ Now the node calls the missing providers when it hears a backer, and only that c
 | The same, and a visit takes up to 0.4 s | 140 | 4 |
 | One or two honest providers and at most as many backers, drawn afresh | 61 | 3 |
 
-With gaps under 0.8 s, the first two rows now give 0 and 12. We did not trace the runs that still fail. The last two rows allow [the cases that remain](bugs/two-splits-carry-a-block.md#what-remains), and the first does not.
+With gaps under 0.8 s, the first two rows now give 0 and 12. The last two rows allow [the cases that remain](bugs/two-splits-carry-a-block.md#what-remains).
+
+A second model drew 2,000 runs of its own for each row, and traced every failure. The rows gave 0, 4 and 1. In those four a gap closed before the answers, and in the last the backers took turns.
+With the same one or two backers in reach in every split, 3 runs failed, each because a gap closed 0.1 to 0.6 s before the call.
+None of 2,100 runs failed in which every gap lasted 1.5 s beyond the backers' last word. Those had no delays, up to three blocks, dissents, and 90 s of splits.
 
 | Other option, not built | Why it lost |
 |---|---|

@@ -51,6 +51,8 @@ pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) const MANY_WHOLE_BLOCKS: u32 = 1_024;
 /// The further time that a provider with no commitment gets before a long one, since it may be starting.
 pub(crate) const COMMITMENT_PATIENCE: Duration = Duration::from_secs(120);
+/// The further time that a provider gets while it is unheard or stuck. One that stays so lapses sooner.
+pub(crate) const LAPSE_PATIENCE: Duration = Duration::from_secs(120);
 /// The most whole blocks that are asked for at once.
 pub(crate) const WHOLE_BLOCK_CALLS: u32 = 4;
 /// Tries after which a commitment that few providers share counts as one that nobody can open.

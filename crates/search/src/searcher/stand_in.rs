@@ -18,8 +18,8 @@ use crate::ProviderKey;
 use crate::commitment::Commitment;
 use crate::filter::Indexed;
 use crate::limits::{
-    COMMITMENT_PATIENCE, IDLE_SEARCH, MANY_WHOLE_BLOCKS, OPENING_TRIES, REPORT_PATIENCE,
-    SEARCH_BACKOFF, STAND_IN_PATIENCE, WHOLE_BLOCK_CALLS, WHOLE_BLOCK_PATIENCE,
+    COMMITMENT_PATIENCE, IDLE_SEARCH, LAPSE_PATIENCE, MANY_WHOLE_BLOCKS, OPENING_TRIES,
+    REPORT_PATIENCE, SEARCH_BACKOFF, STAND_IN_PATIENCE, WHOLE_BLOCK_CALLS, WHOLE_BLOCK_PATIENCE,
 };
 use crate::query::{Answer, Query};
 
@@ -120,11 +120,15 @@ impl Pace {
         };
         // A provider that joins or returns would send every wallet over its whole past at once.
         let revisited = context.wallet.progress().revisited_blocks(&context.provider);
-        // A provider that is down or late will lapse, which costs the others nothing.
-        listed.presence == Presence::Present
-            && revisited <= MANY_WHOLE_BLOCKS
+        // A provider that is down or late will lapse, which costs the others nothing. But a liar can
+        // stay on the point of lapsing for ever.
+        let due = self.blocks_due.map(|due| match listed.presence {
+            Presence::Present => due,
+            _ => due.max(context.situation.online_since) + LAPSE_PATIENCE,
+        });
+        revisited <= MANY_WHOLE_BLOCKS
             && !(is_long && context.situation.is_metered)
-            && self.blocks_due.is_some_and(|due| !context.waits_until(due + further))
+            && due.is_some_and(|due| !context.waits_until(due + further))
     }
 }
 

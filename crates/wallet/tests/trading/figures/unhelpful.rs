@@ -649,3 +649,37 @@ fn a_minute_in_which_every_call_fails_costs_no_say_though_liars_have_finished() 
     });
     assert_eq!(total.unwrap(), i128::from(TOKENS) + 5);
 }
+
+/// It says that it is stuck, and takes that back for an instant before it would lapse.
+#[test]
+fn a_silent_provider_that_is_always_about_to_lapse_holds_no_search() {
+    for blocks in [100, 1_100] {
+        let (world, mut trader) = missed(false, blocks);
+        let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+        for turn in 0..10 {
+            line.providers[2].stuck_at = None;
+            line.run((&world, &world.shown()), &mut trader.wallet, SECOND / 20, |_| {});
+            line.providers[2].stuck_at = Some(world.height() - 1);
+            listen(&mut line, &world, &mut trader, 40);
+            assert!(turn > 3 || whole_blocks(&line) < 10, "one that is really stuck must be cheap");
+        }
+        assert!(is_current(&world, &mut trader), "{} of {blocks} were read", whole_blocks(&line));
+    }
+}
+
+/// The honest helper turns one call in 50 away, as its ration makes it do in a crowd.
+#[test]
+#[should_panic(expected = "open bug slow-helper-keeps-a-long-search")]
+fn a_helper_that_dawdles_does_not_keep_a_long_search_from_a_quick_one() {
+    let (world, mut trader, mut line) = long_restore(Provider::honest, failing());
+    let mut calls = 0;
+    line.providers[0].behaviour = Box::new(move |world, query| {
+        let is_block = matches!(query, Query::Block(_));
+        calls += u32::from(is_block);
+        world.answer(query).filter(|_| !is_block || !calls.is_multiple_of(50))
+    });
+    line.providers[1].delay = 19 * SECOND;
+    listen(&mut line, &world, &mut trader, 2_000);
+    let total = unsearched_total(&mut trader, &world);
+    assert_eq!(total, Some(i128::from(TOKENS) + 5), "open bug slow-helper-keeps-a-long-search");
+}
