@@ -283,7 +283,7 @@ A model that wrote none of these changes read each against the one that it repla
 | Check | Verdict |
 |---|---|
 | `a_minority_that_admits_to_lacking_a_block_is_stale` | Stricter. It must pass, has two more cases, looks every second for 120 s, and requires the node to sync afterwards |
-| `tokens_still_wait_for_a_slow_honest_provider_…` | As strict on the total. **Weaker on time:** its limit went from 1,000 s to 6,225 s after it failed, because the product became slower. The old limit belongs in an expected failure |
+| `tokens_still_wait_for_a_slow_honest_provider_…` | As strict on the total. **Weaker on time:** its limit went from 1,000 s to 6,225 s after it failed, because the product became slower. The old limit is back, as the expected failure of [an open bug](bugs/silent-liar-delays-restored-tokens.md) |
 | `no_provider_holds_the_tokens_of_a_wallet_with_a_long_search` | Stricter on figures, with the same liars and times. **Weaker on cost:** it required that no whole block be read, and now bounds none. Another test allows 1,200 for 1,100 blocks, with one kind of liar |
 | `a_failed_read_of_the_genesis_block_…` | Right in its aim, since a digest needs that block. **It may miss the bug in a given run,** because nothing requires that a digest's read, and not the index's, takes one of the four failures |
 | `hits_before_a_lookups_first_block_…` | Stricter. It must pass, verifies each opening, counts them, and refuses one that stops early |

@@ -74,7 +74,7 @@ None of 2,100 runs failed in which every gap lasted 1.5 s beyond the backers' la
 We also guessed that a silence round needs no witnesses. But a block that is already held up wins by that round's absences, and it waited for another round.
 
 **The cost** is usually one more dial to each missing provider, in a round that lasts over 3 s, since the calls stop once the witnesses suffice. With 100 modelled nodes and 11 of 14 providers hung or killed, no p99 wait grew.
-That run was made before the two mends above.
+That run was made before the two mends above. After them, 150 modelled nodes with 8 of 14 providers stopped or cut off had each event's p99 within 0.4 s of the old rule's, on one seed. That for a block's tokens alone, with stopped providers, went from 9.1 to 10.1 s.
 
 ## The price
 
