@@ -62,7 +62,7 @@ With gaps under 0.8 s, the first two rows now give 0 and 12. The last two rows a
 
 A second model drew 2,000 runs of its own for each row, and traced every failure. The rows gave 0, 4 and 1. In those four a gap closed before the answers, and in the last the backers took turns.
 With the same one or two backers in reach in every split, 3 runs failed, each because a gap closed 0.1 to 0.6 s before the call.
-None of 2,100 runs failed in which every gap lasted 1.5 s beyond the backers' last word. Those had no delays, up to three blocks, dissents, and 90 s of splits.
+Of 2,100 runs in which every gap lasted 1.5 s beyond the backers' last word, 139 failed under the old rule and none under the new. Those had no delays, up to three blocks, dissents, and 90 s of splits.
 
 | Other option, not built | Why it lost |
 |---|---|
@@ -75,6 +75,17 @@ We also guessed that a silence round needs no witnesses. But a block that is alr
 
 **The cost** is usually one more dial to each missing provider, in a round that lasts over 3 s, since the calls stop once the witnesses suffice. With 100 modelled nodes and 11 of 14 providers hung or killed, no p99 wait grew.
 That run was made before the two mends above. After them, 150 modelled nodes with 8 of 14 providers stopped or cut off had each event's p99 within 0.4 s of the old rule's, on one seed. That for a block's tokens alone, with stopped providers, went from 9.1 to 10.1 s.
+
+Dissenters raise the cost, since more witnesses are then needed. These are one node's dials to each dead provider over ten blocks and ten minutes, in the rule tests' bench with 14 providers.
+
+| Providers | Before | Now |
+|---|---|---|
+| 1, 6 or 8 hang | 16, 15, 52 | The same |
+| 8 or 13 refuse | 46, 46 | 46, 47 |
+| 3 hang, and 4 reject the chain | 38 | 55 |
+| 3 refuse, and 4 reject the chain | 32 | 70 |
+
+In the last case the node also dials live providers 38 times in place of 9, and its fourth and fifth blocks wait 3.6 s in place of 0.9.
 
 ## The price
 
