@@ -45,6 +45,18 @@ macOS gets an error, because no login item could be run before shipping it.
 The Debian package first named only `libc6` and `libgcc-s1`; with the lab, the program also needs `libstdc++6`. Under Wine the shortcut started the node and opened no page,
 because a prefix without `mshtml` has no program for `.html`. The check now registers one. A Windows user whose `.html` files open in an editor needs `kestrel page`.
 
+## A new user's trial
+
+A model that had written none of this followed the manual beside `litecoind`: the launch, a signed release, an install from it, a sleep through 200 blocks, a swap, a watch-only wallet with an offline signer and with BDK, labels and links.
+
+| Tried | Result |
+|---|---|
+| Downloads that were altered, renumbered, older, replaced, withdrawn or signed by another key; notices that were altered or replayed | All were refused, with one exception. A withdrawn or replaced release passes while the node has not heard the later notice, or has lost its copy. The manual had said that the node need not be running, and now says to start it |
+| 315 variants of users' files, as editors, Windows and mail save them | None was misread. Spaces after the lines of a hash list made it "forged", which is fixed. A label whose `type` is misspelt is skipped, and an empty scenario runs with the defaults |
+| Settings as a Windows user makes them | [The node lost its proxy](bugs/notepad-settings-are-ignored.md). The variants missed that, since none changes the name under which the node looks for a file |
+
+`release sign` takes a leftover `kestrel-0.5.3-rc1-setup.exe` for a package of 0.5.3. That was left, since no release has had such a number.
+
 ## Removing
 
 The NSIS habit of `RMDir /r` would delete a backup that a user had saved beside the program. The uninstaller has a generated list of its files instead. A file that only an older
