@@ -215,4 +215,4 @@ the network threads had 41% of the time, the services' 26%, and the tunnel and t
 Each honest provider sent about 3.4 GB in the second run, which is 270 s of its line. The sample's median block took 2.7 s, but its p99 was 121 s.
 The frozen provider had little to send, and [one restarted node believed it](bugs/stale-minority-is-believed.md). That has been fixed, and not yet tried again at this size.
 
-The run of 200,000 waits until this one passes.
+A third run on the same machines, with the later fixes, failed in the same way. The next question is whether the same scenario keeps its promises on hosts that are not starved throughout. The run of 200,000 waits for that.
