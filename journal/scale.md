@@ -1,6 +1,6 @@
 # What changed with scale
 
-The last runs are in [earlier-figures.md](earlier-figures.md#on-many-machines).
+The newest runs come [last](#the-home-world-on-a-bad-day). [earlier-figures.md](earlier-figures.md#on-many-machines) has more of the older ones.
 
 ## One record for each machine
 
@@ -40,7 +40,7 @@ served 2,800 to 3,700 visits a second, up to 540 more timed out, and its members
 
 ## The size that we could get
 
-The plan was 200,000 nodes on 1,000 machines. **That run has not been made.** The largest had 50,000.
+The first plan was 200,000 nodes on 1,000 machines, and we got 50,000. The [whole fleet](#two-hundred-thousand-nodes) ran much later.
 
 At the first attempt, requests for machines were refused four times, and we ended with 87 of 4 cores. At the second, two small
 requests were refused and a third was granted. We then asked for 996 more machines in one request, expecting 11 minutes. It took 28,
@@ -187,7 +187,7 @@ Each honest provider had 4 cores, and all of them called one full node on anothe
   Starts are nearer the truth, since those machines were then about half busy.
 - **Providers' load was not flat.** They sent up to 71 copies of one block.
 - **Provider 0 used 40% more CPU** than the two others that we looked at, since every node dialled it first. Nodes now begin with a random one.
-- **All 500 purchases failed, by a fault of the lab.** Only providers beside the base chain were given the book, and none was. That is fixed, and has not been run again at this size.
+- **All 500 purchases failed, by a fault of the lab.** Only providers beside the base chain were given the book, and none was. That is fixed.
 
 ### The run with traders failed
 
@@ -213,6 +213,61 @@ the network threads had 41% of the time, the services' 26%, and the tunnel and t
 
 **Why that is the product's fault too.** A laptop has 360 times a node's share of those cores. But [starved nodes swamped the providers](bugs/starved-fleet-swamps-providers.md), and so harmed nodes that were not starved.
 Each honest provider sent about 3.4 GB in the second run, which is 270 s of its line. The sample's median block took 2.7 s, but its p99 was 121 s.
-The frozen provider had little to send, and [one restarted node believed it](bugs/stale-minority-is-believed.md). That has been fixed, and not yet tried again at this size.
+The frozen provider had little to send, and [one restarted node believed it](bugs/stale-minority-is-believed.md).
 
-A third run on the same machines, with the later fixes, failed in the same way. The next question is whether the same scenario keeps its promises on hosts that are not starved throughout. The run of 200,000 waits for that.
+### The same run after the fixes
+
+Both of these runs had the product of `c73e5f78`, with the stale minority's fix and [two changes for overload](starved-fleet.md). The scenario, its seed and the times of the faults were as before.
+The third had machines like the first two's. The fourth had twice the cores for the fleet, and six for each provider, to learn whether starved hosts alone break the promise.
+
+| | Third: 91 nodes to a core | Fourth: 46 to a core |
+|---|---|---|
+| Balances checked, and wrong | 1,545,275, none | 1,857,191, none |
+| Confirmed swaps. No acknowledged order was lost | 2,338 | 3,547 |
+| Stale blocks shown as current | None | None |
+| Unsynced for over 120 s | **13,005 times** | Never |
+| A mean block, p50 and p99 | 105 and 350 s | 4.9 and 51 s |
+| Most copies of a block from one provider | **999** | **99** |
+| The median machine's CPU at about second 200 | 100% | 91% |
+
+**The two changes for overload gained nothing here.** The fourth run does not make the third pass, and [its bug](bugs/starved-fleet-swamps-providers.md) stays open.
+We first told the merge that the fourth run's partition had lasted until second 135, and it reported a node that was synced at 134.9. The healing had in fact begun at 133.0 and ended at 134.2. With the former, it reports nothing.
+
+### Two hundred thousand nodes
+
+We went on although that bug was open. The fourth run had passed, and so had `home-fleet` at 103 nodes to a core, whose hosts rest between blocks. **We expected slow blocks and no collapse, and were wrong.**
+
+The same build played `home-fleet` once, on 254 machines with 1,926 cores. The fleet's had 109 nodes to a core, the sample's 15, each live provider six cores and each monitor two. The arrivals took 320 s, which is 594 a second.
+The machines came in steps of at most 64, which took about 100 s each.
+
+**No answer was wrong or stale, in 8,612,258 balances. But the fleet stopped, and had not recovered when the run ended.** Nodes were unsynced for over 120 s 224,859 times, which breaks promise 2.
+Four of 500 purchases bought, and no node followed the reorganisation in its 110 s.
+
+The next two tables are from every ninth of the fleet's machines, or 22,075 nodes. They leave out one machine whose links failed early.
+
+| Starts from second | Nodes up by then | Until synced, p50 and p99 | Until both totals | A provider's machine, CPU |
+|---|---|---|---|---|
+| 60 | 0 | 1.4 and 7.4 s | 1.4 and 7.5 s | 40% |
+| 140 | 47,500 | 1.0 and 2.7 s | 1.1 and 2.8 s | 39% |
+| 180 | 71,000 | 1.7 and 4.9 s | 1.8 and 7.0 s | 43% |
+| 220 | 95,000 | 2.9 and 7.8 s | 3.4 and 10.7 s | 52% |
+| 260 | 119,000 | 5.5 and 10 s | 6.4 and 88 s | 54% |
+| 300 | 142,500 | 10 and 43 s | 45 s and never | 63% |
+| 340 | 166,000 | 10 and 101 s | Never | 70% |
+
+| Second | 390 | 410 | 430 | 450 | 470 | 500 | 560 | 620 | 670 |
+|---|---|---|---|---|---|---|---|---|---|
+| Nodes synced | 97% | 94% | 9% | 51% | 69% | 47% | 0 | 0 | 0 |
+
+The full block came at second 395, mean ones every 20 s from 440, and the reorganisation at 565. The answers to the five questions:
+
+1. **The promises of safety held, and that of progress did not.**
+2. **A provider's load is not flat.** At a steady rate of arrivals its CPU rose by three quarters as the fleet grew. Starts slowed from 70,000 nodes on, with the two hosts that we looked at only 60 to 80% busy. So starved hosts are not the whole cause.
+3. **The providers' links collapsed, and not their processors.** Honest ones sent only 16 to 25 copies of a block, and the liar 88. But each of the four machines that we looked at took in 8 or 9 million packets and sent over 4 GB, and its tunnel dropped packets.
+   Seven of the ten honest ones lost calls to the full node, which share that tunnel. A volunteer's full node is on the same machine, so that part is the lab's. We can't tell how far the tunnels brought the collapse forward.
+   The dead provider's address got 6.4 million packets, or about 10,000 a second. [The bug's file](bugs/full-fleet-does-not-recover.md) has what is known of the cause.
+4. Traders kept every acknowledged order in all four runs of 20,000.
+5. **The sample says little.** Its starts took 3.1 s at the median and 19 s at the p99, and its full block 33 and 57 s. The model gives about 1.6 s for a full block at this size, but it has not played this scenario with 200,000 nodes.
+   It has no packets, no tunnels and no shared hosts, and it has not been corrected to match this run.
+
+Six of the sample's machines, with 44 nodes each, sent 2.5 to 4 GB. One with 875 nodes sent 11 GB. So relays with cores to spare did five times their share.

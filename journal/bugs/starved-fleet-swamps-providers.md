@@ -4,7 +4,7 @@
 - **Test:** `lab/model/tests/overload.rs::a_starved_fleet_leaves_room_on_the_providers_lines`
 - **Found by:** [20,000 real nodes](../scale.md#the-run-with-traders-failed) on saturated machines
 
-When most relays can't keep up for minutes, nodes turn to the providers. A provider rations a block only while it is new, and then sent up to 882 copies of it.
+When most relays can't keep up for minutes, nodes turn to the providers. A provider rations a block only while it is new, and then sent up to 999 copies of it.
 Its line was full, so even nodes with cores to spare stayed unsynced for over two minutes. Every node recovered once the load stopped.
 
 A node that runs late now waits up to 30 s longer before it turns to a provider, and does not widen its feeds. A provider's replies no longer wait behind its bundles.
