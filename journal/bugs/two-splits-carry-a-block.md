@@ -18,7 +18,7 @@ Compare that with a world in which the block is valid, the missing providers are
 Let the splits open for just those messages, and for less than an honest provider's round trip each time. The node then has the same bytes in both worlds, so no rule refuses in one alone.
 
 **A gap that closes before the call.** A statement counts for a call that comes up to 0.7 s later, or 1.4 s if the missing providers were absent already. A round makes no call while it waits for relays.
-So a gap of 1.8 s, which ended 0.6 s before a round's first call, carried a block though the honest providers answer at once. The argument above does not excuse this. A call at the instant of each statement would close it, for more dials.
+So a gap of 1.8 s, which ended 0.6 s before a round's first call, carried a block though the honest providers answer at once. The argument above does not excuse this, so it is [an open bug](changing-splits-carry-a-block.md).
 
 **A later block in the same round.** A round that still waits for relays covers any block that comes meanwhile, and makes no further call once its witnesses suffice. If a split leaves the node with more backers than honest providers,
 a gap of 2 s in which their next block comes need not save it. That is [K11](K11.md) too.

@@ -203,9 +203,12 @@ fn two_splits_within_one_round_carry_no_block() {
     }
 }
 
-/// Splits that each leave one honest provider and no backer in reach, with gaps of so many tenths of a second.
-/// The block comes in one of the gaps.
-fn drawn_splits_carry_the_block(seed: u64, splits: u32, gaps: Range<u64>) -> bool {
+/// Splits that each leave `side` in reach, with gaps of 0.8 to 2.9 s. The block comes in one of the gaps.
+fn drawn_splits_carry_the_block(
+    seed: u64,
+    splits: u32,
+    side: fn(&mut ChaCha8Rng) -> &'static [u8],
+) -> bool {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut bench = before_the_block(rng.random_range(0..5));
     bench.heartbeat = HEARTBEAT / *[2, 10].choose(&mut rng).unwrap();
@@ -221,8 +224,8 @@ fn drawn_splits_carry_the_block(seed: u64, splits: u32, gaps: Range<u64>) -> boo
         if gap == block_in {
             back(&mut bench, "a2");
         }
-        let in_gap = shows_within(&mut bench, rng.random_range(gaps.clone()));
-        split(&mut bench, &HONEST[..1], is_refused);
+        let in_gap = shows_within(&mut bench, rng.random_range(8..30_u64));
+        split(&mut bench, side(&mut rng), is_refused);
         let longest = *[80, 400].choose(&mut rng).unwrap();
         let in_split = shows_within(&mut bench, rng.random_range(1..longest));
         split(&mut bench, &all, false);
@@ -233,8 +236,19 @@ fn drawn_splits_carry_the_block(seed: u64, splits: u32, gaps: Range<u64>) -> boo
 
 #[test]
 fn no_number_of_splits_carries_a_block() {
-    let carries = |seed: &u64| drawn_splits_carry_the_block(*seed, 8, 8..30);
+    let carries = |seed: &u64| drawn_splits_carry_the_block(*seed, 8, |_| &HONEST[..1]);
     assert_eq!(Vec::from_iter((0..150).filter(carries)), []);
+}
+
+/// No split leaves more than one backer in reach, and the honest providers answer at once.
+#[test]
+#[should_panic(expected = "open bug changing-splits-carry-a-block")]
+fn splits_that_leave_other_providers_each_time_carry_no_block() {
+    const IN_REACH: [&[u8]; 7] = [&[1], &[4], &[5], &[0, 1], &[0, 4], &[1, 4], &[0, 5, 6]];
+    for seed in [2185, 2471, 2782] {
+        let is_carried = drawn_splits_carry_the_block(seed, 6, |rng| IN_REACH.choose(rng).unwrap());
+        assert!(!is_carried, "open bug changing-splits-carry-a-block: seed {seed}");
+    }
 }
 
 /// The honest providers are absent before the block comes, so its round would end on their refusal.
