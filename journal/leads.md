@@ -66,3 +66,9 @@ These come from [the runs on many machines](scale.md#the-run-with-traders-failed
 This concerns the wallet's search:
 
 - With 2,000 nodes, the first block that a new dissenter holds gets its base-coin total [5 s after its tokens](unhelpful-providers.md#frozen-providers-and-held-tips). Relays' first calls for addenda time out, probably in a circle. In the one trace that was read, the provider had closed the first relay's connection 0.2 s after the block, so that relay had no provider to ask.
+
+A new user met these with releases and packages:
+
+- `release sign` takes a leftover package such as `0.5.3-rc1` as part of 0.5.3.
+- `kestrel start` once said "running already" of a node that was stopping.
+- `kestrel status` does not name a proxy that is down. Only the log does.
