@@ -115,3 +115,62 @@ fn a_starved_fleet_leaves_room_on_the_providers_lines() {
         "open bug starved-fleet-swamps-providers: {busy_s} s\n{report}"
     );
 }
+
+/// Every node loses its anchors and its connections at once.
+const NAP: &str = "
+    [[step]]
+    at_s = 350
+    do = 'sleep'
+    nodes = 'all'
+    for_s = 5";
+
+/// Among 300 nodes, each has as much of these lines as one of 200,000 has of 100 Mbit/s.
+/// The measured block comes 200 s after the nap.
+fn on_scaled_lines(nodes: u32, disturbance: &str) -> Report {
+    let scenario = "
+        [run]
+        give_up_s = 60
+        [homes]
+        wallets = false
+        [world]
+        live_outputs = 500
+        snapshot_age_blocks = 2
+        mean_transfers = 1
+        other_transactions = 1
+        [providers]
+        count = 3
+        line = { down_mbit = 0.15, up_mbit = 0.15, round_trip_ms = 80 }
+        [[fleet]]
+        start = { away = { blocks = 1 } }
+        [[step]]
+        at_s = 1
+        do = 'start'
+        nodes = 'all'
+        over_s = 320
+        [[step]]
+        at_s = 5
+        do = 'mine'
+        every_s = 60
+        [[step]]
+        at_s = 555
+        do = 'mine'
+        event = 'main'";
+    let report = report(&format!("{scenario}{disturbance}"), nodes);
+    assert_eq!(report.wrong_balances, 0, "{report}");
+    report
+}
+
+#[test]
+fn scaled_lines_carry_a_calm_full_fleet_and_a_tenth_that_naps() {
+    for (nodes, disturbance) in [(300, ""), (30, NAP)] {
+        let report = on_scaled_lines(nodes, disturbance);
+        assert!(report.waits["main"].max_s < 10.0, "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug full-fleet-does-not-recover")]
+fn a_full_fleet_recovers_from_a_nap() {
+    let report = on_scaled_lines(300, NAP);
+    assert!(report.waits["main"].max_s < 10.0, "open bug full-fleet-does-not-recover\n{report}");
+}
