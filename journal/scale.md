@@ -237,7 +237,7 @@ We first told the merge that the fourth run's partition had lasted until second 
 
 We went on although that bug was open. The fourth run had passed, and so had `home-fleet` at 103 nodes to a core, whose hosts rest between blocks. **We expected slow blocks and no collapse, and were wrong.**
 
-The same build played `home-fleet` once, on 254 machines with 1,926 cores. The fleet's had 109 nodes to a core, the sample's 15, each live provider six cores and each monitor two. The arrivals took 320 s, which is 594 a second.
+The same build played `home-fleet` once, on 254 machines with 1,926 cores. The fleet's had 110 nodes to a core, the sample's 15, each live provider six cores and each monitor two. The arrivals took 320 s, which is 594 a second.
 The machines came in steps of at most 64, which took about 100 s each.
 
 **No answer was wrong or stale, in 8,612,258 balances. But the fleet stopped, and had not recovered when the run ended.** Nodes were unsynced for over 120 s 224,859 times, which breaks promise 2.
@@ -263,11 +263,11 @@ The full block came at second 395, mean ones every 20 s from 440, and the reorga
 
 1. **The promises of safety held, and that of progress did not.**
 2. **A provider's load is not flat.** At a steady rate of arrivals its CPU rose by three quarters as the fleet grew. Starts slowed from 70,000 nodes on, with the two hosts that we looked at only 60 to 80% busy. So starved hosts are not the whole cause.
-3. **The providers' links collapsed, and not their processors.** Honest ones sent only 16 to 25 copies of a block, and the liar 88. But each of the four machines that we looked at took in 8 or 9 million packets and sent over 4 GB, and its tunnel dropped packets.
+3. **The providers' links collapsed, and not their processors.** Honest ones sent only 16 to 25 copies of a block, and the liar 88. But callers sent each honest one 8.8 to 14 GB, where its line carries 7.8 GB in that time.
    Seven of the ten honest ones lost calls to the full node, which share that tunnel. A volunteer's full node is on the same machine, so that part is the lab's. We can't tell how far the tunnels brought the collapse forward.
-   The dead provider's address got 6.4 million packets, or about 10,000 a second. [The bug's file](bugs/full-fleet-does-not-recover.md) has what is known of the cause.
+   The dead provider's address got 13 million packets, and the hung one's 56 million. [The bug's file](bugs/full-fleet-does-not-recover.md) has what is known of the cause.
 4. Traders kept every acknowledged order in all four runs of 20,000.
-5. **The sample says little.** Its starts took 3.1 s at the median and 19 s at the p99, and its full block 33 and 57 s. The model gives about 1.6 s for a full block at this size, but it has not played this scenario with 200,000 nodes.
-   It has no packets, no tunnels and no shared hosts, and it has not been corrected to match this run.
+5. **The sample says little.** Its starts took 3.1 s at the median and 19 s at the p99, and its full block 33 and 57 s. With 10,000 nodes, the model's p99 in this scenario is 4.2 s for a start and 1.6 s for the full block. It has not played it with 200,000.
+   Its lines drop nothing when full, and it charges a dial for only one packet. It has not been corrected for either.
 
-Six of the sample's machines, with 44 nodes each, sent 2.5 to 4 GB. One with 875 nodes sent 11 GB. So relays with cores to spare did five times their share.
+Six of the sample's machines, with 44 nodes each, sent 2.2 to 3.6 GB. One with 883 nodes sent 14 GB. So relays with cores to spare did about four times their share.
