@@ -60,7 +60,7 @@ impl Wallet {
     }
 
     /// A key's line on every branch that the wallet knows of, parents first.
-    fn line(&self, tagger: &Tagger, named: OutPoint) -> Vec<OutPoint> {
+    pub(crate) fn line(&self, tagger: &Tagger, named: OutPoint) -> Vec<OutPoint> {
         let (mut line, mut next) = (Vec::new(), vec![named]);
         while let Some(coin) = next.pop() {
             let spenders = self.graph.spenders(&coin);

@@ -94,7 +94,7 @@ impl Wallet {
     }
 
     /// The batch that another copy has placed with an order's key. It refuses while the wallet knows only
-    /// the first of its transactions.
+    /// the first of its transactions, or can't tell which items will have them.
     pub(crate) fn batch_elsewhere(&self, order: &Order) -> Result<Option<Batch>, Error> {
         let (key, action) = (order.key.as_deref(), order.action.tidied());
         let binding = PreviewKey::binding_of(key);
@@ -104,7 +104,8 @@ impl Wallet {
         if binding.subject != self.hash_subject(&action) {
             return Err(Error::KeyReused);
         }
-        let path = self.parts_from(&self.tagger(key), binding.coin);
+        let tagger = self.tagger(key);
+        let path = self.parts_from(&tagger, binding.coin);
         let is_signed_here = |(txid, _): &(Txid, _)| self.graph.txs[txid].made.is_some();
         let Some((_, change)) = path.last().filter(|_| !path.iter().all(is_signed_here)) else {
             return Ok(None);
@@ -117,12 +118,29 @@ impl Wallet {
             batch.parts.push((id.ok_or(Error::Rescanning(self.scanned()))?, own.to_vec()));
         }
         if rest.is_empty() {
+            if self.may_move_to_other_items(&batch, &tagger, binding.coin) {
+                return Err(Error::PartlyPlaced(format!(
+                    "all {} payees are in {}, but a fork could move some to other items; repeat the key once they are final",
+                    payees.len(),
+                    items(&batch.items())
+                )));
+            }
             return Ok(Some(batch));
         }
         Err(batch.partly_placed(&match self.graph.mined_spender(change) {
             Some((txid, _)) => format!("transaction {txid} has spent the coin for the others"),
             None => "another copy has signed payments to the others, which may yet be mined".into(),
         }))
+    }
+
+    /// Whether a fork could bring back a version of a part that none of a batch's items has. Until a batch
+    /// is saved, nothing shows two later parts to be versions of each other, so each gets an item.
+    fn may_move_to_other_items(&self, batch: &Batch, tagger: &Tagger, coin: OutPoint) -> bool {
+        let items = batch.items();
+        self.line(tagger, coin).into_iter().filter(|&change| change != coin).any(|change| {
+            self.graph.txs[&change.txid].activity.is_none_or(|id| !items.contains(&id))
+                && !self.is_gone_for_good(change)
+        })
     }
 
     /// The parts that follow from `coin`, each with its change: the mined ones, and then the longest chain

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{ScriptBuf, Transaction};
 use kestrel_wallet::api::{Kind, Payee, State, Units};
+use kestrel_wallet::limits::FINAL_DEPTH;
 use kestrel_wallet::{Action, Error, Order};
 use proptest::prelude::*;
 
@@ -193,7 +194,7 @@ impl Desk {
     }
 }
 
-fn run(moves: &[(Move, usize, u64)]) {
+fn run(moves: &[(Move, usize, u64)]) -> Desk {
     let mut world = World::new();
     let mut first = Trader::funded(&mut world, 1);
     world.mine(10);
@@ -211,6 +212,7 @@ fn run(moves: &[(Move, usize, u64)]) {
     }
     desk.world.mine(1);
     (0..3).for_each(|who| desk.tend_and_check(who));
+    desk
 }
 
 #[test]
@@ -224,6 +226,23 @@ fn a_deposit_that_was_lost_and_is_made_again_counts_once() {
 fn a_copy_that_saw_a_list_fail_gives_no_item_without_payees() {
     use Move::*;
     run(&[(PayMany, 0, 1), (Pay, 1, 46), (Deposit, 2, 1), (Reorganise, 0, 172), (PayMany, 2, 1)]);
+}
+
+#[test]
+fn a_copy_with_two_items_for_one_part_of_a_list_names_neither_until_one_is_final() {
+    use Move::*;
+    let signed = [(PayMany, 2, 52), (PayMany, 0, 14), (Deposit, 0, 1)];
+    let forked = [&signed[..], &[(Reorganise, 1, 152), (MineAny, 0, 1), (PayMany, 1, 1)]].concat();
+    let forked_back = [&forked[..], &[(Reorganise, 0, 70), (MineAny, 0, 1)]].concat();
+    for moves in [forked_back, forked] {
+        let mut desk = run(&moves);
+        assert_eq!(times_paid(&desk.world, &desk.batch.1), [1; 60]);
+        let refusal = desk.pay_many(1, 2.0).unwrap_err();
+        assert!(refusal.to_string().contains("once they are final"), "{refusal}");
+        desk.world.mine(FINAL_DEPTH);
+        desk.tend_and_check(1);
+        desk.pay_many(1, 2.0).unwrap();
+    }
 }
 
 proptest! {
