@@ -12,7 +12,7 @@ Json = Any
 FILE = "record.jsonl.gz"
 
 # Refusals after which an order may stand all the same. None is the lack of an answer.
-UNSURE_CODES = (None, "storage", "outcome_unknown", "in_progress")
+UNSURE_CODES = (None, "storage", "outcome_unknown", "in_progress", "stopping")
 # Refusals that say nothing about an earlier attempt with the same key.
 PASSING_CODES = ("unsynced", "rescanning", "locked")
 

@@ -583,6 +583,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         answer("guard", 403, {"code": "bad_token"}),
         answer("guard", 400, {"code": "too_many_addresses"}),
         answer("lonely", 400, {"code": "bad_seed"}),
+        answer("guard", 503, {"code": "stopping"}),
     ],
     "api_tokens_last": [
         answer("receive", 401, {"code": "bad_token"}),

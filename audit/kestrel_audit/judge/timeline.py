@@ -40,6 +40,7 @@ class Life:
         self.changes = changes
         unborn = Spell(-inf, next((c.at for c in changes if c.what == "up"), inf), [])
         self.gone = self._spells(["down"], ["start"])
+        self.stopping = self._spells(["stop"], ["down"])
         self.frozen = self._spells(["frozen"], ["resume"])
         self.cuts = self._spells(["cut"], ["heal"])
         self.lies = self._spells(["lie"], ["honest"])

@@ -61,13 +61,19 @@ def refusals_have_codes(case: Case) -> Iterator[Check]:
 
 
 def codes_are_those_of_the_manual(case: Case) -> Iterator[Check]:
-    """Each code over HTTP is one that the manual gives for that state, or for that status."""
+    """Each code over HTTP is one that the manual gives for that state, or for that status.
+
+    Only a host that has been told to stop says `stopping`.
+    """
     for call in case.calls:
         if call.code and not call.command:
             codes = _STATES.get(call.reply.get("state")) or _ERRORS.get(call.status, "")
             if (call.route, call.status) == ("/v1/balances", 400):
                 codes = _BAD_BALANCE_QUERY
-            yield Check(call.code in codes.split(), call, (call.status, call.reply))
+            is_true = call.code != "stopping" or touched(
+                case.timeline.lives[call.host].stopping, call.sent, call.got
+            )
+            yield Check(call.code in codes.split() and is_true, call, (call.status, call.reply))
 
 
 def api_tokens_last(case: Case) -> Iterator[Check]:
