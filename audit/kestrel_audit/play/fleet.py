@@ -35,6 +35,7 @@ class Fleet:
         self.lying_relays = [Host(world, f"r{i}", hooked=True, relay=True) for i in range(2)]
         self.hosts = self.providers + self.nodes + self.lying_relays
         self.guests: list[Host] = []
+        self.monitors: list[Host] = []
 
         self.traders = self.nodes[: setting.traders]
         # They restore the traders' wallets from words, again and again, and never trade.
@@ -55,6 +56,13 @@ class Fleet:
         self.listeners += [host] * relay
         self.guests.append(host)
         self.hosts.append(host)
+        return host
+
+    def add_monitor(self) -> Host:
+        host = Host(self._world, f"m{len(self.monitors)}", hooked=False, relay=False)
+        host.is_monitor = True
+        for hosts in (self.listeners, self.monitors, self.hosts):
+            hosts.append(host)
         return host
 
 

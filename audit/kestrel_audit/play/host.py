@@ -48,7 +48,7 @@ class Post:
 class Host:
     """A hooked host is the lab's process, whose clock, disk, line and honesty can be turned.
 
-    Any other is the plain `kestrel node` or `kestrel provider run`.
+    Any other is the plain `kestrel node`, `kestrel provider run` or `kestrel monitor run`.
     """
 
     def __init__(
@@ -63,6 +63,7 @@ class Host:
         self.awake_since = 0.0
         # Whether it was last told to start, and not to stop.
         self.is_wanted = False
+        self.is_monitor = False
         # These six take effect at its next start. A release is a folder with its files.
         self.release = world.work
         self.is_archive = False
@@ -250,6 +251,8 @@ class Host:
             f"--api={LOOPBACK}:{self.api_port}",
             f"--listen={LOOPBACK}:{self.peer_port}",
         ]
+        if self.is_monitor:
+            return ["monitor", "run", *flags]
         if not self.post:
             return ["node", *flags, f"--relay={str(self.relay).lower()}"]
         write_key(self.folder / "provider.key", self.world.provider_key(self.post.index))
