@@ -54,6 +54,7 @@ async def maker_has_small_outputs(stage: Stage) -> None:
     """A taker pays the fee of a swap, whose size the maker's 180 outputs decide."""
     maker = await stage.guest_wallet("maker", tokens=[200] * 180)
     taker = await stage.guest_wallet("taker")
+    await stage.await_synced(maker.host, has_wallet=True)
     quote = {"side": "sell", "tokens": "30000", "price": "30000000"}
     await maker.order("/v1/market/quotes", quote)
 
