@@ -15,6 +15,8 @@ Each of the ten has an adapted copy, which passes. No copy has a looser verdict 
 | false-release-outlives-its-fix | Nodes use no unsigned release | The only provider's key signs the false release blindly | It was not, by this model |
 | old-verdict-blocks-upgraded-node | It needs a build of 5b2e521, which was not at hand, and which can't read a signed network file | It writes that release's verdict by hand: the pin without undo steps. The node must also use the release. So the case now trusts our account of what 5b2e521 wrote | With another pin in the verdict |
 
+A copy of hung-provider-delays-start starts three monitors, as the case itself asks. With none, the node takes 10 s for its KST and 45 s for its base coin, and the case fails.
+
 The mocks in `rig_review.py` now greet with version 6, name a provider by the first 8 bytes of its key, end a firm with an empty tag, and answer `Ping` with `Pong`. A ping does not count as being asked.
 The mock taker's call for a shortlist also ends in a draw, with a seed of 0 and no losses. Without that, the first three cases above timed out while they looked for the quote. Their verdicts and waits are unchanged.
 

@@ -1,9 +1,10 @@
 # An independent check of the promises
 
-The lab's checker and the product grew up together, and could share a blind spot. So the promises were checked five times by a model
+The lab's checker and the product grew up together, and could share a blind spot. So the promises were checked six times by a model
 that wrote none of the product, with a client and a ledger of its own. Its verdicts and its sorting of failures are model-labelled.
 The first two checks were scripts that are lost. [The third](#the-third-check-an-audit-that-stays) is [`audit/`](../audit/README.md),
 and [the fourth](#the-fourth-check-the-situations-that-the-audit-never-made) and [the fifth](#the-fifth-check-makers-the-book-and-run-proofs) widened it.
+[The last](#the-last-check-050) has today's list of promises, and the result for 0.5.0.
 
 ## What a client is promised
 
@@ -522,3 +523,86 @@ Other models read these changes and [found them sound](review-of-fixes.md), with
 
 A false proof, which only the model can make; proofs of full size; old history from relays' shares, since no run has an era; a maker or a taker that cheats; 252 swaps in one block;
 a change of a quote's amount, a least fee rate, and splitting or merging by hand; a full book; routers and hole punching. The last check's list still stands too.
+
+## The last check: 0.5.0
+
+A model that wrote none of the product checked ecc1c0b5, in 40 minutes on one machine. **The five promises held, within their stated limits. One smaller promise did not:** a taker [paid 237 units for a lost race](bugs/beaten-taker-pays-beside-a-fork.md).
+
+### What is promised, and what tests it
+
+*Cases* are the [outside reproductions](adapted-cases.md). The lab's column names families of `lab faults`. "Tests" are the repository's own, which this check did not run.
+
+| Source | Promise | The audit's runs and rules | Cases and the lab |
+|---|---|---|---|
+| Promise 1 | A balance names a block, and is right there | All: `blocks_are_real`, `balances_are_right`, `ledger_hashes_are_right`, `wallet_tokens_are_right` | Every family |
+| | So is base coin, or it is unknown with a reason | `wallet_coin_is_right`, `unknown_figures_have_reasons`, `pruning_is_named` | hidden-coin-total-claims-to-be-right |
+| | That holds over run proofs, and a false one is exposed | `proofs`, with true proofs only | `runs`, `names`, `forgers`, `disputers` |
+| | Only a release that every provider has signed is used, and it does not choose the chain | `releases`, and every upgrade | false-release-outlives-its-fix, upgrade-from-unsigned-release; `releases` |
+| Promise 2 | With an honest provider, a node gets within 2 blocks | `storm`, `stale`, `crowd`: `served_nodes_are_current`, `served_nodes_get_synced`, `woken_nodes_say_unsynced` | `laggards`, `homes`, `crowd` |
+| | Otherwise it says so, and signs nothing | `storm`, `frozen`: `lonely_nodes_confirm_nothing`, `lonely_nodes_sign_nothing`, `old_tips_are_not_confirmed` | `frozen` |
+| Promise 3 | A node never guesses | `storm`, `dissent`: the four rules of `conflict.py` | `contested`, `long-lead`, `silenced` |
+| Brief | A liar can't stall the network, and no honest provider is blamed | `liars`, `repair`: `honest_providers_are_never_blamed`, `repaired_providers_count_again` | one-dissenter-stops-all-signing; `babble`, `lone-babbler` |
+| Promise 4 | A crash loses no complete snapshot | All: `restarts_keep_the_newest_snapshot` | `broad` |
+| Promise 5 | A final swap stays, and the history is true | The rules of `history.py`, `amounts.py` and `completeness.py` | `market` |
+| Monitors | Their word and their failures break no promise | `monitors`, which is new: every rule | hung-provider-delays-start. In every family, one may lie |
+| Trading | No order passes its amount, limit or previewed fee | `maker`, `ladder`, `races`: the rules of `market.py` and `money.py` | `market`, with cheats |
+| | What was acknowledged or cancelled survives | The rules of `orders.py` | cancelled-payment-is-sent-again; `market` |
+| | A key pays once, in all copies together | `twins`: `keys_hold_across_copies`, `payments_are_made_once`, `key_refusals_are_true` | previews-key-holds-across-copies; `copies` |
+| | No chain overfills a limit order, and an offer ends | `limits`: the rules of `limits.py` | |
+| | A withdrawn or restarted quote signs nothing, and a lost race is free | `maker`, `ladder`: the rules of `quotes.py` | put-back-folder-fills-quote-again |
+| Wallet | Every copy counts the same keys, and a fresh address is unused | `ring`, `old_folders`: `keys_stay_in_the_ring`, the rules of `addresses.py` | copies-disagree-past-the-ring; `old-folders` |
+| API | Events have no gaps, codes are the manual's, guards hold, and nothing dies | The rules of `events.py` and `service.py` | |
+| Changelog | What earlier releases stored still serves | `--upgrade-from` | old-verdict-blocks-upgraded-node |
+
+**Only tests cover** watch-only wallets, labels, payment links, lists of payees, signed downloads and notices, metered lines, the SOCKS proxy, a monitor's headers and the page. The audit has no rule for any of them.
+The brief's three failures at scale are beyond it too: its largest crowd is 150 nodes. [The large runs](scale.md) have those.
+
+### The audit's rules, and what changed
+
+| Change | Verdict |
+|---|---|
+| 987bf4de: `cancelled_orders_gain_no_part` also refuses an open lot, and `no_fee_is_paid_for_nothing` no longer takes an ended limit order for a maker | Both are stricter, and each has a forgery |
+| 92ea6e80: `codes_are_those_of_the_manual` accepts `stopping` | Looser than the manual, since it accepted the code at any time. It now does so only from a host that was told to stop. The player also took it for a refusal, and now repeats the order |
+
+This check made the following changes itself, and nobody else has read them. The rules that read `UNSURE_CODES` now allow that an order which got `stopping` may stand, as the manual says.
+
+No run had a monitor, so `monitors` was added. In its rehearsal a wake took 8 s or more in an outage's first 10 s, and 0.5 to 0.8 s from its 18th second on. So the nodes did take the monitors' word.
+
+### What ran
+
+An arrow is an upgrade in each run. Kills include power cuts, and those that end a run.
+
+| Check | Seed | Extent | Failures, numbered below |
+|---|---|---|---|
+@ROWS@
+
+The machine had a load of 130 to 270 on 32 cores. The players of one audit shared one scheduling group, so they made far fewer calls than in earlier checks: 52,000 in `storm`, against about 225,000.
+No player stood still for more than 5 s. No token balance, base-coin total or ledger hash was wrong, no invalid block was confirmed, no acknowledged order was lost, and no key paid twice.
+
+### Every failure
+
+No rule was changed after it failed, so the records still fail.
+
+| | Rule or case | Cause | What became of it |
+|---|---|---|---|
+| 31 | `no_fee_is_paid_for_nothing`, 1 of 430 | A taker lost a race beside a fork, and paid to cancel. The cause is not established | [An open bug](bugs/beaten-taker-pays-beside-a-fork.md) |
+| 32 | `pruning_is_named`, 14 and 23 readings | The act's RPC proxy runs in the starved player. Providers took 55 s and 36 s to replay 100 blocks through it, and the search stood at the first unpruned block until the proxy went. A wallet names skipped blocks only when its search ends, and said that it was still searching | Played again with a player of its own, to test that cause, the restore named the pruning within 9 s |
+| 33 | `restarts_keep_the_newest_snapshot`, at the first or second start after 5b2e521, and after 7457b59 in `old_folders` | Those tables name no origin, so the node replays from the signed release | Promise 4 and [storage](../docs/storage.md#signatures) state it. The rule has no allowance |
+| 34 | The same rule, twice | The first status came 28 and 41 ms after the node had got the release's signatures. Its ledger was back from quarantine within 0.2 s, and it confirmed nothing before | The rule waits only if it has seen `unsigned` |
+| 35 | `key_refusals_are_true` and `events_tell_the_history`, for one wallet, and for another in a rehearsal | An upgrade took the original for a copy, since no file of its journal had grown. One wallet was a second old. The other's damaged journal had just been rewritten. Each refused bare keys and renumbered its events | It is [a known cost](bugs/copy-from-before-upgrade-skips-events.md), which the manual now states |
+| 36 | `key_refusals_are_true`, once | The preview of an offer that the wallet had already taken gave a key with no coin. The node was killed, and then refused that key. The first purchase stood | The manual now lists that key |
+| 37 | `restores_sign_nothing_early`, 27 readings | Three wallets of 5b2e521 searched again after the upgrade | The changelog states it |
+| 38 | `acts_reach_their_ends`, once | An act mined 10 blocks and did not wait for its maker, which rightly said `unsynced` for 0.4 s | The act now waits, and then reached its end |
+| 39 | conflicted-key-is-still-mined and stopped-orders-key-pays-in-a-copy exit 2 | The wallet now refuses their set-up with `key_undecided` | Their two successors pass |
+| 40 | refused-swap-reads-unsigned exits 2 | It holds the only provider's answer for 2.5 s and a rival's purchase. Under load that passed the taker's 3 s | It passed in five more runs of five |
+| 41 | quote-reads-open-while-unsynced exits 2 | Its first node was not synced within 60 s. **That is not traced,** because the rig deletes its logs. The rig picks ports that it does not hold, which may be the cause | It passed in five more runs of five |
+| 42 | `served_nodes_get_synced`, 12 replies of one node | The node was cut off from all but one honest provider, and killed. Blocks came every 1.5 s, and each waited 10 s for the other six. Its clock was also set a year ahead. It refused for 66 s, until the cut had healed | It is [a stated limit](bugs/fast-blocks-outrun-rounds.md) of promise 2. The manual said "for a moment", and is corrected |
+| 43 | `final_transfers_are_listed`, 4 histories | During the search that follows an upgrade from 5b2e521, a final receipt from after the upgrade was missing for 5 s. Each history gave an `incomplete_from` below it | As in 27, the rule is stricter than the manual |
+
+The unchanged old-verdict-blocks-upgraded-node also passes, with a real build of 5b2e521.
+
+### What did not run
+
+@NOT@
+The cases that wire 6 changed ran only as adapted copies. Nothing here used a second machine, a real line, a real power cut, Windows or macOS, and no speed figure was checked.
+Monitors lie, proofs are false and traders cheat only in the model. The planted faults were not run again. No run set out to show the other open bugs, so a pass says nothing of them.
