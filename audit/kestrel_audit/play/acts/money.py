@@ -36,6 +36,7 @@ async def purchase_is_outbid(stage: Stage) -> None:
     buyer = await stage.guest_wallet("buyer", coins=1)
     rival = await stage.guest_wallet("rival", coins=1)
     async with chain.turn:
+        await stage.await_synced(seller.host, has_wallet=True)
         offer = await seller.order("/v1/wallet/sell", {"tokens": "100", "price": "1000000"})
         await stage.mine_for(seller, buyer, rival)
         taking = {"offer": offer["offer"]["text"]}
