@@ -526,7 +526,7 @@ a change of a quote's amount, a least fee rate, and splitting or merging by hand
 
 ## The last check: 0.5.0
 
-A model that wrote none of the product checked ecc1c0b5, in 40 minutes on one machine. **The five promises held, within their stated limits. One smaller promise did not:** a taker [paid 237 units for a lost race](bugs/beaten-taker-pays-beside-a-fork.md).
+A model that wrote none of the product checked ecc1c0b5, in 35 minutes on one machine. **The five promises held, within their stated limits. One smaller promise did not:** a taker [paid 237 units for a lost race](bugs/beaten-taker-pays-beside-a-fork.md).
 
 ### What is promised, and what tests it
 
@@ -574,7 +574,17 @@ An arrow is an upgrade in each run. Kills include power cuts, and those that end
 
 | Check | Seed | Extent | Failures, numbered below |
 |---|---|---|---|
-@ROWS@
+| The whole audit | 550101 | 20 runs, 333,004 calls, 4,090 orders, 2,499 kills. All 98 rules were tested, and 96 held | 31, 32 |
+| `full_nodes` and `ladder` again | 550101, 550105 | 40,379 calls | None |
+| a42652a4 →, whole | 550104 | 20 runs, 371,675 calls, 4,715 orders, 2,508 kills. 94 rules held, and `fresh_addresses_run_out_last` was not tested | 32, 34, 36 |
+| 7457b59 →: `storm`, `releases`, `old_folders`, `twins`, `ring`, `money`, `book`, `proofs` | 550103 | 356,817 calls, 3,408 orders, 1,218 kills | 33, 34, 35, 42 |
+| 5b2e521 →: the same without `proofs`, and `money` twice | 550102 | 321,586 calls, 2,624 orders, 1,088 kills | 33, 35, 37, 38, 43 |
+| The 113 cases, and 23 later ones | | 132 passed, none showed its bug, and 4 failed in their set-up | 39, 40, 41 |
+| [The record](adapted-cases.md#the-record-under-faults) on `litecoind` | 5501 | 15,650 calls | 44 |
+| `lab faults --family all` | 52000000 to 52000599 | 13,200 runs in 22 families, 1,938,004 replies | None |
+| On 66a25eae: `twins`, `money`, `limits`, `ring`, `old_folders` | 550106 | 86,045 calls, 992 orders, 294 kills | 38 |
+
+One fix followed ecc1c0b5, in the reply to a repeated list of payees. Only the last row has it. The audit pays no lists, so that row shows only that those runs still hold.
 
 The machine had a load of 130 to 270 on 32 cores. The players of one audit shared one scheduling group, so they made far fewer calls than in earlier checks: 52,000 in `storm`, against about 225,000.
 No player stood still for more than 5 s. No token balance, base-coin total or ledger hash was wrong, no invalid block was confirmed, no acknowledged order was lost, and no key paid twice.
@@ -589,20 +599,21 @@ No rule was changed after it failed, so the records still fail.
 | 32 | `pruning_is_named`, 14 and 23 readings | The act's RPC proxy runs in the starved player. Providers took 55 s and 36 s to replay 100 blocks through it, and the search stood at the first unpruned block until the proxy went. A wallet names skipped blocks only when its search ends, and said that it was still searching | Played again with a player of its own, to test that cause, the restore named the pruning within 9 s |
 | 33 | `restarts_keep_the_newest_snapshot`, at the first or second start after 5b2e521, and after 7457b59 in `old_folders` | Those tables name no origin, so the node replays from the signed release | Promise 4 and [storage](../docs/storage.md#signatures) state it. The rule has no allowance |
 | 34 | The same rule, twice | The first status came 28 and 41 ms after the node had got the release's signatures. Its ledger was back from quarantine within 0.2 s, and it confirmed nothing before | The rule waits only if it has seen `unsigned` |
-| 35 | `key_refusals_are_true` and `events_tell_the_history`, for one wallet, and for another in a rehearsal | An upgrade took the original for a copy, since no file of its journal had grown. One wallet was a second old. The other's damaged journal had just been rewritten. Each refused bare keys and renumbered its events | It is [a known cost](bugs/copy-from-before-upgrade-skips-events.md), which the manual now states |
+| 35 | `key_refusals_are_true` and `events_tell_the_history`, for three wallets, and one in a rehearsal | An upgrade takes the original for a copy if no file of its journal has grown. Three wallets were a second old, and the fourth had just been opened with a damaged journal, which rewrites it. Each refused bare keys, and two event streams ended | It is [a known cost](bugs/copy-from-before-upgrade-skips-events.md), which the manual now states |
 | 36 | `key_refusals_are_true`, once | The preview of an offer that the wallet had already taken gave a key with no coin. The node was killed, and then refused that key. The first purchase stood | The manual now lists that key |
 | 37 | `restores_sign_nothing_early`, 27 readings | Three wallets of 5b2e521 searched again after the upgrade | The changelog states it |
-| 38 | `acts_reach_their_ends`, once | An act mined 10 blocks and did not wait for its maker, which rightly said `unsynced` for 0.4 s | The act now waits, and then reached its end |
+| 38 | `acts_reach_their_ends`, in two acts of `money` | Each mined 10 blocks and did not wait for its seller, which rightly said `unsynced` for 0.4 s | Both now wait, and then reached their ends. Nobody else has read that change |
 | 39 | conflicted-key-is-still-mined and stopped-orders-key-pays-in-a-copy exit 2 | The wallet now refuses their set-up with `key_undecided` | Their two successors pass |
 | 40 | refused-swap-reads-unsigned exits 2 | It holds the only provider's answer for 2.5 s and a rival's purchase. Under load that passed the taker's 3 s | It passed in five more runs of five |
 | 41 | quote-reads-open-while-unsynced exits 2 | Its first node was not synced within 60 s. **That is not traced,** because the rig deletes its logs. The rig picks ports that it does not hold, which may be the cause | It passed in five more runs of five |
 | 42 | `served_nodes_get_synced`, 12 replies of one node | The node was cut off from all but one honest provider, and killed. Blocks came every 1.5 s, and each waited 10 s for the other six. Its clock was also set a year ahead. It refused for 66 s, until the cut had healed | It is [a stated limit](bugs/fast-blocks-outrun-rounds.md) of promise 2. The manual said "for a moment", and is corrected |
 | 43 | `final_transfers_are_listed`, 4 histories | During the search that follows an upgrade from 5b2e521, a final receipt from after the upgrade was missing for 5 s. Each history gave an `incomplete_from` below it | As in 27, the rule is stricter than the manual |
+| 44 | Two rules of the record on `litecoind`, once each | A copy showed a fee above the one that it had agreed to. In both, the client had ordered a bump in the other copy | The checker looks for bumps only on the same host. It is unchanged |
 
 The unchanged old-verdict-blocks-upgraded-node also passes, with a real build of 5b2e521.
 
 ### What did not run
 
-@NOT@
+The other 12 runs as an upgrade from 7457b59, and the other 13 from 5b2e521. On 66a25eae: 15 runs, the upgrades, the cases and `lab faults`.
 The cases that wire 6 changed ran only as adapted copies. Nothing here used a second machine, a real line, a real power cut, Windows or macOS, and no speed figure was checked.
 Monitors lie, proofs are false and traders cheat only in the model. The planted faults were not run again. No run set out to show the other open bugs, so a pass says nothing of them.
