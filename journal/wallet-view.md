@@ -90,3 +90,20 @@ This wallet has few open transactions. A pass over thousands was not timed.
 
 After the switch, the five random tests passed 7,625 fresh cases between them, 1,525 each, on three successive builds, with no failure. One of them is new: three running copies of one wallet trade among forks and restores.
 Its first 64 cases did not notice when the recognition of a restored wallet's versions was taken out, so the directed tests guard that.
+
+## Fresh seeds after the lists of payees
+
+The aim was 5,000 fresh cases. A model that wrote none of the wallet's earlier code ran the six families with `PROPTEST_CASES=400`, of which each takes a quarter. So one value of `PROPTEST_RNG_SEED` gives 100 cases.
+Only finished runs are counted. The first build was made shortly before 8da5110a, from a tree that was not recorded. The last is ecc1c0b5 with [one fix](bugs/two-forks-strand-a-batch-item.md).
+
+| Family | Values of the seed | First build | ecc1c0b5 | With the fix | In all |
+|---|---|---|---|---|---|
+| `every_wallet_ends_with…` | 810000 to 810007 | 100 | 200 | 500 | 800 |
+| `a_copy_of_a_wallet_never…` | 820000 to 820009 | 100 | 300 | 600 | 1,000 |
+| `running_copies_agree…` | 830000 to 830019 | 100 | 700 | 1,200 | 2,000 |
+| `no_order_pays_twice…` | 840000 to 840012 | 100 | 400 | 800 | 1,300 |
+| `every_swap_moves…` | 850000 to 850004 | 100 | 100 | 300 | 500 |
+| `running_copies_pay_a_list…` | 860000 to 860018 | 100 | 600 | 1,200 | 1,900 |
+| All | | 600 | 2,300 | 4,600 | 7,500 |
+
+No case failed. The families pass 5,000 between them, and none does alone, for want of CPU time. That bug first showed after 1,316 good cases, so others as rare may remain.
