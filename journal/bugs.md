@@ -1,12 +1,13 @@
 # Bugs
 
-The index of every known bug: 10 open, 21 no fix possible, 14 not a bug, 589 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
+| beaten-taker-pays-beside-a-fork | open | [beaten-taker-pays-beside-a-fork.md](bugs/beaten-taker-pays-beside-a-fork.md) | none is expected to fail yet. The audit's rule `no_fee_is_paid_for_nothing` showed it once, in `ladder` with seed 550101 |
 | changing-splits-carry-a-block | open | [changing-splits-carry-a-block.md](bugs/changing-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::splits_that_leave_other_providers_each_time_carry_no_block` |
 | full-fleet-does-not-recover | open | [full-fleet-does-not-recover.md](bugs/full-fleet-does-not-recover.md) | `lab/model/tests/overload.rs::a_full_fleet_recovers_from_a_nap` |
 | outbid-order-stops | open | [outbid-order-stops.md](bugs/outbid-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_that_is_outbid_after_its_reply_takes_the_next_row` |
