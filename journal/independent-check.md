@@ -582,9 +582,11 @@ An arrow is an upgrade in each run. Kills include power cuts, and those that end
 | The 113 cases, and 23 later ones | | 132 passed, none showed its bug, and 4 failed in their set-up | 39, 40, 41 |
 | [The record](adapted-cases.md#the-record-under-faults) on `litecoind` | 5501 | 15,650 calls | 44 |
 | `lab faults --family all` | 52000000 to 52000599 | 13,200 runs in 22 families, 1,938,004 replies | None |
+| The same, further seeds | 52000600 to 52001399 | 17,600 runs | None |
+| On 66a25eae: `lab faults --family all` | 63000000 to 63000999 | 22,000 runs | None |
 | On 66a25eae: `twins`, `money`, `limits`, `ring`, `old_folders` | 550106 | 86,045 calls, 992 orders, 294 kills | 38 |
 
-One fix followed ecc1c0b5, in the reply to a repeated list of payees. Only the last row has it. The audit pays no lists, so that row shows only that those runs still hold.
+One fix followed ecc1c0b5, in the reply to a repeated list of payees. Only the last two rows have it. The audit pays no lists, so its row shows only that those runs still hold.
 
 The machine had a load of 130 to 270 on 32 cores. The players of one audit shared one scheduling group, so they made far fewer calls than in earlier checks: 52,000 in `storm`, against about 225,000.
 No player stood still for more than 5 s. No token balance, base-coin total or ledger hash was wrong, no invalid block was confirmed, no acknowledged order was lost, and no key paid twice.
@@ -614,6 +616,6 @@ The unchanged old-verdict-blocks-upgraded-node also passes, with a real build of
 
 ### What did not run
 
-The other 12 runs as an upgrade from 7457b59, and the other 13 from 5b2e521. On 66a25eae: 15 runs, the upgrades, the cases and `lab faults`.
+The other 12 runs as an upgrade from 7457b59, and the other 13 from 5b2e521. On 66a25eae: 15 runs, the upgrades and the cases.
 The cases that wire 6 changed ran only as adapted copies. Nothing here used a second machine, a real line, a real power cut, Windows or macOS, and no speed figure was checked.
 Monitors lie, proofs are false and traders cheat only in the model. The planted faults were not run again. No run set out to show the other open bugs, so a pass says nothing of them.
