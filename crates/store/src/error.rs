@@ -6,6 +6,10 @@ pub enum Error {
     /// Stored bytes fail their checksum. For the ledger, [`crate::Store::repair`] deals with it.
     #[error("{file} is damaged: {cause}")]
     Damaged { file: String, cause: &'static str },
+    #[error(
+        "the data folder holds two journals, {one} and {other}, and nothing shows which of them was put back; stop the node, and move the files of the one that you don't want to another folder"
+    )]
+    TwoJournals { one: String, other: String },
     #[error("{file} has format version {version}, which this release can't read: upgrade Kestrel")]
     Version { file: String, version: u32 },
     #[error("could not {action}: {source}")]

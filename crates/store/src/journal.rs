@@ -6,6 +6,7 @@
 
 mod batch;
 mod chain;
+mod choice;
 mod marker;
 mod segment;
 
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use crate::disk::{Appender, Disk, discard};
 use crate::error::{During, Result};
 use batch::BatchId;
+use choice::Choice;
 use marker::Marker;
 use segment::{COPIES, Segment};
 
@@ -66,21 +68,20 @@ impl Journal {
     }
 
     /// The same, for a folder that may hold two journals since a copy was put back over it. The copy
-    /// is opened, unless its first record `is_superseded`.
+    /// is opened. If the markers don't show which that is, neither opens, unless the one with the
+    /// earlier segments `is_superseded`.
     pub fn open_choosing(
         disk: Arc<dyn Disk>,
         name: &str,
-        is_superseded: impl Fn(&[u8]) -> io::Result<bool>,
+        is_superseded: impl Fn(&[Bytes]) -> io::Result<bool>,
     ) -> Result<(Journal, Vec<Vec<u8>>)> {
         let markers = Marker::list(&*disk, name).during("list the folder of", name)?;
         let mut segments = segment::read_all(&*disk, name)?;
         let litter: BTreeSet<_> =
             segments.iter().filter(|it| it.is_litter()).map(|it| it.number).collect();
-        let is_superseded = |record: &[u8]| is_superseded(record).during("identify", name);
-        let (chain, orphans) = chain::choose(name, &mut segments, is_superseded)?;
-        let (lost, mut outdated): (Vec<_>, Vec<_>) =
-            markers.into_iter().partition(|it| chain.lacks(it.last));
-        outdated.sort_by_key(|it| it.last.number);
+        let is_superseded = |records: &[Bytes]| is_superseded(records).during("identify", name);
+        let Choice { chain, orphans, markers: mut outdated, lost } =
+            choice::choose(&*disk, name, &mut segments, &markers, is_superseded)?;
         let marked = outdated.pop();
         outdated.into_iter().for_each(|it| discard(&*disk, &it.file_name(name)));
         let is_copy = marked.is_some_and(|it| it.is_copy(&*disk, name));
@@ -183,7 +184,7 @@ impl Journal {
     /// Adds several records in one atomic step.
     pub fn append_all(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
         if !self.is_fragile && !self.has_lost_records() {
-            return self.write(records, false);
+            return self.write(records);
         }
         let earlier = self.map()?;
         let all = earlier.iter().map(|record| &record[..]).chain(records.iter().map(AsRef::as_ref));
@@ -195,7 +196,7 @@ impl Journal {
         if self.is_fragile || self.has_lost_records() {
             self.map().and_then(|records| self.fold(&records))
         } else if self.is_in_doubt {
-            self.write(&[[0; 0]; 0], false)
+            self.write(&[[0; 0]; 0])
         } else {
             Ok(())
         }
@@ -215,33 +216,55 @@ impl Journal {
 
     fn restart(&mut self, records: &[impl AsRef<[u8]>], old: &[Bytes]) -> Result<()> {
         self.open.take_if(|open| open.acknowledged_bytes > 0);
-        self.write(records, true)?;
-        if let Err(error) = self.retire(&old.iter().map(|record| &record[..]).collect()) {
+        let id = self.write_batch(records, true)?;
+        // Until the orphans are gone, the marker must still show which journal was put back.
+        let cleared = self.set_orphans_aside();
+        self.mark(id);
+        let replaced = old.iter().map(|record| &record[..]).collect();
+        if let Err(error) = cleared.and_then(|()| self.retire(&replaced)) {
             tracing::warn!(%error, "could not clear away the journal's older files");
         }
         (self.is_fragile, self.orphans, self.lost) = Default::default();
         Ok(())
     }
 
-    /// Removes each earlier file that has been read and holds only `replaced` records. The others
-    /// get names that no journal reads.
-    fn retire(&self, replaced: &BTreeSet<&[u8]>) -> Result<()> {
-        let current = self.open.as_ref().map_or(0, |open| open.number);
-        let listed = self.disk.list().during("list the folder of", &self.name)?;
-        let is_free = |name: &String| listed.iter().all(|file| file.name != *name);
-        let set_aside = |file: &str, suffix: &str| {
+    fn set_orphans_aside(&self) -> Result<()> {
+        if self.orphans.is_empty() {
+            return Ok(());
+        }
+        let mut segments = segment::list(&*self.disk, &self.name)?;
+        segments.retain(|number, _| self.orphans.contains(number) && *number < self.current());
+        segments.values().flatten().for_each(|file| self.set_aside(&file.name, ORPHAN));
+        self.disk.sync_names().during("set aside the orphans of", &self.name)
+    }
+
+    /// Gives a file a name that no journal reads.
+    fn set_aside(&self, file: &str, suffix: &str) {
+        let renamed = self.disk.list().and_then(|listed| {
             let mut names = (1..).map(|count| format!("{file}.{count}.{suffix}"));
-            let aside = names.find(is_free).expect("files are few");
-            match self.disk.rename(file, &aside) {
-                Ok(()) => tracing::warn!(file = aside, "set a file of the journal aside"),
-                Err(error) => tracing::warn!(file, %error, "could not set a file aside"),
-            }
-        };
+            let aside = names.find(|name| listed.iter().all(|it| it.name != *name));
+            let aside = aside.expect("files are few");
+            self.disk.rename(file, &aside).map(|()| aside)
+        });
+        match renamed {
+            Ok(aside) => tracing::warn!(file = aside, "set a file of the journal aside"),
+            Err(error) => tracing::warn!(file, %error, "could not set a file aside"),
+        }
+    }
+
+    /// The number of the segment being written.
+    fn current(&self) -> u32 {
+        self.open.as_ref().map_or(0, |open| open.number)
+    }
+
+    /// Removes each earlier file that has been read and holds only `replaced` records, and sets the
+    /// others aside.
+    fn retire(&self, replaced: &BTreeSet<&[u8]>) -> Result<()> {
         let lost = self.lost.iter().filter(|&&it| Some(it) != self.marked);
         for marker in lost.map(|it| it.file_name(&self.name)) {
             if self.orphans.is_empty() {
                 // It is the only trace of the loss.
-                set_aside(&marker, ORPHAN);
+                self.set_aside(&marker, ORPHAN);
             } else {
                 discard(&*self.disk, &marker);
             }
@@ -251,21 +274,24 @@ impl Journal {
             segment.flaw.is_none() && records.all(|record| replaced.contains(&record[..]))
         };
         let segments = segment::read_all(&*self.disk, &self.name)?;
-        for segment in segments.iter().filter(|segment| segment.number < current) {
-            let is_orphan = self.orphans.contains(&segment.number);
-            let is_removable = !is_orphan && is_replaced(segment);
+        for segment in segments.iter().filter(|segment| segment.number < self.current()) {
+            let is_removable = is_replaced(segment);
             for file in &segment.files {
                 if is_removable && file.bytes.is_some() {
                     discard(&*self.disk, &file.name);
                 } else {
-                    set_aside(&file.name, if is_orphan { ORPHAN } else { UNUSED });
+                    self.set_aside(&file.name, UNUSED);
                 }
             }
         }
         Ok(())
     }
 
-    fn write(&mut self, records: &[impl AsRef<[u8]>], restart: bool) -> Result<()> {
+    fn write(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
+        self.write_batch(records, false).map(|id| self.mark(id))
+    }
+
+    fn write_batch(&mut self, records: &[impl AsRef<[u8]>], restart: bool) -> Result<BatchId> {
         let (id, bytes) = batch::encode(self.last, restart, records).during("write", &self.name)?;
         let mut open = self.open.take().map_or_else(|| self.start_segment(), Ok)?;
         // A part of a batch counts for nothing, but one whole copy does.
@@ -278,25 +304,27 @@ impl Journal {
         if written.is_ok() {
             open.acknowledged_bytes += bytes.len() as u64;
             (self.open, self.last, self.is_in_doubt) = (Some(open), Some(id), false);
-            // The batch is safe without it, and a marker that lags claims nothing false.
-            if let Err(error) = self.mark(id) {
-                tracing::warn!(%error, "could not mark the journal's last write");
-            }
         } else if let Err(error) = open.take_back() {
             tracing::warn!(%error, "could not take a failed write back");
             self.is_in_doubt |= may_count;
         } else {
             self.open = Some(open);
         }
-        written.during("write", &self.name)
+        written.map(|()| id).during("write", &self.name)
     }
 
-    fn mark(&mut self, last: BatchId) -> io::Result<()> {
+    /// The batch is safe without this, and a marker that lags claims nothing false.
+    fn mark(&mut self, last: BatchId) {
         let was_copy = std::mem::take(&mut self.is_copy);
         self.copied_at = None;
-        self.marked = Some(Marker::advance(&*self.disk, &self.name, self.marked, last)?);
-        // A power cut must not make it a copy again.
-        if was_copy { self.disk.sync_names() } else { Ok(()) }
+        let marked = Marker::advance(&*self.disk, &self.name, self.marked, last).and_then(|it| {
+            self.marked = Some(it);
+            // A power cut must not make it a copy again.
+            if was_copy { self.disk.sync_names() } else { Ok(()) }
+        });
+        if let Err(error) = marked {
+            tracing::warn!(%error, "could not mark the journal's last write");
+        }
     }
 
     /// It takes a number that no file has, since making a file would unlink an older one.

@@ -249,12 +249,13 @@ fn assert_goes_back(disk: &MemoryDisk, letters: &str) {
 
 #[test]
 fn a_copy_that_is_put_back_over_a_replaced_journal_is_noticed() {
-    let (saved, disk) = (MemoryDisk::new(), MemoryDisk::new());
+    let clock = Arc::default();
+    let [saved, disk] = [(); 2].map(|()| MemoryDisk::with_births(&clock));
     run(&saved, "ab");
     run(&disk, "x");
     open(&disk).unwrap().0.rewrite(&[b"y"]).unwrap();
     copy(&saved, &disk, "");
-    assert_goes_back(&disk.fork(), "y");
+    assert_goes_back(&disk.fork(), "ab");
     let (mut journal, found) =
         Journal::open_choosing(Arc::new(disk.clone()), "wallet", |_| Ok(false)).unwrap();
     assert_eq!((found.concat(), journal.was_put_back()), (b"ab".to_vec(), true));

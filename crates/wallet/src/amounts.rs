@@ -197,6 +197,7 @@ impl<'a> Amounts<'a> {
             return is_vouched;
         }
         let is_vouched = self.claims(txid).is_some_and(|claims| claims.is_transfer)
+            && !self.wallet.provenance.is_suspect(txid)
             && self.wallet.has_own_layout(known)
             && self.sums(txid, known).brought <= self.sums(txid, known).owed
             && !self.lacks_an_entry(txid);

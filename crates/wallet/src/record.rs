@@ -229,6 +229,8 @@ pub(crate) enum Record {
         text: crate::labels::Text,
     },
     Batched(crate::batch::Batch),
+    /// The amounts that are saved from here on rest on these releases.
+    Releases(crate::Releases),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -21,6 +21,7 @@ use crate::limit_order::LimitOrders;
 use crate::outbox::Outbox;
 use crate::outside::Waiting;
 use crate::postings::{Part, Postings};
+use crate::provenance::Provenance;
 use crate::reading::Reading;
 use crate::record::{self, Birth, Record};
 use crate::search::{Search, trail_of};
@@ -46,6 +47,7 @@ pub struct Wallet {
     pub(crate) keys: Keychain,
     pub(crate) graph: Graph,
     pub(crate) entries: Entries,
+    pub(crate) provenance: Provenance,
     pub(crate) reading: Reading,
     pub(crate) activities: Activities,
     pub(crate) batches: Batches,
@@ -208,6 +210,7 @@ impl Wallet {
             survey: Survey::default(),
             copies: Copies::default(),
             entries: Entries::default(),
+            provenance: Provenance::default(),
             reading: Reading::default(),
             fee_rates: BTreeMap::new(),
             verdicts: Verdicts::default(),
@@ -268,11 +271,14 @@ impl Wallet {
             Record::Moved { txid, moved } => {
                 let known = self.graph.txs.get_mut(&txid)?;
                 (known.moved, known.moved_with) = (Some(moved), self.keys.extent());
+                self.provenance.note_amounts(txid);
             }
+            Record::Releases(releases) => self.begin_era(releases),
             Record::Doubted { txid } => self.graph.txs.get_mut(&txid)?.moved = None,
             Record::Mined { block, time, txid, proof } => {
                 let known = self.graph.txs.get(&txid)?;
                 self.keys.mark_paid(&known.tx, (!known.was_mined).then_some(txid));
+                self.drop_suspect_amounts(txid);
                 self.note_unreplayed(txid);
                 self.graph.note_mined(block, time, txid, proof);
             }

@@ -15,8 +15,8 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     blame::attach(setup);
     recent_block::attach(setup);
     roster::attach(setup);
-    release::attach(setup, transport)?;
-    let purse = crate::wallet::attach(setup)?;
+    let releases = release::attach(setup, transport)?;
+    let purse = crate::wallet::attach(setup, releases)?;
     setup.market = Some(crate::market::attach(setup, purse)?);
     Ok(())
 }

@@ -24,7 +24,7 @@ use kestrel_store::LedgerView;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{Recipient, Request};
 use kestrel_wallet::{
-    Action, Error, Ledger, Network, Parcel, PreviewKey, ProviderKey, RunId, Wallet,
+    Action, Error, Ledger, Network, Parcel, PreviewKey, ProviderKey, Releases, RunId, Wallet,
 };
 use kestrel_worker::Observer;
 use kestrel_worker::wallet::{Outlook, Shown, WalletFile, callee};
@@ -90,14 +90,14 @@ struct Unread {
 }
 
 /// The file is read while the node syncs, since a large one takes longer than that.
-pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
+pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, crate::Error> {
     let handle = setup.handle();
     let facts = handle.network();
     let mut network =
         Network::new(facts.id(), &facts.coin_prefix, facts.mark, facts.genesis.block.height)
             .map_err(crate::Error::service)?;
     network.genesis_txid = Some(facts.genesis.txid);
-    let file = WalletFile::new(setup.disk(), network);
+    let file = WalletFile::new(setup.disk(), network).with_releases(releases);
     let exists = file.may_exist();
     let (parcels, outgoing) = mpsc::unbounded_channel();
     let (swarm, questions) = mpsc::unbounded_channel();

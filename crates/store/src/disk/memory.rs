@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -39,6 +40,8 @@ struct State {
     calls: u64,
     /// The calls that fail, and the system's number for their error.
     fault: (Range<u64>, i32),
+    /// Gives each new file its time of birth, if this disk keeps those.
+    clock: Option<Arc<AtomicU64>>,
 }
 
 type Inode = u64;
@@ -56,11 +59,17 @@ struct Contents {
     /// What a power cut may bring back, after a truncation that is not synced.
     before_cut: Option<Arc<Vec<u8>>>,
     unreadable: bool,
+    birth: Option<u128>,
 }
 
 impl MemoryDisk {
     pub fn new() -> MemoryDisk {
         MemoryDisk::default()
+    }
+
+    /// A disk that tells when each file was made. Every new file advances the `clock`.
+    pub fn with_births(clock: &Arc<AtomicU64>) -> MemoryDisk {
+        MemoryDisk(Arc::new(Mutex::new(State { clock: Some(clock.clone()), ..State::default() })))
     }
 
     /// An independent disk with the same files. Contents are shared until one side changes them.
@@ -221,8 +230,9 @@ impl Contents {
 }
 
 impl Disk for MemoryDisk {
-    fn origin(&self, _: &str) -> FileOrigin {
-        FileOrigin::default()
+    fn origin(&self, name: &str) -> FileOrigin {
+        let birth = lock(&self.0).contents(name).ok().and_then(|contents| contents.birth);
+        FileOrigin { birth, ..FileOrigin::default() }
     }
 
     fn list(&self) -> io::Result<Vec<FileInfo>> {
@@ -237,6 +247,8 @@ impl Disk for MemoryDisk {
         let inode = state.next_inode;
         state.next_inode += 1;
         state.change_name(None, Some((name, inode)));
+        let birth = state.clock.as_ref().map(|clock| clock.fetch_add(1, Ordering::Relaxed));
+        state.contents(name)?.birth = birth.map(u128::from);
         Ok(Box::new(OpenFile { disk: self.clone(), inode, boot: state.boot }))
     }
 

@@ -28,14 +28,17 @@ pub(super) struct Chain {
 }
 
 impl Chain {
-    /// Whether it lacks a batch that was once acknowledged. A fold stands for all before it.
-    pub fn lacks(&self, id: BatchId) -> bool {
-        let is_folded = self.sums.keys().next().is_none_or(|&first| id.number < first);
-        !is_folded && self.sums.get(&id.number) != Some(&id.sum)
+    pub fn has(&self, id: BatchId) -> bool {
+        self.sums.get(&id.number) == Some(&id.sum)
+    }
+
+    /// Whether it starts after a batch of this number, which may then have been folded into it.
+    pub fn starts_after(&self, id: BatchId) -> bool {
+        self.sums.keys().next().is_none_or(|&first| id.number < first)
     }
 
     /// Whether `next` began anew from it, or took the place of its only batch, whose write had failed.
-    fn is_left_over_by(&self, next: &Self) -> bool {
+    pub fn is_left_over_by(&self, next: &Self) -> bool {
         let start = |chain: &Self| (chain.sums.keys().next().copied(), chain.replaced);
         self.sums.values().any(|&sum| Some(sum) == next.replaced)
             || self.sums.len() == 1 && start(self) == start(next)
@@ -48,40 +51,24 @@ enum Walk {
     Orphan(usize),
 }
 
-/// The journal's chain, and the segments that are no part of its past.
-///
-/// Starting anew removes the earlier segments. So an earlier chain with another first record has been
-/// copied into the folder since, and is the one that the owner wants, unless it `is_superseded`.
-pub(super) fn choose(
-    name: &str,
-    segments: &mut [Segment],
-    is_superseded: impl Fn(&[u8]) -> Result<bool>,
-) -> Result<(Chain, BTreeSet<u32>)> {
-    let (chain, mut orphans) = newest(name, segments)?;
-    let mut passed = None;
-    loop {
-        let next = passed.as_ref().unwrap_or(&chain);
-        let Some(&start) = next.segments.first() else { break };
-        let end = segments.partition_point(|segment| segment.number < start);
-        let earlier = match newest(name, &mut segments[..end]) {
-            Ok((earlier, _)) => earlier,
-            // This is what is left of a journal that was being removed.
-            Err(Error::Damaged { .. }) => break,
-            Err(error) => return Err(error),
-        };
-        let other = earlier.records.first().filter(|&it| Some(it) != chain.records.first());
-        if let Some(first_record) = other.filter(|_| !earlier.is_left_over_by(next)) {
-            if !is_superseded(first_record)? {
-                let numbers = segments.iter().map(|segment| segment.number);
-                let later = numbers.filter(|number| Some(number) > earlier.segments.last());
-                let later = later.collect();
-                return Ok((earlier, later));
+/// Every whole chain, from the highest segments down, and the segments above them all that go on
+/// from batches which are gone.
+pub(super) fn all(name: &str, segments: &mut [Segment]) -> Result<(Vec<Chain>, BTreeSet<u32>)> {
+    let (mut chain, orphans) = newest(name, segments)?;
+    let mut chains = Vec::new();
+    while let Some(&start) = chain.segments.first() {
+        chains.push(chain);
+        let mut end = segments.partition_point(|segment| segment.number < start);
+        chain = loop {
+            match newest(name, &mut segments[..end]) {
+                Ok((earlier, _)) => break earlier,
+                // This is what is left of a journal that was being removed.
+                Err(Error::Damaged { .. }) => end -= 1,
+                Err(error) => return Err(error),
             }
-            orphans.extend(&earlier.segments);
-        }
-        passed = Some(earlier);
+        };
     }
-    Ok((chain, orphans))
+    Ok((chains, orphans))
 }
 
 /// The newest whole chain, and the later segments that go on from batches which are gone.

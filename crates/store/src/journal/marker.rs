@@ -49,6 +49,11 @@ impl Marker {
             || self.id.is_some_and(|named| id != Some(named))
     }
 
+    /// Whether it is known to be the very file that a journal has marked.
+    pub fn is_original(self, disk: &dyn Disk, journal: &str) -> bool {
+        self.birth.is_some() && !self.is_copy(disk, journal)
+    }
+
     /// When this copy was made, in Unix nanoseconds. One that has kept its original's time of birth
     /// counts as made now, since two copies of one folder must not give the same time.
     pub fn copied_at(self, disk: &dyn Disk, journal: &str) -> Option<u128> {

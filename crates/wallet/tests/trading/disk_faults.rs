@@ -165,21 +165,32 @@ fn a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_los
 }
 
 #[test]
-fn a_copy_that_is_put_back_over_a_replaced_wallet_opens_unless_it_is_the_replaced_one() {
+fn a_copy_that_is_put_back_over_a_replaced_wallet_opens_and_a_mirror_opens_the_successor() {
     let (mut world, owner, first_try) = market();
     let second_try = Trader::new(&mut world, 77);
-    let [[saved, ..], [disk, ..]] = [folders(&owner), folders(&first_try)];
+    let clock = Arc::default();
+    let [saved, disk, mirror] = [(); 3].map(|()| MemoryDisk::with_births(&clock));
+    for (disk, trader) in [(&saved, &owner), (&disk, &first_try)] {
+        let (mut journal, _) = Journal::open(Arc::new(disk.clone()), "wallet").unwrap();
+        journal.append_all(&trader.writes).unwrap();
+    }
     let (unreplaced, mut running) = (disk.fork(), file(&disk, &world));
     running.wallet().unwrap().receive(true);
     running.save().unwrap();
     let new = Wallet::open(world.network, &second_try.writes).unwrap();
     running.replace(new, second_try.writes.clone(), 0).unwrap();
 
-    for (copy, opened) in [(saved, &owner), (unreplaced, &second_try)] {
-        let disk = disk.fork();
+    let put = |copy: &MemoryDisk, disk: &MemoryDisk| {
         for listed in copy.list().unwrap() {
             disk.create(&listed.name).unwrap().append(&copy.map(&listed.name).unwrap()).unwrap();
         }
+    };
+    put(&unreplaced, &mirror);
+    for (copy, disk, opened) in
+        [(&saved, &disk, &owner), (&unreplaced, &disk, &first_try), (&disk, &mirror, &second_try)]
+    {
+        let disk = disk.fork();
+        put(copy, &disk);
         for _ in 0..2 {
             let mut file = file(&disk, &world);
             assert_eq!(file.saved().unwrap().vault(), opened.wallet.vault());

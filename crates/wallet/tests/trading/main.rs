@@ -45,6 +45,7 @@ mod repeats;
 mod replacing;
 mod reserves;
 mod restoring;
+mod revoked;
 mod searching;
 mod standby;
 mod steps;

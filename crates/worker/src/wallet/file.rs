@@ -8,7 +8,8 @@ use kestrel_ledger::Delta;
 use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
 use kestrel_wallet::{
-    Bookmark, DerivedKeys, Error, Network, Parcel, QuoteSession, Signer, Vault, Wallet, backup,
+    Bookmark, DerivedKeys, Error, Network, Parcel, QuoteSession, Releases, Signer, Vault, Wallet,
+    backup,
 };
 
 use super::Shown;
@@ -23,6 +24,7 @@ type Writes = Vec<Vec<u8>>;
 pub struct WalletFile {
     disk: Arc<dyn Disk>,
     network: Network,
+    releases: Option<Releases>,
     journal: Option<Journal>,
     wallet: Option<Wallet>,
     /// The keys of a discarded wallet, so that a fault does not also lock it.
@@ -43,6 +45,7 @@ impl WalletFile {
         Self {
             disk,
             network,
+            releases: None,
             journal: None,
             wallet: None,
             signer: None,
@@ -51,6 +54,11 @@ impl WalletFile {
             bookmark: None,
             unsaved: Vec::new(),
         }
+    }
+
+    /// For a node whose ledger can start from a release.
+    pub fn with_releases(self, releases: Releases) -> Self {
+        Self { releases: Some(releases), ..self }
     }
 
     /// False only if there is no wallet. It reads no file.
@@ -88,6 +96,7 @@ impl WalletFile {
             false => Wallet::reopen(self.network, &writes, self.derived.as_ref())?,
         };
         self.derived = Some(wallet.derived_keys());
+        self.releases.iter().for_each(|releases| wallet.note_releases(releases));
         if was_put_back || copied_at.is_some() {
             wallet.mark_as_copy();
             wallet.renumber_events(copied_at.unwrap_or(0));
@@ -143,15 +152,15 @@ impl WalletFile {
     }
 
     fn open_journal(&self) -> kestrel_store::Result<(Journal, Writes)> {
-        Journal::open_choosing(self.disk.clone(), NAME, |first| self.was_replaced(first))
+        Journal::open_choosing(self.disk.clone(), NAME, |writes| self.was_replaced(writes))
     }
 
-    /// Whether the owner has replaced the wallet that begins with this write. Its files may still lie
+    /// Whether the owner has replaced a wallet that had all these writes. Its files may still lie
     /// beside those of its successor, in a copy of the folder that is brought up to date now and then.
-    fn was_replaced(&self, first: &[u8]) -> std::io::Result<bool> {
+    fn was_replaced(&self, writes: &[Bytes]) -> std::io::Result<bool> {
         for file in self.disk.list()?.iter().filter(|file| file.name.starts_with(REPLACED)) {
-            let writes = backup::decode(&String::from_utf8_lossy(&self.disk.map(&file.name)?));
-            if writes.is_ok_and(|writes| writes.first().is_some_and(|it| it == first)) {
+            let kept = backup::decode(&String::from_utf8_lossy(&self.disk.map(&file.name)?));
+            if kept.is_ok_and(|kept| kept.get(..writes.len()).is_some_and(|it| it == writes)) {
                 return Ok(true);
             }
         }
@@ -275,6 +284,7 @@ impl WalletFile {
         mut writes: Writes,
         write_all: impl FnOnce(&mut Journal, &[Vec<u8>]) -> kestrel_store::Result<()>,
     ) -> Result<(), Error> {
+        self.releases.iter().for_each(|releases| wallet.note_releases(releases));
         wallet.save(|write| {
             writes.push(write.to_vec());
             Ok(())

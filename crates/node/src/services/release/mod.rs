@@ -15,6 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_protocol::Service;
 use kestrel_store::{Disk, Piece, Pin, Undo};
+use kestrel_wallet::Releases;
 
 use crate::limits::SNAPSHOT_PATIENCE;
 use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
@@ -24,7 +25,7 @@ pub use trust::Trust;
 pub use verdict::refuse_if_false;
 
 /// It must run before the ledger is opened.
-pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
+pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<Releases, Error> {
     let (handle, disk) = (setup.handle(), setup.disk());
     let trust = Trust::read(&*disk, handle.network())?;
     trust.pin().map_or(Ok(()), |pin| refuse_if_false(&*disk, pin))?;
@@ -40,7 +41,7 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
         tracing::warn!(%error, "cannot note which releases are signed or revoked");
     }
 
-    let mailbox = setup.mailbox(Service::Snapshot);
+    let (releases, mailbox) = (trust.releases(), setup.mailbox(Service::Snapshot));
     setup.spawn(serve(handle.clone(), disk.clone(), mailbox));
     setup.spawn(async move {
         signatures::complete(&handle, disk.clone(), trust).await;
@@ -52,7 +53,7 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
             );
         }
     });
-    Ok(())
+    Ok(releases)
 }
 
 /// The last applied block's height. `None` while the ledger is being reopened.

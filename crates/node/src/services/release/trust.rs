@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use kestrel_network::Network;
 use kestrel_store::{Ancestry, Disk, Options, Pin, Quarantine, replace_file};
+use kestrel_wallet::Releases;
 
 use super::verdict::{self, Verdict};
 use crate::{Error, store_options};
@@ -93,6 +94,16 @@ impl Trust {
     pub(super) fn add_signatures(&mut self, text: &[u8]) {
         self.network.add_signatures_from(text);
         self.options = store_options(&self.network);
+    }
+
+    /// The pinned release counts even while it is unsigned, since its signatures may come at any time.
+    pub(super) fn releases(&self) -> Releases {
+        let pinned = self.network.release.map(|it| Pin(it.hash));
+        let trusted = self.signed.iter().copied().chain(pinned);
+        Releases {
+            trusted: trusted.filter(|pin| !self.is_withdrawn(*pin)).map(|pin| pin.0).collect(),
+            withdrawn: self.revoked.union(&self.refuted).map(|pin| pin.0).collect(),
+        }
     }
 
     fn is_withdrawn(&self, pin: Pin) -> bool {

@@ -1,0 +1,149 @@
+//! Folders whose journals are copied, folded and put back in any order.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use kestrel_store::{Disk, Journal, MemoryDisk, Result};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+type Records = Vec<Vec<u8>>;
+
+/// Makes folders, and records that are each written once.
+#[derive(Default)]
+struct Owner {
+    clock: Arc<AtomicU64>,
+    written: u32,
+}
+
+impl Owner {
+    fn folder(&mut self, starts: usize) -> MemoryDisk {
+        let disk = MemoryDisk::with_births(&self.clock);
+        self.start(&disk, starts);
+        disk
+    }
+
+    fn copy_of(&mut self, original: &MemoryDisk) -> MemoryDisk {
+        let disk = self.folder(0);
+        copy(original, &disk);
+        disk
+    }
+
+    fn start(&mut self, disk: &MemoryDisk, times: usize) {
+        for _ in 0..times {
+            self.written += 1;
+            open(disk).unwrap().0.append(&self.written.to_le_bytes()).unwrap();
+        }
+    }
+}
+
+fn open(disk: &MemoryDisk) -> Result<(Journal, Records)> {
+    Journal::open_choosing(Arc::new(disk.clone()), "wallet", |_| Ok(false))
+}
+
+fn records(disk: &MemoryDisk) -> Records {
+    open(&disk.fork()).unwrap().1
+}
+
+fn copy(from: &MemoryDisk, to: &MemoryDisk) {
+    for file in from.list().unwrap() {
+        let mut copy = to.create(&file.name).unwrap();
+        copy.append(&from.map(&file.name).unwrap()).unwrap();
+        copy.sync().unwrap();
+    }
+    to.sync_names().unwrap();
+}
+
+const STARTS: [usize; 8] = [1, 2, 5, 16, 17, 18, 20, 40];
+
+#[test]
+fn a_folder_that_is_put_back_over_another_wallet_opens_whatever_their_ages() {
+    let mut owner = Owner::default();
+    for (saved_starts, starts) in STARTS.iter().flat_map(|&a| STARTS.map(|b| (a, b))) {
+        let (saved, disk) = (owner.folder(saved_starts), owner.folder(starts));
+        copy(&saved, &disk);
+        let (journal, found) = open(&disk).unwrap();
+        assert!(found == records(&saved) && journal.was_put_back(), "{saved_starts}, {starts}");
+    }
+}
+
+#[test]
+fn a_copy_that_went_its_own_way_opens_though_the_other_journal_was_folded() {
+    let mut owner = Owner::default();
+    for (away, at_home) in STARTS.iter().flat_map(|&a| STARTS.map(|b| (a, b))) {
+        let desktop = owner.folder(2);
+        let laptop = owner.copy_of(&desktop);
+        owner.start(&laptop, away);
+        owner.start(&desktop, at_home);
+        copy(&laptop, &desktop);
+        let (mut journal, found) = open(&desktop).unwrap();
+        assert!(found == records(&laptop) && journal.was_put_back(), "{away}, {at_home}");
+        journal.secure().unwrap();
+        assert_eq!(records(&desktop), found);
+    }
+}
+
+#[test]
+fn two_journals_that_nothing_tells_apart_are_refused_until_one_is_moved_away() {
+    let mut owner = Owner::default();
+    let (old, new) = (owner.folder(20), owner.folder(1));
+    let (both_copied, without_births) = (owner.copy_of(&new), MemoryDisk::new());
+    owner.start(&without_births, 1);
+    for disk in [both_copied, without_births] {
+        copy(&old, &disk);
+        let before = disk.list().unwrap();
+        let refusal = open(&disk).map(drop).unwrap_err().to_string();
+        assert!(refusal.contains("wallet-00000001.*") && refusal.contains("wallet-00000018.*"));
+        assert_eq!(disk.list().unwrap(), before);
+        disk.remove("wallet-00000001.journal").unwrap();
+        disk.remove("wallet-00000001.mirror").unwrap();
+        assert_eq!(records(&disk), records(&old));
+    }
+}
+
+#[test]
+fn a_power_cut_does_not_undo_the_choice() {
+    let mut owner = Owner::default();
+    for (saved_starts, starts) in [(20, 3), (3, 20)] {
+        let (saved, whole) = (owner.folder(saved_starts), owner.folder(starts));
+        copy(&saved, &whole);
+        for (operations, seed) in (0..40).flat_map(|a| (0..20).map(move |b| (a, b))) {
+            let disk = whole.fork();
+            disk.fail_after(operations);
+            let _ = open(&disk).unwrap().0.secure();
+            disk.lose_power(seed);
+            assert_eq!(records(&disk), records(&saved), "{operations} operations, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn whatever_is_put_back_opens_whole_in_any_order_of_copies_and_folds() {
+    let seeds = std::env::var("PROPTEST_CASES").map_or(200, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        let (mut owner, mut random) = (Owner::default(), ChaCha8Rng::seed_from_u64(seed));
+        let mut folders = vec![owner.folder(1), owner.folder(1)];
+        for _ in 0..16 {
+            let [from, to] = [(); 2].map(|()| random.random_range(0..folders.len()));
+            match random.random_range(0..5) {
+                0 => {
+                    let copy = owner.copy_of(&folders[from]);
+                    owner.start(&copy, 1);
+                    folders.push(copy);
+                }
+                1 | 2 if from != to => {
+                    let (saved, own) = (records(&folders[from]), records(&folders[to]));
+                    copy(&folders[from], &folders[to]);
+                    let (journal, found) = open(&folders[to]).unwrap_or_else(|error| {
+                        panic!("seed {seed}: {error}");
+                    });
+                    assert!(found.starts_with(&saved), "seed {seed}");
+                    assert!(found == own || journal.was_put_back(), "seed {seed}");
+                    owner.start(&folders[to], 1);
+                    assert!(records(&folders[to]).starts_with(&found), "seed {seed}");
+                }
+                _ => owner.start(&folders[to], random.random_range(1..22)),
+            }
+        }
+    }
+}

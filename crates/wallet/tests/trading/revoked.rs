@@ -1,0 +1,77 @@
+//! A wallet that has run on a false release, which is then revoked and corrected above its payments.
+
+use std::collections::BTreeSet;
+
+use kestrel_ledger::{Delta, Tokens};
+use kestrel_wallet::{Ledger, Releases};
+
+use crate::trader::{Trader, market};
+use crate::world::World;
+
+const FALSE: [u8; 32] = [1; 32];
+const CORRECTED: [u8; 32] = [2; 32];
+
+fn start(trader: &mut Trader, world: &World, trusted: &[[u8; 32]], withdrawn: &[[u8; 32]]) {
+    let [trusted, withdrawn] = [trusted, withdrawn].map(|pins| BTreeSet::from_iter(pins.to_vec()));
+    trader.save();
+    trader.restart(world);
+    trader.wallet.note_releases(&Releases { trusted, withdrawn });
+}
+
+/// Pays the trader 500 tokens, of which the false ledger makes what `falsify` does.
+fn misread_payment(world: &mut World, trader: &mut Trader, falsify: fn(&mut Delta)) {
+    world.pay(&trader.wallet.receive(true).token_script, 1_000, 500);
+    world.mine(1);
+    let shown = world.shown();
+    let mut delta = shown.at.delta.clone();
+    falsify(&mut delta);
+    trader.wallet.observe(shown.block(), &shown.at.bundle, &delta);
+    trader.wallet.follow(&shown);
+    world.mine(10);
+    trader.skip(world);
+}
+
+#[test]
+fn amounts_that_a_revoked_release_gave_go_with_it() {
+    let void: fn(&mut Delta) = |delta| *delta = Delta::default();
+    let inflate: fn(&mut Delta) =
+        |delta| delta.created.iter_mut().for_each(|(_, entry)| entry.amount = Tokens(900));
+    for (falsify, names_its_release) in [(void, true), (inflate, true), (void, false)] {
+        let (mut world, mut trader, _) = market();
+        trader.sync(&mut world);
+        if names_its_release {
+            start(&mut trader, &world, &[FALSE], &[]);
+        }
+        misread_payment(&mut world, &mut trader, falsify);
+        for _ in 0..2 {
+            start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+            trader.sync(&mut world);
+            let tokens = Vec::from_iter(trader.items().iter().map(|it| it.tokens.unwrap().0));
+            assert_eq!((tokens[0], tokens.iter().sum()), (500, 1_500));
+            trader.wallet.csv().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount() {
+    for (trusted, received) in [(FALSE, None), (CORRECTED, Some(500))] {
+        let mut world = World::new();
+        let [mut trader, mut payee] = [1, 2].map(|number| Trader::new(&mut world, number));
+        start(&mut trader, &world, &[trusted], &[]);
+        let own = trader.wallet.receive(false);
+        world.pay(&own.coin_script, 100_000, 0);
+        let receipt = world.pay(&own.token_script, 1_000, 500).txid;
+        world.mine(1);
+        trader.sync(&mut world);
+        let to = payee.wallet.receive(false).token_address;
+        trader.place(&mut world, crate::trader::send(&to, 500));
+        world.mine(10);
+        trader.sync(&mut world);
+
+        start(&mut trader, &world, &[CORRECTED], &[FALSE]);
+        trader.sync(&mut world);
+        let item = trader.items().into_iter().find(|it| it.txid == Some(receipt)).unwrap();
+        assert_eq!(item.tokens.map(|it| it.0), received);
+    }
+}
