@@ -21,6 +21,7 @@ impl AddressKind {
 
 impl Wallet {
     /// Addresses to be paid at. A fresh one is refused unless no earlier payer can still be using it.
+    /// A labelled one is never given again: it is refused, or left out if `only` names the other kind.
     pub fn addresses(
         &mut self,
         Receive { fresh, only, label }: Receive,
@@ -38,7 +39,11 @@ impl Wallet {
         }
         let is_fresh = |kind| fresh && only.is_none_or(|only| only == kind);
         let renewed = || KINDS.into_iter().filter(|&kind| is_fresh(kind));
-        if let Some(kind) = renewed().find(|&kind| self.free_key(kind).is_none()) {
+        let needs_new =
+            |&kind: &_| is_fresh(kind) || only.is_none() && self.is_newest_labelled(kind);
+        if let Some(kind) =
+            KINDS.into_iter().filter(needs_new).find(|&it| self.free_key(it).is_none())
+        {
             return Err(Error::NoFreshAddress { kind, count: self.network.ring_keys });
         }
         let addresses = self.hand_out(is_fresh);
@@ -67,26 +72,36 @@ impl Wallet {
     }
 
     fn hand_out(&mut self, is_fresh: impl Fn(AddressKind) -> bool) -> Addresses {
-        let [(token_script, token_reused), (coin_script, coin_reused)] = KINDS.map(|kind| {
+        let [token, coin] = KINDS.map(|kind| {
             let branch = kind.branch();
             let ring = self.keys.ring(branch);
-            let is_taken = self.is_labelled(KeyId { branch, index: ring.newest() });
-            if (is_fresh(kind) || is_taken || !ring.awaits_payment())
+            if (is_fresh(kind) || self.is_newest_labelled(kind) || !ring.awaits_payment())
                 && let Some(index) = self.free_key(kind)
             {
                 self.record(Record::HandedOut(KeyId { branch, index }));
             }
+            if self.is_newest_labelled(kind) {
+                return Default::default();
+            }
             let ring = self.keys.ring(branch);
-            (self.keys.script(KeyId { branch, index: ring.newest() }), ring.has_come_round())
+            let key = KeyId { branch, index: ring.newest() };
+            (self.address_of(key), self.keys.script(key), ring.has_come_round())
         });
+        let ((token_address, token_script, token_reused), (coin_address, coin_script, coin_reused)) =
+            (token, coin);
         Addresses {
-            token_address: owner(&token_script).to_string(),
-            coin_address: self.network.coin_address(&coin_script),
+            token_address,
+            coin_address,
             token_script,
             coin_script,
             token_reused,
             coin_reused,
         }
+    }
+
+    fn is_newest_labelled(&self, kind: AddressKind) -> bool {
+        let branch = kind.branch();
+        self.is_labelled(KeyId { branch, index: self.keys.ring(branch).newest() })
     }
 
     /// A labelled address stays its payer's, or the next payer's deposits would be credited to that one.

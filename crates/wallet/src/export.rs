@@ -4,9 +4,15 @@ use std::collections::BTreeSet;
 
 use crate::api::{Activity, State, Uncounted, Units};
 use crate::reach::Reach;
-use crate::{Asset, Error, Wallet};
+use crate::{Asset, Error, Ledger, Wallet};
 
 impl Wallet {
+    /// A CSV has no place to say that it is old, so it needs what a balance needs.
+    pub fn current_csv(&self, ledger: &dyn Ledger) -> Result<String, Error> {
+        (ledger.is_synced() && self.is_at(ledger)).then_some(()).ok_or(Error::Unsynced)?;
+        self.csv()
+    }
+
     /// One row for each item but a limit order's own, oldest first, with amounts in whole tokens and coins. It is refused
     /// unless the history is whole. The amounts are what has moved on the chain, so the tokens sum to
     /// the token balance, and the coin less the fees to the coin balance. An unknown amount of tokens is

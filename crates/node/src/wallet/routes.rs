@@ -7,7 +7,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use kestrel_wallet::api::{Activity, Addresses, Balance, History, Outputs, Receive};
 use kestrel_wallet::limits::SEARCH_GRACE;
-use kestrel_wallet::{Error, Selection, Wallet};
+use kestrel_wallet::{Error, Selection};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
@@ -121,23 +121,17 @@ async fn history(
     Ok(Json(history))
 }
 
-/// The whole history at one block, oldest first, in whole tokens and coins. Refused unless it is whole.
+/// The whole history at one block, oldest first, in whole tokens and coins. Refused unless it is whole and the node is synced.
 #[utoipa::path(get, path = "/v1/wallet/history.csv", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = String, content_type = "text/csv"), Refusal))]
 async fn history_csv(State(purse): State<Purse>) -> Result<Response, ApiError> {
     // A block may come between the wait and the reading, and a slow provider may be about to answer.
     let deadline = Instant::now() + SEARCH_GRACE;
     let csv = loop {
-        // A CSV has no place to say that it is only as last saved.
-        let whole = |wallet: &Wallet, fault: Option<&Error>| match fault {
-            Some(fault) => {
-                Err(Error::Storage(format!("the export would not be whole, since {fault}")))
-            }
-            None => wallet.csv(),
-        };
-        match purse.recall(whole).await {
+        purse.let_search_finish(BALANCE_PATIENCE).await;
+        match purse.serve(|wallet, ledger| wallet.current_csv(ledger)).await {
             Err(Error::Rescanning(_)) if Instant::now() < deadline => sleep(CSV_RETRY).await,
-            csv => break csv?,
+            csv => break csv.map_err(|error| purse.refusal(error))?,
         }
     };
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())

@@ -187,6 +187,7 @@ impl AddressKind {
     }
 }
 
+/// The kind that `only` does not name is empty if the wallet has only labelled addresses of it left.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Addresses {
     pub token_address: String,

@@ -97,3 +97,15 @@ fn a_labelled_address_goes_to_no_second_payer() {
     shop.wallet.set_label(label("")).unwrap();
     assert_eq!(Some(fresh(&mut shop, token).unwrap().token_address), address);
 }
+
+#[test]
+fn a_labelled_address_is_given_to_nobody_else_when_the_others_have_run_out() {
+    let mut shop = Trader::new(&mut World::new(), 1);
+    let labelled =
+        || Receive { fresh: true, only: Some(AddressKind::Coin), label: Some("Ann".into()) };
+    while shop.wallet.addresses(labelled()).is_ok() {}
+    let usual = shop.wallet.addresses(Receive { fresh: false, only: None, label: None });
+    assert!(matches!(usual, Err(Error::NoFreshAddress { kind: AddressKind::Coin, .. })));
+    let for_tokens = fresh(&mut shop, Some(AddressKind::Token)).unwrap();
+    assert!(for_tokens.token_address.starts_with("kst1") && for_tokens.coin_address.is_empty());
+}

@@ -279,3 +279,38 @@ fn a_decimal_comma_is_never_taken_for_a_separator() {
         world.network.read_payees(&list).unwrap_err();
     }
 }
+
+#[test]
+fn an_empty_cell_never_turns_an_amount_into_decimals() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false).coin_address;
+    for cells in [r#""",25"#, r#"" ",25"#, r#""","25""#, r#""'",25"#] {
+        let refusal = world.network.read_payees(&format!("\"{to}\",{cells}")).unwrap_err();
+        assert!(refusal.to_string().contains("nothing more"), "{cells}: {refusal}");
+    }
+    let payees = world.network.read_payees(&format!(r#""{to}","25","""#)).unwrap();
+    assert_eq!(payees[0].amount, Units(2_500_000_000));
+}
+
+#[test]
+fn a_heading_that_names_another_unit_is_refused() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false);
+    let (coin, token) = (&to.coin_address, &to.token_address);
+    let read = |unit, to| world.network.read_payees(&format!("Address,{unit}\n{to},15"));
+    for (unit, to) in [
+        ("Amount (mLTC)", coin),
+        ("amount_sats", coin),
+        ("Amount [µBTC]", coin),
+        ("Amount (NOK)", coin),
+        ("Amount in €", token),
+        ("KST", coin),
+        ("Amount (LTC)", token),
+    ] {
+        assert!(read(unit, to).unwrap_err().to_string().contains("heading"), "{unit}");
+    }
+    for (unit, to) in [("Amount (LTC)", coin), ("KST", token), ("KST or coin", coin)] {
+        read(unit, to).unwrap();
+    }
+    world.network.read_payees(&format!("KST Market payouts\n{coin},15")).unwrap();
+}
