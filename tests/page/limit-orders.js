@@ -67,4 +67,20 @@ export function limitOrders(world, browser) {
     await tab.confirm("Order ended", "Cancel the order");
     assert.equal((await newestOrder()).state, "cancelled");
   });
+
+  it("shows what has moved in the receipt of a cancellation", async () => {
+    const wish = { tokens: "20", limit: "600", rest: { kind: "live" } };
+    const { id } = (await eventually(() => node.call("/v1/market/buy", wish))).order;
+    // Nobody sells at this price.
+    await tab.page.route(`**/v1/wallet/history/${id}`, async (route) => {
+      const item = await (await route.fetch()).json();
+      const order = { ...item.order, traded: "7", price: "210" };
+      await route.fulfill({ json: { ...item, order } });
+    });
+    await tab.press(`Limit order to buy #${id}`);
+    await tab.press("Cancel", tab.dialog);
+    await tab.press("Cancel the order");
+    await tab.sees("Cancelled in part", tab.dialog);
+    await tab.sees(/^\+7.KST$/, tab.dialog);
+  });
 }

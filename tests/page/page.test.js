@@ -8,6 +8,7 @@ import { journey } from "./journey.js";
 import { limitOrders } from "./limit-orders.js";
 import { making } from "./making.js";
 import { oddReplies } from "./odd-replies.js";
+import { pausedQuotes } from "./paused-quotes.js";
 import { secrets } from "./secrets.js";
 import { shops } from "./shops.js";
 import { slips } from "./slips.js";
@@ -29,6 +30,7 @@ describe("the page", { concurrency }, () => {
   describe("keeps to what was agreed", inOrder, () => consent(world, browser));
   describe("guards the secrets", inOrder, () => secrets(world, browser));
   describe("serves a maker", inOrder, () => making(world, browser));
+  describe("resumes paused quotes", inOrder, () => pausedQuotes(world, browser));
   describe("places limit orders", inOrder, () => limitOrders(world, browser));
   describe("serves an outside signer", inOrder, () => watching(world, browser));
   describe("serves a shop", inOrder, () => shops(world, browser));

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import jsqr from "jsqr";
 import { Tab } from "./browser.js";
+import { eventually } from "./world.js";
 
 const LABEL = "<b>Ann</b> & Co";
 
@@ -97,6 +98,41 @@ export function shops(world, browser) {
     await tab.press("Look it up");
     await tab.sees("Unverified.", tab.dialog);
     await tab.sees(LABEL, tab.dialog);
+    await tab.close();
+  });
+
+  it("gives a receipt for all of a long list, and empties the form", async () => {
+    const [node, payee] = await Promise.all([world.trader("", 2), world.trader("", 1)]);
+    const { token_address: to } = await payee.call("/v1/wallet/receive", {});
+    await eventually(async () => (await node.call("/v1/wallet/balance")).tokens.spendable >= 90);
+    const tab = await Tab.open(await browser, node.link);
+    await tab.visit("Wallet");
+    await tab.fill({ Payees: `${to},2\n`.repeat(45) });
+    await tab.press("Preview the payments");
+    await tab.press("Confirm and sign");
+    await tab.sees("Payments sent", tab.dialog);
+    assert.equal(await tab.page.locator("textarea[name=list]").inputValue(), "");
+    await tab.sees(/^−90.KST$/, tab.dialog);
+    await tab.close();
+  });
+
+  it("shows no address that has been given a payer's label", async () => {
+    const node = await world.trader("", 1);
+    await eventually(async () => (await node.call("/v1/wallet/balance")).tokens.total > 0);
+    const tab = await Tab.open(await browser, node.link);
+    const usual = async () => (await node.call("/v1/wallet/receive", {})).token_address;
+    const first = await usual();
+    await tab.order("Receive");
+    await tab.sees(first);
+    await tab.visit("Wallet");
+    await tab.fill({ "Address to label": first, Label: "Ann" });
+    await tab.press("Save the label");
+    await tab.sees("The label is saved.");
+    await tab.visit("Trade");
+    await tab.order("Receive");
+    const [shown] = await tab.texts(tab.region("Order").getByText(/^kst1/));
+    assert.notEqual(shown, first);
+    assert.equal(shown, await usual());
     await tab.close();
   });
 }

@@ -43,8 +43,9 @@ export function walletOrder(title, path, body, done = "Order placed", moved = []
       crosses: preview.crosses,
       summary: summarise(preview),
       receipt: (item) => ({
-        title: typeof done === "string" ? ([now]) => failure(now) ?? done : done,
+        title: typeof done === "string" ? (items) => failure(items) ?? done : done,
         items: [item],
+        terms: total,
       }),
       preview,
     };
@@ -88,9 +89,35 @@ export function amendment(verb, subject, namedRate) {
 }
 
 /** @param {Activity} item */
-function failure({ state, refusal }) {
-  if (state === "conflicted" || state === "cancelled") return "The order did not go through";
-  return refusal?.of === "order" ? "Providers refuse the order" : undefined;
+function hasFailed({ state }) {
+  return state === "conflicted" || state === "cancelled";
+}
+
+/** @param {Activity[]} items Those of one order. */
+function failure(items) {
+  if (items.every(hasFailed)) return "The order did not go through";
+  if (items.some(hasFailed)) return "A part of the order did not go through";
+  const isRefused = items.some(({ refusal }) => refusal?.of === "order");
+  return isRefused ? "Providers refuse the order" : undefined;
+}
+
+/**
+ * What the items of one order move together, if there are several.
+ * @param {Activity[]} items
+ * @returns {[string, Child][]}
+ */
+function total(items) {
+  const live = items.filter((item) => !hasFailed(item));
+  const sum = (/** @type {"tokens" | "coin"} */ leg) =>
+    live.some((item) => item[leg] === null)
+      ? null
+      : String(live.reduce((all, item) => all + BigInt(item[leg] ?? 0), 0n));
+  const line = (/** @type {Units | null} */ units, /** @type {Asset} */ asset) =>
+    items.length > 1 && units !== "0" && h("strong", {}, change(units, asset));
+  return [
+    ["Tokens in all", line(sum("tokens"), "token")],
+    ["Base coin in all", line(sum("coin"), "coin")],
+  ];
 }
 
 /** @param {Activity[]} items */
@@ -298,9 +325,32 @@ export function quoteChange(quote, subject, lot) {
       summary: summarise(preview),
       receipt: (item) => ({ title: "Quote changed", items: [item] }),
       subject,
-      mayPrecedeUnlock: true,
+      unlocksAfter: true,
       unlockS: Math.ceil((expires ?? 0) - Date.now() / 1000),
     };
+  };
+}
+
+/**
+ * Lists paused quotes again, for which the wallet must stay unlocked until they end.
+ * @param {Activity[]} quotes
+ * @returns {import("./review.js").Plan & { unlockS: number }}
+ */
+export function resumption(quotes) {
+  const end = Math.max(0, ...quotes.map(({ expires }) => expires ?? 0));
+  return {
+    title: "Resume quotes",
+    path: "/v1/market/quotes/resume",
+    body: {},
+    terms: [
+      ["Quotes", `${quotes.length}, at their present prices`],
+      ["The last one ends", dateTime(end)],
+    ],
+    warnings: [],
+    summary: "no fee",
+    receipt: ({ items }) => ({ title: "Quotes resumed", items }),
+    unlocksAfter: true,
+    unlockS: Math.ceil(end - Date.now() / 1000),
   };
 }
 

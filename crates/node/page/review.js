@@ -4,10 +4,10 @@ import { get, post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
 import { amount, duration } from "./format.js";
-import { canTrade, feeds, isWatchOnly, itemFeed } from "./state.js";
+import { canTrade, Feed, feeds, isWatchOnly, itemFeed } from "./state.js";
 import { explain, problem, Task } from "./task.js";
-import { isAnyUnderWay, track } from "./unsettled.js";
-import { describeState, figures, legs, titleOf } from "./views/states.js";
+import { Attempt, isAnyUnderWay, track } from "./unsettled.js";
+import { describeState, legs, movedLegs, titleOf } from "./views/states.js";
 import { showUnsigned } from "./views/unsigned.js";
 import { refresh } from "./watch.js";
 import { badge, button, facts, field, form, note, submitButton, unknown } from "./widgets.js";
@@ -19,15 +19,10 @@ const UNLOCK_MARGIN_S = 120;
 /** The refusals by which the node says that the preview no longer holds, and that it signed nothing. */
 const OUTDATED = ["changed", "no_match", "key_expired", "key_undecided", "key_unverifiable"];
 
-/** The failures after which the order may be placed all the same. */
-const UNCERTAIN = ["unreachable", "failed", "stopping", "in_progress", "outcome_unknown"];
-
 /** Failures whose cause may have passed by the time that they are read. @type {Record<string, string>} */
 const PASSING = { unreachable: "The node did not answer.", bad_token: "The node has restarted." };
 
 const NEEDS_LINK = "The node has restarted. Close this, and give the page its link again.";
-const IN_DOUBT =
-  "This order may or may not be placed. Confirming again here is safe: it is placed only once. If you close this, look at the history before ordering again.";
 const RESUMES =
   "Unlocking also resumes the quotes that the lock has paused, at their present prices.";
 const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.";
@@ -46,7 +41,7 @@ const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.
  * @property {import("./state.js").Feed<Activity>} [subject] The item that the order amends.
  * @property {string} [unsigned] The button's label, for an order that signs nothing.
  * @property {boolean} [crosses] Whether the trader must also agree to a price that the book beats.
- * @property {boolean} [mayPrecedeUnlock] Whether the node may take the order from a locked wallet.
+ * @property {boolean} [unlocksAfter] Whether paused quotes must stay paused until the order is placed.
  * @property {number} [unlockS] How long the order needs the wallet to stay unlocked.
  */
 
@@ -85,43 +80,37 @@ export async function review(order, onPlaced, outdated) {
   const task = new Task();
   // The owner's unlocking would list paused quotes again, at prices that may be stale. A holder's does not.
   const isBrief = hasQuotes && plan.unlockS === undefined;
-  const holder = isBrief ? crypto.getRandomValues(new Uint32Array(1))[0] : undefined;
+  const holder =
+    isBrief || plan.unlocksAfter ? crypto.getRandomValues(new Uint32Array(1))[0] : undefined;
   const unlockS = Math.max(isBrief ? 0 : UNLOCK_S, (plan.unlockS ?? 0) + UNLOCK_MARGIN_S);
   const label = `Passphrase (unlocks for ${isBrief ? "this order" : duration(unlockS)})`;
   const show = () => openDialog(title, content, subject && [subject]);
-  // These tell the trader what became of the order, so they stay until it is confirmed again.
-  let [refusal, isInDoubt] = ["", false];
-  const tracked = { title, show, isUnderWay: false };
+  // This tells the trader what became of the order, so it stays until that is confirmed again.
+  let refusal = "";
+  const attempt = new Attempt(title, show);
 
   /** @param {string | undefined} passphrase */
   const submit = async (passphrase) => {
-    if (passphrase !== undefined) {
-      // Unlocking lists a quote's old price again. The repeat below gives this call's outcome.
-      if (plan.mayPrecedeUnlock && feeds.wallet.value?.locked) {
-        await post(path, body, key).catch(() => {});
-      }
+    if (passphrase === undefined) return attempt.post(path, body, key);
+    const unlock = async (/** @type {number | undefined} */ holder) =>
       feeds.wallet.set(await post("/v1/wallet/unlock", { passphrase, seconds: unlockS, holder }));
-    }
+    await unlock(holder);
     try {
-      return await post(path, body, key);
-    } catch (cause) {
-      isInDoubt ||= !(cause instanceof Refusal) || UNCERTAIN.includes(cause.code);
-      throw cause;
+      const reply = await attempt.post(path, body, key);
+      // If this fails, the receipt shows the quotes as paused.
+      if (plan.unlocksAfter) await unlock(undefined).catch(() => {});
+      return reply;
     } finally {
       // If this fails, the timer locks the wallet.
-      if (isBrief && passphrase !== undefined)
-        await post("/v1/wallet/lock", { holder }).catch(() => {});
+      if (holder !== undefined) await post("/v1/wallet/lock", { holder }).catch(() => {});
     }
   };
 
   /** @param {Record<string, string>} values */
   const place = async ({ passphrase }) => {
     refusal = "";
-    tracked.isUnderWay = true;
-    track(tracked, true);
     try {
-      const reply = await submit(passphrase).finally(() => (tracked.isUnderWay = false));
-      track(tracked, false);
+      const reply = await attempt.run(() => submit(passphrase));
       if (reply.unsigned) showUnsigned(reply, (item) => showReceipt(plan.receipt(item)));
       else showReceipt(plan.receipt(reply));
       onPlaced?.();
@@ -129,9 +118,9 @@ export async function review(order, onPlaced, outdated) {
       const code = cause instanceof Refusal ? cause.code : "";
       // A new preview has a new key, which would not stop an order that another copy has placed.
       const mayBeElsewhere = code === "key_undecided" || feeds.wallet.value?.other_copy;
-      const isOutdated = OUTDATED.includes(code) && !(isInDoubt && mayBeElsewhere);
-      track(tracked, isInDoubt && !isOutdated);
+      const isOutdated = OUTDATED.includes(code) && !(attempt.isInDoubt && mayBeElsewhere);
       if (isOutdated) {
+        track(attempt, false);
         return await review(order, onPlaced, plan).catch((again) =>
           showRefusal(`${whatChanged(plan)} ${explain(again)}`),
         );
@@ -139,7 +128,7 @@ export async function review(order, onPlaced, outdated) {
       // The trader may have closed the dialog while waiting, and must still learn of this.
       show();
       if (code === "wrong_passphrase") throw cause;
-      refusal = `${isInDoubt ? "" : "The order was not placed. "}${PASSING[code] ?? explain(cause)}`;
+      refusal = `${attempt.isInDoubt ? "" : "The order was not placed. "}${PASSING[code] ?? explain(cause)}`;
     } finally {
       void refresh();
     }
@@ -166,7 +155,7 @@ export async function review(order, onPlaced, outdated) {
         (feeds.wallet.value?.locked || feeds.wallet.value?.held) &&
         note(RESUMES),
       refusal && problem(refusal, "refusal"),
-      isInDoubt && problem(IN_DOUBT, "doubt"),
+      attempt.doubt(),
       feeds.wallet.error?.code === "bad_token" && note(NEEDS_LINK),
       unsigned
         ? [task.problem(), submitButton(unsigned, task)]
@@ -182,16 +171,20 @@ async function mayHaveQuotes() {
   return open?.items.length !== 0;
 }
 
+/** @param {number} neededS How long the wallet must stay unlocked. */
+export function needsPassphrase(neededS) {
+  const { locked, held, locks_at: locksAt } = feeds.wallet.value ?? {};
+  return Boolean(locked || held || (locksAt && locksAt < Date.now() / 1000 + neededS));
+}
+
 /**
  * @param {Task} task
  * @param {string} label Of the passphrase's field.
  * @param {number} neededS How long the wallet must stay unlocked. A quote is paused once it locks.
  */
 function consent(task, label, neededS = 0) {
-  const { locked, held, locks_at: locksAt } = feeds.wallet.value ?? {};
-  const locksTooSoon = held || Boolean(locksAt && locksAt < Date.now() / 1000 + neededS);
   return [
-    (locked || locksTooSoon) && field(label, "passphrase", { autofocus: true, type: "password" }),
+    needsPassphrase(neededS) && field(label, "passphrase", { autofocus: true, type: "password" }),
     task.problem(),
     !canTrade() &&
       h(
@@ -222,16 +215,31 @@ function redrawn(terms) {
 
 /** @param {Receipt} receipt */
 export function showReceipt({ title, items, terms, notes }) {
-  const followed = items.map(itemFeed);
-  let known = items;
-  const current = () => (known = followed.map((feed, at) => feed.value ?? known[at]));
+  const followed = items.flatMap((item) =>
+    item.batch?.length > 1 ? item.batch.map((id) => partFeed(item, id)) : [itemFeed(item)],
+  );
+  let known = followed.map((feed) => feed.value);
+  const current = () => {
+    known = followed.map((feed, at) => feed.value ?? known[at]);
+    return known.filter((item) => item !== undefined);
+  };
   const content = () => [
-    facts(terms?.(current()) ?? []),
+    facts((current().length === followed.length && terms?.(current())) || []),
     followed.map(progress),
     notes?.(current()).map((text) => note(text)),
     button("Done", closeDialog, { class: "primary", autofocus: true }),
   ];
   openDialog(typeof title === "string" ? title : () => title(current()), content, followed);
+}
+
+/**
+ * Follows one item of a list of payments, of which the node's reply has only the `given` one.
+ * @param {Activity} given
+ * @param {number} id
+ * @returns {Feed<Activity>}
+ */
+function partFeed(given, id) {
+  return id === given.id ? itemFeed(given) : new Feed(() => `/v1/wallet/history/${id}`);
 }
 
 /** @param {string} message */
@@ -257,7 +265,7 @@ function progress(feed) {
     {},
     h("p", {}, h("strong", {}, titleOf(feed.value)), " ", badge(tone, label)),
     facts([
-      ...legs(figures(feed.value)),
+      ...legs(movedLegs(feed.value)),
       ["To", to && h("code", {}, to)],
       ["Fees, with the cancellation", hasCancellationFee && amount(fee, "coin")],
     ]),

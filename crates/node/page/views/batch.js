@@ -11,14 +11,20 @@ import { card, field, form, submitButton } from "../widgets.js";
 const task = new Task();
 
 export function batchCard() {
-  const preview = (/** @type {Record<string, string>} */ { list }) => {
+  const preview = (
+    /** @type {Record<string, string>} */ { list },
+    /** @type {HTMLFormElement} */ element,
+  ) => {
     const order = walletOrder("Pay many", "/v1/wallet/send-many", { list }, "Payments sent");
-    return review(async () => {
-      const plan = await order();
-      /** @type {[string, Child]} */
-      const payees = ["Pays", payeeList(plan.preview.payees)];
-      return { ...plan, terms: [...plan.terms, payees] };
-    });
+    return review(
+      async () => {
+        const plan = await order();
+        /** @type {[string, Child]} */
+        const payees = ["Pays", payeeList(plan.preview.payees)];
+        return { ...plan, terms: [...plan.terms, payees] };
+      },
+      () => element.reset(),
+    );
   };
   return card(
     "Pay many",

@@ -8,7 +8,7 @@ import { Task } from "../task.js";
 import { badge, blockTag, button, card, segments, table, unknown } from "../widgets.js";
 import { depth, inspect } from "./item.js";
 import { caption } from "./labels.js";
-import { describeState, listedFigures, timeOf, titleOf } from "./states.js";
+import { describeState, movedLegs, timeOf, titleOf } from "./states.js";
 
 const CSV_NOTE =
   "The CSV has every item, oldest first, with times in UTC. It counts only what has moved on the chain, so open and failed items have amounts of 0 there.";
@@ -91,8 +91,8 @@ function line(item) {
       caption(item),
     ),
     h("td.muted", {}, dateTime(timeOf(item))),
-    leg(listedFigures(item).tokens, "token"),
-    leg(listedFigures(item).coin, "coin"),
+    leg(movedLegs(item).tokens, "token"),
+    leg(movedLegs(item).coin, "coin"),
     h("td", {}, badge(tone, label)),
     h("td", {}, hasMoved && item.depth !== null && depth(item.depth)),
   );

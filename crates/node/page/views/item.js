@@ -13,7 +13,7 @@ import { badge, blockTag, button, copyable, facts, field, form, unknown } from "
 import { payeeList } from "./batch.js";
 import { itemLabelForm, labelled } from "./labels.js";
 import { askChange } from "./quotes.js";
-import { describeState, FINAL_DEPTH, figures, timeOf, titleOf } from "./states.js";
+import { describeState, FINAL_DEPTH, figures, movedLegs, timeOf, titleOf } from "./states.js";
 
 /** @param {Activity} item */
 export function inspect(item) {
@@ -44,7 +44,7 @@ function details(item, task) {
     " ",
   ];
   const { tone, label, meaning } = describeState(item);
-  const [{ tokens, coin, fee }, { order, offer }] = [figures(item), item];
+  const [{ tokens, coin }, { fee }, { order, offer }] = [movedLegs(item), figures(item), item];
   const unknownFee = item.coin === null ? "unknown" : "part of the base coin";
   return [
     h("p", {}, badge(tone, label), " ", meaning),

@@ -1,8 +1,10 @@
-// The wallet's open quotes, however many fills have come since, and resuming them after a restart.
+// The wallet's open quotes, however many fills have come since, and resuming them after a restart or a lock.
 
 import { post } from "../api.js";
 import { h } from "../dom.js";
 import { amount } from "../format.js";
+import { resumption } from "../orders.js";
+import { needsPassphrase, review } from "../review.js";
 import { canTrade, feeds, itemFeed } from "../state.js";
 import { Task } from "../task.js";
 import { refresh } from "../watch.js";
@@ -43,17 +45,23 @@ function line(quote) {
 }
 
 export function resumeReminder() {
+  const quotes = feeds.quotes.value?.items ?? [];
+  const cause = quotes.some(({ live }) => live?.needs_resume)
+    ? "the node has restarted"
+    : quotes.length > 0 && feeds.wallet.value?.locked && "the wallet is locked";
   const resume = async () => {
-    await post("/v1/market/quotes/resume", {});
+    const plan = resumption(quotes);
+    if (needsPassphrase(plan.unlockS)) return review(async () => plan);
+    await post(plan.path, plan.body);
     await refresh();
   };
   return (
-    feeds.quotes.value?.items.some(({ live }) => live?.needs_resume) &&
+    cause &&
     h(
       "div.stack",
       {},
       note([
-        "Your live quotes are paused, because the node has restarted. ",
+        `Your live quotes are paused, because ${cause}. `,
         button("Resume quotes", () => resuming.run(resume), {
           class: "small",
           disabled: !canTrade(),

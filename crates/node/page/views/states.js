@@ -127,12 +127,12 @@ export function figures(item) {
 }
 
 /**
- * The same for a column, in which whatever reads as mined must be what has moved.
+ * An item's legs for a column or a receipt. A limit order that has traded and ended shows what it has moved.
  * @param {Activity} item
  */
-export function listedFigures(item) {
+export function movedLegs(item) {
   const { order, state } = item;
-  if (!order || (state !== "confirmed" && state !== "final")) return figures(item);
+  if (!order || state === "negotiating" || order.traded === "0") return figures(item);
   const { side, traded, price } = order;
   return side === "buy"
     ? { tokens: traded, coin: price && `-${price}` }

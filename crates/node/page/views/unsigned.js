@@ -6,6 +6,7 @@ import { h, readText, saveFile } from "../dom.js";
 import { amount, sentence } from "../format.js";
 import { canTrade, feeds } from "../state.js";
 import { Task } from "../task.js";
+import { Attempt } from "../unsettled.js";
 import { refresh } from "../watch.js";
 import {
   badge,
@@ -34,6 +35,9 @@ const discarding = new Task();
 export function showUnsigned(order, onPlaced) {
   const { unsigned, psbts } = order;
   const task = new Task();
+  const title = `Unsigned order ${unsigned}: ${order.title}`;
+  const show = () => openDialog(title, content, [feeds.unsigned]);
+  const attempt = new Attempt(title, show);
   let isCrossed = false;
   const submit = async (
     /** @type {Record<string, string>} */ values,
@@ -42,7 +46,9 @@ export function showUnsigned(order, onPlaced) {
     const files = /** @type {File[]} */ (new FormData(element).getAll("files"));
     const signed = [values.signed, ...(await Promise.all(files.map(readPsbt)))];
     const body = { psbts: signed, unsigned, allow_crossing: Boolean(values.crossing) };
-    const item = await post("/v1/wallet/signed", body).catch((cause) => {
+    const place = () => attempt.post("/v1/wallet/signed", body);
+    const item = await attempt.run(place).catch((cause) => {
+      show();
       isCrossed ||= cause.code === "crossed";
       throw cause;
     });
@@ -78,7 +84,8 @@ export function showUnsigned(order, onPlaced) {
       h(
         "p",
         {},
-        `Nothing is placed yet. Have your signer sign ${psbts.length > 1 ? "each of these" : "this"}, for example with `,
+        !attempt.isInDoubt && !attempt.isUnderWay && "Nothing is placed yet. ",
+        `Have your signer sign ${psbts.length > 1 ? "each of these" : "this"}, for example with `,
         h("code", {}, "kestrel signer sign"),
         ". You can close this, and open it again from the Wallet view.",
       ),
@@ -97,6 +104,7 @@ export function showUnsigned(order, onPlaced) {
           "List at this price, even if the book has a better one",
         ),
       task.problem(),
+      attempt.doubt(),
       submitButton("Place the order", task, canTrade()),
     );
   };
