@@ -30,6 +30,9 @@ pub struct Args {
     /// The network file, if none came with this program. Other settings go in kestrel.toml in the data folder
     #[arg(long, value_name = "FILE", value_parser = parse::path())]
     network: Option<PathBuf>,
+    /// The settings file [default: kestrel.toml in the data folder]
+    #[arg(long, env = "KESTREL_CONFIG", value_name = "FILE", value_parser = parse::path())]
+    config: Option<PathBuf>,
 }
 
 pub fn start(args: &Args, context: &Context) -> anyhow::Result<()> {
@@ -112,8 +115,10 @@ fn launch(args: &Args, context: &Context, folder: &Path) -> anyhow::Result<()> {
     let mut command =
         Command::new(std::env::current_exe().context("cannot find this program's file")?);
     command.args(["node", "--data-dir"]).arg(std::path::absolute(folder)?);
-    if let Some(network) = &args.network {
-        command.arg("--network").arg(std::path::absolute(network)?);
+    for (flag, file) in [("--network", &args.network), ("--config", &args.config)] {
+        if let Some(file) = file {
+            command.arg(flag).arg(std::path::absolute(file)?);
+        }
     }
     if let Some(api) = context.api {
         command.args(["--api", &api.to_string()]);

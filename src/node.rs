@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use kestrel_node::{Config, Hooks, Node, Proxy};
+use kestrel_node::{Config, Node};
 use tokio::sync::Notify;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -20,13 +20,9 @@ pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
                 None
             });
     }
-    let mut hooks = Hooks::default();
-    if let Some(proxy) = settings.proxy()? {
-        tracing::info!(%proxy, "every connection goes through the proxy");
-        hooks.transport = Arc::new(Proxy::new(proxy));
-    }
+    let hooks = settings.take_hooks()?;
     let metered = settings.metered.unwrap_or(false);
-    let settings = Settings { proxy: None, metered: None, ..settings };
+    let settings = Settings { metered: None, ..settings };
     let mut config = Config { metered, ..settings.node_config(context)? };
     if settings.relay == Some(false) {
         config.listen = None;

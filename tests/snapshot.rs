@@ -277,6 +277,32 @@ fn gather_takes_mailed_signatures_and_names_whoever_is_missing() {
 }
 
 #[test]
+fn gather_drops_the_signature_of_a_provider_that_has_signed_a_rival_since() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, file) = (root.path(), root.path().join("network.toml"));
+    node(&root.join("a"), 420, Limits::default(), None).write(&file).unwrap();
+    let built = snapshot(root, "build --data-dir a --pin-in network.toml").unwrap();
+    let ledger_hash = serde_json::from_value(built["ledger_hash"].clone()).unwrap();
+    snapshot(root, &format!("revoke --network network.toml --pin {}", Pin([2; 32]))).unwrap();
+    let network = Network::read(&file).unwrap();
+    let pinned = network.release.unwrap();
+    let sign = |name, block, pin| {
+        kestrel_network::Attestation::new(&network.id(), block, pin, ledger_hash, &key(name))
+            .to_string()
+    };
+    let gather = |what: &str| said(root, &format!("snapshot gather --network network.toml {what}"));
+    let agreeing = PROVIDERS.map(|name| sign(name, pinned.block, pinned.hash)).join(" ");
+    assert!(gather(&agreeing).0);
+    // Replies quote earlier mails.
+    assert!(gather(&sign("ann", network.genesis.block, [1; 32])).0);
+    assert!(gather(&sign("ann", pinned.block, [2; 32])).0);
+
+    let (is_done, text) = gather(&format!("{} {agreeing}", sign("ann", pinned.block, [1; 32])));
+    assert!(!is_done && text.contains("ann  differs"), "{text}");
+    assert!(!gather("").0);
+}
+
+#[test]
 fn revoke_refuses_a_mistyped_pin_and_says_which_release_stays_pinned() {
     let root = tempfile::tempdir().unwrap();
     let (root, path) = (root.path(), |name| root.path().join(name));

@@ -2,12 +2,14 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use clap::builder::BoolishValueParser;
+use clap::{Args as _, FromArgMatches as _};
 use kestrel_network::{Endpoint, Network, check_addresses, read_toml, write_private};
-use kestrel_node::Config;
 use kestrel_node::folder::NETWORK_FILE;
+use kestrel_node::{Config, Hooks, Proxy};
 use kestrel_store::Pin;
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, Item, TableLike};
@@ -160,26 +162,41 @@ fn set_values(file: &mut dyn TableLike, given: &toml_edit::Table) {
     }
 }
 
+/// A dangling link, or a file that can't be examined, may hold a proxy.
+fn may_exist(path: &Path) -> bool {
+    use std::io::ErrorKind::{NotADirectory, NotFound};
+    !path.symlink_metadata().is_err_and(|error| matches!(error.kind(), NotFound | NotADirectory))
+}
+
 impl Settings {
+    /// For a command that has no flags for the settings.
+    pub fn from_environment() -> anyhow::Result<Self> {
+        let command = Self::augment_args(clap::Command::new("kestrel"));
+        Ok(Self::from_arg_matches(&command.try_get_matches_from(["kestrel"])?)?)
+    }
+
     pub fn file(&self, context: &Context) -> anyhow::Result<PathBuf> {
         if let Some(named) = &self.config {
             return Ok(named.clone());
         }
         let folder = context.folder()?;
         let [usual, text] = [SETTINGS_FILE, SETTINGS_TEXT_FILE].map(|name| folder.join(name));
+        let has_text = text.symlink_metadata().is_ok();
         ensure!(
-            !(usual.exists() && text.exists()),
+            !(has_text && may_exist(&usual)),
             "{} has both {SETTINGS_FILE} and {SETTINGS_TEXT_FILE}; keep only one",
             folder.display()
         );
-        Ok(if text.exists() { text } else { usual })
+        Ok(if has_text { text } else { usual })
     }
 
     /// Takes from the settings file whatever the flags and the environment left unsaid.
     pub fn complete(mut self, context: &Context) -> anyhow::Result<Self> {
         let path = self.file(context)?;
         let mut file: Self = match read_toml(&path, "settings file") {
-            Err(error) if error.is_missing() && self.config.is_none() => Self::default(),
+            Err(error) if error.is_missing() && self.config.is_none() && !may_exist(&path) => {
+                Self::default()
+            }
             file => file?,
         };
         // In double quotes, TOML reads the `\t` of `D:\token` as a tab.
@@ -228,7 +245,18 @@ impl Settings {
         Ok(())
     }
 
-    pub fn proxy(&self) -> anyhow::Result<Option<SocketAddr>> {
+    /// How a lite node connects. This takes `proxy` out, as [`Settings::node_config`] requires.
+    pub fn take_hooks(&mut self) -> anyhow::Result<Hooks> {
+        let mut hooks = Hooks::default();
+        if let Some(proxy) = self.proxy()? {
+            tracing::info!(%proxy, "every connection goes through the proxy");
+            hooks.transport = Arc::new(Proxy::new(proxy));
+        }
+        self.proxy = None;
+        Ok(hooks)
+    }
+
+    fn proxy(&self) -> anyhow::Result<Option<SocketAddr>> {
         self.proxy
             .as_deref()
             .map(parse::proxy)

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use kestrel_network::{Sums, hash_file, program_version};
-use kestrel_node::stored_announcement;
+use kestrel_node::{stored_announcement, unsaved_serial};
 use serde_json::json;
 
 use super::Trusted;
@@ -40,12 +40,13 @@ pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()
         version >= installed,
         "{shown} is the maintainer's release {version}, which is older than your {installed}"
     );
-    if let Some(notice) = stored_announcement(&context.folder()?, network.into()) {
-        ensure!(
-            serial >= notice.serial,
-            "{shown} was signed as release {version}, but the maintainer has since signed release {}; \
-             download that, with its own SHA256SUMS and SHA256SUMS.sig",
-            notice.version
+    let data = context.folder()?;
+    let saved = stored_announcement(&data, network.into()).filter(|it| it.serial > serial);
+    let unsaved = (unsaved_serial(&data) > Some(serial)).then(|| "another release".to_owned());
+    if let Some(later) = saved.map(|it| format!("release {}", it.version)).or(unsaved) {
+        anyhow::bail!(
+            "{shown} was signed as release {version}, but the maintainer has since signed {later}; \
+             download that, with its own SHA256SUMS and SHA256SUMS.sig"
         );
     }
     let name = &package.name;

@@ -58,6 +58,7 @@ pub fn gather(Args { network: path, messages }: Args, context: &Context) -> anyh
     let (pinned, before) = (super::pinned(&network, &path)?, network.signatures.clone());
     let attestations = read_all(&messages, &network)?;
     attestations.iter().for_each(|it| network.add_signature(it));
+    attestations.iter().for_each(|it| network.heed_objection(it));
     if network.signatures != before {
         network.write(&path)?;
     }
@@ -65,6 +66,7 @@ pub fn gather(Args { network: path, messages }: Args, context: &Context) -> anyh
     let awaited = network.yet_to_sign();
     let row = |provider: &Provider| {
         let own = attestations.iter().filter(|it| it.key() == provider.key);
+        let own = own.filter(|it| (it.block(), it.pin()) != (pinned.block, pinned.hash));
         // A reply may quote the signature of an earlier release.
         let answer = match own.min_by_key(|it| it.block().height.abs_diff(pinned.block.height)) {
             _ if !awaited.contains(&provider) => Answer::Signed,

@@ -75,18 +75,18 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         }
         Command::Gather(args) => gather::gather(args, context),
         Command::Verify { file, network, pin, reproduce } => {
-            let network = || {
-                Settings { network: network.clone(), ..Settings::default() }
-                    .complete(context)?
-                    .read_network(context)
+            let settings = || {
+                Settings { network: network.clone(), ..Settings::from_environment()? }
+                    .complete(context)
             };
+            let network = || settings()?.read_network(context);
             let release = match pin {
                 Some(pin) => verify(&file, pin, None)?,
                 None => verify_pinned(&file, &network().inspect(warn_if_unsigned)?)?,
             };
             let undo = if verify_undo(&file, &release)? { ", as does its undo data" } else { "" };
             if reproduce {
-                reproduce_from_genesis(&release, &network()?, context)?;
+                reproduce_from_genesis(&release, &network()?, settings()?, context)?;
             }
             let also =
                 if reproduce { ", and a replay from the genesis gives the same bytes" } else { "" };

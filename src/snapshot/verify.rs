@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use kestrel_ledger::Tokens;
 use kestrel_network::{Network, Revoked};
-use kestrel_node::{Audit, Hooks};
+use kestrel_node::Audit;
 use kestrel_store::{Pin, Release, map_file};
 
-use crate::cli::{BLOCKS_BAR, Context, progress_bar};
+use crate::cli::{BLOCKS_BAR, Context, Settings, progress_bar};
 
 const REDRAW: Duration = Duration::from_millis(100);
 
@@ -55,6 +55,7 @@ pub fn verify_undo(file: &Path, release: &Release) -> anyhow::Result<bool> {
 pub fn reproduce_from_genesis(
     release: &Release,
     network: &Network,
+    mut settings: Settings,
     context: &Context,
 ) -> anyhow::Result<()> {
     ensure!(
@@ -69,7 +70,11 @@ pub fn reproduce_from_genesis(
         "Replaying {blocks} blocks in {}. This needs a provider that keeps an archive.",
         folder.display()
     );
-    let audit = Audit::start(&folder, network, (release.block(), release.pin()), Hooks::default())?;
+    if let Some(proxy) = &settings.proxy {
+        eprintln!("Every connection goes through the proxy {proxy}.");
+    }
+    let audit =
+        Audit::start(&folder, network, (release.block(), release.pin()), settings.take_hooks()?)?;
     let bar = progress_bar(blocks.into(), BLOCKS_BAR);
     let found = loop {
         if let Some(outcome) = audit.outcome() {

@@ -178,3 +178,22 @@ fn a_notice_reaches_every_node_outlasts_replays_and_can_be_withdrawn() {
     expect("p", &Value::Null);
     refuses(&mut site.command(newest), "has since signed release 0.4.0");
 }
+
+#[test]
+fn a_withdrawal_counts_although_the_disk_refused_its_notice() {
+    let site = Site::new();
+    let _node = site.start("node --data-dir t --network network.toml", "t.log");
+    site.sign("9.1.0", "network.toml", "");
+    site.sign("9.2.0", "network.toml", "");
+    eventually(|| crate::kestrel(site.folder.path(), "release publish 9.1.0 --data-dir t"));
+    let obstacle = site.path("t/roster.notices.draft");
+    fs::create_dir(&obstacle).unwrap();
+    text(site.command("release publish 9.2.0 --data-dir t").output().unwrap()).unwrap_err();
+    refuses(&mut site.command(&verify(PACKAGE)), "has since signed another release");
+
+    fs::remove_dir(obstacle).unwrap();
+    eventually(|| {
+        let refusal = refuses(&mut site.command(&verify(PACKAGE)), "has since signed");
+        if refusal.contains("release 9.2.0") { Ok(()) } else { Err(refusal) }
+    });
+}

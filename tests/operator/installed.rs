@@ -64,6 +64,12 @@ impl Laptop {
         Network::read(&self.data("network.toml")).unwrap()
     }
 
+    fn log_in(&self) {
+        let entry = fs::read_to_string(self.path(".config/autostart/kestrel.desktop")).unwrap();
+        let line = entry.lines().find_map(|line| line.strip_prefix("Exec=")).unwrap();
+        assert!(Command::new("/bin/sh").env_clear().args(["-c", line]).status().unwrap().success());
+    }
+
     fn opened_page(&self) -> String {
         eventually(|| fs::read_to_string(self.path("opened")))
     }
@@ -169,10 +175,32 @@ fn the_command_that_runs_at_login_starts_the_node_until_it_is_turned_off() {
     let entry = laptop.path(".config/autostart/kestrel.desktop");
     assert_eq!(laptop.json("autostart")["autostart"], false);
     assert_eq!(laptop.json("autostart on")["autostart"], true);
-    let text = fs::read_to_string(&entry).unwrap();
-    let line = text.lines().find_map(|line| line.strip_prefix("Exec=")).unwrap();
-    assert!(Command::new("/bin/sh").env_clear().args(["-c", line]).status().unwrap().success());
+    laptop.log_in();
     assert_eq!(laptop.json("start")["started"], false);
     assert_eq!(laptop.json("autostart off")["autostart"], false);
     assert!(!entry.exists());
+}
+
+#[test]
+fn the_node_that_starts_at_login_keeps_the_proxy_that_the_environment_gave() {
+    let network = Site::new().network;
+    for (name, value) in [("KESTREL_PROXY", "127.0.0.1:1"), ("KESTREL_CONFIG", "tor.toml")] {
+        let laptop = Laptop::new(&network);
+        fs::write(laptop.path("tor.toml"), "proxy = '127.0.0.1:1'").unwrap();
+        let mut enable = laptop.command("autostart on");
+        json(enable.env(name, value).current_dir(laptop.path("")).output().unwrap()).unwrap();
+        laptop.log_in();
+        assert!(fs::read_to_string(laptop.data("node.log")).unwrap().contains("through the proxy"));
+    }
+}
+
+#[test]
+fn a_settings_file_that_is_a_dangling_link_stops_the_start() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::create_dir_all(laptop.data("")).unwrap();
+    for name in ["kestrel.toml", "kestrel.toml.txt"] {
+        symlink("unmounted/kestrel.toml", laptop.data(name)).unwrap();
+        refuses(&mut laptop.command("start"), name);
+        fs::remove_file(laptop.data(name)).unwrap();
+    }
 }

@@ -317,3 +317,30 @@ fn a_provider_proves_in_a_process_of_its_own_within_the_memory_that_it_is_given(
     eventually(|| log().contains("shorter without a proof").then_some(()).ok_or_else(log));
     assert!(!log().contains("cannot prove") && !log().contains("proved a run"), "{}", log());
 }
+
+#[test]
+fn the_replay_of_a_release_dials_only_the_proxy_that_the_settings_name() {
+    let site = Site::new();
+    let order = Order { blocks: 130, load: Load::new(5, 20), ..Order::default() };
+    site.base.client().mine(&order).unwrap();
+    let _provider = site.start("provider run --data-dir p --archive", "provider.log");
+    site.json("status --data-dir p --wait --timeout 300");
+    site.json("snapshot build --data-dir p --height 40 --out built --pin-in network.toml");
+    for folder in ["by-file", "by-variable"] {
+        let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        proxy.set_nonblocking(true).unwrap();
+        let address = proxy.local_addr().unwrap().to_string();
+        let mut command = site.command("snapshot verify built --network network.toml --reproduce");
+        fs::create_dir(site.path(folder)).unwrap();
+        if folder == "by-file" {
+            fs::write(site.path("by-file/kestrel.toml"), format!("proxy = '{address}'")).unwrap();
+        } else {
+            command.env("KESTREL_PROXY", address);
+        }
+        let mut replay = Running(command.args(["--data-dir", folder]).spawn().unwrap());
+        eventually(|| {
+            assert!(replay.0.try_wait().unwrap().is_none(), "it ended without the proxy");
+            proxy.accept()
+        });
+    }
+}

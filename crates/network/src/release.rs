@@ -199,6 +199,17 @@ impl Network {
         }
     }
 
+    /// Drops the signature of a provider that has also signed another snapshot at the pinned height,
+    /// unless that one is revoked.
+    pub fn heed_objection(&mut self, attestation: &Attestation) {
+        let Attestation { block, pin, signed } = *attestation;
+        if self.release.is_some_and(|it| it.block.height == block.height && it.hash != pin)
+            && self.revoked.iter().all(|revoked| revoked.0 != pin)
+        {
+            self.signatures.retain(|it| it.key != signed.key);
+        }
+    }
+
     /// The roster's valid signatures of the pinned release, one on each line.
     pub fn signatures_as_text(&self) -> String {
         let Some(Release { hash: pin, block, .. }) = self.release else { return String::new() };

@@ -20,12 +20,14 @@ use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
 use crate::api::Update;
-use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, STRANDED_AFTER};
+use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, ROSTER_SAVE_RETRY, STRANDED_AFTER};
 use crate::platform::random;
 use crate::{Handle, Mail, Mailbox, Setup, blocking};
 use book::{Book, Forged, Notices};
 
 const FILE: &str = "roster.notices";
+/// Names an empty file for the serial of a release's notice that could not be saved. A name needs no room.
+const UNSAVED_PREFIX: &str = "unsaved-notice-";
 
 /// The newest roster that a data folder knows of, with each provider's newest addresses.
 pub fn stored_roster(disk: &dyn Disk, network: Arc<Network>) -> Roster {
@@ -36,6 +38,24 @@ pub fn stored_roster(disk: &dyn Disk, network: Arc<Network>) -> Roster {
 pub fn stored_announcement(folder: &Path, network: Arc<Network>) -> Option<Announcement> {
     let kept = Notices::decode(&std::fs::read(folder.join(FILE)).ok()?)?;
     Book::new(network, kept).announcement().cloned()
+}
+
+/// The highest serial of any notice of a release that the node of a data folder could not save.
+pub fn unsaved_serial(folder: &Path) -> Option<u64> {
+    let names = std::fs::read_dir(folder).ok()?.flatten().map(|entry| entry.file_name());
+    names.filter_map(|name| name.to_str()?.strip_prefix(UNSAVED_PREFIX)?.parse().ok()).max()
+}
+
+fn save(disk: &dyn Disk, notices: &[u8], serial: Option<u64>) -> std::io::Result<()> {
+    let saved = replace_file(disk, FILE, notices);
+    if let Some(name) = serial.map(|serial| format!("{UNSAVED_PREFIX}{serial}")) {
+        let _ = match saved {
+            Ok(()) => disk.remove(&name),
+            Err(_) if disk.map(&name).is_ok() => Ok(()),
+            Err(_) => disk.create(&name).and_then(|_| disk.sync_names()),
+        };
+    }
+    saved
 }
 
 /// Gives a new folder inside a data folder the notices that the outer one has. They are checked when loaded.
@@ -82,7 +102,7 @@ pub fn attach(setup: &mut Setup) {
 
     let mailbox = setup.mailbox(Service::Roster);
     setup.spawn(keeper.clone().take_mail(mailbox));
-    setup.spawn(keeper.clone().take_early_moves());
+    setup.spawn(keeper.clone().finish_learning());
     setup.spawn(keeper.clone().compare_with_peers());
     setup.spawn(keeper.clone().ask_when_stranded());
     setup.spawn(keeper.clone().follow_roster(first));
@@ -130,7 +150,8 @@ impl Keeper {
             return Ok(Ok(()));
         }
         let (disk, encoded) = (self.disk.clone(), state.encoded.clone());
-        let saved = blocking(move || replace_file(&*disk, FILE, &encoded)).await;
+        let serial = state.book.announcement().map(|it| it.serial);
+        let saved = blocking(move || save(&*disk, &encoded, serial)).await;
         state.saved = saved.is_ok();
         Ok(saved.inspect_err(|error| tracing::warn!(%error, "cannot save the roster")))
     }
@@ -160,11 +181,15 @@ impl Keeper {
             self.learn(Notices { moves: own.into_iter().collect(), ..Notices::default() }).await;
     }
 
-    async fn take_early_moves(self: Arc<Self>) {
+    /// Takes the moves that came too early, and repeats a save that has failed.
+    async fn finish_learning(self: Arc<Self>) {
         loop {
-            let turn = self.state.lock().await.book.next_turn();
-            let wait =
-                turn.map_or(Duration::MAX, |at| at.saturating_sub(self.handle.clock().elapsed()));
+            let state = self.state.lock().await;
+            let turn = state.book.next_turn();
+            let turn = turn.map(|at| at.saturating_sub(self.handle.clock().elapsed()));
+            let retry = (!state.saved).then_some(ROSTER_SAVE_RETRY);
+            let wait = turn.into_iter().chain(retry).min().unwrap_or(Duration::MAX);
+            drop(state);
             if timeout(wait, self.offered.notified()).await.is_err() {
                 let _ = self.learn(Notices::default()).await;
             }
