@@ -30,7 +30,7 @@ pub(crate) struct Negotiation {
     pub quoted: Option<Quoted>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Activity {
     /// None for what came from elsewhere, whose kind follows from its legs.
     pub kind: Option<Kind>,
@@ -90,7 +90,7 @@ pub(crate) fn is_on_offer(state: State) -> bool {
     matches!(state, State::Signed | State::Reorged)
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Activities {
     /// Ids count from 1.
     items: Vec<Activity>,

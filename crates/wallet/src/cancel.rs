@@ -194,7 +194,7 @@ impl Wallet {
     fn commit_cancellation(&mut self, ledger: &dyn Ledger, plan: Plan) -> Result<u64, Error> {
         let checked = self.check_plan(ledger, &plan)?;
         let made = checked.made(plan.funded.fee, plan.funded.change);
-        self.commit(ledger, 0, plan.item, plan.role, &checked, made)
+        self.commit(0, plan.item, plan.role, &checked, made)
     }
 
     fn answer(

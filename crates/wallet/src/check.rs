@@ -289,15 +289,9 @@ impl Wallet {
     }
 
     /// Signs the wallet's inputs over the whole transaction, and keeps the others' witnesses.
-    pub(crate) fn sign(
-        &self,
-        ledger: &dyn Ledger,
-        checked: &Checked,
-    ) -> Result<Transaction, Error> {
+    /// An order asks [`Wallet::ready_to_sign`] once for all of its signatures, so it never stops halfway.
+    pub(crate) fn sign(&self, checked: &Checked) -> Result<Transaction, Error> {
         let signer = self.custody.signer()?;
-        if !ledger.is_synced() {
-            return Err(Error::Unsynced);
-        }
         let Checked { psbt, prevouts, .. } = checked;
         let keys = prevouts.iter().map(|prevout| self.keys.owner(&prevout.script_pubkey));
         let inputs = keys.enumerate().filter_map(|(index, key)| Some((index, key?))).collect();

@@ -1,13 +1,15 @@
 //! The seed, and the private keys for as long as the wallet is unlocked. A watch-only wallet has neither.
 
 use crate::outside::Signatures;
-use crate::signing::Sign;
+use crate::signing::{Blank, Sign};
 use crate::{Error, Signer, Vault};
 
 pub(crate) struct Custody {
     vault: Option<Vault>,
     signer: Option<Signer>,
     lent: Option<Signatures>,
+    /// A [dry run](crate::Wallet::dry_run) is under way, whose signatures are blank.
+    pub is_dry_run: bool,
     words_backed_up: bool,
     has_extension: bool,
 }
@@ -15,7 +17,8 @@ pub(crate) struct Custody {
 impl Custody {
     /// It starts locked.
     pub fn new(vault: Option<Vault>) -> Self {
-        Self { vault, signer: None, lent: None, words_backed_up: false, has_extension: false }
+        let (signer, lent, is_dry_run, words_backed_up, has_extension) = Default::default();
+        Self { vault, signer, lent, is_dry_run, words_backed_up, has_extension }
     }
 
     pub fn vault(&self) -> Result<&Vault, Error> {
@@ -27,6 +30,9 @@ impl Custody {
     }
 
     pub fn signer(&self) -> Result<&dyn Sign, Error> {
+        if self.is_dry_run {
+            return Ok(&Blank);
+        }
         if let Some(signatures) = &self.lent {
             return Ok(signatures);
         }

@@ -44,7 +44,7 @@ pub fn end_after(time: u64, seconds: u32) -> Result<u64, Error> {
 }
 
 /// The endings that this wallet has signed, by their offers' outputs.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Endings {
     signed: BTreeMap<OutPoint, Presigned>,
     /// How many providers have taken each since the start. It is not saved.
@@ -126,7 +126,7 @@ impl Wallet {
         let fee = psbt.fee().map_err(Error::unsafe_because)?.to_sat();
         let least = Net::default().after_fee(fee);
         let checked = self.check_signed(ledger, psbt, Vec::new(), |_| true, least)?;
-        let (tx, made) = (self.sign(ledger, &checked)?, checked.made(fee, true));
+        let (tx, made) = (self.sign(&checked)?, checked.made(fee, true));
         self.issue_paid_keys(&tx);
         self.record(Record::Ending(Presigned { tx, made, moved: checked.moved }.into()));
         Ok(())

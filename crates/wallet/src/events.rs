@@ -16,7 +16,7 @@ use crate::{Error, Wallet};
 /// Numbers stay exact in JSON readers that have only floating point.
 const MAX_BASE: u64 = 3 << 51;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct EventLog {
     /// The newest changes, each with the hash after it.
     kept: VecDeque<(Change, u64)>,

@@ -99,6 +99,7 @@ impl From<Transaction> for Parent {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Known {
     pub tx: Transaction,
     /// Rises with each transaction that the wallet learns of.
@@ -154,7 +155,7 @@ impl Known {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Contents {
     pub time: u32,
     pub txids: Vec<Txid>,
@@ -171,6 +172,7 @@ pub(crate) struct Coin {
 }
 
 /// The wallet left a branch.
+#[derive(Clone)]
 pub(crate) struct Fork {
     pub old_tip: BlockId,
     /// Some blocks of that branch, highest first.
@@ -179,7 +181,7 @@ pub(crate) struct Fork {
     after: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Graph {
     pub txs: Table<Txid, Known>,
     pub blocks: BTreeMap<BlockId, Contents>,

@@ -28,7 +28,7 @@ pub(crate) type Fingerprint = [u8; 16];
 /// Items count from 1.
 const NO_ITEM: u64 = 0;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Requests {
     /// Each idempotency key's request, and the item that it made.
     done: BTreeMap<String, (Fingerprint, u64)>,

@@ -11,7 +11,7 @@ use crate::limits::REMEMBERED_PREVIEWS;
 use crate::{Error, Wallet};
 
 /// The coins that the latest previews have named, oldest first. They are not saved, and not held.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct NamedCoins(VecDeque<OutPoint>);
 
 impl NamedCoins {

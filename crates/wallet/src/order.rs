@@ -449,7 +449,7 @@ impl Wallet {
         checked: &Checked,
     ) -> Result<u64, Error> {
         let made = checked.made(funded.fee, funded.change);
-        let id = self.commit(ledger, time, item, role, checked, made)?;
+        let id = self.commit(time, item, role, checked, made)?;
         if let Some(terms @ (tokens, _)) = offer {
             assert!(checked.moved.created.contains(&(0, tokens)), "a split pays its offer first");
             let payee = self.keys.next(Branch::CoinChange);
@@ -528,14 +528,13 @@ impl Wallet {
     /// Signs a checked transaction, records it with its item, and queues it for after the save.
     pub(crate) fn commit(
         &mut self,
-        ledger: &dyn Ledger,
         time: u64,
         item: Item,
         role: Role,
         checked: &Checked,
         made: Made,
     ) -> Result<u64, Error> {
-        let tx = self.sign(ledger, checked)?;
+        let tx = self.sign(checked)?;
         let id = match item {
             Item::New { kind, to } => self.open_activity(Some(kind), time, to),
             Item::Old(id) if self.is_negotiating(id) => {

@@ -30,7 +30,7 @@ impl Parcel {
 }
 
 /// The transactions to send, oldest first. Each leaves only if the view still wants it sent then.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Outbox(VecDeque<Txid>);
 
 impl Outbox {

@@ -53,6 +53,7 @@ pub(crate) enum Part {
     Rung,
 }
 
+#[derive(Clone)]
 pub(crate) struct Posted {
     pub settings: Settings,
     /// The newest item that has stood for the quote.
@@ -79,7 +80,7 @@ pub struct QuoteSession {
 }
 
 /// A quote is known by the id of its first item.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Postings {
     all: BTreeMap<u64, Posted>,
     /// Those that are neither withdrawn nor expired. One that is filled stays, since a fill may fail.

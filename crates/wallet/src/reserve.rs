@@ -154,7 +154,7 @@ impl Wallet {
         let plan = Plan::of(Item::Old(id), Role::Cancel, funded);
         let checked = self.check_plan(ledger, &plan)?;
         let made = checked.made(plan.funded.fee, plan.funded.change);
-        let tx = self.sign(ledger, &checked)?;
+        let tx = self.sign(&checked)?;
         let cancellation = Presigned { tx, made, moved: checked.moved }.into();
         self.record(Record::SignedAhead { id, cancellation });
         Ok(())

@@ -8,6 +8,7 @@ use crate::limits::GAP;
 
 /// A place is a count of keys since the wallet was made, so place `n` is key `n % size`. No
 /// balance depends on the places, since every copy of a wallet looks up the whole ring.
+#[derive(Clone)]
 pub(crate) struct Ring {
     size: u32,
     /// One past the last place that a block has paid.

@@ -291,7 +291,7 @@ impl Wallet {
             "the other side's share needs nothing from this wallet",
         )?;
         let made = checked.made(funded.fee, funded.change);
-        let id = self.commit(ledger, time, item, Role::Deal, &checked, made)?;
+        let id = self.commit(time, item, Role::Deal, &checked, made)?;
         self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
         self.restate();
         let mut psbt = checked.psbt().clone();
@@ -383,7 +383,7 @@ impl Wallet {
             &checked.psbt().unsigned_tx,
             terms.tokens,
         )?;
-        let signed = self.sign(ledger, &checked)?;
+        let signed = self.sign(&checked)?;
         fully_signed(&signed, &checked.prevouts)?;
         let fee = value_of(&checked.prevouts) - value_of(&signed.output);
         let at = |rate| Fee::at(rate).of(signed.vsize() as u64);
@@ -391,7 +391,7 @@ impl Wallet {
         require(fee <= at(MAX_RELAYED_FEE_KVB), "its fee is higher than full nodes take")?;
 
         let item = self.item_for_fill(self.posted(quote)?, terms);
-        let id = self.commit(ledger, time, item, Role::Deal, &checked, checked.made(0, false))?;
+        let id = self.commit(time, item, Role::Deal, &checked, checked.made(0, false))?;
         // The quote shrinks in the same write as the signature, so no crash can fill it twice.
         self.record(Record::Attached { id, quote, part: Part::Fill });
         self.postings.note_filled(quote, ledger.block());

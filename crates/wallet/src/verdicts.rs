@@ -9,7 +9,7 @@ use kestrel_messages::{Cause, Refusal, Verdict};
 use crate::limits::MAX_REASON_CHARS;
 use crate::record::Record;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Verdicts {
     last: BTreeMap<Txid, Verdict>,
     /// The causes of those in the wallet's file. An acceptance has none.

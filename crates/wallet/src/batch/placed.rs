@@ -35,7 +35,7 @@ impl Batch {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Batches {
     all: Vec<Batch>,
     /// Each item's newest batch, and its place in that.

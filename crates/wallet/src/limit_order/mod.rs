@@ -36,6 +36,7 @@ pub struct Mandate {
     pub allow_crossing: bool,
 }
 
+#[derive(Clone)]
 struct Saved {
     mandate: Mandate,
     /// The first coin of its line.
@@ -46,7 +47,7 @@ struct Saved {
 }
 
 /// An order is known by the id of its item.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct LimitOrders {
     all: BTreeMap<u64, Saved>,
     by_part: BTreeMap<u64, u64>,

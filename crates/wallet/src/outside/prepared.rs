@@ -16,7 +16,7 @@ use crate::plan::Plan;
 use crate::{Action, Error, Network, Offer, Order, PreviewKey};
 
 /// The unsigned orders, by their numbers.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Waiting {
     orders: BTreeMap<u64, Prepared>,
     /// The transactions of those that wait no more, so that a refusal can name the true cause.
