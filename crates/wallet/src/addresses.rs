@@ -5,6 +5,7 @@ use bitcoin::Txid;
 use crate::api::{AddressKind, Addresses, Receive};
 use crate::keys::{Branch, KeyId, owner};
 use crate::labels::read_label;
+use crate::limits::FINAL_DEPTH;
 use crate::record::Record;
 use crate::{Error, Wallet};
 
@@ -106,11 +107,14 @@ impl Wallet {
 
     /// A labelled address stays its payer's, or the next payer's deposits would be credited to that one.
     fn free_key(&self, kind: AddressKind) -> Option<u32> {
-        let is_on_chain = |txid: &Txid| self.graph.txs[txid].block.is_some();
+        let is_final = |txid: &Txid| {
+            let ends = self.graph.txs[txid].block.zip(self.search.tip());
+            ends.is_some_and(|(block, tip)| block.height + FINAL_DEPTH <= tip.height)
+        };
         let branch = kind.branch();
         self.keys
             .ring(branch)
-            .free(is_on_chain)
+            .free(is_final)
             .find(|&index| !self.is_labelled(KeyId { branch, index }))
     }
 

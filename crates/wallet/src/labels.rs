@@ -53,6 +53,9 @@ struct Bip329 {
     #[serde(rename = "ref")]
     reference: String,
     label: Option<String>,
+    /// Kestrel's own field: the token address by which the owner knows `reference`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token_address: Option<String>,
 }
 
 /// A text as one line that can neither command a terminal nor reorder what stands beside it.
@@ -127,7 +130,8 @@ impl Wallet {
                 Labelled::Script(script) => ("addr", self.network.address_of(script)?),
                 Labelled::Item(id) => ("tx", self.own_txid(*id)?.to_string()),
             };
-            Some(Bip329 { kind: kind.into(), reference, label: Some(text.label.clone()) })
+            let Text { label, token_address } = text.clone();
+            Some(Bip329 { kind: kind.into(), reference, label: Some(label), token_address })
         });
         records.map(|it| serde_json::to_string(&it).expect("strings encode") + "\n").collect()
     }
@@ -167,12 +171,15 @@ impl Wallet {
 
     /// None for a record that is sound, and of no use to this wallet.
     fn read_record(&self, line: &str) -> Result<Option<(Labelled, Text)>, String> {
-        let Bip329 { kind, reference, label } = serde_json::from_str(line).map_err(
+        let Bip329 { kind, reference, label, token_address } = serde_json::from_str(line).map_err(
             |_| "BIP329 has one JSON object on each line, with `type`, `ref` and `label`",
         )?;
         let item = || self.graph.txs.get(&reference.parse::<Txid>().ok()?)?.activity;
         let named = match kind.as_str() {
-            "addr" => self.labelled_address(&reference).ok(),
+            "addr" => self.labelled_address(&reference).ok().map(|plain| {
+                let as_token = token_address.and_then(|it| self.labelled_address(&it).ok());
+                as_token.filter(|it| it.0 == plain.0).unwrap_or(plain)
+            }),
             "tx" => item().map(|id| (Labelled::Item(id), None)),
             _ => None,
         };

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use kestrel_wallet::Error;
 use kestrel_wallet::api::{AddressKind, Addresses, Label, Receive};
+use kestrel_wallet::limits::FINAL_DEPTH;
 
 use crate::trader::Trader;
 use crate::world::World;
@@ -37,6 +38,9 @@ fn an_address_comes_again_only_once_it_is_paid_and_the_reply_says_so() {
 
     for paid in [37, 2, 37] {
         world.pay(&given[paid].token_script, 546, 5);
+        world.mine(FINAL_DEPTH);
+        shop.sync(&mut world);
+        assert_none_left(&mut shop, token);
         world.mine(1);
         shop.sync(&mut world);
         // The base-coin addresses are all unpaid, and that refusal uses up no token address.
@@ -55,16 +59,16 @@ fn a_payment_frees_an_address_only_while_it_is_mined_and_only_once() {
     let ((mut world, mut shop, given), coin) = (exhausted(), Some(AddressKind::Coin));
     world.pay(&given[7].coin_script, 5_000, 0);
     for is_taken in [false, true] {
-        world.mine(1);
+        world.mine(FINAL_DEPTH + 1);
         shop.sync(&mut world);
         if is_taken {
             assert_eq!(fresh(&mut shop, coin).unwrap().coin_address, given[7].coin_address);
         }
-        world.reorganise(1, Vec::new());
+        world.reorganise(FINAL_DEPTH + 1, Vec::new());
         shop.sync(&mut world);
         assert_none_left(&mut shop, coin);
     }
-    world.mine(1);
+    world.mine(FINAL_DEPTH + 1);
     shop.wallet.rescan(0);
     shop.sync(&mut world);
     assert_eq!(shop.balance(&world).coin.total.unwrap().0, 5_000);
@@ -76,7 +80,7 @@ fn a_restore_takes_the_keys_before_the_last_paid_one_for_handed_out() {
     let ((mut world, shop, given), coin) = (exhausted(), Some(AddressKind::Coin));
     let last = given.last().unwrap();
     world.pay(&last.coin_script, 5_000, 0);
-    world.mine(1);
+    world.mine(FINAL_DEPTH + 1);
     let mut found = shop.restored_unsynced(&world, 0);
     assert!(matches!(fresh(&mut found, coin), Err(Error::Rescanning(_))));
     found.sync(&mut world);
@@ -91,7 +95,7 @@ fn a_labelled_address_goes_to_no_second_payer() {
     let label = |label: &str| Label { address: address.clone(), item: None, label: label.into() };
     shop.wallet.set_label(label("Ann")).unwrap();
     world.pay(&given[7].token_script, 546, 5);
-    world.mine(1);
+    world.mine(FINAL_DEPTH + 1);
     shop.sync(&mut world);
     assert_none_left(&mut shop, token);
     shop.wallet.set_label(label("")).unwrap();
@@ -108,4 +112,15 @@ fn a_labelled_address_is_given_to_nobody_else_when_the_others_have_run_out() {
     assert!(matches!(usual, Err(Error::NoFreshAddress { kind: AddressKind::Coin, .. })));
     let for_tokens = fresh(&mut shop, Some(AddressKind::Token)).unwrap();
     assert!(for_tokens.token_address.starts_with("kst1") && for_tokens.coin_address.is_empty());
+}
+
+#[test]
+fn a_payees_token_address_stays_one_through_an_export_of_the_labels() {
+    let mut world = World::new();
+    let [mut shop, mut ann] = [1, 2].map(|number| Trader::new(&mut world, number));
+    let address = Some(ann.wallet.receive(false).token_address);
+    shop.wallet.set_label(Label { address, item: None, label: "Ann".into() }).unwrap();
+    let mut restored = shop.restored_unsynced(&world, 0);
+    restored.wallet.import_labels(&shop.wallet.export_labels()).unwrap();
+    assert_eq!(restored.wallet.labels()[0].address, shop.wallet.labels()[0].address);
 }
