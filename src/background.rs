@@ -13,6 +13,7 @@ use kestrel_os::file::{self, Readers};
 use serde_json::json;
 
 use crate::cli::{ApiError, Context, parse};
+use crate::server::Server;
 
 const LOG_FILE: &str = "node.log";
 const OLD_LOG_FILE: &str = "node.old.log";
@@ -105,6 +106,9 @@ fn is_running(folder: &Path) -> anyhow::Result<bool> {
 
 /// Returns once the node serves its API.
 fn launch(args: &Args, context: &Context, folder: &Path) -> anyhow::Result<()> {
+    if let Some(Server(kind)) = Server::of_folder(folder) {
+        bail!("{} is a {kind}'s folder; start that with `kestrel {kind} run`", folder.display());
+    }
     let log = folder.join(LOG_FILE);
     if fs::metadata(&log).is_ok_and(|log| log.len() > LOG_BYTES) {
         let _open_elsewhere = file::rename(&log, &folder.join(OLD_LOG_FILE));

@@ -40,6 +40,13 @@ struct Identity {
 pub struct Server(pub &'static str);
 
 impl Server {
+    /// The kind of server whose key is in a data folder, if any.
+    pub fn of_folder(folder: &std::path::Path) -> Option<Self> {
+        [Self("provider"), Self("monitor")]
+            .into_iter()
+            .find(|it| folder.join(it.key_file()).exists())
+    }
+
     fn key_file(self) -> String {
         format!("{}.key", self.0)
     }

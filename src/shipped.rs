@@ -12,13 +12,21 @@ pub fn network_file() -> Option<PathBuf> {
     Some(program.ok()?.with_file_name(NETWORK_FILE)).filter(|file| file.exists())
 }
 
-/// For a command that needs no node: the `named` file, or else the data folder's, or else the shipped one.
+/// For a command that needs no node: the `named` file, or else the one that the next start would use.
 pub fn trusted_network(
     named: Option<PathBuf>,
     context: &crate::cli::Context,
 ) -> anyhow::Result<Network> {
-    let kept = Some(context.folder()?.join(NETWORK_FILE)).filter(|file| file.exists());
-    let file = named.or(kept).or_else(network_file).context(
+    let folder = context.folder()?;
+    // A mistyped folder would hide the notices that withdraw releases.
+    ensure!(
+        named.is_some() || context.data_dir.is_none() || folder.is_dir(),
+        "there is no folder {}; name your node's folder with --data-dir, or a file that you trust with --network",
+        folder.display()
+    );
+    let newer = || network_file_for(&folder).ok().flatten();
+    let kept = Some(folder.join(NETWORK_FILE)).filter(|file| file.exists());
+    let file = named.or_else(newer).or(kept).or_else(network_file).context(
         "found no network file; name your node's folder with --data-dir, or a file that you trust with --network",
     )?;
     Ok(Network::read(&file)?)

@@ -272,8 +272,13 @@ fn gather_takes_mailed_signatures_and_names_whoever_is_missing() {
 
     snapshot(root, "revoke --network network.toml").unwrap();
     assert!(!is_signed());
+    snapshot(root, "build --data-dir ann --height 200").unwrap();
+    let files =
+        || ["release.snapshot", "release.snapshot.undo"].map(|it| std::fs::read(path(it)).unwrap());
+    let correction = files();
     let again = snapshot(root, "build --data-dir ann --undo-blocks 150 --pin-in network.toml");
     assert!(again.unwrap_err().contains("the very snapshot that network.toml revokes"));
+    assert!(files() == correction);
 }
 
 #[test]

@@ -61,7 +61,10 @@ impl Client {
                 "the node in {} is starting, or could not note its address; name the one in its log with --api",
                 folder.display()
             ),
-            false => format!("no node is running in {}; start one with `kestrel start` or `kestrel node`", folder.display()),
+            false => match crate::server::Server::of_folder(folder) {
+                Some(server) => format!("no node is running in {}; start it with `kestrel {} run`", folder.display(), server.0),
+                None => format!("no node is running in {}; start one with `kestrel start` or `kestrel node`", folder.display()),
+            },
         })?;
         ensure!(
             address.ip().to_canonical().is_loopback(),

@@ -13,6 +13,10 @@ use super::NOTICE_FILE;
 use crate::cli::{Context, parse};
 use crate::maintainer::{Files, signing_key};
 
+/// How the installer's name and the names of Rust's targets begin.
+const PLATFORMS: [&str; 9] =
+    ["setup.", "x86_64", "i686", "aarch64", "arm", "riscv", "powerpc", "s390x", "loongarch"];
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that scripts/release.sh filled. It gets SHA256SUMS, SHA256SUMS.sig and notice.toml
@@ -85,7 +89,9 @@ fn packages(folder: &Path, version: &Version) -> anyhow::Result<Vec<Package>> {
 /// Of the names that scripts/release.sh gives, only Debian's has the release's whole number.
 fn is_named_for(name: &str, release: &Version) -> bool {
     let program = Version { build: Default::default(), ..release.clone() };
-    let starts = [format!("kestrel-{program}-"), format!("kestrel_{release}_")];
-    starts.iter().any(|start| name.starts_with(start))
+    // Anything else after the version may be a pre-release's name.
+    let is_platform = |rest: &str| PLATFORMS.iter().any(|platform| rest.starts_with(platform));
+    (name.strip_prefix(&format!("kestrel-{program}-")).is_some_and(is_platform)
+        || name.starts_with(&format!("kestrel_{release}_")))
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "._+-".contains(c))
 }

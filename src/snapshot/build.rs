@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use kestrel_network::{Network, Revoked, SigningKey};
-use kestrel_store::{Folder, Release, map_file};
+use kestrel_store::{Disk, Folder, Release, map_file};
 
 use super::workshop::Workshop;
 use crate::cli::Context;
@@ -49,19 +49,46 @@ pub fn build(args: &Args, context: &Context) -> anyhow::Result<(Release, Option<
             "This node's blocks reach only far enough to undo the release by {depth} blocks. Build it on a provider that keeps an archive for the full depth."
         );
     }
+    // Nothing takes the place of an earlier release's files until every check has passed.
     let folder = Folder::open(std::path::absolute(out)?.parent().unwrap_or(Path::new("/")))?;
-    let release = workshop.build(height, &heights, None, (&folder, name))?;
-    let undo =
-        Some(out.with_file_name(Release::undo_file_name(name))).filter(|_| !heights.is_empty());
-    for file in undo.iter().chain([out]) {
-        kestrel_os::file::make_public(file)
-            .with_context(|| format!("cannot make {} readable", file.display()))?;
-    }
+    let draft = Draft { folder: &folder, name: format!("{name}.new") };
+    let release = workshop.build(height, &heights, None, (&folder, &draft.name))?;
     // Such a ledger is good enough to propose a first release, but only `attest` may sign for it.
     let key =
         || anyhow::Ok(PROVIDER.stored_key(context)?.filter(|_| !workshop.has_unknown_origin()));
     let pinned = pin_in.as_deref().map(|path| pin(&release, path, key()?)).transpose()?;
+    draft.publish(name, !heights.is_empty())?;
+    if let Some((network, path)) = pinned.as_ref().zip(pin_in.as_ref()) {
+        network.write(path)?;
+    }
     Ok((release, pinned))
+}
+
+/// A snapshot and its undo data under a passing name. What is not published goes with it.
+struct Draft<'a> {
+    folder: &'a Folder,
+    name: String,
+}
+
+impl Draft<'_> {
+    fn publish(self, name: &str, has_undo: bool) -> anyhow::Result<()> {
+        let names = [self.name.as_str(), name];
+        let undo = has_undo.then(|| names.map(Release::undo_file_name));
+        for [from, to] in undo.into_iter().chain([names.map(String::from)]) {
+            kestrel_os::file::make_public(&self.folder.path().join(&from))
+                .and_then(|()| self.folder.rename(&from, &to))
+                .with_context(|| format!("cannot write {to}"))?;
+        }
+        Ok(self.folder.sync_names()?)
+    }
+}
+
+impl Drop for Draft<'_> {
+    fn drop(&mut self) {
+        for name in [&self.name, &Release::undo_file_name(&self.name)] {
+            let _ = self.folder.remove(name);
+        }
+    }
 }
 
 fn pin(release: &Release, path: &Path, key: Option<SigningKey>) -> anyhow::Result<Network> {
@@ -74,7 +101,6 @@ fn pin(release: &Release, path: &Path, key: Option<SigningKey>) -> anyhow::Resul
     );
     network.pin(kestrel_network::Release { hash, bytes, block });
     key.inspect(|key| network.sign_release(release.ledger_hash(), key));
-    network.write(path)?;
     Ok(network)
 }
 

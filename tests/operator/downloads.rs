@@ -197,3 +197,15 @@ fn a_withdrawal_counts_although_the_disk_refused_its_notice() {
         if refusal.contains("release 9.2.0") { Ok(()) } else { Err(refusal) }
     });
 }
+
+#[test]
+fn a_leftover_candidate_is_not_signed_as_the_release() {
+    let site = Site::new();
+    for name in ["rc.1-setup.exe", "beta-x86_64-unknown-linux-gnu.tar.gz"] {
+        let mut signing = site.signing("9.1.0", "network.toml");
+        let leftover = site.path(&format!("9.1.0/kestrel-9.1.0-{name}"));
+        fs::write(&leftover, name).unwrap();
+        refuses(&mut signing, "is not named as a package");
+        fs::remove_file(leftover).unwrap();
+    }
+}

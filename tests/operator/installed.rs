@@ -204,3 +204,22 @@ fn a_settings_file_that_is_a_dangling_link_stops_the_start() {
         fs::remove_file(laptop.data(name)).unwrap();
     }
 }
+
+#[test]
+fn a_new_package_counts_as_installed_before_its_first_start() {
+    let network = Site::new().network;
+    let laptop = Laptop::new(&network);
+    laptop.network_after(&network);
+    laptop.install(&Network { revoked: vec![Revoked([2; 32])], ..network });
+    assert!(laptop.json("release version").to_string().contains("correction"));
+    refuses(&mut laptop.command("release version --data-dir mistyped"), "mistyped");
+}
+
+#[test]
+fn no_lite_node_takes_a_providers_folder() {
+    let laptop = Laptop::new(&Site::new().network);
+    laptop.json("provider init");
+    for line in ["status", "start"] {
+        refuses(&mut laptop.command(line), "`kestrel provider run`");
+    }
+}
