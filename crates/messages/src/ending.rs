@@ -6,7 +6,8 @@ use bitcoin::{OutPoint, Transaction};
 use crate::limits::MAX_ENDING_BYTES;
 use crate::tags::tag_in;
 
-/// A transaction with one input, which is locked until a time.
+/// A transaction with one input, which is locked until a time. The input has no script, since a
+/// taproot signature would not cover that.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ending(Transaction);
 
@@ -16,7 +17,9 @@ impl Ending {
     }
 
     pub fn is_form_of(tx: &Transaction) -> bool {
-        tx.input.len() == 1 && tx.is_lock_time_enabled() && Self::is_end(tx.lock_time)
+        matches!(&tx.input[..], [input] if input.script_sig.is_empty())
+            && tx.is_lock_time_enabled()
+            && Self::is_end(tx.lock_time)
     }
 
     /// Whether a lock time is neither a height nor the tag of a key.

@@ -111,7 +111,9 @@ impl Shelf {
     fn add(&mut self, ending: Ending) -> Option<()> {
         // One for each output, so that each write to the disk has cost somebody a fee.
         if let Some(held) = self.held.get(&ending.lot()) {
-            return (held.ending == ending).then_some(());
+            // Another signature of the same transaction is as good.
+            let [held, new] = [&held.ending, &ending].map(|it| it.transaction().compute_txid());
+            return (held == new).then_some(());
         }
         self.journal.append(&ending.encode()).ok()?;
         self.held.extend([Held::new(ending, 0)]);

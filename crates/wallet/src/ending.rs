@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use bitcoin::absolute::LockTime;
-use bitcoin::sighash::SighashCache;
+use bitcoin::secp256k1::constants::SCHNORR_SIGNATURE_SIZE;
+use bitcoin::sighash::{SighashCache, TapSighashType};
 use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
 use kestrel_ledger::find_nonce;
 use kestrel_messages::Ending;
@@ -22,11 +23,13 @@ use crate::record::Record;
 use crate::reserve::Presigned;
 use crate::{Error, Ledger, Offer, Wallet, utc};
 
-/// Whether the owner of `lot` has signed an ending, and that pays a fee which full nodes relay.
+/// Whether the owner of `lot` has signed the whole of an ending, and that pays a fee which full nodes relay.
 pub fn is_valid_ending(ending: &Ending, lot: TxOut) -> bool {
     let tx = ending.transaction();
     lot.value.to_sat().saturating_sub(value_of(&tx.output)) >= tx.vsize() as u64
         && lot.script_pubkey.is_p2tr()
+        // A longer signature names its type, which may leave outputs open to change.
+        && tx.input[0].witness.nth(0).is_some_and(|it| it.len() == SCHNORR_SIGNATURE_SIZE || it.ends_with(&[TapSighashType::All as u8]))
         && is_signed(&mut SighashCache::new(tx), 0, &[lot])
 }
 

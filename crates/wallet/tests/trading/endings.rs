@@ -96,3 +96,20 @@ fn saved_keys_still_match_offers_that_have_no_end() {
     let encoded = postcard::to_stdvec(&crate::trader::sell(3, 70)).unwrap();
     assert_eq!(encoded, b"\x01\x013\x0270");
 }
+
+#[test]
+fn no_copy_of_an_ending_is_valid_that_differs_where_the_signature_does_not_reach() {
+    let (mut world, mut seller, _) = market();
+    let lot = offer_of(&offer_for_ten_minutes(&mut world, &mut seller)).prevout();
+    let changes: [fn(&mut bitcoin::TxIn); 3] = [
+        |input| input.script_sig = vec![0x51].into(),
+        |input| input.witness.push([0x50]),
+        |input| input.witness = [[&input.witness[0], &[0]].concat()].to_vec().into(),
+    ];
+    for change in changes {
+        let mut copy = ending_of(&seller).transaction().clone();
+        change(&mut copy.input[0]);
+        let copy = Ending::decode(&bitcoin::consensus::serialize(&copy));
+        assert!(!copy.is_some_and(|it| is_valid_ending(&it, lot.clone())));
+    }
+}
