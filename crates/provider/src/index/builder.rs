@@ -9,7 +9,7 @@ use kestrel_messages::lookup::Fingerprint;
 use kestrel_node::{Handle, Setup, blocking};
 use tokio::time::{sleep, timeout};
 
-use super::{Chain, Index};
+use super::{Followed, Index};
 use crate::limits::{INDEX_BATCH_BLOCKS, PRUNING_CHECK, RETRY_PAUSE};
 use crate::{BaseNode, RpcError};
 
@@ -71,11 +71,11 @@ fn read_block(base: &BaseNode, id: BlockId, mark: u8) -> Result<RawBlock, Troubl
 fn read_blocks(handle: &Handle, base: &BaseNode, index: &Index) -> Result<(), Trouble> {
     index.set_floor(base.chain_info()?.pruneheight.unwrap_or(0));
     let read = |block| Ok(count_fingerprints(&read_block(base, block, handle.network().mark)?));
-    add_batch(index, || handle.view().ledger, read)
+    add_batch(index, || handle.view(), read)
 }
 
 /// A merge that fails stops no block from being added, because wallets wait for this provider's answers.
-pub(super) fn add_batch<C: Chain, E: From<io::Error>>(
+pub(super) fn add_batch<C: Followed, E: From<io::Error>>(
     index: &Index,
     chain: impl Fn() -> C,
     read: impl Fn(BlockId) -> Result<Vec<(Fingerprint, u8)>, E>,

@@ -69,6 +69,12 @@ fn what_one_block_costs() {
 
 struct Straight(u32);
 
+impl super::Followed for Straight {
+    fn is_caught_up(&self) -> bool {
+        true
+    }
+}
+
 impl Chain for Straight {
     fn height(&self) -> u32 {
         self.0

@@ -22,6 +22,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use itertools::Itertools;
 use kestrel_chain::BlockId;
 use kestrel_messages::lookup::{Fingerprint, Listing, Lookup};
+use kestrel_node::View;
 use kestrel_store::{Disk, LedgerView};
 use tokio::sync::watch;
 
@@ -47,6 +48,28 @@ impl Chain for LedgerView {
 
     fn block_at(&self, height: u32) -> Option<BlockId> {
         Some(BlockId { height, hash: self.header(height).ok()??.block_hash() })
+    }
+}
+
+/// A chain that the index is kept in step with.
+pub trait Followed: Chain {
+    /// Whether it ends at the full node's tip, and so is not on its way back to higher blocks.
+    fn is_caught_up(&self) -> bool;
+}
+
+impl Chain for View {
+    fn height(&self) -> u32 {
+        self.ledger.height()
+    }
+
+    fn block_at(&self, height: u32) -> Option<BlockId> {
+        self.ledger.block_at(height)
+    }
+}
+
+impl Followed for View {
+    fn is_caught_up(&self) -> bool {
+        self.is_synced() && self.block() == self.target
     }
 }
 
@@ -207,11 +230,14 @@ impl Index {
     }
 
     /// Drops the segments of dead forks, and makes the merges that are due. Segments above the
-    /// chain's tip stay, because a ledger that is being rebuilt will come back to them.
-    pub fn tidy(&self, chain: &impl Chain) -> io::Result<()> {
+    /// chain's tip stay, because a ledger that is being rebuilt will come back to them. One that
+    /// spans the full node's tip goes, since nothing else could cover its first blocks.
+    pub fn tidy(&self, chain: &impl Followed) -> io::Result<()> {
         let spans = self.all().into_iter().map(|segment| segment.span);
-        let dead =
-            spans.filter(|it| chain.block_at(it.last.height).is_some_and(|at| at != it.last));
+        let dead = spans.filter(|it| match chain.block_at(it.last.height) {
+            Some(block) => block != it.last,
+            None => chain.is_caught_up() && (it.first..it.last.height).contains(&chain.height()),
+        });
         let dead: Vec<_> = dead.collect();
         if !dead.is_empty() {
             self.replace(&dead, None);

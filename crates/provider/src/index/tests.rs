@@ -23,6 +23,12 @@ impl Chain for Forks {
     }
 }
 
+impl Followed for Forks {
+    fn is_caught_up(&self) -> bool {
+        true
+    }
+}
+
 /// Some are in every block, some crowd together, and some blocks have none.
 fn contents(block: BlockId) -> Vec<(Fingerprint, u8)> {
     let draw = |seed| XxHash3_64::oneshot_with_seed(seed, block.hash.as_ref());
@@ -125,6 +131,24 @@ fn a_dead_fork_is_never_served_and_costs_a_few_times_its_depth() {
         assert!(!is_whole(&index, &chain, GENESIS));
         assert!(build(&index, &chain).unwrap() as usize <= 5 * depth + 1, "depth {depth}");
         assert!(is_whole(&index, &chain, GENESIS));
+    }
+}
+
+#[test]
+fn the_index_is_whole_after_forks_that_are_longer_or_shorter() {
+    for seed in 0..8 {
+        let (disk, mut chain) = (MemoryDisk::new(), Forks(vec![0; 300]));
+        let mut index = open(&disk);
+        for fork in 1..20 {
+            let draw = |what: u8| XxHash3_64::oneshot_with_seed(seed, &[fork, what]) as usize;
+            build(&index, &chain).unwrap();
+            assert!(is_whole(&index, &chain, GENESIS), "seed {seed}, fork {fork}");
+            chain.0.truncate(chain.0.len().saturating_sub(draw(0) % 100).max(10));
+            chain.0.resize(chain.0.len() + 1 + draw(1) % 100, fork);
+            if draw(2) % 4 == 0 {
+                index = open(&disk);
+            }
+        }
     }
 }
 
