@@ -1,6 +1,7 @@
 //! An exchange's withdrawals, within a real full node's limits on payloads and chains.
 
 use bitcoin::bech32::{Hrp, segwit};
+use serde_json::json;
 
 use crate::base::Base;
 use crate::programs::eventually;
@@ -49,4 +50,22 @@ fn one_order_pays_two_hundred_payees_in_one_block() {
     base.mine(1);
     assert_eq!([&exchange.tokens()["total"], &customer.tokens()["total"]], ["200000", "4000"]);
     assert_eq!(customer.at_tip("history")["items"][0]["received"][0]["address"], to);
+}
+
+#[test]
+fn a_provider_with_txindex_does_not_hold_a_payment_that_has_left_its_mempool() {
+    let base = &Base::litecoind().restarted_with(&["-txindex=1"]);
+    let folder = tempfile::tempdir().unwrap();
+    let _providers = launch(folder.path(), base);
+    let shop = Node::start(folder.path(), base, "shop", "node");
+    shop.at_tip("status");
+    shop.run("wallet create --no-passphrase").unwrap();
+    let to: String = base.call("getnewaddress", json!([]));
+    let txid: String = base.call("sendtoaddress", json!([to, 1]));
+    base.mine(1);
+    let found = eventually(|| {
+        let found = shop.run(&format!("unmined {txid}"))?;
+        (found["answered"] == 2).then_some(found.clone()).ok_or(found.to_string())
+    });
+    assert_eq!(found["held_by"], 0);
 }

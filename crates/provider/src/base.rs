@@ -214,8 +214,17 @@ impl BaseNode {
         self.rpc.call("getrawmempool", json!([]))
     }
 
-    /// The bytes of each of these transactions that the mempool holds.
-    pub fn pending(&self, txids: &[Txid]) -> Result<Vec<Option<Vec<u8>>>, RpcError> {
+    /// The bytes of a transaction, if the mempool holds it.
+    pub fn unmined(&self, txid: Txid) -> Result<Option<Vec<u8>>, RpcError> {
+        match found(self.rpc.call::<Value>("getmempoolentry", json!([txid])))? {
+            Some(_) => Ok(self.raw_transactions(&[txid])?.pop().flatten()),
+            None => Ok(None),
+        }
+    }
+
+    /// The bytes of each of these transactions that the mempool holds. A full node with `txindex`
+    /// also gives mined ones, even those of abandoned blocks.
+    pub fn raw_transactions(&self, txids: &[Txid]) -> Result<Vec<Option<Vec<u8>>>, RpcError> {
         const METHOD: &str = "getrawtransaction";
         let bytes = |reply: Result<String, RpcError>| match reply {
             Ok(hex) => {
@@ -234,7 +243,7 @@ impl BaseNode {
     /// The script of an output that no block has spent. The mempool is tried first, so that a parent
     /// which is mined between the two calls is not missed.
     pub fn script_spent_in_mempool(&self, from: OutPoint) -> Result<Option<ScriptBuf>, RpcError> {
-        let raw = self.pending(&[from.txid])?.pop().flatten();
+        let raw = self.raw_transactions(&[from.txid])?.pop().flatten();
         let output = match raw.and_then(|raw| deserialize::<Transaction>(&raw).ok()) {
             Some(parent) => parent.output.into_iter().nth(from.vout as usize),
             None => self.outputs(&[from], false)?.pop().flatten(),

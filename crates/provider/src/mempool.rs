@@ -10,6 +10,7 @@ use kestrel_messages::Tagged;
 use kestrel_messages::lookup::{Fingerprint, Prefixes};
 use kestrel_messages::query::Answer;
 use kestrel_node::blocking;
+use kestrel_protocol::limits::CALL_TIMEOUT;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -30,13 +31,38 @@ struct Contents {
 struct Reading {
     began: Instant,
     ended: Instant,
-    /// The full node's tip afterwards. None if the reading failed.
-    tip: Option<BlockId>,
+    /// The full node's tip afterwards.
+    tip: Result<BlockId, Unread>,
+}
+
+#[derive(Clone, Copy)]
+enum Unread {
+    /// The full node has just started, and is loading the mempool that it saved.
+    Loading,
+    Failed,
+}
+
+impl From<RpcError> for Unread {
+    fn from(error: RpcError) -> Self {
+        if matches!(error, RpcError::WarmingUp(_)) { Self::Loading } else { Self::Failed }
+    }
 }
 
 impl Mempool {
-    /// Answers from a reading that began after this call. All who wait share the next one.
+    /// The call stays open for as long as the mempool is being loaded or read, since the wallet
+    /// waits only for an open call.
     pub async fn answer(&self, base: &BaseNode, owners: Prefixes) -> Option<Answer> {
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        loop {
+            match self.try_answer(base, owners.clone()).await {
+                Err(Unread::Loading) if Instant::now() < deadline => {}
+                answer => return answer.ok(),
+            }
+        }
+    }
+
+    /// Answers from a reading that began after this call. All who wait share the next one.
+    async fn try_answer(&self, base: &BaseNode, owners: Prefixes) -> Result<Answer, Unread> {
         let (asked, base) = (Instant::now(), base.clone());
         let mut contents = self.0.clone().lock_owned().await;
         let is_stale = contents.last.is_none_or(|last| last.began < asked);
@@ -46,12 +72,12 @@ impl Mempool {
         // The work goes on if the call is dropped, so that the next call finds a large mempool read.
         blocking(move || {
             if is_stale {
-                let (began, tip) = (Instant::now(), contents.read(&base).ok());
+                let (began, tip) = (Instant::now(), contents.read(&base).map_err(Unread::from));
                 contents.last = Some(Reading { began, ended: Instant::now(), tip });
             }
             let inputs = contents.read.values().flatten();
-            let tags = Tagged::select(inputs.copied(), &owners)?;
-            Some(Answer::Tags { tip: contents.last?.tip?, tags })
+            let tags = Tagged::select(inputs.copied(), &owners).ok_or(Unread::Failed)?;
+            Ok(Answer::Tags { tip: contents.last.ok_or(Unread::Failed)?.tip?, tags })
         })
         .await
     }
@@ -64,7 +90,7 @@ impl Contents {
         self.read.retain(|txid, _| pending.contains(txid));
         let new = Vec::from_iter(pending.into_iter().filter(|txid| !self.read.contains_key(txid)));
         for txids in new.chunks(MEMPOOL_BATCH) {
-            for (&txid, raw) in txids.iter().zip(base.pending(txids)?) {
+            for (&txid, raw) in txids.iter().zip(base.raw_transactions(txids)?) {
                 let Some(raw) = raw else { continue };
                 // No wallet makes Litecoin's MWEB transactions, which have another form.
                 let tx = bitcoin::consensus::deserialize::<Transaction>(&raw).ok();

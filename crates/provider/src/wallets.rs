@@ -374,7 +374,7 @@ impl Caller {
 
     async fn unmined(&self, txid: bitcoin::Txid) -> Option<Answer> {
         let read = move |desk: &Desk| {
-            let Some(raw) = desk.base.pending(&[txid]).ok()?.pop()? else { return Some(None) };
+            let Some(raw) = desk.base.unmined(txid).ok()? else { return Some(None) };
             let mut tx: bitcoin::Transaction = bitcoin::consensus::deserialize(&raw).ok()?;
             tx.input.iter_mut().for_each(|input| input.witness.clear());
             Some(Some(bitcoin::consensus::serialize(&tx)))

@@ -48,6 +48,10 @@ pub enum Error {
     #[error("the wallet is still searching the chain, and has reached block {0}")]
     Rescanning(u32),
     #[error(
+        "providers have yet to show their mempools, which may hold an order with this key. Try again, or use a preview's key"
+    )]
+    MempoolUnread,
+    #[error(
         "the balance is unknown until the wallet has searched the blocks that it has missed. {0}"
     )]
     MissedBlocks(String),
@@ -152,7 +156,7 @@ impl Error {
             Self::OtherOrder(_) => "other_order",
             Self::WrongPassphrase => "wrong_passphrase",
             Self::Unsynced | Self::BookUnknown => "unsynced",
-            Self::Rescanning(_) | Self::MissedBlocks(_) => "rescanning",
+            Self::Rescanning(_) | Self::MissedBlocks(_) | Self::MempoolUnread => "rescanning",
             Self::BadRequest(_) => "bad_request",
             Self::BadSeed(_) => "bad_seed",
             Self::BadAddress(_) => "bad_address",

@@ -94,6 +94,8 @@ pub(crate) const MAX_KEY_BYTES: usize = 200;
 /// For how long new keys go by the same lists of providers' mempools, so that a burst of orders
 /// calls each provider once.
 pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(10);
+/// The further time that a provider gets, once in a run, to read its mempool. A full one takes about 10 s.
+pub(crate) const MEMPOOL_PATIENCE: Duration = Duration::from_secs(60);
 /// Characters kept of a provider's reason for refusing a transaction.
 pub(crate) const MAX_REASON_CHARS: usize = 120;
 /// An offer with no reserve has cancellations signed ahead with the coins of this many transactions.

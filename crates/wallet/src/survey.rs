@@ -2,8 +2,12 @@
 //!
 //! Nothing tells an image that it is one. So a new bare key has each provider list the
 //! [tags](crate::tags) in its mempool, and name its tip. What is no longer in that mempool is in the
-//! blocks up to that tip, which the search then covers. One honest provider that answers in time is
-//! enough. A liar can't guess a key's tag, and can only make the key wait. Nothing here is saved.
+//! blocks up to that tip, which the search then covers. A liar can't guess a key's tag, and can
+//! only make the key wait. Nothing here is saved.
+//!
+//! Silence is no answer. A round never ends before some provider has shown its mempool. An image has
+//! lost its orders before it starts, so the round also waits for each provider that is still at work
+//! on its first list of this run.
 //!
 //! New orders take listed coins last. So a wallet that knows itself to be a copy also asks once in each
 //! run, as soon as it has found its keys. No order waits for that.
@@ -16,7 +20,7 @@ use kestrel_chain::BlockId;
 use kestrel_poll::Timer;
 
 use crate::filter::{fingerprint, script_item};
-use crate::limits::{MAX_LISTED_TAGS, MAX_PREFIXES, SEARCH_GRACE, SURVEY_LIFE};
+use crate::limits::{MAX_LISTED_TAGS, MAX_PREFIXES, MEMPOOL_PATIENCE, SEARCH_GRACE, SURVEY_LIFE};
 use crate::lookup::Prefixes;
 use crate::query::Query;
 use crate::search::Witnesses;
@@ -40,6 +44,30 @@ struct Report {
     listed: Vec<Tagged>,
     /// The tags that it listed before, newest first. A miner may still have their orders.
     evicted: Vec<Tagged>,
+    first_list: FirstList,
+}
+
+/// A large mempool takes long to read. Each provider gets the time for that once, so no liar has more.
+#[derive(Clone, Copy, Default)]
+enum FirstList {
+    #[default]
+    Due,
+    OverdueSince(Duration),
+    Settled,
+}
+
+impl FirstList {
+    /// Until when to wait for a provider whose call has outlasted the round's time.
+    fn awaited_until(&mut self, situation: &Situation) -> Option<Duration> {
+        let since = match *self {
+            Self::Due => situation.now,
+            Self::OverdueSince(since) => since.max(situation.online_since),
+            Self::Settled => return None,
+        };
+        let until = Some(since + MEMPOOL_PATIENCE).filter(|until| situation.now < *until);
+        *self = until.map_or(Self::Settled, |_| Self::OverdueSince(since));
+        until
+    }
 }
 
 impl Survey {
@@ -84,7 +112,8 @@ impl Survey {
         let evicted = earlier.filter(|input| is_tag(input.sequence) && !inputs.contains(input));
         let evicted = evicted.take(MAX_LISTED_TAGS).collect();
         let tip = (tags < MAX_LISTED_TAGS).then_some(tip);
-        self.reports.insert(provider, Report { tip, listed: inputs, evicted });
+        let first_list = FirstList::Settled;
+        self.reports.insert(provider, Report { tip, listed: inputs, evicted, first_list });
     }
 }
 
@@ -95,6 +124,11 @@ impl Wallet {
         if self.survey.round.is_none() && self.is_copy() && has_searched() {
             self.survey.round = Some((Duration::ZERO, Timer::new(now, SEARCH_GRACE)));
         }
+    }
+
+    /// Whether the newest round still waits for providers.
+    pub fn is_surveying(&self) -> bool {
+        self.survey.round.is_some() && !self.survey.is_done
     }
 
     pub(crate) fn ask_for_tags(&self) -> Query {
@@ -136,11 +170,12 @@ impl Wallet {
     }
 
     /// Ends the round once every witness has shown its mempool and its blocks, or has had its time.
-    /// Gives the time at which to call this again.
+    /// `reading` names those whose answers are still to come. Gives the time at which to call this again.
     pub(crate) fn conclude_survey(
         &mut self,
         ledger: &dyn Ledger,
         witnesses: &Witnesses,
+        reading: impl Iterator<Item = ProviderKey>,
         situation: &Situation,
     ) -> Option<Duration> {
         let (_, timer) = self.survey.round.as_mut().filter(|_| !self.survey.is_done)?;
@@ -153,8 +188,21 @@ impl Wallet {
             let height = self.survey.shown_at(provider, ledger);
             height.is_some_and(|height| self.search.cursor(provider) >= height)
         };
-        self.survey.is_done = timer.has_run_out(situation.now)
-            || !witnesses.present.is_empty() && witnesses.present.iter().all(has_shown);
-        timer.deadline().filter(|_| !self.survey.is_done)
+        if !witnesses.present.is_empty() && witnesses.present.iter().all(has_shown) {
+            self.survey.is_done = true;
+            return None;
+        }
+        if !timer.has_run_out(situation.now) {
+            return timer.deadline();
+        }
+        let Survey { reports, .. } = &mut self.survey;
+        let awaited = reading.filter(|provider| witnesses.present.contains(provider));
+        let awaited_until = awaited
+            .filter_map(|it| reports.entry(it).or_default().first_list.awaited_until(situation))
+            .min();
+        let mut answered = witnesses.present.iter().chain(&witnesses.expected);
+        self.survey.is_done = awaited_until.is_none()
+            && answered.any(|provider| self.survey.shown_at(provider, ledger).is_some());
+        awaited_until
     }
 }

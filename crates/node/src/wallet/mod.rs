@@ -242,11 +242,13 @@ impl Purse {
         // Every turn of the search marks this as changed.
         let mut turns = self.0.scanned.subscribe();
         loop {
-            let key = key.clone();
-            let checked = self.with(move |wallet, _| wallet.check_key(&key, height)).await;
-            let is_early =
-                matches!(checked, Err(Error::Rescanning(_))) && Instant::now() < deadline;
-            if !is_early {
+            let (key, is_late) = (key.clone(), Instant::now() >= deadline);
+            let check = self.with(move |wallet, _| match is_late && wallet.is_surveying() {
+                true => Err(Error::MempoolUnread),
+                false => wallet.check_key(&key, height),
+            });
+            let checked = check.await;
+            if is_late || !matches!(checked, Err(Error::Rescanning(_))) {
                 return checked;
             }
             let _ = timeout_at(deadline, turns.changed()).await;

@@ -1,5 +1,7 @@
 //! The wallet's lock, its words and its backups, through the HTTP API.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use kestrel_basechain::Order;
 use kestrel_node::Hooks;
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
@@ -79,8 +81,9 @@ fn key_for(trader: &Trader, order: &Value) -> String {
 
 #[test]
 fn a_previews_key_holds_across_running_copies_that_are_shown_no_mempool() {
+    static IS_DEAF: AtomicBool = AtomicBool::new(true);
     let bench = Bench::new(1);
-    let deaf = Deaf(|query| matches!(query, Query::Tags(_)));
+    let deaf = Deaf(|query| matches!(query, Query::Tags(_)) && IS_DEAF.load(Ordering::SeqCst));
     let hooks = Hooks { tap: Box::new(deaf), ..bench.hooks() };
     let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
     let first = Trader::funded(&bench, "first", &MemoryDisk::new(), "");
@@ -110,7 +113,12 @@ fn a_previews_key_holds_across_running_copies_that_are_shown_no_mempool() {
         assert!(trader.get("")["other_copy"].is_string());
     }
     assert!(first.ok("/only-copy", json!({}))["other_copy"].is_null());
-    assert_eq!(first.post("/send", Some("rent"), at(2)).0, 200);
+    assert_eq!(first.post("/send", Some("rent"), at(2)).1["code"], "rescanning");
+    IS_DEAF.store(false, Ordering::SeqCst);
+    eventually(|| match first.post("/send", Some("rent"), at(2)) {
+        (200, _) => Ok(()),
+        (_, refusal) => Err(refusal.to_string()),
+    });
 }
 
 #[test]

@@ -94,7 +94,8 @@ impl Searcher {
             }
         }
         let witnesses = situation.witnesses();
-        if let Some(time) = wallet.conclude_survey(ledger, &witnesses, situation) {
+        let reading = calls.iter().filter(|(_, it)| matches!(it, Purpose::Tags)).map(|it| *it.0);
+        if let Some(time) = wallet.conclude_survey(ledger, &witnesses, reading, situation) {
             calls.wake_at(time);
         }
         wallet.fee_rates.retain(|provider, _| witnesses.contains(provider));

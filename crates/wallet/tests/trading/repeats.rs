@@ -204,7 +204,31 @@ fn a_key_does_not_count_as_unused_while_the_node_hears_nobody() {
     line.run((&world, &shown), &mut payer.wallet, Duration::from_secs(15), |_| {});
     let checked = payer.wallet.check_key("rent", goal.unwrap().unwrap());
     assert!(matches!(checked, Err(Error::Rescanning(_))), "{checked:?}");
+    // Providers that are heard and show no mempool have not called the key unused either.
+    let (checked, _) = check(&world, &mut line, &mut payer, &rent);
+    assert!(matches!(checked, Err(Error::Rescanning(_))), "{checked:?}");
+    line.providers[0] = Provider::honest();
     assert_eq!(check(&world, &mut line, &mut payer, &rent).0, Ok(()));
+}
+
+#[test]
+fn a_key_waits_for_a_provider_that_is_still_reading_its_mempool() {
+    let (mut world, mut payer, _) = market();
+    let (mut image, rent) = (payer.copied(&world), keyed("rent", send(&stranger(1).0, 9_000)));
+    payer.place(&mut world, rent.clone());
+    assert_undecided(check(&world, &mut outnumbered(18), &mut image, &rent));
+}
+
+#[test]
+fn a_provider_that_never_ends_its_reading_is_awaited_once() {
+    let (world, mut payer, _) = market();
+    let endless = Provider { delay: Duration::from_secs(20), ..mute() };
+    let mut line = Line::to([endless, Provider::honest()]);
+    for (key, most) in [("first", 66), ("second", 6)] {
+        let order = keyed(key, send(&stranger(1).0, 9_000));
+        let (checked, waited) = check(&world, &mut line, &mut payer, &order);
+        assert!(checked.is_ok() && waited <= most, "{checked:?} after {waited} s");
+    }
 }
 
 #[test]
