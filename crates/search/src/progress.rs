@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use kestrel_chain::BlockId;
+use bitcoin::Work;
+use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::{Coverage, Gap};
@@ -81,6 +82,8 @@ pub struct OldChain {
 /// The parts of a search that differ from the wallet's file.
 pub struct Unsaved {
     pub position: Option<Position>,
+    /// It goes after the position.
+    pub work: Option<Work>,
     pub findings: Option<Findings>,
     pub completeness: Option<Completeness>,
 }
@@ -116,6 +119,8 @@ pub struct Search {
     completeness: Completeness,
     /// The same three as the file has them. A file may lack the last.
     saved: (Position, Findings, Option<Completeness>),
+    /// The work of the chain up to the position's tip. A file may lack it.
+    work: Option<Work>,
     /// The height of the highest block that the wallet has ever followed.
     peak: u32,
     /// The highest that the whole height has been. One provider that goes back does not lower it,
@@ -183,6 +188,7 @@ impl Search {
         if is_first_sync && first.is_none() && (1..position.front).contains(born) {
             self.skipped_from = Some(born.saturating_sub(FINAL_DEPTH) + 1);
         }
+        self.work = None;
         self.born.get_or_insert(position.front);
         self.lower_birth(position.front);
         self.once_whole = self.once_whole.min(position.front);
@@ -192,6 +198,10 @@ impl Search {
             self.set_whole(self.behind().min().unwrap_or(self.position.front));
             self.skipped();
         }
+    }
+
+    pub fn load_work(&mut self, work: Work) {
+        self.work = Some(work);
     }
 
     pub fn load_completeness(&mut self, completeness: Completeness) {
@@ -256,7 +266,7 @@ impl Search {
         let completeness = (is_due
             && (now != saved || completeness.as_ref() != Some(&self.completeness)))
         .then(|| self.completeness.clone());
-        Unsaved { position, findings, completeness }
+        Unsaved { work: self.work.filter(|_| position.is_some()), position, findings, completeness }
     }
 
     pub fn tip(&self) -> Option<BlockId> {
@@ -289,6 +299,11 @@ impl Search {
 
     pub fn front(&self) -> u32 {
         self.position.front
+    }
+
+    /// Every witness has been searched up to this height since any rescan began.
+    pub(crate) fn whole(&self) -> u32 {
+        self.completeness.whole
     }
 
     pub fn first(&self) -> Option<u32> {
@@ -370,9 +385,23 @@ impl Search {
         Some(BlockId { height, hash: ledger.hash_at(height)? })
     }
 
-    /// A height up to which the ledger's chain agrees with the trail. None if it contradicts none of it.
-    pub fn fork_height(&self, ledger: &dyn Ledger) -> Option<u32> {
-        fork_of(&self.position.trail, ledger)
+    /// A height up to which the ledger's chain agrees with the wallet's. None unless the two have parted.
+    ///
+    /// The trail is sparse, so a lower block of the ledger's may be an ancestor of the tip or lie on a
+    /// shorter fork. It is no ancestor if it has as much work, or if its chain lacks one of the blocks
+    /// of the wallet's that are `known` besides.
+    pub fn fork_height(
+        &self,
+        ledger: &dyn Ledger,
+        mut known: impl Iterator<Item = BlockId>,
+    ) -> Option<u32> {
+        fork_of(self.trail(), ledger).or_else(|| {
+            self.tip().filter(|tip| tip.height > ledger.block().height)?;
+            let works = ledger.recent_chain().map(Chain::work).zip(self.work);
+            let has_parted = works.is_some_and(|(shown, own)| shown >= own)
+                || known.any(|block| ledger.contains(block) == Some(false));
+            has_parted.then(|| shared_height(self.trail(), ledger))
+        })
     }
 
     /// The height of `shown`, if it is below the tip and going back to it leaves every transaction
@@ -386,11 +415,12 @@ impl Search {
     pub fn move_to(&mut self, ledger: &dyn Ledger, mut fork: Option<u32>) {
         let (height, position) = (ledger.block().height, &mut self.position);
         if position.trail.is_empty() {
-            fork = fork_of(&self.made_on, ledger);
+            let birth = self.made_on.first().filter(|&&it| ledger.contains(it) != Some(true));
+            fork = birth.map(|_| shared_height(&self.made_on, ledger));
             position.front = position.front.min(height);
             position.front = position.front_once_placed(ledger.genesis_height());
         }
-        position.trail = trail_of(ledger);
+        (position.trail, self.work) = (trail_of(ledger), ledger.recent_chain().map(Chain::work));
         self.completeness.whole = self.completeness.whole.min(position.front);
         self.peak = self.peak.max(height);
         if let Some(fork) = fork {

@@ -21,7 +21,24 @@ impl Wallet {
         let listed = coverage.horizon.unwrap_or(u32::MAX).min(coverage.whole);
         let is_searching = coverage.is_rescanning || Some(listed) < coverage.tip;
         let searching = is_searching.then(|| (listed + 1, coverage.searching()));
-        [self.waits_for_most_providers(), searching].into_iter().flatten().min_by_key(|it| it.0)
+        let causes = [self.ahead_of_node(), self.waits_for_most_providers(), searching];
+        causes.into_iter().flatten().min_by_key(|it| it.0)
+    }
+
+    /// The same while the node shows a far lower block, which may be on the history's chain or on a fork.
+    fn ahead_of_node(&self) -> Option<(u32, String)> {
+        let (shown, tip) = (self.entries.block()?, self.search.tip()?);
+        let is_ancestor = self.search.trail().contains(&shown)
+            || self.reading.ancestor_of(tip, shown.height) == Some(shown);
+        let (shown, tip) = (shown.height, tip.height);
+        let shared = self.search.trail().iter().map(|it| it.height).find(|&it| it <= shown);
+        let why = || {
+            format!(
+                "The node shows block {shown}, so it can't tell whether the chain still has the history's block {tip}."
+            )
+        };
+        (shown < tip && !is_ancestor)
+            .then(|| (shared.map_or(self.network.genesis_height, |it| it + 1), why()))
     }
 
     /// The same if some item has unknown amounts only because most providers are out of reach.

@@ -203,7 +203,7 @@ impl Wallet {
         if !ledger.is_synced() || is_current {
             return;
         }
-        let fork = self.search.fork_height(ledger);
+        let fork = self.fork_height(ledger);
         let old_tip = fork.and(self.history_block());
         let (fork, mut replaced) = (fork.or(self.search.step_back(shown)), Vec::new());
         if let Some((fork, from)) = fork.zip(tip) {
@@ -217,6 +217,9 @@ impl Wallet {
         let has_seen_the_way = self.entries.changes_up_to(shown).is_some();
         let has_skipped = !has_seen_the_way || self.entries.block() != tip;
         let unseen_fork = self.reading.fork_height(ledger, fork).filter(|_| !has_seen_the_way);
+        if old_tip.is_some() && tip.is_some_and(|it| it.height > shown.height) {
+            self.reading.note_shortened(shown.height);
+        }
         self.reading.note_shown(ledger, unseen_fork);
         if self.search.tip() != Some(shown) {
             self.keep_entries();
@@ -251,8 +254,8 @@ impl Wallet {
         self.entries.forget_seen_below(oldest);
     }
 
-    /// Whether the wallet is at the ledger's block. A node that shows a far lower one is stale, and
-    /// may be on a fork that the trail is too sparse to tell. Nothing is placed or signed until it moves on.
+    /// Whether the wallet is at the ledger's block. A node that shows a far lower one is stale, or
+    /// on a lighter fork that the wallet can't tell. Nothing is placed or signed until it moves on.
     pub(crate) fn is_at(&self, ledger: &dyn Ledger) -> bool {
         self.entries.block() == Some(ledger.block()) && self.has_entries_at_tip()
     }

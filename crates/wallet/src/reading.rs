@@ -9,7 +9,7 @@
 
 use std::ops::RangeInclusive;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Extent;
@@ -62,6 +62,16 @@ impl Reading {
         self.pass(height.saturating_sub(1));
         self.now.passed = self.now.passed.max(height);
         self.way.replayed_from = Some(self.way.replayed_from.unwrap_or(height).min(height));
+    }
+
+    /// The ancestor of `tip` at this height, if the wallet has followed that chain in this run.
+    pub fn ancestor_of(&self, tip: BlockId, height: u32) -> Option<BlockId> {
+        self.way.followed.as_ref().filter(|it| it.contains(tip))?.ancestor(height).map(Chain::id)
+    }
+
+    /// Notes that a fork has left no blocks above this height, so any later ones are new.
+    pub fn note_shortened(&mut self, height: u32) {
+        self.now.passed = self.now.passed.min(height);
     }
 
     /// Where the ledger's chain leaves the last one. The search's `estimate` is often lower, and goes by

@@ -231,6 +231,8 @@ pub(crate) enum Record {
     Batched(crate::batch::Batch),
     /// The amounts that are saved from here on rest on these releases.
     Releases(crate::Releases),
+    /// The work of the chain up to the tip of the position before this, with its lowest byte first.
+    Weighed([u8; 32]),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -43,11 +43,21 @@ impl Wallet {
         self.rescan(self.search.start(self.network.genesis_height) + 1);
     }
 
+    /// A height up to which the ledger's chain is the wallet's, if the two have parted.
+    pub(crate) fn fork_height(&self, ledger: &dyn Ledger) -> Option<u32> {
+        let height = ledger.block().height;
+        let placed = self.graph.placed_above(0).map(|(block, _)| block);
+        let placed = placed.filter(|block| block.height <= height).take(1);
+        let ancestor = self.reading.ancestor_of(self.search.tip()?, height);
+        self.search.fork_height(ledger, ancestor.into_iter().chain(placed))
+    }
+
     /// Adds the search's progress to the next write.
     pub(crate) fn record_search(&mut self, is_writing: bool) {
-        let Unsaved { position, findings, completeness } = self.search.unsaved(is_writing);
+        let Unsaved { position, work, findings, completeness } = self.search.unsaved(is_writing);
         let records = [
             position.map(Record::Followed),
+            work.map(|work| Record::Weighed(work.to_le_bytes())),
             findings.map(Record::Reviewed),
             completeness.map(Record::Completed),
         ];

@@ -284,6 +284,7 @@ impl Wallet {
             }
             Record::Placed { block, on_chain } => self.graph.place(block, on_chain),
             Record::Followed(position) => self.search.load_position(position),
+            Record::Weighed(work) => self.search.load_work(bitcoin::Work::from_le_bytes(work)),
             Record::Reviewed(findings) => self.search.load_findings(findings, self.graph.txs.len()),
             Record::Completed(completeness) => self.search.load_completeness(completeness),
             Record::Enrolled(providers) => self.search.load_enrolled(providers),

@@ -94,11 +94,24 @@ pub struct World {
     /// Whether the mempool lets a transaction replace another, which Litecoin Core's default does not.
     pub replaces: bool,
     time: u32,
+    /// The seconds between blocks.
+    spacing: u32,
 }
 
 impl World {
     pub fn new() -> Self {
-        let (params, end_time) = (Params::simulated(63, 2016), 1_800_000_000);
+        Self::with(Params::simulated(63, 2016), 63)
+    }
+
+    /// Its blocks are slow and so as easy as can be, but a few quick ones raise the difficulty.
+    pub fn retargeting() -> Self {
+        let mut world = Self::with(Params::simulated(63, 4), 400);
+        world.mine(8);
+        world
+    }
+
+    fn with(params: Params, spacing: u32) -> Self {
+        let end_time = 1_800_000_000;
         let history =
             History { seed: 1, params, mark: MARK, live_outputs: 20, end_time, phases: vec![] };
         let mut network = Network::new([7; 32], "bcrt", MARK, 1).unwrap();
@@ -115,6 +128,7 @@ impl World {
             fee_floor: 0,
             replaces: true,
             time: end_time,
+            spacing,
         };
         while let Some(block) = world.builder.next_in_history() {
             world.apply(&block);
@@ -259,7 +273,7 @@ impl World {
 
     /// Mines a block of an earlier run again.
     pub fn mine_at(&mut self, time: u32, include: Vec<Transaction>) {
-        self.time = time - 63;
+        self.time = time - self.spacing;
         self.sent.extend(include.iter().cloned());
         self.mine_only(include);
     }
@@ -273,13 +287,24 @@ impl World {
         assert_eq!(self.base.tip().hash(), tip);
     }
 
+    /// Replaces the top `depth` blocks with the fewest empty ones that have more work. In a
+    /// [retargeting](Self::retargeting) world those are far fewer.
+    pub fn outweigh(&mut self, depth: u32) {
+        let mut tip = self.shown_at(self.base.tip().height() - depth).block().hash;
+        while self.base.tip().hash() != tip {
+            self.time += self.spacing;
+            tip = self.mine_dated(tip, self.blocks[&tip].chain.header().time + 1, Vec::new());
+        }
+    }
+
     fn mine_on(&mut self, parent: BlockHash, include: Vec<Transaction>) -> BlockHash {
-        self.time += 63;
-        let recipe = Recipe {
-            salt: self.time.into(),
-            include,
-            ..Recipe::new(parent, self.time, Load::EMPTY)
-        };
+        self.time += self.spacing;
+        self.mine_dated(parent, self.time, include)
+    }
+
+    fn mine_dated(&mut self, parent: BlockHash, time: u32, include: Vec<Transaction>) -> BlockHash {
+        let recipe =
+            Recipe { salt: self.time.into(), include, ..Recipe::new(parent, time, Load::EMPTY) };
         let block = self.builder.build(&recipe).unwrap();
         self.base.submit(&block, u64::from(self.time) * 1000).expect("a valid block");
         self.apply(&block);
