@@ -83,11 +83,18 @@ fn describe(balance: &Balance) -> String {
         None => format!("Base coin: unknown. {}", coin.unknown.as_deref().unwrap_or_default()),
     };
     let waiting = waiting_line(&balance.waiting_for);
+    let unheard = match coin.unheard_providers {
+        1.. if coin.total.is_some() => format!(
+            "\nThis total is unsure. The wallet could not search that far with {} of the providers, and the others may be hiding a payment or a spend.",
+            coin.unheard_providers
+        ),
+        _ => String::new(),
+    };
     let migration = (*outside_ring > 0).then(|| {
         format!("{outside_ring} outputs are on addresses outside the wallet's range; `kestrel wallet migrate` moves them.\n")
     });
     format!(
-        "{} at {}\n{token_parts}{coin_total}{waiting}\n{coin_parts}{}{}",
+        "{} at {}\n{token_parts}{coin_total}{waiting}{unheard}\n{coin_parts}{}{}",
         tokens.total.named(Asset::TOKEN),
         text::block(*block),
         migration.unwrap_or_default(),
