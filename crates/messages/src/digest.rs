@@ -6,7 +6,7 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::filter::{self, FilterHash};
-use crate::limits::MAX_QUERY_BLOCKS;
+use crate::limits::{MAX_FILTER_BYTES, MAX_QUERY_BLOCKS};
 
 /// The filter hashes of a block and of up to 15 of its ancestors, newest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,9 +37,13 @@ impl Excerpt {
     /// The filter's hash, if the annex commits to it for the block that is `depth` below its own.
     pub fn check(&self, annex: Annex, depth: u8) -> Option<FilterHash> {
         let hash = *self.digest.0.get(usize::from(depth))?;
-        let is_signed =
-            self.digest.0.len() <= MAX_QUERY_BLOCKS && self.digest.hash() == annex.digest;
-        (is_signed && filter::hash(&self.filter) == hash).then_some(hash)
+        let is_signed = || self.digest.hash() == annex.digest && filter::hash(&self.filter) == hash;
+        (!self.is_oversized() && is_signed()).then_some(hash)
+    }
+
+    /// Whether it is larger than any block could make it.
+    pub fn is_oversized(&self) -> bool {
+        self.digest.0.len() > MAX_QUERY_BLOCKS || self.filter.len() > MAX_FILTER_BYTES
     }
 }
 

@@ -14,9 +14,8 @@ use bitcoin::{BlockHash, OutPoint, VarInt};
 use kestrel_chain::{Bundle, Header, RawBlock, Tx, is_marked};
 use siphasher::sip::SipHasher24;
 
-use crate::limits::PROOF_REPLY_BYTES;
 use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, MANY};
-use crate::proofs::{Inclusion, Proofs};
+use crate::proofs::{Inclusion, Proofs, full_page_bytes};
 use crate::query::Answer;
 
 /// BIP158's parameters: one false match in 784,931, at about 21 bits an item.
@@ -253,7 +252,7 @@ impl Indexed {
         let (coinbase, mut proofs, mut bytes) = (self.bundle.coinbase(), Proofs::default(), 0);
         let all = (0..).zip(self.block.transactions()).skip(from as usize);
         for (position, tx) in all.filter(|(position, _)| positions.contains(position)) {
-            if bytes >= PROOF_REPLY_BYTES.max(coinbase.bytes().len()) {
+            if bytes >= full_page_bytes(coinbase.bytes()) {
                 return (proofs, Some(position));
             }
             let inclusion = include(position, tx);

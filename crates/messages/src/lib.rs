@@ -7,6 +7,7 @@ pub mod commitment;
 mod digest;
 mod ending;
 pub mod filter;
+mod filter_cache;
 pub mod limits;
 pub mod lookup;
 pub mod outspend;

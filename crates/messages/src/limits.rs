@@ -67,6 +67,8 @@ pub const MAX_QUERY_BLOCKS: usize = 16;
 pub const MAX_QUERY_OUTPUTS: usize = 64;
 /// Transactions in one submission: one and its unconfirmed ancestors.
 pub const MAX_PARCEL_TRANSACTIONS: usize = 25;
+/// No block's filter is larger. A block has under 25,000 items, which take at most 21.5 bits each.
+pub const MAX_FILTER_BYTES: usize = 70_000;
 /// A reply with filters stops growing at this size.
 pub const REPLY_BYTES: usize = 1_000_000;
 /// A reply with proofs stops growing at this size apart from the coinbase, or at the coinbase's if that is more.

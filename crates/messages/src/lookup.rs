@@ -116,6 +116,12 @@ impl Lookup {
         self.first.saturating_add(LEAST_LISTED_BLOCKS - 1)
     }
 
+    /// Whether `listing` goes on past the block at which [an honest one](Self::listing) is full.
+    pub fn is_overfilled_by(&self, listing: &Listing) -> bool {
+        let earlier = listing.hits.iter().filter(|hit| hit.height < listing.last.height);
+        listing.last.height > self.least_last() && earlier.count() > MAX_HITS
+    }
+
     /// Whether `listing` is an answer to this, and reaches height `goal` or is full.
     pub fn is_met_by(&self, listing: &Listing, goal: u32) -> bool {
         let heights = self.first..=listing.last.height;
@@ -188,6 +194,9 @@ mod tests {
         let mut listing = lookup.listing((0..27_000).map(hit).collect(), 9_000, block_at).unwrap();
         assert_eq!(listing.hits.len(), 3 * listing.last.height as usize);
         assert!(listing.last.height < 9_000 && lookup.is_met_by(&listing, 9_000));
+        assert!(!lookup.is_overfilled_by(&listing));
+        let longer = Listing { last: block_at(9_000).unwrap(), ..listing.clone() };
+        assert!(lookup.is_overfilled_by(&longer));
         listing.hits.truncate(MAX_HITS);
         assert!(!lookup.is_met_by(&listing, 9_000));
     }

@@ -1,8 +1,14 @@
 //! Some of a block's transactions with their Merkle branches, as a provider gives them to a wallet.
 
+use std::collections::BTreeSet;
+
 use kestrel_chain::{Header, Tx, is_included};
 use kestrel_ledger::SpendProof;
 use serde::{Deserialize, Serialize};
+
+use crate::filter::fingerprints;
+use crate::limits::PROOF_REPLY_BYTES;
+use crate::lookup::Fingerprint;
 
 /// The coinbase fixes the depth of the tree. A miner can make it nearly as large as a block, so it
 /// comes once for all the transactions.
@@ -29,7 +35,36 @@ impl Inclusion {
     }
 }
 
+/// A page of proofs takes no further transaction once it has this many bytes of them.
+pub(crate) fn full_page_bytes(coinbase: &[u8]) -> usize {
+    PROOF_REPLY_BYTES.max(coinbase.len())
+}
+
 impl Proofs {
+    /// Whether an honest provider could give these, and `next`, if it is `asked` for these sorted fingerprints
+    /// from position `from` on. That bounds a page's size, and makes each page move on.
+    pub fn is_page(&self, asked: &[Fingerprint], from: u32, next: Option<u32>) -> bool {
+        let (Some(coinbase), Some(last)) = (&self.coinbase, self.transactions.last()) else {
+            return *self == Self::default() && next.is_none();
+        };
+        let positions = self.transactions.iter().map(|it| it.position).chain(next);
+        let bytes: usize = self.transactions.iter().map(Inclusion::bytes).sum();
+        let (full, mut txids) = (full_page_bytes(&coinbase.tx), BTreeSet::new());
+        // A Merkle tree repeats its last transactions, so those have proofs at several positions.
+        let mut is_new_and_asked = |tx: Tx<'_>| {
+            txids.insert(tx.txid())
+                && fingerprints(tx).iter().any(|it| asked.binary_search(it).is_ok())
+        };
+        from <= self.transactions[0].position
+            && positions.is_sorted_by(|a, b| a < b)
+            && bytes - last.bytes() < full
+            && (next.is_none() || bytes >= full)
+            && self
+                .transactions
+                .iter()
+                .all(|it| Tx::parse(&it.tx).is_some_and(&mut is_new_and_asked))
+    }
+
     /// Each transaction, unless one of them is not in the block with this header.
     pub fn verify(&self, header: &Header) -> Option<Vec<(Tx<'_>, &Inclusion)>> {
         if self.transactions.is_empty() {

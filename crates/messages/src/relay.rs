@@ -6,17 +6,16 @@
 //! statement names the filter by a hash, so a peer can only withhold it. If the ledger has the block
 //! before the filter has come, the node asks its next peers, and at last the providers that signed it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use kestrel_chain::BlockId;
 
 use crate::addendum::Addenda;
-use crate::filter::FilterHash;
+use crate::filter_cache::FilterCache;
 use crate::limits::{
     MAX_QUERY_BLOCKS, RELAY_PATIENCE, RELAY_TRIES, RELAYED_BLOCKS, RELAYED_CALL_TIME,
-    RELAYED_FILTER_BYTES, SIGNER_PATIENCE,
+    SIGNER_PATIENCE,
 };
 use crate::query::{Answer, Query, Recipient, Request};
 use crate::{Annex, Digest, Excerpt, ProviderKey};
@@ -55,8 +54,9 @@ pub struct Relaying {
     /// By annex and depth. One that is over is kept too, which bounds the work that callers can cause.
     fetches: BTreeMap<(Annex, u8), Fetch>,
     digests: BTreeMap<Annex, Digest>,
-    /// Oldest first.
-    filters: VecDeque<(FilterHash, Bytes)>,
+    filters: FilterCache,
+    /// The providers that have sent an oversized filter. Their annexes no longer start a fetch.
+    liars: BTreeSet<ProviderKey>,
     addenda: Addenda,
     replies: Vec<Action>,
     last_request: u64,
@@ -104,20 +104,26 @@ impl Relaying {
     pub fn answer(&mut self, id: u64, answer: Option<Answer>) {
         self.addenda.answer(id, answer.as_ref());
         let ended = self.fetches.iter_mut().find_map(|(key, fetch)| {
-            fetch.asked.iter_mut().find_map(|(_, request)| request.take_if(|it| *it == id))?;
-            Some((*key, fetch))
+            let (from, request) = fetch.asked.iter_mut().find(|(_, it)| *it == Some(id))?;
+            *request = None;
+            Some((*key, *from, fetch))
         });
-        let (Some(((annex, depth), fetch)), Some(Answer::Excerpt(excerpt))) = (ended, answer)
+        let (Some(((annex, depth), from, fetch)), Some(Answer::Excerpt(excerpt))) = (ended, answer)
         else {
             return;
         };
+        if let Recipient::Provider(provider) = from
+            && excerpt.is_oversized()
+        {
+            self.liars.insert(provider);
+        }
         let Some(hash) = excerpt.check(annex, depth) else { return };
         let answer = || Some(Answer::Excerpt(excerpt.clone()));
         let callers = std::mem::take(&mut fetch.callers).into_iter();
         self.replies.extend(callers.map(|(call, _)| Action::Reply { call, answer: answer() }));
+        self.filters.keep(fetch.signers.first().copied().unwrap_or_default(), hash, excerpt.filter);
         (fetch.asked, fetch.signers, fetch.is_spent) = (Vec::new(), Vec::new(), true);
         self.digests.insert(annex, excerpt.digest);
-        self.keep(hash, excerpt.filter);
     }
 
     /// Whether some call has yet to be answered. If none has, a poll gives nothing.
@@ -141,8 +147,11 @@ impl Relaying {
         self.fetches.retain(|&(annex, depth), fetch| {
             let is_new = annex.block.height.saturating_add(RELAYED_BLOCKS) > situation.target;
             let signers = situation.signers_of(annex, self.last_request);
+            let mut is_of_liar = false;
             for signer in signers.chain(self.addenda.signers_of(annex)) {
-                if !fetch.is_spent && !fetch.signers.contains(&signer) {
+                if self.liars.contains(&signer) {
+                    is_of_liar = true;
+                } else if !fetch.is_spent && !fetch.signers.contains(&signer) {
                     fetch.signers.push(signer);
                 }
             }
@@ -156,7 +165,9 @@ impl Relaying {
             let next_try = fetch.next_try.filter(|at| *at > situation.now);
             fetch.next_try = (may_hedge && !fetch.is_spent)
                 .then(|| next_try.unwrap_or(situation.now + fetch.patience));
-            let is_over = !is_new || fetch.is_spent && !fetch.is_asking();
+            let is_over = !is_new
+                || fetch.is_spent && !fetch.is_asking()
+                || is_of_liar && fetch.signers.is_empty();
             let ended =
                 fetch.callers.extract_if(.., |(_, until)| is_over || *until <= situation.now);
             actions.extend(ended.map(|(call, _)| Action::Reply { call, answer: None }));
@@ -167,25 +178,10 @@ impl Relaying {
         actions
     }
 
-    fn filter(&self, hash: &FilterHash) -> Option<&Bytes> {
-        self.filters.iter().find(|(its, _)| its == hash).map(|(_, filter)| filter)
-    }
-
     fn held(&self, (annex, depth): (Annex, u8)) -> Option<Answer> {
         let digest = self.digests.get(&annex)?;
-        let filter = self.filter(digest.0.get(usize::from(depth))?)?.clone();
+        let filter = self.filters.get(digest.0.get(usize::from(depth))?)?.clone();
         Some(Answer::Excerpt(Excerpt { digest: digest.clone(), filter }))
-    }
-
-    fn keep(&mut self, hash: FilterHash, filter: Bytes) {
-        if filter.len() > RELAYED_FILTER_BYTES / 4 || self.filter(&hash).is_some() {
-            return;
-        }
-        self.filters.push_back((hash, filter));
-        let size = |(hash, filter): &(FilterHash, Bytes)| hash.len() + filter.len();
-        while self.filters.iter().map(size).sum::<usize>() > RELAYED_FILTER_BYTES {
-            self.filters.pop_front();
-        }
     }
 }
 
@@ -327,6 +323,18 @@ mod tests {
 
     fn served(count: usize) -> Vec<Option<Answer>> {
         vec![Some(Answer::Excerpt(excerpt(FILTER))); count]
+    }
+
+    #[test]
+    fn a_padded_filter_is_not_passed_on_and_its_signer_is_not_asked_again() {
+        static PADDED: [u8; 100_000] = [0; _];
+        let padded = Excerpt { digest: Digest(vec![filter::hash(&PADDED); 2]), ..excerpt(&PADDED) };
+        let annex = Annex { digest: padded.digest.hash(), ..annex(TIP) };
+        let mut node = Node { signed: vec![(SIGNER, annex)], ..Node::default() };
+        node.ask(annex, 0);
+        node.relaying.answer(node.requests[0].id, Some(Answer::Excerpt(padded)));
+        node.ask(annex, 1);
+        assert!(node.requests.len() == 1 && node.replies == [None, None]);
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub(crate) const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(1)..Durat
 /// How often a provider that lacks the block is asked, and the pause between.
 pub(crate) const LAGGARD_TRIES: u32 = 4;
 pub(crate) const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
+/// How long the figures wait for a stuck provider to show the blocks that it has.
+pub(crate) const LAGGARD_PATIENCE: Duration = Duration::from_secs(45);
 /// Setbacks after which a provider is asked nothing more until the ledger has caught up.
 pub(crate) const EARLY_TRIES: u32 = 2;
 /// How long one provider's search waits for filters, or for proofs, that another's is fetching.

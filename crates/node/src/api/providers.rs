@@ -121,6 +121,7 @@ mod tests {
                 up_to_date: false,
                 presence: Default::default(),
                 stuck_at: None,
+                signs_annex: true,
                 seems_dead: false,
                 heard_at: None,
                 tip: None,

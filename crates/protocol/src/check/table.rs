@@ -30,14 +30,16 @@ pub(crate) fn rows(roster: &Roster, now: Duration, target: &Chain) -> Vec<Provid
     let row = |(provider, watch): (ProviderId, &Watch)| {
         let tip = watch.latest.as_ref().map(|latest| latest.claim.block);
         let fork_height = watch.fork_height(target);
+        // A chain that meets none of the headers in memory may still share all the older blocks.
+        let shared_at_most = tip.map_or(0, |tip| tip.height.min(target.root_height()));
         ProviderReport {
             provider,
             standing: watch.standing,
             is_current: current.contains(provider),
             up_to_date: up_to_date.contains(provider),
             presence: watch.downtime.presence,
-            // One that is below all the headers that the node holds has no recent block either.
-            stuck_at: watch.downtime.is_stuck.then(|| fork_height.unwrap_or(0)),
+            stuck_at: watch.downtime.is_stuck.then(|| fork_height.unwrap_or(shared_at_most)),
+            signs_annex: watch.latest.as_ref().is_some_and(|latest| latest.claim.annex.is_some()),
             seems_dead: are_most_heard && !tip.is_some_and(is_recent),
             tip,
             replaying: watch.is_replaying(),

@@ -84,10 +84,10 @@ fn a_provider_that_is_too_far_behind_to_be_placed_is_stuck() {
     bench.reach(1..3, "b4501");
     bench.wait(60);
     assert_eq!(bench.shows(), Ok("b4501"));
-    assert!(matches!(bench.stuck_at()[..], [Some(_), None, None]));
+    assert_eq!(bench.stuck_at(), [Some(1), None, None]);
     bench.resume();
     bench.wait(60);
-    assert!(matches!(bench.stuck_at()[..], [Some(_), None, None]));
+    assert_eq!(bench.stuck_at(), [Some(1), None, None]);
 }
 
 #[test]

@@ -13,7 +13,8 @@ use super::{Context, Outcome, Setback, Shared};
 use crate::Step;
 use crate::filter::{self, FilterHash};
 use crate::limits::{
-    ANNEX_PATIENCE, FILTER_TURN, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS, SWARM_PATIENCE,
+    ANNEX_PATIENCE, FILTER_TURN, MAX_FILTER_BYTES, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS,
+    SWARM_PATIENCE,
 };
 use crate::lookup::Fingerprint;
 use crate::query::{Answer, Query};
@@ -24,7 +25,7 @@ pub(super) type Filters = BTreeMap<FilterHash, Vec<u8>>;
 pub(super) enum Call {
     Hashes(Vec<BlockId>),
     Filters(Vec<(BlockId, FilterHash)>),
-    Proofs { block: BlockId, fingerprints: Vec<Fingerprint>, replies: usize },
+    Proofs { block: BlockId, fingerprints: Vec<Fingerprint>, from: u32, replies: usize },
 }
 
 #[derive(Default)]
@@ -122,10 +123,13 @@ impl FilterSearch {
     fn begin(&mut self, context: &mut Context, needs_fee_rate: bool) -> Outcome {
         let (cursor, tip) = (context.cursor(), context.ledger.block());
         let is_near = tip.height.saturating_sub(cursor) as usize <= MAX_QUERY_BLOCKS;
-        let blocks = match is_near && context.is_wanted {
+        let mut blocks = match is_near && context.is_wanted {
             true => context.wallet.unsearched(context.ledger, &context.provider),
             false => Vec::new(),
         };
+        if let Some(stuck_at) = context.listed().stuck_at.filter(|&at| at > cursor) {
+            blocks.retain(|block| block.height <= stuck_at);
+        }
         let Some(&last) = blocks.last() else {
             (self.annex_due, self.swarm_due) = (None, None);
             if needs_fee_rate {
@@ -139,7 +143,8 @@ impl FilterSearch {
         let is_visiting = needs_fee_rate || listed.annex.is_none() && listed.heard_at.is_none();
         let progress = match by_annex(&blocks, context) {
             Some(progress) => progress,
-            None if is_visiting => Progress::Failed,
+            // Relays fetch addenda only for the tip.
+            None if is_visiting || last != tip => Progress::Failed,
             None if !has_stopped_signing(context)
                 && context.defers(&mut self.annex_due, ANNEX_PATIENCE) =>
             {
@@ -188,14 +193,23 @@ impl FilterSearch {
             }
             (Call::Hashes(_), Some(Answer::Pruned { first })) => context.pruned(first)?,
             (Call::Filters(claims), Some(Answer::Filters(filters)))
+                if filters.len() > claims.len()
+                    || filters.iter().any(|filter| filter.len() > MAX_FILTER_BYTES) =>
+            {
+                return Err(Setback::Lied);
+            }
+            (Call::Filters(claims), Some(Answer::Filters(filters)))
                 if are_claimed(&filters, &claims) =>
             {
                 context.shared.filters.extend(claims.into_iter().map(|it| it.1).zip(filters));
             }
             (
-                Call::Proofs { block, fingerprints, replies },
+                Call::Proofs { block, fingerprints, from, replies },
                 Some(Answer::Proofs { proofs, next, .. }),
             ) => {
+                if !proofs.is_page(&fingerprints, from, next) {
+                    return Err(Setback::Lied);
+                }
                 if !context.is_ready || context.ledger.contains(block) != Some(true) {
                     // The ledger has moved, and the block is searched again once it has settled.
                     return Ok(());
@@ -267,5 +281,5 @@ fn prove(
 ) {
     let (height, hash) = (block.height, Some(block.hash));
     let query = Query::Proofs { height, hash, fingerprints: fingerprints.clone(), from };
-    context.ask(query, Purpose::Filters(Call::Proofs { block, fingerprints, replies }));
+    context.ask(query, Purpose::Filters(Call::Proofs { block, fingerprints, from, replies }));
 }

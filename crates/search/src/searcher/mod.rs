@@ -8,6 +8,7 @@ mod addenda;
 mod calls;
 mod excerpts;
 mod filters;
+mod laggard;
 mod pages;
 mod pool;
 mod stand_in;
@@ -23,6 +24,7 @@ pub use self::calls::Calls;
 use self::calls::Purpose;
 use self::excerpts::Excerpts;
 use self::filters::{FilterSearch, Filters};
+use self::laggard::{Fork, Patience};
 use self::pages::{NEAR_BLOCKS, Pages};
 use self::pool::Pool;
 use self::stand_in::{Helper, Pace, StandIn};
@@ -37,6 +39,7 @@ use crate::query::{Answer, Query, Request};
 use crate::{Annex, Ledger, ProviderKey, Subject};
 
 /// What the driver knows of the node, at one instant.
+#[derive(Clone)]
 pub struct Situation {
     /// Elapsed time, like every time here.
     pub now: Duration,
@@ -67,9 +70,13 @@ pub struct Provider {
     pub annex: Option<Annex>,
     pub fee_rate: Option<u64>,
     pub commitment: Option<Commitment>,
-    /// The node has stopped waiting for it, as silent or far behind, and it has signed the target's
-    /// blocks only up to this height.
+    /// The node has stopped waiting for it, as silent or far behind, and it has signed none of the
+    /// target's blocks above this height.
     pub stuck_at: Option<u32>,
+    /// It offers wallets its data, though perhaps for a block that is too old to give an `annex`.
+    pub signs_annex: bool,
+    /// Its ledger, and so its index, trails the block that it has signed.
+    pub is_replaying: bool,
 }
 
 /// A driver calls [`Searcher::poll`] after each answer, whenever the ledger, its target or a provider changes, when
@@ -110,6 +117,10 @@ struct Lane {
     silent_since: Option<Duration>,
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
     probe: (Duration, u32),
+    fork: Fork,
+    patience: Patience,
+    /// It counts as blamed, and is asked nothing more.
+    has_lied: bool,
 }
 
 /// Why a lane starts again.
@@ -118,6 +129,8 @@ enum Setback {
     /// The provider may be a moment behind, or on a fork that is about to die.
     Lagging,
     Failed,
+    /// No honest provider sends such a reply, whatever its chain.
+    Lied,
 }
 
 type Outcome = Result<(), Setback>;
@@ -158,9 +171,9 @@ impl Searcher {
     ) -> Vec<Request> {
         let (now, is_ready) = (situation.now, ledger.is_synced() && wallet.is_at(ledger));
         self.follow_roster(situation);
+        let situation = &self.with_findings(situation);
         wallet.enrol(self.lanes.keys().copied().collect());
         self.shared.calls.begin_poll();
-        let witnesses = situation.witnesses();
         let goal = if is_ready { ledger.block().height } else { situation.target };
         let is_wanted = wallet.is_expecting()
             || goal.saturating_sub(wallet.progress().front()) >= IDLE_LAG_BLOCKS
@@ -196,6 +209,8 @@ impl Searcher {
                 }
             }
             misled.clear();
+            let mut witnesses = situation.witnesses();
+            witnesses.stuck.extend(self.awaited_laggards(wallet, situation, is_ready && is_wanted));
             self.conclude(wallet, situation, &witnesses);
             // A lane that has moved may have moved the front, and so let others go on.
             let cursors = self.lanes.keys().map(|provider| wallet.progress().cursor(provider));
@@ -228,6 +243,46 @@ impl Searcher {
             }
             lane.silent_since.take_if(|_| provider.heard_at.is_some());
         }
+    }
+
+    /// Adds what the lanes have learnt of their providers.
+    fn with_findings(&mut self, situation: &Situation) -> Situation {
+        let mut situation = situation.clone();
+        for provider in &mut situation.providers {
+            let lane = self.lanes.entry(provider.key).or_default();
+            provider.stuck_at = lane.fork.bound(provider.stuck_at);
+            provider.is_blamed |= lane.has_lied;
+        }
+        situation
+    }
+
+    /// The stuck providers that have blocks to show which are not yet whole, each with its last one.
+    fn awaited_laggards(
+        &mut self,
+        wallet: &dyn Subject,
+        situation: &Situation,
+        is_searching: bool,
+    ) -> Vec<(ProviderKey, u32)> {
+        let progress = wallet.progress();
+        let awaited = situation.providers.iter().filter_map(|provider| {
+            let patience = &mut self.lanes.get_mut(&provider.key)?.patience;
+            let cursor = progress.cursor(&provider.key);
+            let Some(last) = provider.stuck_at.filter(|&last| cursor < last) else {
+                *patience = Patience::default();
+                return None;
+            };
+            let has_news = progress.whole() < last && !progress.lacks_next(&provider.key);
+            (has_news && provider.can_be_searched()).then_some(())?;
+            if is_searching {
+                patience.run(situation.now, cursor);
+            }
+            patience.lasts(situation).then_some(())?;
+            if let Some(end) = patience.end(situation) {
+                self.shared.calls.wake_at(end);
+            }
+            Some((provider.key, last))
+        });
+        awaited.collect()
     }
 
     fn conclude(&mut self, wallet: &mut dyn Subject, situation: &Situation, witnesses: &Witnesses) {
@@ -269,7 +324,7 @@ impl Situation {
             self.providers.iter().filter(|it| !it.is_blamed && it.presence == Presence::Stuck);
         // One that signs no annex offers wallets no data, so it has only the search's own grace.
         let stuck = stuck
-            .filter(|it| it.annex.is_some())
+            .filter(|it| it.signs_annex)
             .filter_map(|it| Some((it.key, it.stuck_at?)))
             .collect();
         let (present, expected) = (keys(Presence::Present), keys(Presence::Expected));
@@ -292,6 +347,10 @@ impl Situation {
 impl Provider {
     fn is_witness(&self) -> bool {
         !self.is_blamed && self.presence != Presence::Lapsed
+    }
+
+    fn can_be_searched(&self) -> bool {
+        !self.is_blamed && self.heard_at.is_some() && self.signs_annex && !self.is_replaying
     }
 
     /// Whether it has long been of no use and has nothing more to show, so that it is not asked.
@@ -320,6 +379,9 @@ impl Lane {
 
     /// `is_misled` says that the provider has given proofs for a block that is not on the chain.
     fn run(&mut self, context: &mut Context, pace: &mut Pace, is_misled: bool) {
+        if self.has_lied {
+            return;
+        }
         let before = context.cursor();
         let outcome = if is_misled { Err(Setback::Lagging) } else { self.advance(context, pace) };
         if context.cursor() > before {
@@ -378,7 +440,7 @@ impl Lane {
         filters::prefetch(context);
         let was_idle = self.pages.is_idle(context);
         if self.filters.is_idle(context) {
-            self.pages.advance(context)?;
+            self.pages.advance(&mut self.fork, context)?;
         }
         if !self.pages.is_idle(context) {
             self.is_tried = true;
@@ -414,6 +476,10 @@ impl Lane {
         (self.pages, self.filters) = Default::default();
         context.drop_calls(|call| !call.is_stand_in());
         context.shared.pool.drop_unverified(&provider);
+        if matches!(setback, Setback::Lied) {
+            self.has_lied = true;
+            return context.shared.calls.wake_at(now);
+        }
         self.setbacks = self.setbacks.saturating_add(1);
         // A call may fail only because the catch-up fills the line, and that must cost no provider its say.
         if !context.is_ready || matches!(setback, Setback::Lagging) && self.setbacks < LAGGARD_TRIES

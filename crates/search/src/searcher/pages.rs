@@ -11,6 +11,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Header};
 
 use super::calls::Purpose;
+use super::laggard::Fork;
 use super::pool::Fetched;
 use super::{Context, Outcome, Setback};
 use crate::commitment::Proven;
@@ -36,6 +37,7 @@ pub(super) enum Call {
     Proofs {
         height: u32,
         fingerprints: Vec<Fingerprint>,
+        from: u32,
         replies: usize,
     },
     /// A hit of [`MANY`] has no exact count, so only the whole block shows that a helper left nothing out.
@@ -101,8 +103,8 @@ impl Pages {
         self.pages.iter().any(|page| page.hits.contains_key(&height))
     }
 
-    pub fn advance(&mut self, context: &mut Context) -> Outcome {
-        self.drop_outdated(context)?;
+    pub fn advance(&mut self, fork: &mut Fork, context: &mut Context) -> Outcome {
+        self.drop_outdated(fork, context)?;
         self.awaits_ledger &= !context.is_ready;
         while let Some(page) = self.pages.front_mut()
             && context.is_ready
@@ -111,16 +113,16 @@ impl Pages {
             && page.complete(context)
         {
             page.take_in(context)?;
-            self.drop_outdated(context)?;
+            self.drop_outdated(fork, context)?;
         }
         for page in self.pages.iter_mut().filter(|page| !page.was_whole && !self.awaits_ledger) {
             page.complete(context);
         }
-        self.extend(context);
+        self.extend(fork, context);
         Ok(())
     }
 
-    fn drop_outdated(&mut self, context: &mut Context) -> Outcome {
+    fn drop_outdated(&mut self, fork: &mut Fork, context: &mut Context) -> Outcome {
         let (is_helped, cursor) = (context.helper.is_some(), context.cursor());
         self.pages.retain(|page| page.last > cursor);
         let mut is_sound = self.pages.front().is_none_or(|page| page.first <= cursor + 1);
@@ -128,6 +130,12 @@ impl Pages {
         {
             match context.ledger.contains(*anchor) {
                 Some(true) => {}
+                Some(false) if !is_helped && Some(anchor.height) <= context.listed().stuck_at => {
+                    fork.parts_at(anchor.height);
+                    context.shared.calls.wake_at(context.situation.now);
+                    is_sound = false;
+                    break;
+                }
                 Some(false) => return Err(Setback::Lagging),
                 None => is_sound = false,
             }
@@ -146,7 +154,7 @@ impl Pages {
     }
 
     /// Asks for the next page, unless filters can cover the rest.
-    fn extend(&mut self, context: &mut Context) {
+    fn extend(&mut self, fork: &Fork, context: &mut Context) {
         let (end, tip) = (self.end(context), context.ledger.block().height);
         // Before the ledger is there, headers may still be coming, so the provider's tip sets the end.
         let (goal, limit, room) = match context.is_ready {
@@ -166,11 +174,12 @@ impl Pages {
             return context.shared.calls.wake_at(self.next_page_at);
         }
         context.shared.last_round = context.situation.now;
-        let last = end.saturating_add(LOOKUP_BLOCKS).min(limit);
+        // A stuck provider may be the only honest one, and its newest blocks may be of a dead fork.
+        let stuck_at = context.listed().stuck_at.filter(|&at| at > end);
+        let shared = stuck_at.map_or(u32::MAX, |at| fork.next_guess(end).unwrap_or(at));
+        let last = end.saturating_add(LOOKUP_BLOCKS).min(limit).min(shared);
         // A provider may lack the newest few blocks, and filters cover those.
         let goal = (goal - NEAR_BLOCKS).min(last);
-        // One that is far behind may be the only one with the older blocks.
-        let goal = context.listed().stuck_at.filter(|&at| at > end).map_or(goal, |at| at.min(goal));
         look_up((end + 1, last), goal, watched(last, context), context);
     }
 
@@ -197,10 +206,15 @@ impl Pages {
                 let (height, proofs) = (block.height, whole.all_proofs(&fingerprints));
                 let pages = self.pages.iter_mut().filter(|page| page.hits.contains_key(&height));
                 pages.for_each(|page| page.anchors.push(block));
-                let answer = Answer::Proofs { header: *whole.header(), proofs, next: None };
-                self.take(Call::Proofs { height, fingerprints, replies: 0 }, Some(answer), context)
+                if !self.keep((height, whole.header()), proofs, context)? {
+                    return Ok(());
+                }
+                self.note_proven(height, &fingerprints, context)
             }
             (Call::Lookup { lookup, asked, goal }, Some(Answer::Listing { listing, fee_rate })) => {
+                if lookup.is_overfilled_by(&listing) {
+                    return Err(Setback::Lied);
+                }
                 context.estimated(fee_rate);
                 if !lookup.is_met_by(&listing, goal) {
                     return Err(Setback::Lagging);
@@ -213,28 +227,41 @@ impl Pages {
                 context.pruned(first)
             }
             (
-                Call::Proofs { height, fingerprints, replies },
+                Call::Proofs { height, fingerprints, from, replies },
                 Some(Answer::Proofs { header, proofs, next }),
             ) => {
-                if !self.keep((height, &header), proofs, &fingerprints, context)? {
+                if !proofs.is_page(&fingerprints, from, next) {
+                    return Err(Setback::Lied);
+                }
+                if !self.keep((height, &header), proofs, context)? || !self.has_hit_at(height) {
                     return Ok(());
                 }
-                match (next, self.pages.iter_mut().find(|page| page.hits.contains_key(&height))) {
-                    (_, None) => {}
-                    (Some(_), _) if replies + 1 == MAX_PROOF_PAGES => return Err(Setback::Failed),
-                    (Some(from), _) => prove(height, fingerprints, from, replies + 1, context),
-                    (None, Some(page)) => {
-                        page.proven.extend(fingerprints.iter().map(|&it| (height, it)));
-                        let left = page.unexplained(height, context);
-                        // An index counts exactly what proofs show, so this hit was not in that block.
-                        if left.iter().any(|it| fingerprints.contains(it)) {
-                            return Err(Setback::Lagging);
-                        }
-                    }
+                match next {
+                    None => return self.note_proven(height, &fingerprints, context),
+                    Some(_) if replies + 1 == MAX_PROOF_PAGES => return Err(Setback::Failed),
+                    Some(from) => prove(height, fingerprints, from, replies + 1, context),
                 }
                 Ok(())
             }
             _ => Err(Setback::Failed),
+        }
+    }
+
+    /// Notes that the pool has all of the provider's proofs for these hits.
+    fn note_proven(
+        &mut self,
+        height: u32,
+        fingerprints: &[Fingerprint],
+        context: &Context,
+    ) -> Outcome {
+        let Some(page) = self.pages.iter_mut().find(|page| page.hits.contains_key(&height)) else {
+            return Ok(());
+        };
+        page.proven.extend(fingerprints.iter().map(|&it| (height, it)));
+        // An index counts exactly what proofs show, so a hit that is left was not in that block.
+        match page.unexplained(height, context).iter().any(|it| fingerprints.contains(it)) {
+            true => Err(Setback::Lagging),
+            false => Ok(()),
         }
     }
 
@@ -243,10 +270,9 @@ impl Pages {
         &mut self,
         block: (u32, &Header),
         proofs: Proofs,
-        asked: &[Fingerprint],
         context: &mut Context,
     ) -> Result<bool, Setback> {
-        let reply = Fetched::read(context.respondent(), block, proofs, asked, context.wallet);
+        let reply = Fetched::read(context.respondent(), block, proofs, context.wallet);
         let reply = reply.ok_or(Setback::Failed)?;
         let is_kept = context.shared.pool.add(reply, context.ledger, !context.is_ready);
         self.awaits_ledger |= !is_kept;
@@ -408,7 +434,7 @@ fn prove(
     context: &mut Context,
 ) {
     let query = Query::Proofs { height, hash: None, fingerprints: fingerprints.clone(), from };
-    ask(query, Call::Proofs { height, fingerprints, replies }, context);
+    ask(query, Call::Proofs { height, fingerprints, from, replies }, context);
 }
 
 fn ask(query: Query, call: Call, context: &mut Context) {

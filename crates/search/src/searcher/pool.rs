@@ -3,7 +3,7 @@
 //! All lanes share them, so each is fetched from one provider only. One that comes before the ledger
 //! has reached its block is *unverified*: it serves only to ask the next questions early.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Script, Txid};
 use kestrel_chain::{BlockId, Header, Tx};
@@ -40,27 +40,34 @@ struct Proven {
 }
 
 impl Fetched {
-    /// None unless every proof holds for `header`, and has one of the fingerprints that were `asked`.
+    /// None unless every proof holds for `header`.
     pub fn read(
         provider: ProviderKey,
         (height, header): (u32, &Header),
         proofs: Proofs,
-        asked: &[Fingerprint],
         wallet: &dyn Subject,
     ) -> Option<Self> {
         let read = |(tx, _): (Tx<'_>, &Inclusion)| {
             let (txid, fingerprints) = (tx.txid(), fingerprints(tx));
             let claims =
                 Vec::from_iter(tx.outputs().map(|(_, to)| wallet.claim(Script::from_bytes(to))));
-            fingerprints.iter().find(|it| asked.binary_search(it).is_ok())?;
             let own = (0..).zip(&claims).filter(|(_, claim)| claim.is_some());
             let spend = |(vout, _)| fingerprint(&spend_item(false, &OutPoint::new(txid, vout)));
             let pays_ring = claims.contains(&Some(Claim::Ring));
-            Some(Proven { txid, fingerprints, spends: own.map(spend).collect(), pays_ring })
+            Proven { txid, fingerprints, spends: own.map(spend).collect(), pays_ring }
         };
-        let transactions = proofs.verify(header)?.into_iter().map(read).collect::<Option<_>>()?;
+        let transactions = proofs.verify(header)?.into_iter().map(read).collect();
         let block = BlockId { height, hash: header.block_hash() };
         Some(Self { provider, block, is_verified: false, proofs, transactions })
+    }
+
+    /// Leaves out what `other` has of the same block.
+    fn subtract(&mut self, other: &Self) {
+        let held = BTreeSet::from_iter(other.transactions.iter().map(|it| it.txid));
+        let all = self.transactions.drain(..).zip(self.proofs.transactions.drain(..));
+        (self.transactions, self.proofs.transactions) =
+            all.filter(|(it, _)| !held.contains(&it.txid)).unzip();
+        self.proofs.coinbase.take_if(|_| other.proofs.coinbase.is_some());
     }
 
     fn unverified_bytes(&self, provider: &ProviderKey) -> usize {
@@ -73,7 +80,12 @@ impl Pool {
     /// come `early`, and while its provider has not sent too many such.
     pub fn add(&mut self, mut reply: Fetched, ledger: &dyn Ledger, early: bool) -> bool {
         reply.is_verified = ledger.contains(reply.block) == Some(true);
-        if !reply.is_verified {
+        if reply.is_verified {
+            // However often providers are asked, the pool holds no more than the block does.
+            let (block, held) = (reply.block, self.blocks.get(&reply.block.height));
+            let held = held.into_iter().flatten().filter(|it| it.is_verified && it.block == block);
+            held.for_each(|it| reply.subtract(it));
+        } else {
             let replies = self.blocks.values().flatten().chain([&reply]);
             let bytes: usize = replies.map(|it| it.unverified_bytes(&reply.provider)).sum();
             if !early || bytes > MAX_UNVERIFIED_BYTES {

@@ -12,6 +12,7 @@ use kestrel_chain::BlockId;
 use kestrel_poll::Presence;
 
 use super::calls::Purpose;
+use super::laggard::Fork;
 use super::pages::{NEAR_BLOCKS, Pages, watched};
 use super::{Context, Outcome, Provider, Setback, Situation, doubled};
 use crate::ProviderKey;
@@ -254,7 +255,7 @@ impl Job {
         self.commitment = self.commitment.or(context.listed().commitment.filter(covers));
         let Some(commitment) = self.commitment else { return Ok(false) };
         context.helper = Some(Helper { key, commitment });
-        self.pages.advance(context)?;
+        self.pages.advance(&mut Fork::default(), context)?;
         self.pass(before, context.cursor(), |it| it.commitment == Some(commitment), context);
         self.commitment.take_if(|_| self.pages.is_idle(context));
         Ok(self.commitment.is_some())

@@ -155,6 +155,11 @@ impl Line {
         Self { providers: providers.into_iter().collect(), ..Self::default() }
     }
 
+    /// Starts the search of another wallet, on a node that knows its providers as before.
+    pub fn begin_anew(&mut self) {
+        (self.searcher, self.answers) = Default::default();
+    }
+
     pub fn count(&self, pick: impl Fn(&Query) -> bool) -> usize {
         self.providers.iter().flat_map(|it| &it.asked).filter(|query| pick(query)).count()
     }
@@ -213,6 +218,8 @@ impl Line {
             commitment: it.commitment,
             seems_dead: it.seems_dead,
             stuck_at: it.stuck_at,
+            signs_annex: it.annex.is_some(),
+            is_replaying: false,
         };
         let situation = Situation {
             now: self.now,

@@ -42,6 +42,8 @@ impl Outlook<'_> {
                         .and_then(|it| it.index)
                         .map(|(first, last, hash)| Commitment { first, last, hash }),
                     stuck_at: report.stuck_at,
+                    signs_annex: report.signs_annex || annex.is_some(),
+                    is_replaying: report.replaying,
                 }
             };
         let Frontier { target, fork_height, .. } = *self.frontier;

@@ -2,7 +2,10 @@
 
 mod forks;
 mod hidden;
+mod laggards;
+mod oversized;
 mod pruned;
+mod shorter_forks;
 mod totals;
 mod unhelpful;
 
