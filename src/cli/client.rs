@@ -38,6 +38,13 @@ impl ApiError {
         self.body["code"] == code
     }
 
+    /// Whether an order that got this reply may have been placed all the same.
+    pub fn may_hide_order(&self) -> bool {
+        let is_refusal = self.body["code"].is_string() && self.status != 500;
+        !is_refusal
+            || ["stopping", "in_progress", "outcome_unknown"].iter().any(|it| self.has_code(it))
+    }
+
     fn message(&self) -> String {
         let field = |name| self.body.get(name).and_then(Value::as_str);
         match (field("message"), field("state"), field("reason")) {
@@ -93,9 +100,17 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        self.once_awake(|| {
-            self.decode(self.authorised(self.agent.post(self.url(path))).send_json(body))
-        })
+        self.preview(path, None, body)
+    }
+
+    /// Posts a dry run, with its order's idempotency key if that has one.
+    pub fn preview<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        key: Option<&str>,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        self.once_awake(|| self.order(path, key, body))
     }
 
     /// Repeats a call that was refused by a node that had just started or woken, if that syncs in a moment.
@@ -190,6 +205,21 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_clear_refusal_rules_out_that_an_order_was_placed() {
+        for (status, code, may_hide) in [
+            (503, Some("stopping"), true),
+            (409, Some("in_progress"), true),
+            (507, Some("outcome_unknown"), true),
+            (502, None, true),
+            (503, Some("unsynced"), false),
+            (507, Some("storage"), false),
+        ] {
+            let reply = ApiError { status, body: serde_json::json!({ "code": code }) };
+            assert_eq!(reply.may_hide_order(), may_hide, "{code:?}");
+        }
+    }
 
     #[test]
     fn there_is_no_client_for_an_address_beyond_loopback() {

@@ -6,7 +6,7 @@ use kestrel_wallet::Asset;
 use kestrel_wallet::api::{Ladder, Preview, Rung, Rungs, Units};
 
 use super::market::Settings;
-use super::order::{Consent, key_line, show_placed, warnings};
+use super::order::{Consent, show_placed, warnings};
 use super::text;
 use crate::cli::Context;
 
@@ -38,10 +38,11 @@ pub struct Args {
 impl Args {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         let (mut ladder, consent, client) = (self.ladder()?, &self.consent, context.client()?);
-        let preview = client.post::<Preview>(PATH, &Ladder { dry_run: true, ..ladder.clone() });
+        let preview =
+            consent.preview::<Preview>(&client, PATH, &Ladder { dry_run: true, ..ladder.clone() });
         let describe = |preview: &Preview| describe(&ladder.quotes) + &warnings(&preview.advice);
         if consent.dry_run {
-            return context.show(&preview?, |preview| describe(preview) + &key_line(preview.key));
+            return consent.show(context, &preview?, |preview| (describe(preview), preview.key));
         }
         let agreed = consent.review(preview, describe, |preview| &preview.advice)?;
         let key = agreed.as_ref().and_then(|preview| preview.key);

@@ -6,7 +6,7 @@ use kestrel_wallet::api::Units;
 use kestrel_wallet::{Asset, utc};
 
 use super::market::{Deal, Live, require_unlocked};
-use super::order::{Consent, key_line, show_placed, unit_price, unlocked, warnings};
+use super::order::{Consent, show_placed, unit_price, unlocked, warnings};
 use super::text;
 use crate::cli::Context;
 
@@ -32,10 +32,11 @@ pub fn run(
         ..Order::default()
     };
     let (client, path) = (context.client()?, format!("/v1/market/{}", deal.verb()));
-    let preview = client.post::<Traded>(&path, &Order { dry_run: true, ..order.clone() });
+    let preview =
+        consent.preview::<Traded>(&client, &path, &Order { dry_run: true, ..order.clone() });
     let describe = |preview: &Traded| describe(&deal, preview);
     if consent.dry_run {
-        return context.show(&preview?, |preview| describe(preview) + &key_line(preview.key));
+        return consent.show(context, &preview?, |preview| (describe(preview), preview.key));
     }
     if is_live {
         require_unlocked(&client)?;

@@ -3,11 +3,11 @@
 
 use anyhow::{Context as _, bail, ensure};
 use kestrel_market::api::{Fill, Order, Quote, RowKind, Side, Traded};
+use kestrel_wallet::Asset;
 use kestrel_wallet::api::{Activity, Advice, Info, Preview, Requote, Units};
 use kestrel_wallet::limits::OFFER_SECONDS;
-use kestrel_wallet::{Asset, PreviewKey};
 
-use super::order::{Consent, key_line, show_placed, unit_price, unlocked, warnings};
+use super::order::{Consent, show_placed, unit_price, unlocked, warnings};
 use super::text;
 use crate::cli::{Client, Context};
 
@@ -103,10 +103,14 @@ impl Change {
             ..Requote::default()
         };
         let (client, path) = (context.client()?, format!("/v1/market/quotes/{id}/change"));
-        let preview = client.post::<Preview>(&path, &Requote { dry_run: true, ..change.clone() });
+        let preview = consent.preview::<Preview>(
+            &client,
+            &path,
+            &Requote { dry_run: true, ..change.clone() },
+        );
         let describe = |preview: &Preview| describe_quote(preview, "");
         if consent.dry_run {
-            return context.show(&preview?, |preview| describe(preview) + &key_line(preview.key));
+            return consent.show(context, &preview?, |preview| (describe(preview), preview.key));
         }
         let agreed = consent.review(preview, describe, |preview| &preview.advice)?;
         let key = agreed.as_ref().and_then(|preview| preview.key);
@@ -142,7 +146,6 @@ struct QuotePreview<'a> {
     quote: &'a Quote,
     #[serde(flatten)]
     advice: &'a Advice,
-    key: Option<PreviewKey>,
 }
 
 /// A trade, with its amounts read.
@@ -179,10 +182,10 @@ impl Deal {
             dry_run: true,
             ..Order::default()
         };
-        let preview = client.post::<Traded>(&path, &order);
+        let preview = consent.preview::<Traded>(&client, &path, &order);
         let describe = |preview: &Traded| self.describe(preview, "Preview");
         if consent.dry_run {
-            return context.show(&preview?, |preview| describe(preview) + &key_line(preview.key));
+            return consent.show(context, &preview?, |preview| (describe(preview), preview.key));
         }
         let mut key = None;
         if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
@@ -217,12 +220,13 @@ impl Deal {
         let describe =
             |preview: &Preview| describe_quote(preview, &format!(", for {minutes} minutes"));
         let (client, path) = (context.client()?, "/v1/market/quotes");
-        let preview = client.post::<Preview>(path, &Quote { dry_run: true, ..quote.clone() });
+        let preview =
+            consent.preview::<Preview>(&client, path, &Quote { dry_run: true, ..quote.clone() });
         if consent.dry_run {
             let preview = preview?;
             quote.fee_budget = preview.fee_budget;
-            let shown = QuotePreview { quote: &quote, advice: &preview.advice, key: preview.key };
-            return context.show(&shown, |_| describe(&preview) + &key_line(preview.key));
+            let shown = QuotePreview { quote: &quote, advice: &preview.advice };
+            return consent.show(context, &shown, |_| (describe(&preview), preview.key));
         }
         require_unlocked(&client)?;
         let mut key = None;

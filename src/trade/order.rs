@@ -18,6 +18,7 @@ const UNLOCK_S: u32 = 60;
 const ORDER_TIME: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("unasked").args(["yes", "dry_run"]).multiple(true))]
 pub struct Consent {
     /// Base units for a virtual byte [default: the providers' estimate]
     #[arg(long, value_name = "RATE", value_parser = kestrel_wallet::typed::fee_rate)]
@@ -29,7 +30,7 @@ pub struct Consent {
     #[arg(long, short)]
     pub yes: bool,
     /// An idempotency key: running the command again with it does nothing more. The key that --dry-run prints also holds in every other copy of the wallet
-    #[arg(long, value_name = "TEXT", requires = "yes", value_parser = parse::idempotency_key)]
+    #[arg(long, value_name = "TEXT", requires = "unasked", value_parser = parse::idempotency_key)]
     pub key: Option<String>,
 }
 
@@ -43,9 +44,9 @@ impl Consent {
     ) -> anyhow::Result<()> {
         let client = context.client()?;
         let mut options = Options { fee_rate: self.fee_rate, dry_run: true, ..Options::default() };
-        let preview = client.post::<Preview>(path, &body(options.clone()));
+        let preview = self.preview::<Preview>(&client, path, &body(options.clone()));
         if self.dry_run {
-            return context.show(&preview?, |preview| describe(preview) + &key_line(preview.key));
+            return self.show(context, &preview?, |preview| (describe(preview), preview.key));
         }
         // An order with a key keeps to no preview, but `--yes` agrees to what it stops all the same.
         options.agreed.stops = preview.as_ref().map_or(Vec::new(), |it| it.agreed.stops.clone());
@@ -65,6 +66,30 @@ impl Consent {
         Ok(())
     }
 
+    /// Posts a dry run with the trader's key, so that it shows an order which that key has placed.
+    pub fn preview<P: DeserializeOwned>(
+        &self,
+        client: &Client,
+        path: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<P> {
+        client.preview(path, self.key.as_deref(), body)
+    }
+
+    /// Prints a dry run, of which `read` gives the text and the key. The trader's own key goes first.
+    pub fn show<P: Serialize>(
+        &self,
+        context: &Context,
+        preview: &P,
+        read: impl FnOnce(&P) -> (String, Option<PreviewKey>),
+    ) -> anyhow::Result<()> {
+        let (text, previewed) = read(preview);
+        let key = self.key.clone().or(previewed.map(String::from));
+        let last_line = |key| format!("To place this at most once: --yes --key {key}\n");
+        let shown = kestrel_node::api::with_key(preview, key.as_deref());
+        context.show(&shown, |_| text + &key.map(last_line).unwrap_or_default())
+    }
+
     /// Posts an order with the trader's key, or else with the one from its preview.
     pub fn order<T: DeserializeOwned>(
         &self,
@@ -73,7 +98,7 @@ impl Consent {
         previewed: Option<PreviewKey>,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        let advice = match (&self.key, previewed.filter(PreviewKey::names_coin)) {
+        let advice = match (&self.key, previewed) {
             (Some(_), _) => "repeat it with the same --key".into(),
             (None, Some(key)) => {
                 format!("see `kestrel history`, or repeat it with --yes --key {key}")
@@ -94,14 +119,14 @@ impl Consent {
         {
             return self.order(client, path, None, body);
         }
-        match error.is::<ApiError>() && !is_refusal(&error, &Error::InDoubt(String::new())) {
-            true => Err(error),
-            false => Err(error.context(format!("the order may have been placed, so {advice}"))),
+        match error.downcast_ref().is_none_or(ApiError::may_hide_order) {
+            false => Err(error),
+            true => Err(error.context(format!("the order may have been placed, so {advice}"))),
         }
     }
 
     /// Shows a preview, and gives it back once the trader has agreed. An order with a key may be a
-    /// repeat, whose preview is of a second order that won't be placed. It gets only the warnings.
+    /// repeat, which no preview must hold up. It gets only the warnings.
     pub fn review<P>(
         &self,
         preview: anyhow::Result<P>,
@@ -181,11 +206,6 @@ fn describe(preview: &Preview) -> String {
     ]);
     let (payees, warnings) = (text::payees(&preview.payees), warnings(&preview.advice));
     format!("Preview, checked at {}\n{payees}{lines}{warnings}", text::block(preview.block))
-}
-
-/// The last line of a dry run.
-pub fn key_line(key: Option<PreviewKey>) -> String {
-    key.map_or(String::new(), |key| format!("To place this at most once: --yes --key {key}\n"))
 }
 
 pub fn unit_price(advice: &Advice) -> Option<String> {

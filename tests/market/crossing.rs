@@ -47,26 +47,67 @@ fn a_listing_that_crosses_the_book_is_refused_unless_its_trader_allows_that() {
 }
 
 #[test]
-fn an_unheard_book_stops_a_quote_and_delays_an_offer() {
+fn an_unheard_book_stops_a_listing_unless_it_may_cross() {
+    let floor = Floor::new();
+    let [seller] = floor.traders(["seller"]);
+    seller.miss_book_during(|| {
+        for line in ["sell 100 --for 0.0018 --live", "sell 100 --for 0.003"] {
+            assert_refused(&seller, line, "has not heard the book");
+        }
+        let refusal = seller.text("sell 100 --for 0.003 --rest --yes").unwrap_err();
+        assert!(refusal.contains("has not heard the book"), "{refusal}");
+        let allowed = "sell 100 --for 0.003 --allow-crossing --yes";
+        assert!(seller.run::<Activity>(allowed).offer.unwrap().text.is_some());
+        let quote: Activity = seller.run(&format!("{allowed} --live --fee-budget 0"));
+        assert!(quote.live.is_some());
+    });
+}
+
+#[test]
+fn providers_show_the_book_that_peers_withhold() {
     let floor = Floor::new();
     let [seller, bidder] = floor.traders(["seller", "bidder"]);
-    std::thread::scope(|scope| {
-        let mut sale = None;
-        seller.miss_news_during(|| {
-            assert_refused(&seller, "sell 100 --for 0.0018 --live", "has not heard the book");
-            let item: Activity = seller.run("sell 100 --for 0.003 --yes");
-            assert!(item.offer.unwrap().text.is_some());
-            let allowed = "sell 100 --for 0.003 --allow-crossing --yes";
-            assert!(seller.run::<Activity>(allowed).offer.unwrap().text.is_some());
-            let quote: Activity = seller.run(&format!("{allowed} --live --fee-budget 0"));
-            assert!(quote.live.is_some());
-
-            bidder.run::<Activity>("buy 100 --for 0.002 --live --fee-budget 0 --yes");
-            let cheap = json!({"tokens": "100", "price": "180000"});
-            sale = Some(scope.spawn(|| seller.post::<Value>("/v1/wallet/sell", cheap)));
-            // This is longer than any other order waits for the book.
-            std::thread::sleep(std::time::Duration::from_secs(4));
-        });
-        assert_eq!(sale.unwrap().join().unwrap()["code"], "crossed");
+    seller.miss_news_during(|| {
+        bidder.run::<Activity>("buy 100 --for 0.002 --live --fee-budget 0 --yes");
+        floor.await_listings(1);
+        let cheap = json!({"tokens": "100", "price": "180000"});
+        assert_eq!(seller.post::<Value>("/v1/wallet/sell", cheap)["code"], "crossed");
+        let item: Activity = seller.run("sell 100 --for 0.003 --yes");
+        assert!(item.offer.unwrap().text.is_some());
     });
+}
+
+#[test]
+fn quotes_that_are_resumed_together_are_compared_with_each_other() {
+    let floor = Floor::new();
+    let [mut trader] = floor.traders(["trader"]);
+    for line in ["buy 100 --for 0.003", "sell 100 --for 0.002"] {
+        trader.run::<Activity>(&format!("{line} --live --fee-budget 0 --allow-crossing --yes"));
+    }
+    trader.stop();
+    trader.start();
+    assert!(trader.text("offer resume").unwrap_err().contains("your own"));
+}
+
+#[test]
+fn bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken() {
+    let floor = Floor::new();
+    let [seller, buyer, maker] = floor.traders(["seller", "buyer", "maker"]);
+    seller.run::<Activity>("sell 300 --for 0.003 --yes");
+    floor.mine(1);
+    for trader in [&buyer, &maker] {
+        trader.expect_book(&[(300, 300_000)], &[]);
+    }
+    let ladder = "offer ladder --buy 100 0.002 --buy 100 0.0019 --buy 100 0.0018 --fee-budget 0";
+    let bid = "buy 100 --for 0.01 --live --fee-budget 0";
+    for line in [ladder, bid] {
+        assert_refused(&maker, line, "over an ask");
+    }
+    assert!(maker.text("offer ladder --buy 100 0.002 --dry-run").unwrap().contains("over an ask"));
+
+    buyer.run::<Value>("buy 300 --for 0.003 --yes");
+    maker.expect_book(&[], &[]);
+    for line in [ladder, bid, "buy 300 --for 0.004 --live --fee-budget 0"] {
+        maker.run::<Value>(&format!("{line} --yes"));
+    }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kestrel_basechain::Order;
 use kestrel_market::api::Book;
+use kestrel_market::message::{Note, decode};
 use kestrel_node::{Clock, Hooks, Node, SystemClock};
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
 use kestrel_store::MemoryDisk;
@@ -45,6 +46,8 @@ pub struct Trader<'a> {
 #[derive(Default)]
 struct Laptop {
     is_asleep: AtomicBool,
+    /// It then misses the best rows that providers give too.
+    misses_book: AtomicBool,
     sleeps: AtomicU32,
 }
 
@@ -69,6 +72,12 @@ impl Tap for Deaf {
         if let Input::Received { message: Message::Tell { service: Service::Market, .. }, .. } =
             input
             && self.3.is_asleep.load(Ordering::SeqCst)
+        {
+            return;
+        }
+        if let Input::Received { message: Message::Answer { body: Some(body), .. }, .. } = &input
+            && self.3.misses_book.load(Ordering::SeqCst)
+            && let Some(Note::Best { .. }) = decode(body)
         {
             return;
         }
@@ -175,6 +184,14 @@ impl Floor {
         });
     }
 
+    /// Waits until the provider's book has this many listings.
+    pub fn await_listings(&self, count: usize) {
+        eventually(|| {
+            let held = self.provider.lock().unwrap().as_ref().unwrap().market().listings();
+            (held == count).then_some(()).ok_or(format!("the provider has {held} listings"))
+        });
+    }
+
     pub fn await_mempool(&self, count: usize) {
         eventually(|| {
             let pending: Vec<Value> =
@@ -216,6 +233,12 @@ impl Trader<'_> {
         self.laptop.is_asleep.store(true, Ordering::SeqCst);
         events();
         self.laptop.is_asleep.store(false, Ordering::SeqCst);
+    }
+
+    pub fn miss_book_during(&self, events: impl FnOnce()) {
+        self.laptop.misses_book.store(true, Ordering::SeqCst);
+        self.miss_news_during(events);
+        self.laptop.misses_book.store(false, Ordering::SeqCst);
     }
 
     pub fn sleep_during(&self, events: impl FnOnce()) {
@@ -264,12 +287,22 @@ impl Trader<'_> {
     }
 
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: Value) -> T {
+        self.post_with_key(path, None, body)
+    }
+
+    pub fn post_with_key<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        key: Option<&str>,
+        body: Value,
+    ) -> T {
         let token = format!("Bearer {}", kestrel_node::folder::read_token(&self.folder()).unwrap());
         let address = kestrel_node::folder::read_address(&self.folder()).unwrap();
         let agent = ureq::Agent::from(
             ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build(),
         );
         let request = agent.post(format!("http://{address}{path}")).header("authorization", token);
+        let request = key.into_iter().fold(request, |it, key| it.header("idempotency-key", key));
         request.send_json(body).unwrap().body_mut().read_json().unwrap()
     }
 

@@ -7,6 +7,7 @@ mod bench;
 mod crossing;
 mod floor;
 mod guards;
+mod kinds;
 mod ladder;
 mod limits;
 mod making;

@@ -202,9 +202,9 @@ pub struct Tranche {
 
 impl Order {
     /// What makes a repeat with the same key the same order. Wallets keep its hash for good, so it
-    /// must never change.
+    /// must never change. A dry run has that of its order.
     pub fn identity(&self) -> impl Serialize {
-        (self.tokens, self.limit, &self.row, self.fee_rate, self.dry_run)
+        (self.tokens, self.limit, &self.row, self.fee_rate, false)
     }
 }
 
@@ -234,8 +234,9 @@ pub struct Traded {
     #[serde(default)]
     pub agreed: Vec<Tranche>,
     /// In a dry run, the `Idempotency-Key` to send with the order. All copies of the wallet together then
-    /// trade no more than `tokens`.
+    /// trade no more than `tokens`. A dry run that came with a key gives that back.
     #[schema(value_type = Option<String>)]
+    #[serde(default, deserialize_with = "kestrel_wallet::api::unless_bare")]
     pub key: Option<kestrel_wallet::PreviewKey>,
     /// In a dry run of a limit order, what it would leave in the book.
     #[serde(default)]
@@ -300,6 +301,7 @@ impl Traded {
         limit: Units,
         fee_rate: f64,
         fills: Vec<Fill>,
+        order: Option<Activity>,
         skipped: Vec<String>,
     ) -> Self {
         let done =
@@ -318,10 +320,13 @@ impl Traded {
         let mut warnings =
             Vec::from_iter(fills.iter().any(is_planned_live).then(|| warning.into()));
         if undecided > Units(0) {
+            let advice = match order {
+                Some(_) => "The limit order makes up for it if it fails, so do not order it again.",
+                None => "Order it again only once the history shows it as cancelled or conflicted.",
+            };
+            let tokens = undecided.named(Asset::TOKEN);
             warnings.push(format!(
-                "The swap for {} is undecided, and may still go through. Order it again only once \
-                 the history shows it as cancelled or conflicted.",
-                undecided.named(Asset::TOKEN)
+                "The swap for {tokens} is undecided, and may still go through. {advice}"
             ));
         }
         let tokens = Units(done().map(|fill| fill.tokens.0).sum());
@@ -341,10 +346,16 @@ impl Traded {
             agreed,
             key: None,
             rest: None,
-            order: None,
+            order,
             skipped,
             advice,
         }
+    }
+
+    /// A warning if the fees are a large part of the price, either of the swaps or of the rest.
+    pub fn fee_warning(&self) -> Option<String> {
+        let parts = [self.price.zip(self.fee), self.rest.map(|rest| (rest.price, rest.fee))];
+        parts.into_iter().flatten().find_map(|(price, fee)| crate::fee_warning(price, fee))
     }
 }
 
@@ -394,11 +405,11 @@ impl Quote {
 
     /// As [`Order::identity`].
     pub fn identity(&self) -> impl Serialize {
-        (self.first_identity(), self.least_fee_rate, self.fee_budget)
+        (self.identity_without_fees(), self.least_fee_rate, self.fee_budget)
     }
 
-    /// What release 7457b59 and earlier ones saved with a key.
-    pub fn first_identity(&self) -> impl Serialize {
+    /// What is saved with a preview's key, and what release 7457b59 and earlier ones saved with any.
+    pub fn identity_without_fees(&self) -> impl Serialize {
         (self.side, self.tokens, self.price, self.least, self.seconds)
     }
 
@@ -482,7 +493,7 @@ mod tests {
         let order = Order { tokens, limit: Some(price), max_fee: Some(price), ..Order::default() };
         assert_eq!(encode(&order.identity())[1..], *b"\x013\x01\x0270\0\0\0");
         let quote = Quote { seconds: Some(9), ..Quote::new(Side::Sell, tokens, price) };
-        assert_eq!(encode(&quote.first_identity())[1..], *b"\x01\x013\x0270\0\x01\x09");
+        assert_eq!(encode(&quote.identity_without_fees())[1..], *b"\x01\x013\x0270\0\x01\x09");
         assert_eq!(encode(&quote.identity())[1..], *b"\x01\x013\x0270\0\x01\x09\0\0");
         let change = kestrel_wallet::api::Requote { price, fills: Some(2), ..Default::default() };
         assert_eq!(encode(&change.identity())[1..], *b"\x0270\0\0\0\0\0\0\0");

@@ -451,14 +451,17 @@ impl Book {
         }
     }
 
-    /// Shows the quote that a maker has named in place of the one in `fill`, until a newer sheet comes.
-    pub(crate) fn amend(&mut self, fill: &Fill, quote: Quote, now: Duration) {
+    /// Shows what a maker has named in place of the quote in `fill`, if anything, until a newer sheet comes.
+    pub(crate) fn amend(&mut self, fill: &Fill, quote: Option<Quote>, now: Duration) {
         if let Some(held) = self.unrenewed(fill)
             && let Some(mut stall) = held.stall().cloned()
         {
             let age = now.saturating_sub(held.received).as_secs() as u32;
-            stall.quotes.retain(|it| it.id != quote.id && Some(it.id) != fill.row.quote);
-            stall.quotes.push(Quote { seconds: quote.seconds.saturating_add(age), ..quote });
+            let replaced = [fill.row.quote, quote.map(|quote| quote.id)];
+            stall.quotes.retain(|it| !replaced.contains(&Some(it.id)));
+            stall
+                .quotes
+                .extend(quote.map(|it| Quote { seconds: it.seconds.saturating_add(age), ..it }));
             held.amended = Some(stall.into());
             self.version += 1;
         }

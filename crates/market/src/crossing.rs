@@ -1,16 +1,18 @@
 //! Keeps a trader from listing at a price that the other side of the book already beats.
 //!
 //! Nothing matches listings with each other. So whoever takes both sides of a crossed book keeps the
-//! difference, at the cost of the trader who listed last.
+//! difference, at the cost of the trader who listed last. What counts is therefore the book that others
+//! can trade on, and not the rows that this node's own orders would try.
 
 use std::time::Duration;
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{Outcome, Preview, Units};
-use kestrel_wallet::{Asset, Error, LadderPlan, Side, Terms, Wallet};
+use kestrel_wallet::api::{Advice, Preview, Units};
+use kestrel_wallet::{Asset, Error, Relisting, Side, Terms, Wallet};
 
 use crate::limits::{BEST_LISTINGS, LIVE_VBYTES};
-use crate::{Gossip, RowId, coins_each};
+use crate::row::{best_first, better};
+use crate::{Gossip, Row, coins_each};
 
 const UNKNOWN: &str = "The node has not heard the book yet, and can't compare your price with it.";
 
@@ -33,38 +35,82 @@ struct Level {
 }
 
 impl Level {
-    /// The base coin that listing on `terms` gives away, for the tokens that this row would trade.
-    fn loss(&self, terms: Terms) -> u64 {
-        let tokens =
-            if self.least <= terms.tokens { self.most.min(terms.tokens) } else { Tokens::ZERO };
-        self.rate.part(tokens).price.abs_diff(terms.part(tokens).price)
+    fn is_crossed_by(&self, terms: Terms) -> bool {
+        self.rate.side != terms.side
+            && self.rate.price > 0
+            && better(self.rate, terms.mirrored()).is_lt()
+    }
+
+    /// Those of `listings` that cross it, with the best for a taker first.
+    fn crossers<'a>(&self, listings: impl Iterator<Item = &'a Terms>) -> Vec<Terms> {
+        let mut crossers = Vec::from_iter(listings.copied().filter(|it| self.is_crossed_by(*it)));
+        crossers.sort_by(|a, b| better(*a, *b));
+        crossers
+    }
+
+    /// The base coin that a trader keeps who takes this row, and as much of `listings` as it matches.
+    fn loss<'a>(&self, listings: impl Iterator<Item = &'a Terms>) -> u64 {
+        let (mut tokens, mut price) = (Tokens::ZERO, 0_u64);
+        for terms in self.crossers(listings) {
+            let part = terms.part(terms.tokens.min(Tokens(self.most.0 - tokens.0)));
+            (tokens.0, price) = (tokens.0 + part.tokens.0, price.saturating_add(part.price));
+        }
+        match self.rate.side {
+            // A larger lot must be bought whole, which the bids may more than pay for.
+            Side::Sell => price.saturating_sub(self.rate.part(tokens.max(self.least)).price),
+            Side::Buy if tokens < self.least => 0,
+            Side::Buy => self.rate.part(tokens).price.saturating_sub(price),
+        }
     }
 }
 
+/// A listing on `terms` that crosses a row.
 struct Crossing {
-    text: String,
-    /// Whether the loss is more than a swap's fee. A crumb at a fine price must not block a listing.
-    is_costly: bool,
+    terms: Terms,
+    level: Level,
+    loss: u64,
+}
+
+impl std::fmt::Display for Crossing {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { terms, level, loss } = *self;
+        let each = |terms: Terms| coins_each(terms.price as f64 / terms.tokens.0 as f64);
+        let (deal, way, row) = match (terms.side, level.is_own) {
+            (Side::Sell, false) => ("selling", "under", "a bid"),
+            (Side::Sell, true) => ("selling", "under", "your own bid"),
+            (Side::Buy, false) => ("buying", "over", "an ask"),
+            (Side::Buy, true) => ("buying", "over", "your own ask"),
+        };
+        write!(f, "{deal} at {} coin per KST is {way} {row} of {}", each(terms), each(level.rate))?;
+        let sum = Units::from(loss).named(Asset::COIN);
+        match (loss, level.is_own) {
+            (0, _) => Ok(()),
+            (_, true) => write!(f, ", so anyone could take both and keep {sum}"),
+            (_, false) => {
+                write!(f, ", and {deal} at once would leave you {sum} more before the fee")
+            }
+        }
+    }
 }
 
 impl BestRows {
     pub fn read(gossip: &Gossip, now: Duration) -> Self {
-        Self::among(gossip, now, |_| true)
+        Self::corrected(gossip, now, Some)
     }
 
-    pub(crate) fn among(gossip: &Gossip, now: Duration, counts: impl Fn(RowId) -> bool) -> Self {
+    /// The same for a caller that knows more of some rows than the book does.
+    pub(crate) fn corrected<'a>(
+        gossip: &'a Gossip,
+        now: Duration,
+        correct: impl Fn(Row<'a>) -> Option<Row<'a>>,
+    ) -> Self {
         let side = |side| {
-            let rows = gossip
-                .book()
-                .sorted_rows(side, now)
-                .into_iter()
-                .filter(|row| !row.is_own && counts(row.id));
-            rows.take(BEST_LISTINGS).map(|row| Level {
-                rate: row.rate,
-                least: row.least,
-                most: row.most,
-                is_own: false,
-            })
+            let rows = gossip.book().public_rows(side, now);
+            let open = rows.filter(|row| !row.is_own && !gossip.vetting.hides(row));
+            let mut rows = Vec::from_iter(open.filter_map(&correct));
+            rows.sort_unstable_by(best_first);
+            let best = rows.into_iter().take(BEST_LISTINGS);
+            best.map(|Row { rate, least, most, .. }| Level { rate, least, most, is_own: false })
         };
         let levels = side(Side::Sell).chain(side(Side::Buy)).collect();
         Self { levels, is_known: gossip.knows_best(1, now), is_heard: gossip.has_heard_book() }
@@ -73,100 +119,59 @@ impl BestRows {
     /// No other trader's rows, so that a price is compared with the wallet's own listings alone.
     pub(crate) const NONE: Self = Self { levels: Vec::new(), is_known: true, is_heard: true };
 
+    /// For an order that has heard of every row within its limit, if only from providers.
+    pub(crate) fn known(self) -> Self {
+        Self { is_known: true, is_heard: true, ..self }
+    }
+
     pub fn is_heard(&self) -> bool {
         self.is_heard
     }
 
-    /// Refuses a quote on `terms` that would give away more than a swap's fee, or that may do so unseen.
-    pub fn check(&self, wallet: &Wallet, terms: Terms) -> Result<(), Error> {
-        self.check_offer(wallet, terms)?;
-        self.is_heard.then_some(()).ok_or(Error::BookUnknown)
+    /// Whether a new bid crosses an ask, which may be an offer that is already taken.
+    pub fn has_ask_under(&self, listed: &Relisting) -> bool {
+        let mut asks = self.levels.iter().filter(|level| level.rate.side == Side::Sell);
+        asks.any(|ask| listed.added.iter().any(|&bid| ask.is_crossed_by(bid)))
     }
 
-    /// The same for a new ladder, which may not cross itself either.
-    pub fn check_ladder(&self, wallet: &Wallet, plan: &LadderPlan) -> Result<(), Error> {
-        let crossings = plan
-            .advancing
-            .iter()
-            .filter_map(|&terms| self.crossing_beside(wallet, &plan.listed, terms));
-        match { crossings }.find(|crossing| crossing.is_costly) {
-            Some(crossing) => Err(Error::Crossed(crossing.text)),
-            None if self.is_heard || plan.advancing.is_empty() => Ok(()),
-            None => Err(Error::BookUnknown),
+    /// Refuses new listings that would give away more than a swap's fee, or that may do so unseen. A
+    /// crumb at a fine price must not block them.
+    pub fn check(&self, wallet: &Wallet, listed: &Relisting) -> Result<(), Error> {
+        let fee = wallet.fee_rate(None)?.saturating_mul(LIVE_VBYTES) / 1000;
+        match self.worst(&listed.added, &[&listed.kept[..], &listed.eased].concat()) {
+            Some(crossing) if crossing.loss > fee => Err(Error::Crossed(crossing.to_string())),
+            _ if self.is_heard || listed.added.is_empty() => Ok(()),
+            _ => Err(Error::BookUnknown),
         }
     }
 
-    /// Adds to a ladder's preview what [`BestRows::check_ladder`] would say.
-    pub fn advise_on_ladder(&self, wallet: &Wallet, plan: &LadderPlan, preview: &mut Preview) {
-        let Err(refusal) = self.check_ladder(wallet, plan) else { return };
-        preview.crosses = true;
-        preview.advice.warn(match refusal {
-            Error::Crossed(text) => format!("Check the price: {text}."),
-            _ => UNKNOWN.into(),
-        });
+    /// Tells a preview whether [`BestRows::check`] would refuse it, and of any smaller crossing.
+    pub fn advise(&self, wallet: &Wallet, listed: &Relisting, preview: &mut Preview) {
+        preview.crosses = self.check(wallet, listed).is_err();
+        self.warn(listed, &mut preview.advice);
     }
 
-    /// As [`BestRows::check`], by the rows at hand. An offer can be sold as text, so peers that withhold the book must not stop it.
-    pub fn check_offer(&self, wallet: &Wallet, terms: Terms) -> Result<(), Error> {
-        let costly = self.crossing(wallet, terms).filter(|crossing| crossing.is_costly);
-        costly.map_or(Ok(()), |crossing| Err(Error::Crossed(crossing.text)))
-    }
-
-    /// Adds to the preview of a listing what [`BestRows::check`] would say, and any smaller crossing.
-    pub fn advise(&self, wallet: &Wallet, mut preview: Preview) -> Outcome {
-        let side = if preview.tokens.0 > 0 { Side::Buy } else { Side::Sell };
-        let terms = Terms::new(side, Units(preview.tokens.0.abs()), Units(preview.coin.0.abs()));
-        if !self.is_known {
-            preview.advice.warn(UNKNOWN.into());
-            // Only an offer has a transaction.
-            preview.crosses = !self.is_heard && preview.psbt.is_none();
+    pub(crate) fn warn(&self, listed: &Relisting, advice: &mut Advice) {
+        let priced = [&listed.added[..], &listed.eased].concat();
+        if !self.is_known && !priced.is_empty() {
+            advice.warn(UNKNOWN.into());
         }
-        if let Some(crossing) = terms.ok().and_then(|terms| self.crossing(wallet, terms)) {
-            preview.advice.warn(format!("Check the price: {}.", crossing.text));
-            preview.crosses |= crossing.is_costly;
+        if let Some(crossing) = self.worst(&priced, &listed.kept) {
+            advice.warn(format!("Check the price: {crossing}."));
         }
-        Outcome::Preview(preview)
     }
 
-    fn crossing(&self, wallet: &Wallet, terms: Terms) -> Option<Crossing> {
-        self.crossing_beside(wallet, &wallet.listed_terms(), terms)
-    }
-
-    fn crossing_beside(&self, wallet: &Wallet, own: &[Terms], terms: Terms) -> Option<Crossing> {
+    /// The row to which the `new` listings together give away most, alone or on top of the `old` ones.
+    fn worst(&self, new: &[Terms], old: &[Terms]) -> Option<Crossing> {
+        let all = || old.iter().chain(new);
         // The book may not have the wallet's own listings yet, or may still have their old prices.
-        let own = own.iter().map(|&rate| Level {
-            rate,
-            least: Tokens(1),
-            most: rate.tokens,
-            is_own: true,
+        let own =
+            all().map(|&rate| Level { rate, least: Tokens(1), most: rate.tokens, is_own: true });
+        let crossings = self.levels.iter().copied().chain(own).filter_map(|level| {
+            let terms = *level.crossers(new.iter()).first()?;
+            let added = level.loss(all()).saturating_sub(level.loss(old.iter()));
+            Some(Crossing { terms, level, loss: added.max(level.loss(new.iter())) })
         });
-        let is_crossed = |level: &Level| {
-            level.rate.side != terms.side
-                && level.rate.price > 0
-                && level.rate.cmp_for_taker(terms.mirrored()).is_lt()
-        };
-        let crossed = self.levels.iter().copied().chain(own).filter(is_crossed);
-        let level = crossed.rev().max_by_key(|level| level.loss(terms))?;
-
-        let each = |terms: Terms| coins_each(terms.price as f64 / terms.tokens.0 as f64);
-        let (deal, way, row) = match (terms.side, level.is_own) {
-            (Side::Sell, false) => ("selling", "under", "a bid"),
-            (Side::Sell, true) => ("selling", "under", "your own bid"),
-            (Side::Buy, false) => ("buying", "over", "an ask"),
-            (Side::Buy, true) => ("buying", "over", "your own ask"),
-        };
-        let loss = level.loss(terms);
-        let sum = Units::from(loss).named(Asset::COIN);
-        let effect = match (loss, level.is_own) {
-            (0, _) => String::new(),
-            (_, true) => format!(", so anyone could take both and keep {sum}"),
-            (_, false) => format!(", and {deal} at once would leave you {sum} more before the fee"),
-        };
-        let (ours, theirs) = (each(terms), each(level.rate));
-        let fee = wallet.fee_rate(None).unwrap_or(0).saturating_mul(LIVE_VBYTES) / 1000;
-        Some(Crossing {
-            text: format!("{deal} at {ours} coin per KST is {way} {row} of {theirs}{effect}"),
-            is_costly: loss > fee,
-        })
+        crossings.rev().max_by_key(|crossing| crossing.loss)
     }
 }

@@ -26,6 +26,8 @@ pub enum Switched {
     Expect { caller: u64, offer: Offer },
     /// A provider replies with [`Gossip::taken_offers`](crate::Gossip::taken_offers), and any other node refuses.
     Taken { caller: u64, salt: u64 },
+    /// A provider replies with [`Gossip::providers_best`](crate::Gossip::providers_best), and any other node refuses.
+    Best { caller: u64 },
 }
 
 /// A peer has one slot, so the table is no larger than the node's connections.
@@ -74,6 +76,7 @@ impl Switchboard {
             (Some(Call::Taken(salt)), _) => {
                 self.outputs.push_back(Switched::Taken { caller, salt })
             }
+            (Some(Call::Best), _) => self.outputs.push_back(Switched::Best { caller }),
             _ => self.refuse([caller]),
         }
     }

@@ -227,8 +227,10 @@ pub const BOND_CHECK_AFTER: Duration = ms(1_000);
 /// A maker answers this many requests at once, and then one in each interval.
 pub(crate) const REQUEST_BURST: u32 = 200;
 pub(crate) const REQUEST_INTERVAL: Duration = ms(8);
-/// Swaps that one order may make.
+/// Swaps that a market order may make.
 pub const MAX_FILLS: usize = 8;
+/// Swaps that a limit order makes before it replies. They form one chain, which must then wait for a block.
+pub(crate) const MAX_LIMIT_FILLS: usize = 20;
 /// The usual sizes of the two kinds of swap, for comparing rows with their fees.
 pub(crate) const STANDING_VBYTES: u64 = 290;
 pub(crate) const LIVE_VBYTES: u64 = 350;

@@ -83,6 +83,8 @@ pub enum Call {
     Expect(Offer),
     /// Trader to provider, with a salt for the fingerprints in its answer, which is [`TakenOffers`].
     Taken(u64),
+    /// Trader to provider, if no peer shows it the book. The answer is a [`Note::Best`].
+    Best,
 }
 
 /// The offers in a provider's book that it leaves out of its shortlists.

@@ -106,6 +106,14 @@ impl Book {
         self.shown().flat_map(|held| held.rows(side, now)).collect()
     }
 
+    /// The same as other traders have them. They still call a maker that this node hides, whereas an
+    /// offer is hidden because it is taken.
+    pub(crate) fn public_rows(&self, side: Side, now: Duration) -> impl Iterator<Item = Row<'_>> {
+        let sheets = self.all().filter(|held| held.stall().is_some());
+        let offers = self.shown().filter(|held| held.stall().is_none());
+        sheets.chain(offers).flat_map(move |held| held.rows(side, now))
+    }
+
     /// The id that a row has now. A quote gets another when its maker lists on another stake.
     pub(crate) fn present_id(&self, row: RowId) -> RowId {
         let maker = self.kept(&row.outpoint).and_then(|held| held.maker);
@@ -160,11 +168,14 @@ impl Book {
     /// The same, with the best rate for a taker first.
     pub fn sorted_rows(&self, side: Side, now: Duration) -> Vec<Row<'_>> {
         let mut rows = self.rows(side, now);
-        rows.sort_unstable_by(|a, b| {
-            better(a.rate, b.rate).then(b.most.cmp(&a.most)).then(a.id.cmp(&b.id))
-        });
+        rows.sort_unstable_by(best_first);
         rows
     }
+}
+
+/// The order of one side's rows.
+pub(crate) fn best_first(a: &Row<'_>, b: &Row<'_>) -> Ordering {
+    better(a.rate, b.rate).then(b.most.cmp(&a.most)).then(a.id.cmp(&b.id))
 }
 
 /// Less if a taker would prefer `a`. Both are as their makers see them, on one side.

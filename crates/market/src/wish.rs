@@ -32,6 +32,7 @@ pub struct Wish {
     usual_fee_rate: u64,
     left: Tokens,
     fills: usize,
+    most_fills: usize,
     /// The worst rate of those, as its maker sees it.
     worst: Option<Terms>,
     tried: BTreeSet<RowId>,
@@ -78,6 +79,7 @@ impl Wish {
         let only = order.row.as_deref().map(str::parse).transpose()?;
         let fee_rate = wallet.fee_rate(order.fee_rate)?;
         wallet.ready_to_sign(ledger)?;
+        wallet.check_has_keys()?;
         if !order.dry_run {
             wallet.check_unlocked()?;
         }
@@ -93,6 +95,7 @@ impl Wish {
             usual_fee_rate: wallet.usual_least_fee_rate(),
             left,
             fills: 0,
+            most_fills: MAX_FILLS,
             worst: None,
             tried: BTreeSet::new(),
             passed: BTreeSet::new(),
@@ -116,22 +119,18 @@ impl Wish {
         reach: Reach,
         place: impl Fn(&Row<'_>) -> Option<u64>,
     ) -> Vec<Fill> {
-        let is_new = |id: RowId| !self.tried.contains(&id) && !self.passed.contains(&id.outpoint);
-        let listed = rows.into_iter().filter(|row| is_new(row.id));
+        let listed = rows.into_iter().filter(|row| self.is_new(row.id));
         let rows = listed.chain(self.changed.iter().map(|(id, stall)| changed_row(*id, stall)));
         let rows: Vec<_> = rows.filter(|row| self.fit(row, self.left).is_some()).collect();
         let fits: Vec<_> =
             rows.iter().filter_map(|row| Some((*row, self.agreed_fit(row)?))).collect();
         let has_worse = fits.len() < rows.len();
-        let wants = |row: &Row<'_>| {
-            row.id.quote.map(|_| row.least_fee_rate().unwrap_or(self.usual_fee_rate))
-        };
         let (cheap, dear): (Vec<_>, Vec<_>) =
-            fits.into_iter().partition(|(row, _)| wants(row) <= Some(self.fee_rate));
+            fits.into_iter().partition(|(row, _)| self.fee_rate_for(row) <= Some(self.fee_rate));
         let best = cheap.iter().min_by(|a, b| better(self.with_fee(&a.1), self.with_fee(&b.1)));
         let missed =
             dear.iter().filter(|it| best.is_none_or(|best| better(it.1.0, best.1.0).is_lt()));
-        let wanted = missed.filter_map(|(row, _)| wants(row));
+        let wanted = missed.filter_map(|(row, _)| self.fee_rate_for(row));
         self.wanted_fee_rate = wanted.chain(self.wanted_fee_rate).min();
         self.has_worsened = best.is_none() && (self.has_worsened || has_worse);
         let Some(best) = best else { return Vec::new() };
@@ -151,16 +150,50 @@ impl Wish {
         drawn.sort_by_cached_key(|(row, _)| place(row));
         drawn.truncate(DRAWN_ROWS);
         drawn.extend(drawn.is_empty().then_some(best));
-        let fills = Vec::from_iter(drawn.into_iter().map(|(row, (terms, _))| {
-            let source = match row.source {
-                Source::Standing(offer) => Source::Standing(offer.clone()),
-                Source::Live(stall) => Source::Live(stall.clone()),
-            };
-            Fill { row: row.id, terms: terms.mirrored(), source }
-        }));
+        let fills = Vec::from_iter(drawn.into_iter().map(|(row, (terms, _))| row.fill(*terms)));
         self.tried.insert(fills[0].row);
         self.changed.retain(|(id, _)| *id != fills[0].row);
         fills
+    }
+
+    /// The least fee rate that a live row's maker wants.
+    fn fee_rate_for(&self, row: &Row<'_>) -> Option<u64> {
+        row.id.quote.map(|_| row.least_fee_rate().unwrap_or(self.usual_fee_rate))
+    }
+
+    /// Takes another of the drawn offers than the `first`, which thus remains to be tried.
+    pub(crate) fn substitute(&mut self, first: &Fill, chosen: &Fill) {
+        self.tried.remove(&first.row);
+        self.tried.insert(chosen.row);
+    }
+
+    pub(crate) fn with_most_fills(self, most_fills: usize) -> Self {
+        Self { most_fills, ..self }
+    }
+
+    pub(crate) fn most_fills(&self) -> usize {
+        self.most_fills
+    }
+
+    pub(crate) fn is_filled(&self) -> bool {
+        self.left == Tokens::ZERO
+    }
+
+    /// The fills that the untried rows would give if swaps and time were unlimited, with their likely fees.
+    pub(crate) fn further(&self, book: &Book, now: Duration) -> Vec<(Fill, u64)> {
+        let mut wish = self.clone().with_most_fills(usize::MAX);
+        let mut rows = book.sorted_rows(self.side.opposite(), now);
+        rows.retain(|row| self.is_new(row.id) && self.fee_rate_for(row) <= Some(self.fee_rate));
+        let take = |row: &Row<'_>| {
+            let (terms, fee) = wish.fit(row, wish.left)?;
+            wish.left.0 -= terms.tokens.0;
+            Some((row.fill(terms), fee))
+        };
+        rows.iter().filter_map(take).collect()
+    }
+
+    fn is_new(&self, row: RowId) -> bool {
+        !self.tried.contains(&row) && !self.passed.contains(&row.outpoint)
     }
 
     /// Lets the order try a row again.
@@ -183,14 +216,14 @@ impl Wish {
 
     /// The tokens that it still wants, if it is a purchase from whichever rows are best.
     pub(crate) fn open_purchase(&self) -> Option<Tokens> {
-        let goes_on = self.left > Tokens::ZERO && self.fills < MAX_FILLS;
+        let goes_on = self.left > Tokens::ZERO && self.fills < self.most_fills;
         (goes_on && self.side == Side::Buy && self.only.is_none()).then_some(self.left)
     }
 
     /// Whether a row that the node has yet to hear of could be a better choice than `fill`.
     pub fn may_be_beaten(&self, fill: Option<&Fill>, known: Coverage) -> bool {
         let rate = match known {
-            _ if self.left == Tokens::ZERO || self.fills == MAX_FILLS => return false,
+            _ if self.left == Tokens::ZERO || self.fills == self.most_fills => return false,
             Coverage::Whole => return false,
             _ if self.only.is_some() => return fill.is_none() && self.tried.is_empty(),
             Coverage::Unknown => return true,
@@ -256,7 +289,7 @@ impl Wish {
     /// The maker's terms for as much of the row as is `wanted`, and the fee.
     fn fit(&self, row: &Row<'_>, wanted: Tokens) -> Option<(Terms, u64)> {
         let terms = row.rate.part(row.most.min(wanted));
-        let fits = self.fills < MAX_FILLS
+        let fits = self.fills < self.most_fills
             && row.least <= wanted
             && !row.is_own
             && terms.price > 0
@@ -298,6 +331,15 @@ fn changed_row(id: RowId, stall: &Stall) -> Row<'_> {
 }
 
 impl Row<'_> {
+    /// A swap on `terms`, which are as the maker sees them.
+    fn fill(&self, terms: Terms) -> Fill {
+        let source = match self.source {
+            Source::Standing(offer) => Source::Standing(offer.clone()),
+            Source::Live(stall) => Source::Live(stall.clone()),
+        };
+        Fill { row: self.id, terms: terms.mirrored(), source }
+    }
+
     /// What its maker wants takers to pay, in base units for 1,000 virtual bytes.
     pub(crate) fn least_fee_rate(&self) -> Option<u64> {
         let Source::Live(stall) = self.source else { return None };

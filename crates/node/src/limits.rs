@@ -203,9 +203,6 @@ pub const UNREAD_BUNDLE_BYTES: usize = 16 << 20;
 /// Items in a page of the history unless told, and at most.
 pub const HISTORY_PAGE: usize = 100;
 pub const LONGEST_HISTORY_PAGE: usize = 10_000;
-/// A new offer waits this long for any peer to show the book, and looks this often.
-pub const OFFER_BOOK_WAIT: Duration = Duration::from_secs(15);
-pub const OFFER_BOOK_POLL: Duration = Duration::from_millis(250);
 /// An order waits this long at most for a provider's new statement, should the node stay synced without one.
 pub const HEARING_TIMEOUT: Duration = Duration::from_secs(30);
 /// The largest request to restore a backup. Its text is then longer than any that a journal takes.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use serde::Serialize;
 
-use crate::api::Outcome;
+use crate::api::Activity;
 use crate::coverage::Gap;
 use crate::error::items;
 use crate::limits::MAX_KEY_BYTES;
@@ -93,7 +93,7 @@ impl Wallet {
         key: Option<&str>,
         request: &impl Serialize,
         make: impl FnOnce(&mut Self) -> Result<u64, Error>,
-    ) -> Result<Outcome, Error> {
+    ) -> Result<Activity, Error> {
         if PreviewKey::binding_of(key).is_some() {
             return Err(Error::KeyReused);
         }
@@ -101,7 +101,7 @@ impl Wallet {
             Some(id) => id,
             None => make(self).inspect(|&id| self.remember(key, request, id))?,
         };
-        self.activity(id).map(Outcome::Placed)
+        self.activity(id)
     }
 
     /// The item that this file has for an idempotency key.

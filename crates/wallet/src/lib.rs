@@ -113,7 +113,7 @@ pub use outside::{Paid, Returned, Review, read_psbts};
 pub use postings::{Quota, QuoteSession};
 pub use preview_key::{PreviewKey, RunId};
 pub use provenance::Releases;
-pub use quote::{LadderPlan, Posting, Quote};
+pub use quote::{LadderPlan, Posting, Quote, Relisting};
 pub use reading::Bookmark;
 pub use rehearsal::{Cost, Intent};
 pub use seed::{Seed, Vault};

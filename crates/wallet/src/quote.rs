@@ -6,12 +6,14 @@
 
 mod ladder;
 mod pauses;
+mod relisting;
 mod session;
 
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
 pub use self::ladder::LadderPlan;
+pub use self::relisting::Relisting;
 use crate::api::{Advice, LiveQuote, Preview, Requote, Units};
 use crate::check::Net;
 use crate::coins::{Coins, Funds, Line};
@@ -88,6 +90,11 @@ impl Wallet {
         Ok(quote)
     }
 
+    /// Refuses a watch-only wallet. A preview needs no passphrase, but must refuse what its order would.
+    pub fn check_has_keys(&self) -> Result<(), Error> {
+        self.custody.vault().map(drop)
+    }
+
     fn post(&mut self, quote: u64, settings: Settings) {
         self.record(Record::Posted { quote, settings });
         self.postings.session.active.insert(quote);
@@ -156,50 +163,6 @@ impl Wallet {
         })
     }
 
-    /// What a change would newly put on the book. That is nothing if it moves an active quote's price
-    /// away from takers, since refusing it would leave a worse price standing.
-    pub fn listed_by_change(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        id: u64,
-        change: &Requote,
-    ) -> Result<Option<Terms>, Error> {
-        let (quote, Settings { quoted: Quoted { rate, .. }, quota, .. }) =
-            self.plan_requote(ledger, time, id, change)?;
-        let posted = self.posted(quote)?;
-        Ok((!self.retreats(quote, rate)).then(|| rate.part(self.tally(posted, quota).left())))
-    }
-
-    /// Whether a new `rate` would move a listed quote away from takers.
-    fn retreats(&self, quote: u64, rate: Terms) -> bool {
-        self.postings.get(quote).is_some_and(|posted| {
-            self.is_active(quote)
-                && self.is_negotiating(posted.item)
-                && rate.cmp_for_taker(posted.settings.quoted.rate).is_gt()
-        })
-    }
-
-    /// What is left of the wallet's active quotes and its standing offers.
-    pub fn listed_terms(&self) -> Vec<Terms> {
-        self.listed_terms_without(|_| false)
-    }
-
-    fn listed_terms_without(&self, is_left_out: impl Fn(u64) -> bool) -> Vec<Terms> {
-        let active =
-            self.negotiating().filter(|(quote, _)| self.is_active(*quote) && !is_left_out(*quote));
-        let quotes = active.map(|(_, posted @ Posted { settings, .. })| {
-            settings.quoted.rate.part(self.tally(posted, settings.quota).left())
-        });
-        let offers = self.open_offers().into_iter().chain(self.coming_offers());
-        let offers = offers.map(|offer| Terms {
-            side: Side::Sell,
-            tokens: offer.tokens,
-            price: offer.price,
-        });
-        quotes.chain(offers).collect()
-    }
-
     /// What the changed quote would do if all that is left of it were taken.
     pub fn preview_requote(
         &mut self,
@@ -259,6 +222,7 @@ impl Wallet {
         posting: &Posting,
     ) -> Result<Settings, Error> {
         let (settings, terms) = (self.settings_of(time, posting)?, posting.terms);
+        self.check_has_keys()?;
         self.check_funds(ledger, terms)?;
         self.check_place(time)?;
         if self.stake(None).is_none() && self.plan_stake(settings.fee_budget).is_none() {

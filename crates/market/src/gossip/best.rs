@@ -17,7 +17,7 @@ use crate::limits::{
     LISTING_INTERVAL,
 };
 use crate::listing::Flaw;
-use crate::message::Note;
+use crate::message::{Note, encode};
 use crate::{Coverage, Listing};
 
 const SIDES: [Side; 2] = [Side::Sell, Side::Buy];
@@ -32,12 +32,22 @@ pub(super) struct Best {
     unread: Vec<(PeerId, Vec<Listing>)>,
     /// The rates at which the carriers that have the whole book stopped, on each side.
     cuts: BTreeMap<PeerId, [Option<Terms>; 2]>,
+    /// Whether a provider has given its rows, in place of carriers that gave none.
+    has_providers_rows: bool,
 }
 
 impl Best {
     pub fn new(now: Duration) -> Self {
         let (asked, answered, unread, cuts) = Default::default();
-        Self { began: now, last_asked: now, asked, answered, unread, cuts }
+        Self {
+            began: now,
+            last_asked: now,
+            asked,
+            answered,
+            unread,
+            cuts,
+            has_providers_rows: false,
+        }
     }
 
     pub fn is_fresh(&self, now: Duration) -> bool {
@@ -46,7 +56,7 @@ impl Best {
 
     /// Whether any carrier's rows have been read, even those of one that may lack some.
     pub fn is_heard(&self) -> bool {
-        self.answered.len() > self.unread.len()
+        self.has_providers_rows || self.answered.len() > self.unread.len()
     }
 
     pub fn forget(&mut self, peer: PeerId) {
@@ -131,14 +141,33 @@ impl Gossip {
     }
 
     pub(super) fn on_get_best(&mut self, peer: PeerId, ledger: &dyn Ledger, now: Duration) {
-        let is_sure = self.is_sure(ledger);
         let Some(link) = self.links.get_mut(&peer) else { return };
         if !link.given.take(now, 2 * COMPARE_COST, LISTING_BURST, LISTING_INTERVAL) {
             return;
         }
+        self.tell(peer, self.best_note(ledger, now));
+    }
+
+    /// Takes a provider's answer to [`Call::Best`](crate::message::Call::Best).
+    pub fn take_providers_best(&mut self, answer: Note, ledger: &dyn Ledger, now: Duration) {
+        let Note::Best { mut listings, cuts: Some(_) } = answer else { return };
+        listings.truncate(2 * BEST_LISTINGS);
+        if ledger.is_synced() && self.learn(listings, ledger, now) {
+            self.prefetch(now);
+            self.best.iter_mut().for_each(|best| best.has_providers_rows = true);
+        }
+    }
+
+    /// A provider's encoded answer to that call, unless it has used up its allowance for such answers.
+    pub fn providers_best(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Vec<u8>> {
+        Some(encode(&self.best_note(ledger, now))).filter(|it| self.vetting.may_give(it.len(), now))
+    }
+
+    /// The best listings of both sides.
+    fn best_note(&self, ledger: &dyn Ledger, now: Duration) -> Note {
         let [(asks, ask_cut), (bids, bid_cut)] =
             SIDES.map(|side| self.book.best(side, BEST_LISTINGS, Tokens(u64::MAX), now));
         let listings = self.book.copies(&asks | &bids);
-        self.tell(peer, Note::Best { listings, cuts: is_sure.then_some([ask_cut, bid_cut]) });
+        Note::Best { listings, cuts: self.is_sure(ledger).then_some([ask_cut, bid_cut]) }
     }
 }

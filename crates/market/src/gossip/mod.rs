@@ -166,7 +166,7 @@ impl Gossip {
     }
 
     /// Whether at least one carrier has shown its best rows.
-    pub(crate) fn has_heard_book(&self) -> bool {
+    pub fn has_heard_book(&self) -> bool {
         !self.round.drained.is_empty() || self.best.as_ref().is_some_and(best::Best::is_heard)
     }
 

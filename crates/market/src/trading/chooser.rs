@@ -71,8 +71,11 @@ impl Chooser {
         let checked = self.shortlists.as_ref().and_then(|shortlists| {
             fills.iter().position(|fill| shortlists.vouches_for(&fill.row.outpoint, turn.now()))
         });
-        fills.drain(..checked.unwrap_or(0));
         (*wish, self.shortlists, self.again) = (next, None, None);
+        if let Some(place) = checked {
+            wish.substitute(&fills[0], &fills[place]);
+            fills.drain(..place);
+        }
         Poll::Ready(Choice { fills, is_checked: checked.is_some(), is_certain })
     }
 

@@ -1,5 +1,6 @@
 //! Fills one order from the book, one swap after another.
 
+use std::collections::BTreeSet;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -8,16 +9,17 @@ use kestrel_wallet::{Asset, Error, Fate, FeeLimit, Intent, Offer, Quote, Terms};
 
 use super::Turn;
 use super::chooser::{Choice, Chooser};
-use super::order::{Progress, Ticket};
+use super::order::{Progress, STOPPING, Ticket};
 use super::races::Races;
+use super::remainders::Remainders;
 use super::roll_call::RollCall;
 use super::swap::{Milestone, Swap};
 use super::unspent::{UnspentCheck, Verdict};
-use crate::limits::{MAX_FILLS, MAX_SKIPPED, SEARCH_POLL, VERDICT_TIME};
-use crate::{Fill, Source, Wish, api};
+use crate::limits::{MAX_FILLS, MAX_LIMIT_FILLS, MAX_SKIPPED, SEARCH_POLL, VERDICT_TIME};
+use crate::message::Refusal;
+use crate::{BestRows, Fill, Source, Wish, api};
 
-pub(super) const PARTIAL_BOOK: &str =
-    "the node has not heard all of the book, which may have better rows";
+const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
 const WORSE_BOOK: &str = "what is left in the book is worse than was agreed";
 
 /// Why a row was not traded with.
@@ -29,6 +31,8 @@ pub(super) enum Failure {
     /// Its maker answers, but the listing is out of date.
     #[error("{0}")]
     Stale(String),
+    #[error("{}", Refusal::Gone)]
+    Gone,
     #[error("the maker now quotes {}", priced(.0.rate.part(.0.most)))]
     Changed(Quote),
     /// It has not answered a ping, which hides it from this order alone.
@@ -97,6 +101,8 @@ pub(super) struct Filling {
     fees_paid: u64,
     chooser: Chooser,
     races: Races,
+    /// It stays empty in a market order, which makes one swap with each row.
+    remainders: Remainders,
     /// When it began on the present row.
     began: Duration,
     roll_call: RollCall,
@@ -137,8 +143,10 @@ impl Filling {
         done: Progress,
         max_fee: Option<u64>,
     ) -> Result<Self, Error> {
+        let wish = Wish::new(turn.wallet, turn.ledger, ticket.side, &ticket.order)?;
         Ok(Self {
-            wish: Wish::new(turn.wallet, turn.ledger, ticket.side, &ticket.order)?,
+            wish: wish.with_most_fills(ticket.mandate.map_or(MAX_FILLS, |_| MAX_LIMIT_FILLS)),
+            remainders: Remainders::default(),
             done,
             planned: Vec::new(),
             max_fee,
@@ -153,6 +161,26 @@ impl Filling {
 
     pub fn progress(&self) -> &Progress {
         &self.done
+    }
+
+    pub fn is_filled(&self) -> bool {
+        self.wish.is_filled()
+    }
+
+    /// The swaps that an order which has run out of swaps or time would go on with, and their likely fees.
+    pub fn further(&self, turn: &Turn) -> Vec<(Fill, u64)> {
+        let made = self.done.fills.len();
+        let is_cut_short = made >= self.wish.most_fills() || self.done.has_given_up && made > 0;
+        if is_cut_short { self.wish.further(turn.gossip.book(), turn.now()) } else { Vec::new() }
+    }
+
+    /// The rows that others can trade on once the order has made its swaps, and those `further` ones.
+    pub fn rows_left(&self, turn: &Turn, further: &[(Fill, u64)]) -> BestRows {
+        let taken = BTreeSet::from_iter(further.iter().map(|(fill, _)| fill.row));
+        let rows = BestRows::corrected(turn.gossip, turn.now(), |row| {
+            self.remainders.correct(row).filter(|row| !taken.contains(&row.id))
+        });
+        if self.done.skipped.iter().any(|why| why == PARTIAL_BOOK) { rows } else { rows.known() }
     }
 
     /// The item whose swap the order is replacing, or would replace if providers refused it.
@@ -222,6 +250,9 @@ impl Filling {
         loop {
             let may_sign = self.races.poll(turn)?;
             let (fill, made) = match &mut self.stage {
+                Stage::Syncing | Stage::Choosing if turn.is_closing && !self.wish.is_filled() => {
+                    return Poll::Ready(Err(STOPPING));
+                }
                 Stage::Syncing => {
                     let ready = turn.wallet.ready_to_sign(turn.ledger);
                     if ready.is_err() && !self.races.is_over(turn.now()) {
@@ -262,6 +293,7 @@ impl Filling {
                     let fill = fills
                         [check.as_ref().and_then(UnspentCheck::first_unspent).unwrap_or(0)]
                     .clone();
+                    self.wish.substitute(&fills[0], &fill);
                     let begun = match (&fill.source, verdict) {
                         (Source::Standing(offer), Verdict::Unspent) => {
                             self.take(turn, ticket, &fill, offer)
@@ -316,7 +348,8 @@ impl Filling {
         self.roll_call.restore_latecomers(turn, &mut self.wish);
         let choice = ready!(self.chooser.poll(turn, &mut self.wish, self.races.losses()));
         // A repeat finds only so many items, and a replacement may need one of its own.
-        let is_spent = self.done.skipped.len() >= MAX_SKIPPED || self.done.fills.len() >= MAX_FILLS;
+        let is_spent = self.done.skipped.len() >= MAX_SKIPPED
+            || self.done.fills.len() >= self.wish.most_fills();
         if !choice.fills.is_empty() && (is_spent || self.races.is_over(turn.now())) {
             self.done.has_given_up = true;
             return Poll::Ready(None);
@@ -447,6 +480,15 @@ impl Filling {
         FeeLimit { rate: ticket.order.fee_rate, most }
     }
 
+    /// Has a limit order go back to a quote that may have more than the swap in `fill` could take.
+    fn ask_for_more(&mut self, turn: &Turn, ticket: &Ticket, fill: &Fill) {
+        if ticket.order.dry_run {
+            self.remainders.note_planned(fill);
+        } else if let Some(left) = self.remainders.note_swap(fill, turn.wallet.network().dust) {
+            self.wish.follow(fill, left);
+        }
+    }
+
     /// Draws the lesson from one row, and says whether to try another.
     fn conclude(
         &mut self,
@@ -469,6 +511,9 @@ impl Filling {
                     turn.gossip.book_mut().note_trade(fill);
                 }
                 self.wish.filled(fill);
+                if ticket.mandate.is_some() {
+                    self.ask_for_more(turn, ticket, fill);
+                }
                 let fee = self.done.fills.last().and_then(|made| made.fee).unwrap_or_default();
                 self.fees_paid =
                     self.fees_paid.saturating_add(fee.0.try_into().unwrap_or(u64::MAX));
@@ -494,12 +539,21 @@ impl Filling {
                 self.stage = Stage::Syncing;
             }
             Err(Failure::Own(error)) => return Err(error),
+            // The order has asked for more than was listed, so these are no fault of the maker's.
+            Err(Failure::Gone) if self.remainders.has(fill.row) => {
+                self.remainders.settle(fill.row, None)
+            }
+            Err(Failure::Changed(quote)) if self.remainders.has(fill.row) => {
+                let left = Some(quote).filter(|quote| Some(quote.id) == fill.row.quote);
+                self.remainders.settle(fill.row, left);
+                self.wish.follow(fill, quote);
+            }
             Err(Failure::Changed(quote)) if self.wish.follow(fill, quote) => {}
             Err(failure) => {
                 self.done.skipped.push(format!("{}: {failure}", priced(fill.terms)));
                 let is_miss = matches!(
                     failure,
-                    Failure::Stale(_) | Failure::Changed(_) | Failure::FeeRate(_)
+                    Failure::Stale(_) | Failure::Gone | Failure::Changed(_) | Failure::FeeRate(_)
                 );
                 if is_miss && can_judge {
                     turn.gossip.book_mut().note_miss(fill, turn.situation.now.elapsed);
@@ -509,7 +563,11 @@ impl Filling {
                     Failure::Absent => self.wish.pass_over(fill),
                     Failure::Unchecked | Failure::FeeRate(_) => {}
                     Failure::Changed(quote) => {
-                        turn.gossip.book_mut().amend(fill, quote, turn.situation.now.elapsed)
+                        turn.gossip.book_mut().amend(fill, Some(quote), turn.situation.now.elapsed)
+                    }
+                    Failure::Gone if can_judge => {
+                        turn.gossip.book_mut().await_renewal(fill);
+                        turn.gossip.book_mut().amend(fill, None, turn.situation.now.elapsed)
                     }
                     _ => _ = can_judge.then(|| turn.gossip.book_mut().await_renewal(fill)),
                 }

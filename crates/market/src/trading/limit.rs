@@ -1,12 +1,15 @@
 //! What a limit order does before and after it trades with the book, which it does as any order does.
 
+use std::task::Poll;
+
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Advice};
 use kestrel_wallet::limits::{MAX_LOTS, QUOTE_SECONDS};
 use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Terms, Ties, Wallet, end_after};
 
-use super::filling::PARTIAL_BOOK;
-use super::order::{Progress, Ticket};
+use super::filling::Filling;
+use super::order::{Progress, STOPPING, Ticket};
+use super::unspent::Probe;
 use super::{OrderError, Turn};
 use crate::BestRows;
 use crate::api::{Fill, Rest, Resting, RowKind, Traded};
@@ -17,12 +20,27 @@ pub(super) fn recall(
     wallet: &Wallet,
     ticket: &Ticket,
 ) -> Result<(Option<Activity>, Vec<Fill>), Error> {
-    let key = ticket.signing_key().map(String::as_str);
+    let key = ticket.key.as_deref();
+    let previewed = key.and_then(|key| key.parse::<PreviewKey>().ok());
     // Any copy would carry out a key that names a coin, and a quote leaves that coin unspent.
-    if key.and_then(|key| key.parse().ok()).is_some_and(|key: PreviewKey| key.names_coin()) {
+    if previewed.is_some_and(|key| key.names_coin()) {
         return Err(Error::KeyReused);
     }
-    let item = wallet.recall(key, &ticket.identity())?.map(|id| wallet.activity(id)).transpose()?;
+    // A preview's key holds at any limit and fee rate.
+    let is_same = |id: &u64| {
+        let Some(placed) = wallet.activity(*id).ok().and_then(|item| item.order) else {
+            return false;
+        };
+        let is_live = ticket.order.rest.is_some_and(|rest| rest.kind == Some(RowKind::Live));
+        (placed.side, placed.tokens) == (ticket.side, ticket.order.tokens)
+            && placed.standing == (ticket.side == Side::Sell && !is_live)
+    };
+    let id = match previewed.and(key).and_then(|key| wallet.item_under(key)).filter(is_same) {
+        Some(id) => Some(id),
+        None if ticket.order.dry_run => wallet.served(key, &ticket.identity())?,
+        None => wallet.recall(key, &ticket.identity())?,
+    };
+    let item = id.map(|id| wallet.activity(id)).transpose()?;
     let parts = item.iter().flat_map(|item| &item.order).flat_map(|order| &order.parts);
     let parts = parts.filter_map(|&part| wallet.activity(part).ok());
     let swaps = parts.filter(|it| it.offer.is_none() && it.quote.is_none() && it.expires.is_none());
@@ -63,23 +81,43 @@ pub(super) fn admit(
     let mandate = Mandate { terms, fee_rate, max_fee, lots, ends, allow_crossing };
     turn.wallet.check_mandate(turn.ledger, time, &mandate)?;
     if !allow_crossing {
-        BestRows::NONE.check(turn.wallet, terms)?;
+        BestRows::NONE.check(turn.wallet, &turn.wallet.listed_by_adding(terms))?;
     }
     Ok(mandate)
 }
 
-/// Adds to a dry run what it would leave in the book.
+/// A listing has no other side whose coins a provider could vouch for. So it needs an answer of its own,
+/// to show that the node is not cut off.
+pub(super) fn may_list(turn: &mut Turn, probe: &mut Probe) -> Poll<Result<(), Error>> {
+    if turn.is_closing {
+        return Poll::Ready(Err(STOPPING));
+    }
+    probe.poll(turn).map(|has_answer| has_answer.then_some(()).ok_or(Error::Unsynced))
+}
+
+/// Adds to a dry run the swaps that would follow the order's reply, and what it would leave in the book.
 pub(super) fn preview(
     turn: &Turn,
     mandate: &Mandate,
-    mut done: Progress,
-    stopped: Result<(), Error>,
+    filling: &mut Filling,
 ) -> Result<Box<Traded>, OrderError> {
-    stopped?;
+    let (mut done, further) = (filling.summary(turn), filling.further(turn));
+    let rehearsed = done.fills.len().max(1) as u64;
+    done.most_fee =
+        done.most_fee.map(|most| most + most.div_ceil(rehearsed) * further.len() as u64);
+    done.fills.extend(further.iter().map(|(fill, fee)| Fill::planned(fill, *fee)));
     let sum = |of: fn(&Fill) -> i128| done.fills.iter().map(of).sum::<i128>().max(0) as u64;
     let left = Tokens(mandate.terms.tokens.0 - sum(|fill| fill.tokens.0));
     let left = if turn.wallet.is_tradable(mandate, left) { left } else { Tokens::ZERO };
     let proceeds = sum(|fill| fill.price.unwrap_or_default().0 - fill.fee.unwrap_or_default().0);
+    let mut listed = turn.wallet.listed_by_adding(mandate.terms.part(left));
+    listed.added.retain(|rest| rest.tokens > Tokens::ZERO);
+    let rows = filling.rows_left(turn, &further);
+    match rows.check(turn.wallet, &listed).err().filter(|_| !mandate.allow_crossing) {
+        Some(obstacle) if done.fills.is_empty() => return Err(done.refusal(obstacle).into()),
+        Some(obstacle) => _ = done.note_obstacle(obstacle),
+        None => {}
+    }
     let cost = turn.wallet.rest_cost(mandate, left, proceeds)?;
     // The order keeps to its limit and not to these rows, so it may make as many swaps as any order.
     let more_vbytes = MAX_FILLS.saturating_sub(done.fills.len()) as u64 * LIVE_VBYTES;
@@ -99,6 +137,7 @@ pub(super) fn preview(
     // A slip in the limit must be warned of, whatever the present rows cost.
     let Terms { tokens, price, .. } = mandate.terms;
     traded.advice = Advice::new(Some((tokens.0.into(), price.into())), warnings);
+    rows.warn(&listed, &mut traded.advice);
     traded.agreed.clear();
     Ok(traded)
 }
@@ -109,24 +148,17 @@ pub(super) fn finish(
     turn: &mut Turn,
     ticket: &Ticket,
     mandate: &Mandate,
-    mut done: Progress,
-    stopped: Result<(), Error>,
+    filling: &mut Filling,
+    may_list: Result<(), Error>,
 ) -> Result<Box<Traded>, OrderError> {
-    let mut ties = ticket.ties();
+    let (mut ties, mut done) = (ticket.ties(), filling.summary(turn));
     ties.order = ties.order.or(done.order.as_ref().map(|item| item.id));
-    let listed = stopped.and_then(|()| list_rest(turn, &mut ties, mandate, &done));
+    let listed = may_list.and_then(|()| list_rest(turn, &mut ties, mandate, filling));
     let Some(order) = ties.order else {
-        // A row that the wallet could not pay for is why the rest would cross.
-        let cause = done.shortfall.clone().filter(|_| matches!(listed, Err(Error::Crossed(_))));
-        return done.end(cause.map_or(listed, Err));
+        let listed = listed.map_err(|obstacle| done.refusal(obstacle));
+        return done.end(listed);
     };
-    let obstacle = listed.err().map(|error| match error {
-        Error::Crossed(why) | Error::Changed(why) => why,
-        Error::OrderHeld(why) => why.into(),
-        error => error.to_string(),
-    });
-    done.skipped.extend(obstacle.iter().map(|why| format!("listing the rest, for now: {why}")));
-    turn.wallet.set_order_obstacle(order, obstacle);
+    turn.wallet.set_order_obstacle(order, listed.err().map(|why| done.note_obstacle(why)));
     done.note_order(turn.wallet, ticket, order)?;
     done.end(Ok(()))
 }
@@ -135,23 +167,37 @@ fn list_rest(
     turn: &mut Turn,
     ties: &mut Ties,
     mandate: &Mandate,
-    done: &Progress,
+    filling: &Filling,
 ) -> Result<(), Error> {
     let unplaced = |order| Some(turn.wallet.unplaced(order)?.terms);
-    let Some(terms) = ties.order.map_or(Some(mandate.terms), unplaced) else { return Ok(()) };
+    let rest = ties.order.map_or(Some(mandate.terms), unplaced).filter(|_| !filling.is_filled());
+    let Some(terms) = rest else { return Ok(()) };
+    if !filling.further(turn).is_empty() {
+        return Err(Error::OrderHeld("it has more rows to trade with first"));
+    }
     if !mandate.allow_crossing {
-        // The book still shows the quotes that the order has just used up.
-        let used =
-            Vec::from_iter(done.fills.iter().filter_map(|fill| fill.row.as_ref()?.parse().ok()));
-        let rows = BestRows::among(turn.gossip, turn.now(), |row| !used.contains(&row));
-        let is_blind = mandate.lots.is_none() && done.skipped.iter().any(|why| why == PARTIAL_BOOK);
-        let check = if is_blind { BestRows::check } else { BestRows::check_offer };
-        check(&rows, turn.wallet, terms)?;
+        filling.rows_left(turn, &[]).check(turn.wallet, &turn.wallet.listed_by_adding(terms))?;
     }
     turn.wallet.place_rest(turn.ledger, (turn.time(), ties), mandate, terms.tokens)
 }
 
 impl Progress {
+    /// The cause behind an obstacle. A row that the wallet could not pay for is why the rest would cross.
+    fn refusal(&self, obstacle: Error) -> Error {
+        self.shortfall.clone().filter(|_| matches!(obstacle, Error::Crossed(_))).unwrap_or(obstacle)
+    }
+
+    /// Says why the rest has to wait, and gives those words.
+    fn note_obstacle(&mut self, obstacle: Error) -> String {
+        let why = match self.refusal(obstacle) {
+            Error::Crossed(why) | Error::Changed(why) => why,
+            Error::OrderHeld(why) => why.into(),
+            error => error.to_string(),
+        };
+        self.skipped.push(format!("listing the rest, for now: {why}"));
+        why
+    }
+
     /// Reads a saved order's item, and ties the ticket's key to it in the write that holds its first part.
     pub fn note_order(
         &mut self,

@@ -19,6 +19,7 @@ mod own;
 mod provider_poll;
 mod publisher;
 mod races;
+mod remainders;
 mod resumer;
 mod roll_call;
 mod shortlist;
@@ -136,6 +137,7 @@ impl Trading {
 
     /// Takes the quotes off the book, and starts a wait until the swaps under way are over. Call it
     /// before the node stops, since a taker whose signed swap gets no reply must pay to cancel it.
+    /// The node's own orders begin no further swap, and give their results within the wait.
     pub fn close(&mut self, waiter: u64) {
         self.agenda.wake_now();
         self.counter.close(waiter);
@@ -177,10 +179,10 @@ impl Trading {
         }
         self.agenda.note_pause(situation.now.elapsed);
         let answers: BTreeMap<_, _> = self.agenda.begin_turn();
-        let agenda = &mut self.agenda;
-        let turn = &mut Turn { wallet, ledger, gossip, situation, agenda, answers };
+        let (agenda, is_closing) = (&mut self.agenda, self.counter.is_closing());
+        let turn = &mut Turn { wallet, ledger, gossip, situation, agenda, answers, is_closing };
         turn.wallet.time_quotes(situation.now.elapsed, situation.now.unix);
-        if self.counter.is_closing() && self.publisher.withdraw(turn) {
+        if is_closing && (self.publisher.withdraw(turn) || self.orders.is_at_work()) {
             self.counter.note_sending(turn);
         }
         self.counter.poll(turn);

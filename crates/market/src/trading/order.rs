@@ -10,10 +10,12 @@ use serde::Serialize;
 
 use super::filling::Filling;
 use super::resumer::Resumer;
+use super::unspent::Probe;
 use super::{Effect, Turn, limit};
 use crate::api::{self, Traded};
 use crate::limits::MAX_FILLS;
 
+pub(super) const STOPPING: Error = Error::OrderHeld("the node is stopping");
 const UNTRIED: &str = "the rest of the book, since the order ran out of time or tries";
 const PLACED_ELSEWHERE: &str =
     "any swap that is not yet mined, since another copy of this wallet placed the order";
@@ -149,6 +151,17 @@ impl Progress {
         })
     }
 
+    /// The result of an order that its key has placed before.
+    fn repeat(self, is_dry_run: bool) -> Result<Box<Traded>, OrderError> {
+        let swaps = || self.fills.iter().filter_map(|fill| Some(fill.item.as_ref()?.id)).collect();
+        let items = self.order.as_ref().map_or_else(swaps, |order| vec![order.id]);
+        let mut traded = self.end(Ok(()))?;
+        if is_dry_run {
+            traded.advice.warn_of_repeat(&items);
+        }
+        Ok(traded)
+    }
+
     /// An error stops the order, and is its result only if nothing was traded before it.
     pub fn end(mut self, stopped: Result<(), Error>) -> Result<Box<Traded>, OrderError> {
         if self.fills.is_empty() && self.order.is_none() && self.rest.is_none() {
@@ -160,9 +173,9 @@ impl Progress {
         self.skipped.extend(self.has_given_up.then(|| UNTRIED.into()));
         self.skipped.extend(stopped.err().map(|error| format!("the next swap: {error}")));
         let Self { block, fee_rate, limit, fills, skipped, most_fee, key, order, rest, .. } = self;
-        let traded = Traded::new(block, limit, fee_rate, fills, skipped);
+        let traded = Traded::new(block, limit, fee_rate, fills, order, skipped);
         let max_fee = most_fee.map(Units::from).or(traded.max_fee);
-        Ok(Traded { max_fee, key, order, rest, ..traded }.into())
+        Ok(Traded { max_fee, key, rest, ..traded }.into())
     }
 }
 
@@ -177,6 +190,9 @@ struct Entry {
     ticket: Ticket,
     /// None until the first turn.
     filling: Option<Filling>,
+    /// Why it has stopped trading with the book. A limit order then needs a provider's answer to list its rest.
+    stopped: Option<Result<(), Error>>,
+    probe: Probe,
     /// The progress that the wallet's file bears out.
     saved: Option<Progress>,
     result: Option<Result<Box<Traded>, OrderError>>,
@@ -192,8 +208,13 @@ impl Orders {
         let is_repeat = at_work.any(|key| Some(key) == ticket.signing_key());
         let result = is_repeat.then_some(Err(OrderError::InProgress));
         self.last += 1;
-        self.open.insert(self.last, Entry { ticket, filling: None, saved: None, result });
+        let (filling, stopped, probe, saved) = Default::default();
+        self.open.insert(self.last, Entry { ticket, filling, stopped, probe, saved, result });
         self.last
+    }
+
+    pub fn is_at_work(&self) -> bool {
+        self.open.values().any(|entry| !entry.ticket.order.dry_run)
     }
 
     pub fn poll(&mut self, turn: &mut Turn) {
@@ -251,7 +272,7 @@ impl Entry {
                     max_fee.map_err(|_| Error::BadAmount("`max_fee` is out of range".into()))?;
                 let done = Progress::recall(turn, ticket)?;
                 if !done.fills.is_empty() || done.order.is_some() {
-                    return Poll::Ready(done.end(Ok(())));
+                    return Poll::Ready(done.repeat(ticket.order.dry_run));
                 }
                 if let Some(rest) = ticket.order.rest {
                     ticket.mandate = Some(limit::admit(turn, ticket, rest, max_fee)?);
@@ -259,12 +280,22 @@ impl Entry {
                 self.filling.insert(Filling::new(turn, ticket, done, max_fee)?)
             }
         };
-        let stopped = ready!(filling.poll(turn, ticket));
-        let done = filling.summary(turn);
-        Poll::Ready(match &ticket.mandate {
-            Some(mandate) if ticket.order.dry_run => limit::preview(turn, mandate, done, stopped),
-            Some(mandate) => limit::finish(turn, ticket, mandate, done, stopped),
-            None => done.end(stopped),
+        let stopped = match &self.stopped {
+            Some(stopped) => stopped.clone(),
+            None => self.stopped.insert(ready!(filling.poll(turn, ticket))).clone(),
+        };
+        let Some(mandate) = &ticket.mandate else {
+            return Poll::Ready(filling.summary(turn).end(stopped));
+        };
+        let may_list = match stopped {
+            Ok(()) if !filling.is_filled() => ready!(limit::may_list(turn, &mut self.probe)),
+            stopped => stopped,
+        };
+        Poll::Ready(match ticket.order.dry_run {
+            true => {
+                may_list.map_err(Into::into).and_then(|()| limit::preview(turn, mandate, filling))
+            }
+            false => limit::finish(turn, ticket, mandate, filling, may_list),
         })
     }
 }

@@ -39,7 +39,7 @@ impl Resumer {
                 || turn.has_reached(turn.now() + Duration::from_secs(left))
             {
                 turn.wallet.stop_order(order);
-            } else if can_sign && !at_work.contains(&order) {
+            } else if can_sign && !turn.is_closing && !at_work.contains(&order) {
                 due.extend(self.ticket(turn, order));
             }
         }

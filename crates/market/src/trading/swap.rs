@@ -242,9 +242,10 @@ impl Swap {
                     (quote.id, terms.mirrored(), Stage::Starting);
                 Ok(())
             }
-            Some(Reply::Refused(
-                refusal @ (Refusal::Gone | Refusal::Wait | Refusal::FullChain),
-            )) => Err(Failure::Stale(refusal.to_string())),
+            Some(Reply::Refused(Refusal::Gone)) => Err(Failure::Gone),
+            Some(Reply::Refused(refusal @ (Refusal::Wait | Refusal::FullChain))) => {
+                Err(Failure::Stale(refusal.to_string()))
+            }
             Some(Reply::Refused(refusal)) => Err(Failure::Row(refusal.to_string())),
             _ => Err(Failure::Row("the maker can't be reached".into())),
         }

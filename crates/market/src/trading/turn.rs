@@ -87,6 +87,8 @@ pub(super) struct Turn<'a> {
     pub situation: &'a Situation,
     pub agenda: &'a mut Agenda,
     pub answers: Answers,
+    /// Whether the node is about to stop.
+    pub is_closing: bool,
 }
 
 impl Turn<'_> {

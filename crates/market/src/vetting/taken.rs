@@ -32,6 +32,14 @@ impl Taken {
     }
 }
 
+impl super::Vetting {
+    /// Whether a provider can spare this many bytes for telling a trader about the book.
+    pub fn may_give(&mut self, bytes: usize, now: Duration) -> bool {
+        let bytes = TAKEN_CALL_BYTES + bytes as u32;
+        self.taken.given.take(now, bytes, TAKEN_BURST_BYTES, TAKEN_BYTE_INTERVAL)
+    }
+}
+
 pub(super) fn question(salt: u64) -> Vec<u8> {
     encode(&Call::Taken(salt))
 }
@@ -44,8 +52,7 @@ fn fingerprint(salt: u64, offer: OutPoint) -> [u8; 4] {
 impl Gossip {
     /// A provider's answer.
     pub fn taken_offers(&mut self, salt: u64, now: Duration) -> TakenOffers {
-        let bytes = TAKEN_CALL_BYTES + 4 * self.book().taken().len().min(BOOK_SLOTS) as u32;
-        if !self.vetting.taken.given.take(now, bytes, TAKEN_BURST_BYTES, TAKEN_BYTE_INTERVAL) {
+        if !self.vetting.may_give(4 * self.book().taken().len().min(BOOK_SLOTS), now) {
             return TakenOffers::Busy;
         }
         let listed = self.book().taken().iter().filter(|offer| self.book().at(offer).is_some());

@@ -180,6 +180,13 @@ fn a_lone_buyer_gets_the_best_offer_and_a_crowd_spreads_over_the_best_that_are_l
 }
 
 #[test]
+fn an_order_takes_every_one_of_the_cheapest_lots_whichever_it_draws() {
+    let lots = [&[(100, 10_000); 7][..], &[(100, 15_000); 3]].concat();
+    let mut scene = Scene { vouches: true, wanted: 600, ..Scene::with(1, &lots, &[]) };
+    assert_eq!(scene.prices(0, &naming(&[])), [60_000]);
+}
+
+#[test]
 fn a_minority_of_providers_can_neither_hide_better_offers_nor_recommend_taken_ones() {
     let mut scene = Scene::new(2);
     for named in [0..0, 5..6, 0..2] {

@@ -275,3 +275,13 @@ pub struct PublishedNotice {
     /// How many peers the node has to pass it to.
     pub peers: usize,
 }
+
+/// A preview as JSON. A key that was `given` with the dry run takes the place of its own, since a new key
+/// would mean a new order.
+pub fn with_key(preview: &impl Serialize, given: Option<&str>) -> serde_json::Value {
+    let mut preview = serde_json::json!(preview);
+    if let Some(key) = given {
+        preview["key"] = key.into();
+    }
+    preview
+}

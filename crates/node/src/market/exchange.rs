@@ -64,6 +64,12 @@ pub(super) async fn run(
                         shortlists.spawn(call.origin, 1, market.clone().name_taken(call, salt));
                     }
                 }
+                Switched::Best { caller } => {
+                    let call = callers.remove(&caller).expect("a call gets one reply");
+                    if handle.config().provider_key.is_some() {
+                        shortlists.spawn(call.origin, 1, market.clone().name_best(call));
+                    }
+                }
                 Switched::Deliver { caller, sealed, .. } => {
                     let call = callers.remove(&caller).expect("a call gets one reply");
                     let _ = market.0.trading.send(Input::Delivered(call, sealed));
@@ -105,6 +111,13 @@ impl Market {
     async fn name_taken(self, call: Call, salt: u64) {
         let taken = self.read(move |gossip, _, now| gossip.taken_offers(salt, now)).await;
         call.answer(encode(&taken).into());
+    }
+
+    async fn name_best(self, call: Call) {
+        let best = self.read(|gossip, ledger, now| gossip.providers_best(ledger, now)).await;
+        if let Some(best) = best {
+            call.answer(best.into());
+        }
     }
 
     async fn shortlist(self, call: Call, wanted: (Tokens, Draw)) {

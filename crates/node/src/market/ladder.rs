@@ -1,13 +1,16 @@
 //! The wallet's ladder of live quotes over HTTP.
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use kestrel_wallet::api::{Advice, Ladder, LadderOutcome};
+use kestrel_wallet::api::{Activity, Ladder, LadderOutcome, Preview, Rungs};
+use kestrel_wallet::{Error, Relisting, Wallet};
+use serde::Serialize;
+use serde_json::Value;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
+use super::quoting::{Moment, Quoting};
 use crate::wallet::{Body, Keyed, Refusal, Reply, idempotency_key};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
@@ -23,47 +26,51 @@ async fn set_ladder(
     State(market): State<Market>,
     headers: HeaderMap,
     Body(ladder): Body<Ladder>,
-) -> Reply<LadderOutcome> {
-    let (key, purse) = (idempotency_key(&headers)?, &market.0.purse);
-    // Ending a ladder is often urgent, and needs neither the search nor the book.
-    let only_ends = ladder.quotes.is_empty();
-    if !only_ends {
-        purse.let_search_catch_up().await;
+) -> Reply<Value> {
+    let key = idempotency_key(&headers)?;
+    // Ending a ladder is often urgent, and needs no search.
+    if !ladder.quotes.is_empty() {
+        market.0.purse.let_search_catch_up().await;
     }
-    if ladder.dry_run {
-        return market.preview_ladder(ladder).await;
+    let (is_dry_run, reply) = (ladder.dry_run, market.quote(ladder, key).await?);
+    if !is_dry_run {
+        market.drain().await;
     }
-    let rows = market.rows_to_compare(ladder.allow_crossing || only_ends, false).await;
-    let (time, run) = (purse.time(), purse.run());
-    let set = purse.reply_to_order(key.clone(), move |wallet, ledger| {
-        key.iter().try_for_each(|key| wallet.require_verifiable_key(key, run))?;
-        wallet.set_ladder(ledger, time, (&ladder, key.as_deref()), |wallet, plan| {
-            rows.iter().try_for_each(|rows| rows.check_ladder(wallet, plan))
-        })
-    });
-    let Json(rungs) = set.await?;
-    market.drain().await;
-    Ok(Json(LadderOutcome::Placed(rungs)))
+    Ok(reply)
 }
 
-impl Market {
-    async fn preview_ladder(&self, ladder: Ladder) -> Reply<LadderOutcome> {
-        let (rows, purse) = (self.best_rows().await, &self.0.purse);
-        let time = purse.time();
-        let preview = purse.reply(move |wallet, ledger| {
-            let plan = wallet.plan_ladder(ledger, time, &ladder)?;
-            let mut preview = wallet.preview_ladder(ledger, time, &plan)?;
-            rows.advise_on_ladder(wallet, &plan, &mut preview);
-            Ok((preview, plan))
-        });
-        let Json((mut preview, plan)) = preview.await?;
-        purse.issue_key(&mut preview.key);
-        for best in Vec::from_iter(plan.best()) {
-            let mut advice =
-                Advice::new(Some((best.tokens.0.into(), best.price.into())), Vec::new());
-            self.advise(best.side, &mut advice).await;
-            advice.warnings.into_iter().for_each(|warning| preview.advice.warn(warning));
-        }
-        Ok(Json(LadderOutcome::Preview(preview.into())))
+impl Quoting for Ladder {
+    fn is_dry_run(&self) -> bool {
+        self.dry_run
+    }
+
+    fn allows_crossing(&self) -> bool {
+        self.allow_crossing
+    }
+
+    fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
+        Ok(wallet.served(Some(key), &self.identity())?.is_some())
+    }
+
+    fn plan(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Relisting, Error> {
+        Ok(wallet.plan_ladder(ledger, time, self)?.listed)
+    }
+
+    fn preview(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Preview, Error> {
+        let plan = wallet.plan_ladder(ledger, time, self)?;
+        wallet.preview_ladder(ledger, time, &plan)
+    }
+
+    fn place(
+        &self,
+        wallet: &mut Wallet,
+        (ledger, time): Moment,
+        key: Option<&str>,
+    ) -> Result<Vec<Activity>, Error> {
+        Ok(wallet.set_ladder(ledger, time, (self, key))?.items)
+    }
+
+    fn reply(items: Vec<Activity>) -> impl Serialize {
+        Rungs { items }
     }
 }

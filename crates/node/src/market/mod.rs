@@ -2,10 +2,12 @@
 //!
 //! On a node that does not trade, and on a relay while the book is empty, its tasks stay parked.
 
+mod clearance;
 mod exchange;
 mod ladder;
 mod orders;
 mod quotes;
+mod quoting;
 mod routes;
 mod trades;
 mod trading;
@@ -21,9 +23,7 @@ use std::time::Duration;
 use bitcoin::{OutPoint, TxOut};
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{
-    BestRows, Book, Coverage, Gossip, Listing, Output, WholeBlock, api, find_own,
-};
+use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, api, find_own};
 use kestrel_messages::outspend::{OutspendQuery, Outspends};
 use kestrel_protocol::{Now, PeerId, Service};
 use kestrel_wallet::{Error, Ledger, Side, Wallet};
@@ -31,7 +31,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::fair::Turns;
-use crate::limits::{MARKET_NOTES, OFFER_BOOK_POLL, OFFER_BOOK_WAIT, PARALLEL_OFFER_CHECKS};
+use crate::limits::{MARKET_NOTES, PARALLEL_OFFER_CHECKS};
 use crate::wallet::Purse;
 use crate::{Handle, Setup};
 
@@ -196,29 +196,6 @@ impl Market {
                 return;
             }
         }
-    }
-
-    /// Waits for any carrier to show its rows. A node that is not synced fetches none.
-    async fn await_book(&self) {
-        let hearing = async {
-            while self.0.handle.view().is_synced() && !self.best_rows().await.is_heard() {
-                sleep(OFFER_BOOK_POLL).await;
-            }
-        };
-        let _ = timeout(OFFER_BOOK_WAIT, hearing).await;
-    }
-
-    /// The rows that a new listing's price is compared with.
-    async fn best_rows(&self) -> BestRows {
-        self.look(1).await;
-        // The order itself reports a wallet that can't be used.
-        let _ = self.with_wallet(|wallet, _, gossip| gossip.book_mut().mark_own(wallet)).await;
-        self.read(|gossip, _, now| BestRows::read(gossip, now)).await
-    }
-
-    /// The same, unless the trader has allowed the listing to cross. A preview still warns of that.
-    async fn rows_to_compare(&self, allow_crossing: bool, dry_run: bool) -> Option<BestRows> {
-        if allow_crossing && !dry_run { None } else { Some(self.best_rows().await) }
     }
 
     /// Finds the wallet's own listings and reads `page` in one step, so that none comes in between. A

@@ -12,13 +12,11 @@ use kestrel_wallet::api::{
     Merge, Options, Outcome, Placement, Sell, Send, SendMany, Split, Take, UnsignedOrder,
 };
 use kestrel_wallet::{Action, Order, Side, Terms};
-use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
-use crate::api::ApiError;
-use crate::limits::HEARING_TIMEOUT;
+use crate::api::{ApiError, with_key};
 use crate::wallet::{Body, Keyed, Refusal, bad_request, idempotency_key};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
@@ -51,22 +49,24 @@ impl FromRequestParts<Market> for Desk {
     }
 }
 
-/// An order that waits for an outside signer has the status 202.
-struct Placed(Placement);
+/// An order that waits for an outside signer has the status 202. A dry run has the key that it came with.
+struct Placed(Placement, Option<String>);
 
 impl IntoResponse for Placed {
     fn into_response(self) -> Response {
-        let is_done = matches!(self.0, Placement::Done(_));
-        (if is_done { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(self.0)).into_response()
+        match self {
+            Self(preview, Some(key)) => Json(with_key(&preview, Some(&key))).into_response(),
+            Self(done @ Placement::Done(_), _) => Json(done).into_response(),
+            Self(unsigned, _) => (StatusCode::ACCEPTED, Json(unsigned)).into_response(),
+        }
     }
 }
 
 impl Market {
-    /// Whether an order is a trade, and no provider answers in time. A market order and a maker ask
-    /// providers about the other side's coins, which serves as well.
-    pub(super) async fn is_unheard(&self, action: &Action) -> bool {
-        matches!(action, Action::Sell { .. } | Action::Take(_))
-            && timeout(HEARING_TIMEOUT, self.0.handle.hear_provider()).await.is_err()
+    /// Refuses a trade unless a provider answers.
+    pub(super) async fn may_sign(&self, action: &Action) -> Result<(), ApiError> {
+        let is_trade = matches!(action, Action::Sell { .. } | Action::Take(_));
+        if is_trade { self.hear_provider().await } else { Ok(()) }
     }
 }
 
@@ -75,35 +75,40 @@ impl Desk {
         let (Self { market, key, rows }, Options { fee_rate, dry_run, agreed }) = (self, options);
         let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
         purse.let_search_catch_up().await;
+        let given = order.key.clone().filter(|_| dry_run);
         let key = order.key.clone().filter(|_| !dry_run);
-        purse.admit_key(key, Some(order.action.clone())).await?;
-        let is_unheard = !dry_run && market.is_unheard(&order.action).await;
-        // Such an order is only tried, so that a fault of its own is named first.
-        let order = Order { dry_run: dry_run || is_unheard, ..order };
-        let time = purse.time();
-        let key = order.key.clone().filter(|_| !order.dry_run);
+        purse.admit_key(key.clone(), Some(order.action.clone())).await?;
+        let heard = if dry_run { Ok(()) } else { market.may_sign(&order.action).await };
+        let (is_unheard, time) = (heard.is_err(), purse.time());
         let place = purse.reply_to_order(key, move |wallet, ledger| {
-            let (Some(rows), &Action::Sell { tokens, price, .. }) = (&rows, &order.action) else {
-                return wallet.place_or_prepare(ledger, time, &order, true);
+            let is_new = (is_unheard || rows.is_some()) && wallet.item_of_key(&order)?.is_none();
+            // A new order that may not be signed is only tried, so that a fault of its own is named first.
+            let order = Order { dry_run: dry_run || is_new && is_unheard, ..order };
+            let (Some(rows), &Action::Sell { tokens, price, .. }, true) =
+                (&rows, &order.action, is_new)
+            else {
+                return wallet.place_or_prepare(ledger, time, &order, rows.is_none());
             };
-            if !order.dry_run && wallet.item_of_key(&order)?.is_none() {
-                rows.check_offer(wallet, Terms::new(Side::Sell, tokens, price)?)?;
+            let listed = wallet.listed_by_adding(Terms::new(Side::Sell, tokens, price)?);
+            if !order.dry_run {
+                rows.check(wallet, &listed)?;
             }
-            Ok(match wallet.place_or_prepare(ledger, time, &order, false)? {
-                Placement::Done(ref outcome) if let Outcome::Preview(preview) = &**outcome => {
-                    rows.advise(wallet, preview.clone()).into()
-                }
-                placed => placed,
-            })
+            let mut placed = wallet.place_or_prepare(ledger, time, &order, false)?;
+            if let Placement::Done(outcome) = &mut placed
+                && let Outcome::Preview(preview) = &mut **outcome
+            {
+                rows.advise(wallet, &listed, preview);
+            }
+            Ok(placed)
         });
-        let outcome = place.await?;
-        if is_unheard {
-            return Err(kestrel_wallet::Error::Unsynced.into());
-        }
-        Ok(Placed(match outcome.0 {
-            Placement::Done(outcome) => market.advised(*outcome).await.into(),
-            unsigned => unsigned,
-        }))
+        let placement = match place.await?.0 {
+            Placement::Done(outcome) if matches!(*outcome, Outcome::Preview(_)) => {
+                heard?;
+                market.advised(*outcome).await.into()
+            }
+            placed => placed,
+        };
+        Ok(Placed(placement, given))
     }
 }
 
@@ -140,10 +145,9 @@ async fn send_many(desk: Desk, Body(body): Body<SendMany>) -> Result<Placed, Api
 async fn sell(desk: Desk, Body(body): Body<Sell>) -> Result<Placed, ApiError> {
     let action = Action::Sell { tokens: body.tokens, price: body.price, seconds: body.seconds };
     desk.market.0.purse.let_search_catch_up().await;
-    if !body.allow_crossing && !body.dry_run {
-        desk.market.await_book().await;
-    }
-    let rows = desk.market.rows_to_compare(body.allow_crossing, body.dry_run).await;
+    // A preview warns of a crossing even if that is allowed.
+    let is_compared = body.dry_run || !body.allow_crossing;
+    let rows = if is_compared { Some(desk.market.best_rows().await) } else { None };
     Desk { rows, ..desk }
         .place(
             action,

@@ -4,13 +4,16 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use kestrel_market::api::{OpenQuotes, Quote, Resume, Resumed, Withdrawn};
-use kestrel_wallet::api::{Activity, Nothing, Outcome, Requote};
-use kestrel_wallet::{Error, Wallet};
+use kestrel_wallet::api::{Activity, Nothing, Outcome, Preview, Requote};
+use kestrel_wallet::{Error, PreviewKey, Relisting, Wallet};
+use serde::Serialize;
+use serde_json::Value;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
 use super::orders::Id;
+use super::quoting::{Moment, Quoting};
 use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
@@ -47,29 +50,57 @@ async fn quote(
     State(market): State<Market>,
     headers: HeaderMap,
     Body(quote): Body<Quote>,
-) -> Reply<Outcome> {
-    let (key, posting, purse) = (idempotency_key(&headers)?, quote.posting()?, &market.0.purse);
+) -> Reply<Value> {
+    let (key, purse) = (idempotency_key(&headers)?, &market.0.purse);
+    quote.posting()?;
     purse.let_search_catch_up().await;
     purse.admit_key(key.clone().filter(|_| !quote.dry_run), None).await?;
-    let rows = market.rows_to_compare(quote.allow_crossing, quote.dry_run).await;
-    let time = purse.time();
-    let post = purse.reply_to_order(key.clone(), move |wallet, ledger| match &rows {
-        Some(rows) if quote.dry_run => {
-            wallet.preview_quote(ledger, time, &posting).map(|preview| rows.advise(wallet, preview))
-        }
-        _ if let Ok(Some(id)) = wallet.recall(key.as_deref(), &quote.first_identity()) => {
-            wallet.activity(id).map(Outcome::Placed)
-        }
-        _ => {
-            wallet.once(key.as_deref(), &quote.identity(), |wallet| {
-                // A fault of the quote's own is named first.
-                wallet.preview_quote(ledger, time, &posting)?;
-                rows.iter().try_for_each(|rows| rows.check(wallet, posting.terms))?;
-                wallet.quote(ledger, time, &posting)
-            })
-        }
-    });
-    Ok(Json(market.advised(post.await?.0).await))
+    market.quote(quote, key).await
+}
+
+impl Quoting for Quote {
+    fn is_dry_run(&self) -> bool {
+        self.dry_run
+    }
+
+    fn allows_crossing(&self) -> bool {
+        self.allow_crossing
+    }
+
+    fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
+        let served = wallet.served(Some(key), &self.identity_without_fees());
+        Ok(served.or_else(|_| wallet.served(Some(key), &self.identity()))?.is_some())
+    }
+
+    fn plan(&self, wallet: &mut Wallet, at: Moment) -> Result<Relisting, Error> {
+        self.preview(wallet, at)?;
+        Ok(wallet.listed_by_adding(self.posting()?.terms))
+    }
+
+    fn preview(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Preview, Error> {
+        wallet.preview_quote(ledger, time, &self.posting()?)
+    }
+
+    fn place(
+        &self,
+        wallet: &mut Wallet,
+        (ledger, time): Moment,
+        key: Option<&str>,
+    ) -> Result<Vec<Activity>, Error> {
+        let post = |wallet: &mut Wallet| wallet.quote(ledger, time, &self.posting()?);
+        let item = match key {
+            Some(key) if let Some(id) = wallet.item_under(key) => wallet.activity(id),
+            Some(text) if text.parse::<PreviewKey>().is_ok() => {
+                wallet.once(key, &self.identity_without_fees(), post)
+            }
+            _ => wallet.once(key, &self.identity(), post),
+        };
+        Ok(vec![item?])
+    }
+
+    fn reply(mut items: Vec<Activity>) -> impl Serialize {
+        items.pop()
+    }
 }
 
 /// Changes a live quote in one step. A swap that is under way completes at the old price.
@@ -82,27 +113,52 @@ async fn change(
     id: Id,
     headers: HeaderMap,
     Body(change): Body<Requote>,
-) -> Reply<Outcome> {
-    let (id, key, purse) =
-        (id.map_err(bad_request)?.0, idempotency_key(&headers)?, &market.0.purse);
-    purse.let_search_catch_up().await;
-    let rows = market.rows_to_compare(change.allow_crossing, change.dry_run).await;
-    let (time, run) = (purse.time(), purse.run());
-    let post = purse.reply_to_order(key.clone(), move |wallet, ledger| match &rows {
-        Some(rows) if change.dry_run => {
-            let preview = wallet.preview_requote(ledger, time, id, &change)?;
-            Ok(rows.advise(wallet, preview))
-        }
-        _ => {
-            key.iter().try_for_each(|key| wallet.require_verifiable_key(key, run))?;
-            wallet.once(key.as_deref(), &(id, change.identity()), |wallet| {
-                let listed = wallet.listed_by_change(ledger, time, id, &change)?;
-                rows.iter().zip(listed).try_for_each(|(rows, terms)| rows.check(wallet, terms))?;
-                wallet.requote(ledger, time, id, &change)
-            })
-        }
-    });
-    Ok(Json(market.advised(post.await?.0).await))
+) -> Reply<Value> {
+    let (id, key) = (id.map_err(bad_request)?.0, idempotency_key(&headers)?);
+    market.0.purse.let_search_catch_up().await;
+    market.quote(Change { id, to: change }, key).await
+}
+
+#[derive(Clone)]
+struct Change {
+    id: u64,
+    to: Requote,
+}
+
+impl Quoting for Change {
+    fn is_dry_run(&self) -> bool {
+        self.to.dry_run
+    }
+
+    fn allows_crossing(&self) -> bool {
+        self.to.allow_crossing
+    }
+
+    fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
+        Ok(wallet.served(Some(key), &(self.id, self.to.identity()))?.is_some())
+    }
+
+    fn plan(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Relisting, Error> {
+        wallet.listed_by_change(ledger, time, self.id, &self.to)
+    }
+
+    fn preview(&self, wallet: &mut Wallet, (ledger, time): Moment) -> Result<Preview, Error> {
+        wallet.preview_requote(ledger, time, self.id, &self.to)
+    }
+
+    fn place(
+        &self,
+        wallet: &mut Wallet,
+        (ledger, time): Moment,
+        key: Option<&str>,
+    ) -> Result<Vec<Activity>, Error> {
+        let change = |wallet: &mut Wallet| wallet.requote(ledger, time, self.id, &self.to);
+        Ok(vec![wallet.once(key, &(self.id, self.to.identity()), change)?])
+    }
+
+    fn reply(mut items: Vec<Activity>) -> impl Serialize {
+        items.pop()
+    }
 }
 
 /// Lists a live quote again that a restart has paused.
@@ -131,17 +187,21 @@ async fn resume_all(
 impl Market {
     /// Resumes the quote of one item, or else all. The market may have moved while the node was off.
     async fn resume(&self, id: Option<u64>, Resume { allow_crossing }: Resume) -> Reply<Resumed> {
-        let purse = &self.0.purse;
+        let (purse, mut rows) = (&self.0.purse, None);
         if !allow_crossing {
             purse.let_search_catch_up().await;
-        }
-        // A node that is not synced fetches no rows.
-        let is_synced = self.read(|_, ledger, _| ledger.is_synced()).await;
-        let (rows, time) = (self.rows_to_compare(allow_crossing, false).await, purse.time());
-        let resume = purse.reply(move |wallet, _| {
-            for (rows, terms) in rows.iter().cycle().zip(wallet.listed_by_resuming(time, id)) {
-                is_synced.then_some(rows).ok_or(Error::Unsynced)?.check(wallet, terms)?;
+            let time = purse.time();
+            let listed =
+                purse.reply(move |wallet, _| Ok(wallet.listed_by_resuming(time, id))).await?;
+            if !listed.added.is_empty() {
+                self.hear_provider().await?;
+                rows = Some(self.rows_against(&listed).await);
             }
+        }
+        let time = purse.time();
+        let resume = purse.reply(move |wallet, _| {
+            rows.iter()
+                .try_for_each(|rows| rows.check(wallet, &wallet.listed_by_resuming(time, id)))?;
             let ids = match id {
                 Some(id) => vec![wallet.resume(time, id)?],
                 None => wallet.resume_all(time),

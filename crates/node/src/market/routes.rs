@@ -8,16 +8,16 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use kestrel_market::OrderError;
 use kestrel_market::api::{Book, Order, Traded, Trades};
-use kestrel_market::fee_warning;
 use kestrel_wallet::Side;
 use serde::Deserialize;
+use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
-use crate::api::ApiError;
+use crate::api::{ApiError, with_key};
 use crate::blocking;
 use crate::limits::{
     BOOK_PAGE, LONGEST_BOOK_PAGE, LONGEST_POLL, MAX_TRADES, TRADES_PAGE, USUAL_POLL,
@@ -89,7 +89,7 @@ async fn buy(
     State(market): State<Market>,
     headers: HeaderMap,
     Body(order): Body<Order>,
-) -> Reply<Traded> {
+) -> Reply<Value> {
     trade(market, Side::Buy, order, &headers).await
 }
 
@@ -100,16 +100,24 @@ async fn sell(
     State(market): State<Market>,
     headers: HeaderMap,
     Body(order): Body<Order>,
-) -> Reply<Traded> {
+) -> Reply<Value> {
     trade(market, Side::Sell, order, &headers).await
 }
 
 /// An order goes on if its client hangs up, so that no swap is left half done.
-async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) -> Reply<Traded> {
+async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) -> Reply<Value> {
     let (key, dry_run, purse) = (idempotency_key(headers)?, order.dry_run, &market.0.purse);
     let (slot, earlier) = (market.0.under_way.admit(side, &order)?, market.0.under_way.warning());
     purse.let_search_catch_up().await;
     purse.admit_key(key.clone().filter(|_| !dry_run), None).await?;
+    let given = key.clone().filter(|_| dry_run);
+    if let (Some(key), run) = (given.clone(), purse.run()) {
+        // Another run's key may have placed an order that this wallet can't show.
+        purse.serve(move |wallet, _| wallet.require_verifiable_key(&key, run)).await?;
+    }
+    if order.rest.is_some() {
+        market.hear_book().await;
+    }
     let result = market.order(side, order, key.clone(), slot).await;
     let result = match result.ok_or_else(ApiError::stopping)? {
         Err(OrderError::Wallet(fault)) => {
@@ -130,12 +138,11 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
     })?;
     if dry_run {
         purse.issue_key(&mut traded.key);
-        let warning = traded.price.zip(traded.fee).and_then(|(price, fee)| fee_warning(price, fee));
-        warning.into_iter().for_each(|text| traded.advice.warn(text));
+        traded.fee_warning().into_iter().for_each(|text| traded.advice.warn(text));
         market.advise(side, &mut traded.advice).await;
         earlier.into_iter().for_each(|warning| traded.advice.warn(warning));
     }
-    Ok(Json(*traded))
+    Ok(Json(with_key(&traded, given.as_deref())))
 }
 
 #[derive(Deserialize, IntoParams)]

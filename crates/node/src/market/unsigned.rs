@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use kestrel_wallet::api::{Activity, Nothing, Outcome, SignedOrder, UnsignedOrders};
-use kestrel_wallet::{Action, Error, Returned, Side, Terms, read_psbts};
+use kestrel_wallet::{Action, Returned, Side, Terms, read_psbts};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -72,20 +72,19 @@ async fn signed(
     purse.admit_key(order.key.clone(), Some(order.action.clone())).await?;
     let compared = match order.action {
         Action::Sell { tokens, price, .. } if !may_cross => {
-            market.await_book().await;
             Some((market.best_rows().await, Terms::new(Side::Sell, tokens, price)?))
         }
         _ => None,
     };
-    if market.is_unheard(&order.action).await {
-        return Err(Error::Unsynced.into());
-    }
+    market.may_sign(&order.action).await?;
     let time = purse.time();
     // Another call may have placed it meanwhile.
     let place = purse.reply(move |wallet, ledger| match identify(wallet)? {
         Returned::Placed(id) => wallet.activity(id).map(Outcome::Placed),
         Returned::Waiting { number, .. } => {
-            compared.map_or(Ok(()), |(rows, terms)| rows.check_offer(wallet, terms))?;
+            compared.map_or(Ok(()), |(rows, terms)| {
+                rows.check(wallet, &wallet.listed_by_adding(terms))
+            })?;
             wallet.place_signed(ledger, time, number, &psbts)
         }
     });

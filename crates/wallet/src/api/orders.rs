@@ -121,7 +121,7 @@ pub struct Requote {
 impl Requote {
     /// What makes a repeat with the same key the same change. Wallets keep its hash for good.
     pub fn identity(&self) -> impl Serialize + use<> {
-        Self { fills: None, allow_crossing: false, ..self.clone() }
+        Self { fills: None, allow_crossing: false, dry_run: false, ..self.clone() }
     }
 }
 
@@ -176,6 +176,16 @@ impl Advice {
         }
     }
 
+    /// Tells a dry run that its key has placed the order, which these items now stand for.
+    pub fn warn_of_repeat(&mut self, ids: &[u64]) {
+        let items = if ids.is_empty() {
+            String::new()
+        } else {
+            format!(", as {}", crate::error::items(ids))
+        };
+        self.warn(format!("This order is already placed{items}. Nothing more will be signed."));
+    }
+
     /// Puts a warning before the others.
     pub fn warn(&mut self, warning: String) {
         let warnings = [warning].into_iter().chain(self.warnings.drain(..)).collect();
@@ -203,8 +213,9 @@ pub struct Preview {
     /// Pass this back with the order, so that it does no worse than this preview.
     pub agreed: Agreed,
     /// Send this as the order's `Idempotency-Key`. The order is then carried out at most once, however
-    /// often and to whichever copies of the wallet it is sent.
+    /// often and to whichever copies of the wallet it is sent. A dry run that came with a key gives that back.
     #[schema(value_type = Option<String>)]
+    #[serde(default, deserialize_with = "unless_bare")]
     pub key: Option<PreviewKey>,
     /// The unsigned transaction, in base64. A quote is posted and cancelled without one.
     pub psbt: Option<String>,
@@ -220,7 +231,24 @@ pub struct Preview {
     pub total_fee: Option<Units>,
 }
 
+/// Reads the key of a preview. A client that sent a bare key gets that back, and has no need to read it.
+pub fn unless_bare<'de, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<Option<PreviewKey>, D::Error> {
+    Ok(Option::<String>::deserialize(from)?.and_then(|key| key.parse().ok()))
+}
+
 impl Preview {
+    /// For a dry run whose key has already posted these quotes.
+    pub fn of_posted(block: BlockId, quotes: &[Activity]) -> Self {
+        let sum = |leg: fn(&Activity) -> Option<Units>| {
+            Units(quotes.iter().filter_map(leg).map(|units| units.0).sum())
+        };
+        let mut preview = Self::new(block, sum(|it| it.tokens), sum(|it| it.coin), Units(0));
+        preview.advice.warn_of_repeat(&Vec::from_iter(quotes.iter().map(|quote| quote.id)));
+        preview
+    }
+
     pub(crate) fn new(block: BlockId, tokens: Units, coin: Units, fee: Units) -> Self {
         let agreed =
             Agreed { tokens: Some(tokens), coin: Some(coin), fee: Some(fee), ..Agreed::default() };

@@ -13,24 +13,16 @@ use crate::limits::{MAX_QUOTES, USUAL_QUOTE_S};
 use crate::order::amount;
 use crate::postings::{Part, Posted, Settings};
 use crate::record::Record;
-use crate::{Error, Ledger, Posting, PreviewKey, Terms, Wallet};
+use crate::{Error, Ledger, Posting, PreviewKey, Relisting, Terms, Wallet};
 
 /// A change of the ladder that nothing in the wallet speaks against.
 pub struct LadderPlan {
     /// In the ladder's order, each with the quote that it changes.
     rungs: Vec<(Option<u64>, Settings)>,
-    /// What it newly puts on the book. A price that moves away from takers is not among that.
-    pub advancing: Vec<Terms>,
-    /// All that the wallet will have listed afterwards.
-    pub listed: Vec<Terms>,
+    pub listed: Relisting,
 }
 
 impl LadderPlan {
-    /// The best ask and the best bid, as far as it has them.
-    pub fn best(&self) -> impl Iterator<Item = Terms> {
-        self.sides().map(|side| side[0].1.quoted.rate)
-    }
-
     fn sides(&self) -> impl Iterator<Item = &[(Option<u64>, Settings)]> {
         self.rungs.chunk_by(|(_, a), (_, b)| a.quoted.rate.side == b.quoted.rate.side)
     }
@@ -64,6 +56,7 @@ impl Wallet {
             )));
         }
         if !ladder.quotes.is_empty() {
+            self.check_has_keys()?;
             self.ready_to_sign(ledger)?;
             if ladder.fills.is_some_and(|fills| fills != self.postings.fills_of_rungs()) {
                 return Err(Error::Changed("the ladder has traded since the preview".into()));
@@ -74,8 +67,8 @@ impl Wallet {
                 .into_iter()
                 .map(|(quote, posted)| (quote, posted.settings.quoted.rate.side)),
         );
-        let listed = self.listed_terms_without(|quote| self.postings.is_rung(quote));
-        let mut plan = LadderPlan { rungs: Vec::new(), advancing: Vec::new(), listed };
+        let listed = self.listed_without(|quote| self.postings.is_rung(quote));
+        let mut plan = LadderPlan { rungs: Vec::new(), listed };
         for mut settings in self.rung_settings(time, ladder)? {
             let terms = settings.quoted.rate;
             let quote =
@@ -86,10 +79,10 @@ impl Wallet {
             if before.is_none_or(|posted| posted.settings.quota.tokens < terms.tokens) {
                 self.check_funds(ledger, terms)?;
             }
-            if !quote.is_some_and(|quote| self.retreats(quote, terms)) {
-                plan.advancing.push(terms);
+            match quote.is_some_and(|quote| self.retreats(quote, terms)) {
+                true => plan.listed.eased.push(terms),
+                false => plan.listed.added.push(terms),
             }
-            plan.listed.push(terms);
             plan.rungs.push((quote, settings));
         }
         Ok(plan)
@@ -157,14 +150,13 @@ impl Wallet {
         })
     }
 
-    /// Replaces the ladder in one write, unless `check` refuses that or an earlier call with this `key`
-    /// has done it. Gives the ladder as it then stands.
+    /// Replaces the ladder in one write, unless an earlier call with this `key` has done that. Gives the
+    /// ladder as it then stands.
     pub fn set_ladder(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
         (ladder, key): (&Ladder, Option<&str>),
-        check: impl FnOnce(&Self, &LadderPlan) -> Result<(), Error>,
     ) -> Result<Rungs, Error> {
         if PreviewKey::binding_of(key).is_some() {
             return Err(Error::KeyReused);
@@ -172,7 +164,6 @@ impl Wallet {
         if self.recall(key, &ladder.identity())?.is_none() {
             let plan = self.plan_ladder(ledger, time, ladder)?;
             if !plan.rungs.is_empty() {
-                check(self, &plan)?;
                 self.check_unlocked()?;
             }
             match self.replace_rungs(time, plan) {

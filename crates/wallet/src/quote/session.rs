@@ -5,17 +5,9 @@ use std::time::Duration;
 use super::seconds_left;
 use crate::postings::{Posted, QuoteSession};
 use crate::record::Record;
-use crate::{Error, Terms, Wallet};
+use crate::{Error, Wallet};
 
 impl Wallet {
-    /// What resuming the quote of item `id` would put on the book, or else resuming all.
-    pub fn listed_by_resuming(&self, time: u64, id: Option<u64>) -> Vec<Terms> {
-        let is_meant = |quote| id.is_none_or(|id| self.postings.of_item(id) == Some(quote));
-        let paused =
-            self.quotes(time).filter(|quote| !self.is_active(quote.id) && is_meant(quote.id));
-        paused.map(|quote| quote.rate.part(quote.most)).collect()
-    }
-
     /// Lists the open quote of item `id` again after a restart, and gives the item that stands for it.
     pub fn resume(&mut self, time: u64, id: u64) -> Result<u64, Error> {
         let quote = self.quote_of(id)?;

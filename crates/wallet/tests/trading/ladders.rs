@@ -18,7 +18,7 @@ fn set(
     time: u64,
     change: (&Ladder, Option<&str>),
 ) -> Result<Rungs, Error> {
-    let rungs = maker.wallet.set_ladder(&world.shown(), time, change, |_, _| Ok(()));
+    let rungs = maker.wallet.set_ladder(&world.shown(), time, change);
     maker.save();
     rungs
 }

@@ -176,7 +176,7 @@ impl Call {
             }
             Intent::Quote(quote) => quote.posting().and_then(|posting| {
                 let post = |wallet: &mut Wallet| wallet.quote(desk.ledger, time, &posting);
-                desk.wallet.once(Some(&key), &quote.identity(), post)
+                desk.wallet.once(Some(&key), &quote.identity(), post).map(Outcome::Placed)
             }),
             Intent::Cancel => {
                 let open = || desk.wallet.history(None, usize::MAX, true).items;

@@ -356,6 +356,10 @@ impl Marketplace {
                     let taken = is_provider.then(|| encode(&self.gossip.taken_offers(salt, now)));
                     commands.push((TURN_TIME, self.reply(caller, taken)));
                 }
+                Switched::Best { caller } => {
+                    let best = is_provider.then(|| self.gossip.providers_best(ledger, now));
+                    commands.push((TURN_TIME, self.reply(caller, best.flatten())));
+                }
                 Switched::Shortlist { caller, tokens, draw } => {
                     let draft =
                         is_provider.then(|| self.gossip.shortlist((tokens, draw), ledger, now));

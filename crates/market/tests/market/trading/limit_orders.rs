@@ -1,6 +1,7 @@
 //! Orders that trade what crosses the book, and leave the rest there.
 
 mod cancelling;
+mod checks;
 mod random;
 
 use kestrel_market::api::{Rest, RowKind};

@@ -265,3 +265,22 @@ fn a_share_lapses_during_a_pause_that_only_the_wall_clock_counts() {
         assert_eq!(floor.tokens()[MAKER], tokens);
     }
 }
+
+#[test]
+fn a_stop_waits_for_the_swap_that_an_order_has_signed_and_the_order_signs_no_other() {
+    for rest in [None, Some(Default::default())] {
+        let (mut floor, _) = super::losers::floor_with(&[(100, 8_000); 3]);
+        let order =
+            Order { tokens: Units(300), limit: Some(Units(24_000)), rest, ..Order::default() };
+        floor.nodes[TAKER].is_sending = true;
+        floor.nodes[TAKER].trading.order(Side::Buy, order, None);
+        floor.run(Duration::ZERO);
+        floor.nodes[TAKER].trading.close(1);
+        floor.run(seconds(5.0));
+        assert!(floor.drained.is_empty());
+        let traded = floor.deliver();
+        assert_eq!((traded.tokens, floor.drained.len()), (Units(100), 1));
+        assert!(traded.skipped[0].contains("the node is stopping"), "{traded:?}");
+        assert_eq!(floor.tokens()[1], 1_100);
+    }
+}

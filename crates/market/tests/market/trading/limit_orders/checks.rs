@@ -1,0 +1,136 @@
+//! What a limit order does before it lists its rest, and what its preview and its reply say of that.
+
+use super::*;
+
+/// Each side with each form of rest.
+const KINDS: [(Side, RowKind); 3] =
+    [(Side::Buy, RowKind::Live), (Side::Sell, RowKind::Live), (Side::Sell, RowKind::Standing)];
+
+fn resting_as(kind: RowKind, order: Order) -> Order {
+    Order { rest: Some(Rest { kind: Some(kind), ..Rest::default() }), ..order }
+}
+
+/// The maker quotes 100 tokens at 1,000 each, and the order for 200 has a limit far beyond that.
+fn crossing(side: Side, kind: RowKind, least_fee_rate: Option<f64>) -> (Floor, Order) {
+    let terms = Terms { side: side.opposite(), tokens: Tokens(100), price: 100_000 };
+    let posting = Posting::new(terms, Tokens(10), 86_400);
+    let floor = Floor::with(2, Posting { fee_budget: Some(Units(0)), least_fee_rate, ..posting });
+    (floor, resting_as(kind, limit_order(200, if side == Side::Buy { 300_000 } else { 100_000 })))
+}
+
+impl Floor {
+    #[track_caller]
+    fn assert_refuses(&mut self, side: Side, order: &Order, code: &str) {
+        for dry_run in [true, false, true, false] {
+            match self.place_order(TAKER, side, Order { dry_run, ..order.clone() }) {
+                Err(OrderError::Wallet(error)) if error.code() == code => {}
+                other => panic!("{side:?} {order:?}: {other:?}"),
+            }
+        }
+        assert!(self.nodes[TAKER].trader.items().iter().all(|item| item.kind == Kind::Receive));
+    }
+}
+
+#[test]
+fn no_rest_is_listed_while_no_provider_answers() {
+    for (side, kind) in KINDS {
+        let mut floor = floor_with_bid();
+        floor.nodes[TAKER].providers = vec![Habit::Silent];
+        floor.assert_refuses(side, &resting_as(kind, limit_order(100, 200_000)), "unsynced");
+    }
+}
+
+#[test]
+fn no_rest_is_listed_across_a_maker_that_has_missed_a_call() {
+    for (side, kind) in KINDS {
+        let (mut floor, order) = crossing(side, kind, None);
+        floor.hosts.iter_mut().for_each(|host| host.1 = Habit::Silent);
+        floor.assert_refuses(side, &order, "crossed");
+    }
+}
+
+#[test]
+fn a_preview_refuses_a_rest_that_crosses_or_warns_of_it_if_that_is_allowed() {
+    for (side, kind) in KINDS {
+        let (mut floor, order) = crossing(side, kind, Some(50.0));
+        floor.assert_refuses(side, &order, "crossed");
+        let rest = order.rest.map(|rest| Rest { allow_crossing: true, ..rest });
+        let preview = floor.place_order(TAKER, side, Order { rest, dry_run: true, ..order });
+        assert!(preview.unwrap().advice.warnings[0].starts_with("Check the price"));
+    }
+}
+
+#[test]
+fn an_order_takes_what_a_quote_has_beyond_one_swap() {
+    let mut floor = floor_with_bid();
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    let to = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
+    (0..19).for_each(|_| _ = floor.world.pay(&to, 546, 1_000));
+    floor.mine();
+    let ask = Terms { side: Side::Sell, tokens: Tokens(20_000), price: 200_000 };
+    let posting = Posting { fee_budget: Some(Units(0)), ..Posting::new(ask, Tokens(100), 600) };
+    floor.nodes[MAKER].trader.wallet.quote(&floor.world.shown(), 0, &posting).unwrap();
+    floor.settle();
+    let traded = floor.place_order(TAKER, Side::Buy, limit_order(21_000, 420_000)).unwrap();
+    assert_eq!((traded.fills.len(), traded.price), (2, Some(Units(200_000))));
+    assert_eq!(floor.progress(), (State::Negotiating, [20_000, 1_000, 0]));
+}
+
+#[test]
+fn a_quote_that_the_order_has_used_up_does_not_hold_back_its_rest() {
+    for (side, kind) in KINDS {
+        let (mut floor, order) = crossing(side, kind, None);
+        assert_eq!(floor.rival_trades(side, 40, 40_000), 40);
+        floor.mine();
+        floor.is_gossiping = false;
+        assert_eq!(floor.place_order(TAKER, side, order).unwrap().skipped, [""; 0]);
+        assert_eq!(floor.progress(), (State::Negotiating, [60, 140, 0]));
+    }
+}
+
+#[test]
+fn an_order_with_more_than_eight_rows_does_what_its_preview_shows() {
+    for allow_crossing in [false, true] {
+        let (mut floor, _) = floor_with(&[(50, 4_000); 12]);
+        let rest = Some(Rest { allow_crossing, ..Rest::default() });
+        let order = Order { rest, ..limit_order(1_000, 95_000) };
+        let preview = floor.place_order(TAKER, Side::Buy, Order { dry_run: true, ..order.clone() });
+        let Traded { tokens, rest, max_fee, .. } = *preview.unwrap();
+        assert_eq!((tokens.0, rest.unwrap().tokens.0), (600, 400));
+        floor.place_order(TAKER, Side::Buy, Order { max_fee, ..order }).unwrap();
+        assert_eq!(floor.progress(), (State::Negotiating, [600, 400, 0]));
+    }
+}
+
+#[test]
+fn a_reply_never_says_to_order_again_what_the_order_makes_up_for() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+    floor.outrun(limit_order(120, 11_400), None, &offers[0]);
+    let traded = floor.deliver();
+    assert_eq!(traded.undecided, Units(100));
+    assert!(traded.advice.warning.unwrap().contains("do not order it again"));
+}
+
+#[test]
+fn a_preview_weighs_the_fees_of_its_lots() {
+    for (fee_rate, is_warned) in [(1.0, false), (200.0, true)] {
+        let order = Order { fee_rate: Some(fee_rate), dry_run: true, ..limit_order(8, 40_000) };
+        let preview = floor_with_bid().place_order(TAKER, Side::Sell, order).unwrap();
+        assert_eq!(preview.fee_warning().is_some(), is_warned);
+    }
+}
+
+#[test]
+fn a_watch_only_wallet_previews_nothing_that_it_would_refuse() {
+    for (side, kind) in KINDS {
+        let (mut floor, order) = crossing(side, kind, None);
+        floor.nodes[TAKER].trader = floor.nodes[TAKER].trader.watched(&mut floor.world);
+        floor.nodes[TAKER].trader.wallet.declare_only_copy(&floor.world.shown()).unwrap();
+        floor.assert_refuses(side, &order, "watch_only");
+        floor.assert_refuses(side, &Order { rest: None, ..order }, "watch_only");
+        let quote = Posting::new(Terms { side, tokens: Tokens(10), price: 9_000 }, Tokens(1), 600);
+        let preview =
+            floor.nodes[TAKER].trader.wallet.preview_quote(&floor.world.shown(), 0, &quote);
+        assert_eq!(preview, Err(Error::WatchOnly));
+    }
+}

@@ -1,0 +1,66 @@
+//! What the node makes sure of before it signs a trade or lists a price.
+
+use futures_util::future::join_all;
+use kestrel_market::BestRows;
+use kestrel_market::limits::VETTING_TIMEOUT;
+use kestrel_market::message::{Call, decode, encode};
+use kestrel_protocol::{Callee, Service};
+use kestrel_wallet::{Error, Relisting};
+use tokio::time::timeout;
+
+use super::Market;
+use crate::api::ApiError;
+use crate::limits::{BOOK_PAGE, HEARING_TIMEOUT};
+
+impl Market {
+    /// Refuses unless a current provider signs a new statement. An order that trades with the book asks
+    /// providers about each of its steps, which serves as well.
+    pub(super) async fn hear_provider(&self) -> Result<(), ApiError> {
+        let handle = &self.0.handle;
+        let has_ended = timeout(HEARING_TIMEOUT, handle.hear_provider()).await.is_ok();
+        let is_heard = has_ended && handle.view().is_synced();
+        is_heard.then_some(()).ok_or_else(|| self.0.purse.refusal(Error::Unsynced))
+    }
+
+    /// Waits for peers to show the best rows, and asks the providers if none does. So peers that withhold
+    /// the book stop no listing.
+    pub(super) async fn hear_book(&self) {
+        self.look(1).await;
+        let handle = &self.0.handle;
+        if !handle.view().is_synced() || self.read(|gossip, _, _| gossip.has_heard_book()).await {
+            return;
+        }
+        let calls = (0..).take(handle.roster().providers.len()).map(|provider| {
+            let body = encode(&Call::Best).into();
+            timeout(VETTING_TIMEOUT, handle.ask(Callee::Provider(provider), Service::Market, body))
+        });
+        let answers = join_all(calls).await;
+        self.edit(move |gossip, ledger, now| {
+            let notes = answers.into_iter().flatten().flatten().filter_map(|body| decode(&body));
+            notes.for_each(|note| gossip.take_providers_best(note, ledger, now));
+        })
+        .await;
+    }
+
+    pub(super) async fn rows_at_hand(&self) -> BestRows {
+        self.read(|gossip, _, now| BestRows::read(gossip, now)).await
+    }
+
+    /// The rows that a new offer's price is compared with.
+    pub(super) async fn best_rows(&self) -> BestRows {
+        self.hear_book().await;
+        // The order itself reports a wallet that can't be used.
+        let _ = self.with_wallet(|wallet, _, gossip| gossip.book_mut().mark_own(wallet)).await;
+        self.rows_at_hand().await
+    }
+
+    /// The same for quotes. Providers are asked whether the asks that those would cross are taken.
+    pub(super) async fn rows_against(&self, listed: &Relisting) -> BestRows {
+        let rows = self.best_rows().await;
+        if !rows.has_ask_under(listed) {
+            return rows;
+        }
+        self.vet(0..BOOK_PAGE).await;
+        self.rows_at_hand().await
+    }
+}

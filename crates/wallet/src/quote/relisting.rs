@@ -1,0 +1,71 @@
+//! What an order would change among the wallet's listings, for comparing its prices with the book.
+
+use crate::api::Requote;
+use crate::postings::{Posted, Quoted, Settings};
+use crate::{Error, Ledger, Side, Terms, Wallet};
+
+/// All that the wallet will have listed after an order.
+#[derive(Clone, Debug)]
+pub struct Relisting {
+    /// What the order newly puts on the book.
+    pub added: Vec<Terms>,
+    /// The quotes that it moves away from takers. Refusing that would leave a worse price standing.
+    pub eased: Vec<Terms>,
+    pub kept: Vec<Terms>,
+}
+
+impl Wallet {
+    /// For a new offer or quote.
+    pub fn listed_by_adding(&self, terms: Terms) -> Relisting {
+        Relisting { added: vec![terms], ..self.listed_without(|_| false) }
+    }
+
+    pub fn listed_by_change(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        id: u64,
+        change: &Requote,
+    ) -> Result<Relisting, Error> {
+        let (quote, Settings { quoted: Quoted { rate, .. }, quota, .. }) =
+            self.plan_requote(ledger, time, id, change)?;
+        let mut listed = self.listed_without(|other| other == quote);
+        let list = if self.retreats(quote, rate) { &mut listed.eased } else { &mut listed.added };
+        list.push(rate.part(self.tally(self.posted(quote)?, quota).left()));
+        Ok(listed)
+    }
+
+    /// For resuming the quote of item `id`, or else all.
+    pub fn listed_by_resuming(&self, time: u64, id: Option<u64>) -> Relisting {
+        let is_meant = |quote| id.is_none_or(|id| self.postings.of_item(id) == Some(quote));
+        let paused =
+            self.quotes(time).filter(|quote| !self.is_active(quote.id) && is_meant(quote.id));
+        let added = paused.map(|quote| quote.rate.part(quote.most)).collect();
+        Relisting { added, ..self.listed_without(|_| false) }
+    }
+
+    /// Whether a new `rate` would move a listed quote away from takers.
+    pub(super) fn retreats(&self, quote: u64, rate: Terms) -> bool {
+        self.postings.get(quote).is_some_and(|posted| {
+            self.is_active(quote)
+                && self.is_negotiating(posted.item)
+                && rate.cmp_for_taker(posted.settings.quoted.rate).is_gt()
+        })
+    }
+
+    /// Keeps what is left of the wallet's standing offers, and of its other active quotes.
+    pub(super) fn listed_without(&self, is_left_out: impl Fn(u64) -> bool) -> Relisting {
+        let active =
+            self.negotiating().filter(|(quote, _)| self.is_active(*quote) && !is_left_out(*quote));
+        let quotes = active.map(|(_, posted @ Posted { settings, .. })| {
+            settings.quoted.rate.part(self.tally(posted, settings.quota).left())
+        });
+        let offers = self.open_offers().into_iter().chain(self.coming_offers());
+        let offers = offers.map(|offer| Terms {
+            side: Side::Sell,
+            tokens: offer.tokens,
+            price: offer.price,
+        });
+        Relisting { added: Vec::new(), eased: Vec::new(), kept: quotes.chain(offers).collect() }
+    }
+}

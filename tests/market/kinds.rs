@@ -1,0 +1,149 @@
+//! The rules that every kind of order keeps, by the commands and by the API.
+
+use kestrel_wallet::api::{Activity, Addresses};
+use serde_json::{Value, json};
+
+use crate::floor::{Floor, Trader};
+
+struct Kind {
+    command: String,
+    path: String,
+    body: Value,
+}
+
+/// Each kind of order that trades or lists. None crosses another, and the book has rows for those that take.
+fn trades(maker: &Trader, trader: &Trader) -> Vec<Kind> {
+    maker.run::<Activity>("sell 500 --for 0.01 --live --fee-budget 0 --yes");
+    let Activity { id, .. } = trader.run("sell 10 --for 0.009 --live --fee-budget 0 --yes");
+    trader.expect_book(&[(500, 1_000_000), (10, 900_000)], &[]);
+    let kind = |command: &str, path: &str, body| Kind {
+        command: command.into(),
+        path: format!("/v1/{path}"),
+        body,
+    };
+    let ask = |price| json!({"side": "sell", "tokens": "10", "price": price});
+    let limit = |limit| json!({"tokens": "10", "limit": limit, "rest": {}});
+    vec![
+        kind("buy 10 --for 0.0002", "market/buy", json!({"tokens": "10", "limit": "20000"})),
+        kind("sell 10 --for 0.005", "wallet/sell", json!({"tokens": "10", "price": "500000"})),
+        kind("buy 10 --for 0.0001 --rest", "market/buy", limit("10000")),
+        kind("sell 10 --for 0.005 --rest", "market/sell", limit("500000")),
+        kind("sell 10 --for 0.005 --live", "market/quotes", ask("500000")),
+        kind(
+            &format!("offer change {id} 10 --for 0.008"),
+            &format!("market/quotes/{id}/change"),
+            json!({"tokens": "10", "price": "700000"}),
+        ),
+        kind(
+            "offer ladder --sell 10 0.006",
+            "market/quotes/ladder",
+            json!({"quotes": [ask("500000")]}),
+        ),
+    ]
+}
+
+/// The ids of the items that the trader has ordered.
+fn ordered(trader: &Trader) -> Vec<u64> {
+    let items = trader.get::<kestrel_wallet::api::History>("/v1/wallet/history").unwrap().items;
+    items.iter().filter(|item| item.quote.is_none()).map(|item| item.id).collect()
+}
+
+/// `call` is told whether to make a dry run, and with which key.
+fn assert_keeps_key(
+    trader: &Trader,
+    bare: Option<&str>,
+    call: impl Fn(bool, Option<&str>) -> Value,
+) {
+    let first = call(true, None);
+    let key = bare.or(first["key"].as_str());
+    let shows_order = || {
+        let preview = call(true, key);
+        assert_eq!(preview["key"], key.unwrap(), "{preview}");
+        preview["warning"].as_str().is_some_and(|text| text.contains("already placed"))
+    };
+    assert!(!shows_order(), "{first}");
+    assert_eq!(call(false, key)["message"], Value::Null);
+    let items = ordered(trader);
+    assert!(shows_order(), "{first}");
+    assert_eq!(call(false, key)["message"], Value::Null);
+    assert_eq!(ordered(trader), items);
+}
+
+#[test]
+fn a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed() {
+    for is_bare in [false, true] {
+        let floor = Floor::new();
+        let [maker, trader] = floor.traders(["maker", "trader"]);
+        let to = maker.run::<Addresses>("receive").token_address;
+        let payment = Kind {
+            command: format!("send {to} 5"),
+            path: "/v1/wallet/send".into(),
+            body: json!({"to": to, "amount": "5"}),
+        };
+        for (nth, kind) in [payment].into_iter().chain(trades(&maker, &trader)).enumerate() {
+            let bare = |way| is_bare.then(|| format!("{way}-{nth}"));
+            assert_keeps_key(&trader, bare("command").as_deref(), |dry_run, key| {
+                let key = key.map_or(String::new(), |key| format!(" --key {key}"));
+                let dry_run = if dry_run { " --dry-run" } else { "" };
+                trader.run(&format!("{} --yes{dry_run}{key}", kind.command))
+            });
+            assert_keeps_key(&trader, bare("api").as_deref(), |dry_run, key| {
+                let mut body = kind.body.clone();
+                body["dry_run"] = dry_run.into();
+                trader.post_with_key(&kind.path, key, body)
+            });
+        }
+    }
+}
+
+#[test]
+fn a_repeat_with_a_previews_key_may_name_other_fees_or_another_limit() {
+    let floor = Floor::new();
+    let [trader] = floor.traders(["trader"]);
+    let limit = json!({"tokens": "10", "limit": "10000", "rest": {}});
+    let quote = json!({"side": "buy", "tokens": "10", "price": "10000"});
+    for (path, body, id, changes) in [
+        ("/v1/market/buy", limit, "/order/id", [("limit", json!("10001")), ("fee_rate", json!(3))]),
+        (
+            "/v1/market/quotes",
+            quote,
+            "/id",
+            [("fee_budget", json!("1")), ("least_fee_rate", json!(3))],
+        ),
+    ] {
+        let post = |key, (field, value): (&str, Value)| {
+            let mut body = body.clone();
+            body[field] = value;
+            trader.post_with_key::<Value>(path, key, body)
+        };
+        let preview = post(None, ("dry_run", json!(true)));
+        let key = preview["key"].as_str();
+        let placed = post(key, ("dry_run", json!(false)));
+        for change in changes {
+            assert_eq!(post(key, change).pointer(id), Some(placed.pointer(id).unwrap()));
+        }
+        assert_eq!(post(key, ("tokens", json!("11")))["code"], "key_reused");
+    }
+}
+
+#[test]
+fn a_node_that_has_just_lost_its_providers_trades_and_lists_nothing() {
+    let floor = Floor::new();
+    let [maker, trader] = floor.traders(["maker", "trader"]);
+    let (kinds, trader) = (trades(&maker, &trader), &trader);
+    let items = ordered(trader);
+    floor.stop_provider();
+    std::thread::scope(|scope| {
+        for Kind { command, path, body } in kinds {
+            scope.spawn(move || trader.text(&format!("{command} --yes")).unwrap_err());
+            scope.spawn(move || {
+                let reply: Value = trader.post(&path, body);
+                assert!(
+                    reply["code"] == "unsynced" || reply["code"] == "no_match",
+                    "{path}: {reply}"
+                );
+            });
+        }
+    });
+    assert_eq!(ordered(trader), items);
+}
