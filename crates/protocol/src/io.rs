@@ -267,6 +267,8 @@ pub enum Event {
     },
     /// [`Machine::frontier`] has a new annex, or a provider has become stuck, lapsed or returned.
     ProvidersChanged,
+    /// This provider says that it has a later roster than the machine.
+    NewerRoster(ProviderId),
     /// Even refusals are about to fill the uplink. If the driver can, it has the system ignore new callers
     /// for [`SWAMPED_FOR`](crate::limits::SWAMPED_FOR).
     Swamped,

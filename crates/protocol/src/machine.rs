@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{BlockId, Chain};
 
 use crate::check::{CrossCheck, table};
 use crate::limits::{
@@ -99,6 +99,8 @@ pub struct Machine {
     pub(crate) headers: HeaderSync,
     /// The best undisputed header, which the ledger moves towards.
     pub(crate) target: Chain,
+    /// The heavier header that peers were last told of.
+    pub(crate) told_unfollowed: Option<BlockId>,
     pub(crate) replay: Replay,
     pub(crate) progress: ProgressMeter,
     pub(crate) check: CrossCheck,
@@ -165,6 +167,7 @@ impl Machine {
             tree: Tree::new(tip.clone()),
             headers: HeaderSync::default(),
             target: tip.clone(),
+            told_unfollowed: None,
             progress: ProgressMeter::default(),
             check: CrossCheck::new(now, &rules, records, resume, takes_proofs),
             published: None,

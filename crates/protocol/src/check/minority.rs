@@ -11,6 +11,8 @@ use kestrel_chain::Chain;
 
 use super::roster::Roster;
 use super::watch::Watch;
+use crate::limits::ROUND_DEADLINE;
+use crate::timing::Alarm;
 
 pub(super) struct Minority<'a> {
     pub now: Duration,
@@ -30,6 +32,14 @@ impl Minority<'_> {
             watch.is_reported_behind(self.online_since) || !self.is_following && self.lags(watch)
         };
         self.roster.current().all(is_stale) && !self.roster.most_are_near(self.now, self.target)
+    }
+
+    /// Providers that all admit to lagging may be frozen, however many they are. Only headers can tell by
+    /// how much, so those get a round's time to reach a node that has been away.
+    pub fn awaits_headers(&self, alarm: &mut Alarm) -> bool {
+        !self.is_following
+            && self.roster.current().all(Watch::admits_lag)
+            && !alarm.reached(self.now, self.online_since + ROUND_DEADLINE)
     }
 
     /// The target is no measure of this, since a stuck provider's dissent cuts it down to that one's tip.

@@ -496,7 +496,7 @@ impl CrossCheck {
                 wanted,
             ));
         }
-        let vouched = wanted.filter(|_| !self.minority(view, &choice).is_stale());
+        let vouched = wanted.filter(|_| !self.may_be_stale(view, &choice));
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, vouched);
         self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
         let shown = if is_held { Shown::Trailing } else { shown };
@@ -537,15 +537,17 @@ impl CrossCheck {
         Vote { now, roster: &self.roster, target: &choice.target, shown: self.showing.confirmed() }
     }
 
-    fn minority<'a>(&'a self, view: &View<'a>, choice: &'a Choice) -> Minority<'a> {
-        Minority {
+    /// Whether the node has reason to doubt the providers' word that no newer block exists.
+    fn may_be_stale(&mut self, view: &View, choice: &Choice) -> bool {
+        let minority = Minority {
             now: view.now.elapsed,
             online_since: self.rounds.online_since(),
             roster: &self.roster,
             target: &choice.target,
             branches: view.tree.tips(),
             is_following: self.showing.is_following(),
-        }
+        };
+        minority.is_stale() || minority.awaits_headers(&mut self.alarm)
     }
 
     /// Returns whether the ledger rests on proofs that are false, or may yet be shown to be.

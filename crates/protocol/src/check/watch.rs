@@ -316,7 +316,7 @@ impl Watch {
     }
 
     /// Whether it says itself that its full node has not followed a heavier branch.
-    pub(super) fn admits_lag(&self) -> bool {
+    pub fn admits_lag(&self) -> bool {
         self.standing_dissents().any(|dissent| dissent.ground == Ground::Lacking)
     }
 

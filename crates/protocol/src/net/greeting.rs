@@ -16,8 +16,8 @@ use crate::limits::{
     VISIT_LINGER,
 };
 use crate::{
-    Admission, Event, Feed, Hello, Machine, Message, NodeKey, Origin, PeerId, Reach, Shares,
-    Target, Transport, VERSION, Welcome,
+    Admission, Event, Feed, Ground, Hello, Machine, Message, NodeKey, Origin, PeerId, Reach,
+    Shares, Target, Transport, VERSION, Welcome,
 };
 
 impl Machine {
@@ -136,6 +136,9 @@ impl Machine {
 
         if admission == Admission::Visitor {
             self.peers.update(id, |peer| peer.phase = Phase::Visitor);
+            if hello.nonce.is_some() && hello.join && self.tell_unfollowed(id) {
+                self.out.send(id, self.tip_message(&self.target));
+            }
             // The evidence is large, so a provider leaves it to the relays once there are enough.
             if hello.nonce.is_some() && !self.knows_many_relays() {
                 self.announce_false_proof(id);
@@ -286,12 +289,21 @@ impl Machine {
         let may_be_asked = signed
             .is_some_and(|it| it.claim.block.height > self.replay.tip.height())
             || matches!(errand, Errand::Call | Errand::Lookup(_));
-        let linger = if may_be_asked || may_introduce { VISIT_LINGER } else { Duration::ZERO };
+        // The headers that it lacks follow its answer.
+        let has_more = signed
+            .is_some_and(|it| it.claim.dissents.iter().any(|it| it.ground == Ground::Lacking));
+        let lingers = may_be_asked || may_introduce || has_more;
+        let linger = if lingers { VISIT_LINGER } else { Duration::ZERO };
         self.peers.keep_until(id, self.out.now + linger);
         if let Some(provider) =
             provider.filter(|_| matches!(errand, Errand::Fetch | Errand::Lookup(_)))
         {
             self.dialler.on_visit_served(self.out.now, provider);
+        }
+        if let Some(provider) =
+            provider.filter(|_| welcome.roster_number > self.rules.roster_number)
+        {
+            self.out.event(Event::NewerRoster(provider));
         }
         if let (Some(provider), Some(nonce), Some(fresh)) = (provider, nonce, welcome.fresh) {
             let signed = fresh.claim.block;
@@ -372,6 +384,7 @@ impl Machine {
         if self.host.is_some() || is_rescue {
             self.introduce(id);
         } else if self.passes_headers_on() {
+            self.tell_unfollowed(id);
             self.out.send(id, self.tip_message(self.check.shown()));
         }
         self.announce_false_proof(id);

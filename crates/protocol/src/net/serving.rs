@@ -6,6 +6,7 @@ use super::admission::Members;
 use super::peer::Kind;
 use super::upload::{Context, Duty, UploadEvent, Uploader};
 use crate::limits::RATION_FROM_RELAYS;
+use crate::sync::following::announcement;
 use crate::{Machine, Message, PeerId};
 
 impl Machine {
@@ -54,6 +55,7 @@ impl Machine {
 
     /// The first words to a new member or a visitor that wants blocks.
     pub(crate) fn introduce(&mut self, id: PeerId) {
+        self.tell_unfollowed(id);
         self.out.send(id, self.tip_message(&self.replay.tip));
         self.serve(|it, cx| it.introduce(cx, id));
     }
@@ -61,6 +63,32 @@ impl Machine {
     pub(crate) fn announce_tip(&mut self, previous: &Chain) {
         if self.host.is_some() || self.passes_headers_on() {
             self.tell_tip(previous);
+        }
+    }
+
+    /// The heaviest header, if a dissent keeps the target off it. It is all that shows frozen providers to be
+    /// frozen, so it is passed on too. A provider leaves out what its full node has rejected.
+    fn unfollowed(&self) -> Option<&Chain> {
+        let is_lacked = self.signer.as_ref().is_none_or(|it| self.check.roster[it.id].admits_lag());
+        Some(self.tree.heaviest()).filter(|it| is_lacked && it.work() > self.target.work())
+    }
+
+    /// Returns whether there is such a header. The target must follow, since a peer's last tip is its own.
+    pub(crate) fn tell_unfollowed(&mut self, id: PeerId) -> bool {
+        let message = self.unfollowed().map(|tip| announcement(tip, &self.target));
+        message.map(|message| self.out.send(id, message)).is_some()
+    }
+
+    /// Runs with the review.
+    pub(crate) fn announce_unfollowed(&mut self) {
+        let tip = self.unfollowed().map(Chain::id);
+        let is_news = std::mem::replace(&mut self.told_unfollowed, tip) != tip && tip.is_some();
+        if is_news && (self.host.is_some() || self.passes_headers_on()) {
+            let members = self.peers.iter().filter(|(_, it)| it.is_member() && !it.is_source());
+            for id in Vec::from_iter(members.map(|(id, _)| *id)) {
+                self.tell_unfollowed(id);
+                self.out.send(id, self.tip_message(&self.target));
+            }
         }
     }
 

@@ -46,6 +46,8 @@ impl Machine {
             || !self.verifier.is_signed(&self.rules, &statement)
         {
             self.refuse_statement(from);
+            // Under another roster it may have another place. Its headers prove themselves all the same.
+            self.want_header(from, claim.block);
             return false;
         }
         self.dialler.on_visit_served(self.out.now, provider);

@@ -45,12 +45,17 @@ impl Machine {
 
     /// The announcement of the target, for a peer that knows `known`.
     pub(crate) fn tip_message(&self, known: &Chain) -> Message {
-        let fork = self.target.fork_point(known).map_or(0, Chain::height);
-        let headers = match self.target.height() - fork {
-            count if count as usize > MAX_TIP_HEADERS => Vec::new(),
-            _ => blocks_after(&self.target, fork, MAX_TIP_HEADERS),
-        };
-        let headers = headers.into_iter().map(|block| *block.header()).collect();
-        Message::Tip { tip: self.target.id(), headers }
+        announcement(&self.target, known)
     }
+}
+
+/// Names `tip` to a peer that knows `known`, with the headers between them if those are few.
+pub(crate) fn announcement(tip: &Chain, known: &Chain) -> Message {
+    let fork = tip.fork_point(known).map_or(0, Chain::height);
+    let headers = match tip.height() - fork {
+        count if count as usize > MAX_TIP_HEADERS => Vec::new(),
+        _ => blocks_after(tip, fork, MAX_TIP_HEADERS),
+    };
+    let headers = headers.into_iter().map(|block| *block.header()).collect();
+    Message::Tip { tip: tip.id(), headers }
 }

@@ -30,6 +30,7 @@ impl Machine {
         self.act_on_check();
         self.alarms.replay.ring();
         self.nonces.on_review();
+        self.announce_unfollowed();
         self.announce_comeback();
         if self.check.proofs().questions().next().is_some() || !self.exchanges.is_empty() {
             self.alarms.disputes.ring();

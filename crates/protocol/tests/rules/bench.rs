@@ -61,6 +61,8 @@ pub struct Script {
     /// It spends that time waiting for its full node, and signs only then.
     pub holds_nonces: bool,
     pub clock_error_s: i64,
+    /// It has the next roster, in which its place is one lower.
+    pub has_newer_roster: bool,
 }
 
 pub struct Bench {
@@ -75,6 +77,8 @@ pub struct Bench {
     pub heartbeat: Duration,
     /// The node's own network ends every dial at once, in this way.
     pub outage: Option<CloseReason>,
+    /// A dial to a mute provider is tried again every second, as TCP does.
+    pub retransmits: bool,
     pub ledger: ProvenLedger,
     /// The statuses that named a block at which the node's ledger was false.
     pub false_statuses: usize,
@@ -113,6 +117,7 @@ impl Bench {
             clock_error_s: 0,
             heartbeat: limits::HEARTBEAT,
             outage: None,
+            retransmits: false,
             ledger: ProvenLedger::default(),
             false_statuses: 0,
             past_hashes_asked: 0,
@@ -155,11 +160,16 @@ impl Bench {
 
     /// Starts the node again from where its ledger stands.
     pub fn resume(&mut self) {
-        let kept = (self.ledger.resume(&self.applied), Records::default());
+        let kept = (self.ledger.resume(&self.applied), self.records.clone());
         let (providers, verifier) = (self.providers.len() as u8, Arc::new(DirectVerifier));
         self.machine = self.blocks.build(Role::Leaf, providers, self.clocks(), verifier, kept);
-        self.links.clear();
+        (self.links, self.dials, self.answers) = Default::default();
         self.settle();
+    }
+
+    pub fn sleep(&mut self, seconds: u64) {
+        self.now += Duration::from_secs(seconds);
+        self.give(Input::Woke);
     }
 
     /// Ends the provider's connections.
@@ -308,7 +318,8 @@ impl Bench {
         let annex = script.annex;
         self.signed = (at(self.now).unix.as_millis() as u64).max(self.signed + 1);
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
-        let claim = Claim { provider, block, ledger, time_ms, dissents, nonce, annex };
+        let place = provider - u8::from(script.has_newer_roster);
+        let claim = Claim { provider: place, block, ledger, time_ms, dissents, nonce, annex };
         claim.sign(&NETWORK, &key(provider))
     }
 
@@ -367,6 +378,11 @@ impl Bench {
 
     fn settle(&mut self) {
         loop {
+            for (at, _, provider) in self.dials.iter_mut().filter(|_| self.retransmits) {
+                if *at <= self.now && self.providers[usize::from(*provider)].mute {
+                    *at = self.now + Duration::from_secs(1);
+                }
+            }
             for (_, peer, provider) in self.dials.extract_if(.., |(at, ..)| *at <= self.now) {
                 self.links.insert(peer, provider);
                 self.inputs.push_back(Input::Connected { peer });
@@ -407,6 +423,8 @@ impl Bench {
                     self.inputs.push_back(Input::Closed { peer, reason: CloseReason::Refused });
                 } else if !script.mute {
                     self.dials.push((self.now + script.dial_takes, peer, provider));
+                } else if self.retransmits {
+                    self.dials.push((self.now, peer, provider));
                 }
             }
             Output::Dial { peer, target, .. } => {
@@ -463,7 +481,7 @@ impl Bench {
                         && hello.inquiry.is_some_and(|block| !tip.contains(block)),
                     runs: None,
                     seen: seen(),
-                    roster_number: 0,
+                    roster_number: script.has_newer_roster.into(),
                     admission: if script.full { Admission::Visitor } else { Admission::Needed },
                     fresh,
                     referrals: self.relay.iter().map(|(address, _)| *address).collect(),

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::Symptom::Behind;
-use kestrel_protocol::{Input, Message, Outage, Reason};
+use kestrel_protocol::{Hello, Input, Message, Outage, Reason};
 
 use crate::bench::Bench;
 use crate::monitors::{ROSTER, outage};
+use crate::provider::Provider;
 
 #[derive(Clone, Copy, Debug)]
 enum Arrival {
@@ -235,4 +236,43 @@ fn providers_that_missed_the_round_after_an_outage_make_no_majority_with_a_stale
     bench.change(0..1, |script| script.mute = false);
     bench.stays_unsynced(120);
     bench.syncs_once_the_rest_answer();
+}
+
+#[test]
+fn a_dropped_provider_is_not_believed_beside_those_that_answer_under_a_newer_roster() {
+    let mut bench = Bench::new(3);
+    for script in &mut bench.providers[1..] {
+        (script.tip, script.has_newer_roster) = ("a9".into(), true);
+        (script.full, script.rations) = (true, true);
+    }
+    bench.stays_unsynced(60);
+}
+
+#[test]
+fn providers_that_all_admit_to_lacking_a_block_make_no_node_synced_before_it_has_the_headers() {
+    for arrive in [Bench::resume, |bench: &mut Bench| bench.sleep(90)] {
+        let mut bench = Bench::synced(ROSTER);
+        bench.change(0..ROSTER, |script| script.lacks = Some("a2".into()));
+        arrive(&mut bench);
+        bench.stays_unsynced(2);
+        bench.announce(0, "a20");
+        bench.stays_unsynced(60);
+    }
+}
+
+#[test]
+fn a_frozen_provider_passes_on_the_headers_that_its_full_node_lacks() {
+    let mut provider = Provider::new();
+    let has_told = |provider: &mut Provider, name: &str| {
+        let block = provider.blocks[name].id();
+        provider.sent.drain(..).any(|it| matches!(it, Message::Tip { tip, .. } if tip == block))
+    };
+    let relay = provider.visit(Hello { join: true, ..Hello::default() });
+    for block in ["a2", "a3", "a4"] {
+        provider.announce(relay, block);
+        provider.wait(15);
+        assert!(has_told(&mut provider, block), "its member lacks {block}");
+    }
+    provider.visit(Hello { nonce: Some([9; 16]), join: true, ..Hello::default() });
+    assert!(has_told(&mut provider, "a4"));
 }

@@ -7,16 +7,18 @@
 pub mod book;
 mod publish;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_network::{Announcement, Network, Roster, program_version};
-use kestrel_protocol::{Callee, PeerId, ProviderId, Reason, Service};
+use kestrel_protocol::{Callee, Event, PeerId, ProviderId, Reason, Service};
 use kestrel_store::{Disk, Folder, replace_file};
+use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::sync::{Mutex, Notify};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::api::Update;
@@ -105,6 +107,7 @@ pub fn attach(setup: &mut Setup) {
     setup.spawn(keeper.clone().finish_learning());
     setup.spawn(keeper.clone().compare_with_peers());
     setup.spawn(keeper.clone().ask_when_stranded());
+    setup.spawn(keeper.clone().ask_when_told(keeper.handle.events()));
     setup.spawn(keeper.clone().follow_roster(first));
     setup.private_routes(publish::routes(keeper));
 }
@@ -272,6 +275,22 @@ impl Keeper {
                 let provider = (turn % self.handle.roster().providers.len()) as ProviderId;
                 self.clone().compare(Callee::Provider(provider)).await;
                 patience = (patience * 3 / 2).min(COMPARE_INTERVAL);
+            }
+        }
+    }
+
+    /// Asks each provider that names a later roster. They are asked side by side, since a liar may hang.
+    async fn ask_when_told(self: Arc<Self>, mut events: broadcast::Receiver<Event>) {
+        let mut calls = BTreeMap::new();
+        loop {
+            match events.recv().await {
+                Ok(Event::NewerRoster(id))
+                    if calls.get(&id).is_none_or(JoinHandle::is_finished) =>
+                {
+                    calls.insert(id, tokio::spawn(self.clone().compare(Callee::Provider(id))));
+                }
+                Err(RecvError::Closed) => return,
+                _ => {}
             }
         }
     }
