@@ -7,7 +7,7 @@ use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use kestrel_chain::{Chain, Header, HeaderError, Params};
 use kestrel_ledger::{LedgerHash, Proven};
 
-use crate::{Blame, ConflictRecord, HistoryPolicy, ProviderId, RecentBlock, Statement};
+use crate::{Blame, ConflictRecord, HistoryPolicy, ProviderId, RecentBlock, Statement, VoteRecord};
 
 /// Whether nodes take run proofs, and providers make them, unless told otherwise.
 ///
@@ -94,6 +94,8 @@ pub struct Records {
     pub conflicts: Vec<ConflictRecord>,
     /// As [`Event::CalledRecent`](crate::Event::CalledRecent) last gave it.
     pub recent: Option<RecentBlock>,
+    /// As [`Event::Voted`](crate::Event::Voted) last gave it.
+    pub votes: VoteRecord,
 }
 
 /// Where the ledger on disk stands.
@@ -106,8 +108,8 @@ pub struct Resume {
     pub held_from: u32,
     /// The blocks that came by run proofs.
     pub proven: Option<Proven>,
-    /// The block that may be shown before any provider is heard. It is below the tip if that rests on
-    /// proofs for which no [`Job::ConfirmProofs`](crate::Job::ConfirmProofs) was given.
+    /// The block that may be shown before any provider is heard. It is below the tip if that has won no
+    /// vote, or rests on proofs for which no [`Job::ConfirmProofs`](crate::Job::ConfirmProofs) was given.
     pub verified: Chain,
     /// What is kept of a false run proof, as in [`Finding::FalseProof`](crate::Finding::FalseProof).
     pub false_proof: Option<Bytes>,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Annex, Blame, ConflictRecord, Done, Job, Machine, Message, MonitorId, Origin, ProviderId,
-    Reach, RecentBlock, Service, Status,
+    Reach, RecentBlock, Service, Status, VoteRecord,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -282,6 +282,8 @@ pub enum Event {
     ConflictCounted(Box<ConflictRecord>),
     /// The same, in place of the last one. Only a node whose clock is fast gives it.
     CalledRecent(RecentBlock),
+    /// The same, in place of the last one. No provider gives it.
+    Voted(Box<VoteRecord>),
     RolledBack {
         from: BlockId,
         to: BlockId,

@@ -15,6 +15,7 @@ use kestrel_store::{BundleLog, Disk, Folder, LedgerView, Limits, Options, Pin, R
 use kestrel_worker::{Observer, Reader, Runs, Worker, observed_task};
 use tokio::sync::mpsc;
 
+use super::votes;
 use crate::api::{Block, Resumed};
 use crate::limits::{INLINE_JOB_BYTES, LOOKUP_THREADS, REST_AFTER, REST_INTERVAL};
 use crate::services::{archive, release};
@@ -53,6 +54,7 @@ pub fn store_options(network: &Network) -> Options {
 pub struct Ledger {
     worker: Worker,
     resume: Resume,
+    verified: LedgerView,
     observers: Observers,
 }
 
@@ -96,12 +98,19 @@ impl Ledger {
             &mut observers,
         )?;
         handle.0.reader.store(Some(Arc::new(worker.reader())));
-        Ok(Self { worker, resume, observers })
+        // A provider's ledger has only what its full node accepts.
+        let votes = votes::load(&**disk, &network.roster).filter(|_| config.provider_key.is_none());
+        let verified = match &votes {
+            Some(votes) => worker.store().verified_view_within(&votes.verified),
+            None => worker.store().verified_view(),
+        };
+        let resume = Resume { verified: verified.chain().clone(), ..resume };
+        Ok(Self { worker, resume, verified, observers })
     }
 
     /// The ledger to show until the machine has verified another.
     pub fn view(&self) -> LedgerView {
-        self.worker.store().verified_view()
+        self.verified.clone()
     }
 }
 
@@ -145,10 +154,8 @@ impl Drop for Reporter {
 }
 
 impl Jobs {
-    pub fn start(
-        handle: Handle,
-        Ledger { worker, resume, observers }: Ledger,
-    ) -> Result<(Self, Resume), Error> {
+    pub fn start(handle: Handle, ledger: Ledger) -> Result<(Self, Resume), Error> {
+        let Ledger { worker, resume, observers, .. } = ledger;
         let (ledger, queue) = sync_mpsc::channel();
         let (reporter, results) = mpsc::unbounded_channel();
         let (reporter, reader) = (Reporter(reporter), worker.reader());

@@ -23,6 +23,7 @@ use super::jobs::{Jobs, Ledger, Observers};
 use super::links::Links;
 use super::ports::Ports;
 use super::readiness::Readiness;
+use super::votes::{self, VoteFile};
 use super::{Cause, Driver};
 use crate::alarm::Deadline;
 use crate::handle::Request;
@@ -45,6 +46,7 @@ pub struct Session {
     links: Rc<Links>,
     jobs: Jobs,
     readiness: Readiness,
+    votes: Arc<VoteFile>,
     /// The services' calls that await an answer.
     calls: HashMap<u64, oneshot::Sender<Option<Bytes>>>,
     next_call: u64,
@@ -84,6 +86,9 @@ impl Session {
             },
             records: kestrel_protocol::Records {
                 recent: recent_block::load(&*driver.disk),
+                votes: votes::load(&*driver.disk, &roster)
+                    .filter(|_| !is_provider)
+                    .unwrap_or_default(),
                 ..blame::load(&*driver.disk, &roster)
             },
         };
@@ -101,6 +106,7 @@ impl Session {
         );
         let readiness = Readiness::new(now.elapsed);
         Ok(Self {
+            votes: VoteFile::new(driver.disk.clone(), &roster),
             driver,
             ports,
             roster,
@@ -212,6 +218,7 @@ impl Session {
     /// Ends every connection, and waits for the jobs and snapshots under way.
     pub fn close(self) -> Result<(Observers, Box<dyn Tap>), Error> {
         drop(self.links);
+        self.votes.flush();
         Ok((self.jobs.finish()?, self.engine.take_tap()))
     }
 
@@ -232,6 +239,7 @@ impl Session {
                 handle.board().publish(status, handle.clock(), |block| self.jobs.view_at(block));
                 self.readiness.note(status, self.engine.elapsed(), &handle.0.metrics);
             }
+            Output::Event(Event::Voted(record)) => self.votes.save(*record),
             Output::Event(event) => self.deliver(event),
         }
     }

@@ -36,7 +36,7 @@ pub fn load(disk: &dyn Disk, roster: &Roster) -> Records {
     };
     blame.retain_mut(|blame| renumber(&mut blame.provider));
     conflicts.retain_mut(|record| renumber(&mut record.provider));
-    Records { blame, conflicts, recent: None }
+    Records { blame, conflicts, ..Records::default() }
 }
 
 fn save(disk: &dyn Disk, report: Report) -> std::io::Result<()> {

@@ -71,15 +71,13 @@ struct Dissent {
     lead: u32,
 }
 
-/// Each heard provider's dissent from this branch, out of the blocks that `named` gives for it.
+/// Each provider's dissent from this branch, out of the blocks that `named` gives for it.
 fn dissents_from<'a, Blocks: Iterator<Item = BlockId>>(
     branch: &Chain,
     roster: &'a Roster,
-    now: Duration,
     named: impl Fn(&'a Watch) -> Blocks,
 ) -> Vec<Dissent> {
-    let heard = roster.iter().filter(|(_, watch)| watch.is_heard(now));
-    let dissents = heard.filter_map(|(provider, watch)| {
+    let dissents = roster.iter().filter_map(|(provider, watch)| {
         let blocks = named(watch).filter(|block| branch.contains(*block));
         let block = blocks.min_by_key(|block| (!watch.record.has_say_on(*block), *block))?;
         let rival = rival(block, watch.tip.as_ref(), branch)?.clone();
@@ -104,7 +102,8 @@ fn are_blocking(dissents: &[Dissent], roster: &Roster) -> bool {
 /// only withhold their votes are counted too, or they could stop a node for good.
 fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
     let mut dissents =
-        dissents_from(branch, roster, now, |watch| watch.dissents().chain(watch.inquiry.dissent()));
+        dissents_from(branch, roster, |watch| watch.dissents().chain(watch.inquiry.dissent()));
+    dissents.retain(|dissent| roster[dissent.provider].is_placed(now));
     if !are_blocking(&dissents, roster) {
         return;
     }
@@ -140,13 +139,14 @@ pub(crate) fn choose(
     let mut conflict_work = None;
     let mut dissenting = Vec::new();
     for branch in tree.tips() {
-        let dissents = dissents_from(branch, roster, now, Watch::dissents);
+        let dissents = dissents_from(branch, roster, |watch| watch.live_dissents(now));
         let half_dissent = are_blocking(&dissents, roster);
         let half_may_dissent = !dissents.is_empty() && could_be_half(&dissents, roster, now);
         let mut end = branch.height();
         for Dissent { provider, block, lead, .. } in dissents {
             // A longer lead is settled as for any dissenter, so no evidence spares the node a round.
             let is_discounted = lead <= MAX_LAG && roster[provider].is_discounted_on(branch);
+            let is_placed = roster[provider].is_placed(now);
             let Watch { record, blamed, .. } = &mut roster[provider];
             let has_say = blamed.is_none() && !record.is_barred() && record.has_say_on(block);
             if !half_dissent && (!has_say || is_discounted) {
@@ -156,6 +156,7 @@ pub(crate) fn choose(
             }
             let is_conflict = half_dissent && lead > MAX_LAG;
             let awaits_poll = half_may_dissent
+                && is_placed
                 && !record.was_overruled_on(block)
                 && polled.is_none_or(|polled| !polled.contains(block));
             let holds = is_conflict || lead <= MAX_LAG || awaits_poll;
@@ -163,7 +164,9 @@ pub(crate) fn choose(
                 dissenting.push((provider, block));
             }
             if !holds {
-                record.overrule(block);
+                if is_placed {
+                    record.overrule(block);
+                }
                 continue;
             }
             choice.disputed.push(block);

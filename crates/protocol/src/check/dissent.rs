@@ -30,7 +30,7 @@ struct Gain {
 }
 
 /// Bitcoin's whole chain has about 2^96.
-fn narrow(work: Work) -> u128 {
+pub(super) fn narrow(work: Work) -> u128 {
     let bytes = work.to_be_bytes();
     match bytes.split_last_chunk() {
         Some((high, low)) if high.iter().all(|byte| *byte == 0) => u128::from_be_bytes(*low),

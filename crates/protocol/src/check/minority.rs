@@ -3,12 +3,13 @@
 //! A round's deadline lets a minority decide, since the rest may be dead. But under overload an idle, frozen
 //! provider is the very one that answers in time. So a minority's word that no newer block exists counts only
 //! while the node has no evidence against it. No timer ends that doubt: an honest provider ends it by its
-//! next block or by rejecting the block that it lacks.
+//! next block or by rejecting a block that only a minority have signed.
 
 use std::time::Duration;
 
 use kestrel_chain::Chain;
 
+use super::dissent::narrow;
 use super::roster::Roster;
 use super::watch::Watch;
 use crate::limits::ROUND_DEADLINE;
@@ -29,7 +30,9 @@ pub(super) struct Minority<'a> {
 impl Minority<'_> {
     pub fn is_stale(&self) -> bool {
         let is_stale = |watch: &Watch| {
-            watch.is_reported_behind(self.online_since) || !self.is_following && self.lags(watch)
+            self.is_below_majority(watch)
+                || watch.is_reported_behind(self.online_since)
+                || !self.is_following && self.lags(watch)
         };
         self.roster.current().all(is_stale) && !self.roster.most_are_near(self.now, self.target)
     }
@@ -40,6 +43,11 @@ impl Minority<'_> {
         !self.is_following
             && self.roster.current().all(Watch::admits_lag)
             && !alarm.reached(self.now, self.online_since + ROUND_DEADLINE)
+    }
+
+    /// No rejection excuses this, or one frozen liar could take a node back from blocks that most have signed.
+    fn is_below_majority(&self, watch: &Watch) -> bool {
+        watch.tip.as_ref().is_some_and(|tip| narrow(tip.work()) < self.roster.majority_work)
     }
 
     /// The target is no measure of this, since a stuck provider's dissent cuts it down to that one's tip.

@@ -20,7 +20,9 @@ mod inquiry;
 mod last_test;
 mod minority;
 mod mismatch;
+mod noes;
 mod proofs;
+mod record;
 mod reports;
 pub(crate) mod roster;
 mod round;
@@ -49,7 +51,9 @@ pub use self::dissent::ConflictRecord;
 use self::downtime::OnlineClock;
 use self::minority::Minority;
 use self::mismatch::Mismatch;
+pub use self::noes::Noes;
 use self::proofs::ProofGuard;
+pub use self::record::VoteRecord;
 use self::reports::Reports;
 use self::roster::Roster;
 pub(crate) use self::round::LineTest;
@@ -101,6 +105,7 @@ pub(crate) enum CheckEvent {
     Blamed(Box<Blame>),
     ConflictCounted(Box<ConflictRecord>),
     CalledRecent(RecentBlock),
+    Voted(Box<VoteRecord>),
     /// Every current provider has contradicted the replay, from this block on.
     Mismatch(BlockId),
     /// The ledger should be replayed again from a snapshot.
@@ -127,6 +132,8 @@ pub(crate) struct CrossCheck {
     mismatch: Mismatch,
     proofs: ProofGuard,
     showing: Showing,
+    /// As it was last given out for saving.
+    record: VoteRecord,
     minority_dissents: Vec<(ProviderId, BlockId)>,
     met_newer_version: bool,
     events: VecDeque<CheckEvent>,
@@ -155,6 +162,7 @@ impl CrossCheck {
             mismatch: Mismatch::default(),
             proofs: ProofGuard::new(proven, is_confirmed, false_proof, takes_proofs),
             showing: Showing::new(verified, age),
+            record: VoteRecord::default(),
             minority_dissents: Vec::new(),
             met_newer_version: false,
             events: VecDeque::new(),
@@ -208,9 +216,14 @@ impl CrossCheck {
 
     /// Takes a statement that is news, and whose signature has been checked.
     pub fn on_statement(&mut self, now: Duration, statement: Arc<Statement>) {
+        // What the others have signed by this instant is older.
+        self.accept(now, now + Duration::from_nanos(1), statement);
+    }
+
+    fn accept(&mut self, now: Duration, named_at: Duration, statement: Arc<Statement>) {
         let provider = statement.claim.provider;
         self.audit.compare(&statement);
-        self.roster.accept(now, statement);
+        self.roster.accept(now, named_at, statement);
         if self.roster[provider].unresolved_since.is_none() {
             self.events.push_back(CheckEvent::Resolved(provider));
         }
@@ -234,7 +247,8 @@ impl CrossCheck {
         let provider = answer.claim.provider;
         self.rounds.open_mut().for_each(|round| round.on_answer(provider, dialled_at, asked_at));
         if self.roster[provider].anchor(now, asked_at, answer.claim.time_ms) {
-            self.on_statement(now, Arc::new(answer));
+            // The answers to visits that began together are of one instant, in whatever order they come.
+            self.accept(now, dialled_at, Arc::new(answer));
         }
         self.alarm.ring();
     }
@@ -269,7 +283,7 @@ impl CrossCheck {
 
     /// A provider lists its own word beside the others'.
     pub fn on_own_statement(&mut self, now: Duration, statement: Arc<Statement>) {
-        self.roster.accept(now, statement);
+        self.roster.accept(now, now, statement);
     }
 
     /// A connection to this provider ended before it had answered the nonce of `asked_at`.
@@ -452,6 +466,8 @@ impl CrossCheck {
         if self.is_out_of_touch(view) {
             self.rounds.forget_tip();
         }
+        self.roster.review_majority_work(now);
+        self.roster.review_noes(view.tree, self.showing.confirmed());
         // The end of a round changes who has a vote, and may let work overrule a dissent.
         let (choice, wanted) = loop {
             let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
@@ -499,6 +515,9 @@ impl CrossCheck {
         let vouched = wanted.filter(|_| !self.may_be_stale(view, &choice));
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, vouched);
         self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
+        if self.record.update(self.showing.block(), &self.roster) {
+            self.events.push_back(CheckEvent::Voted(Box::new(self.record.clone())));
+        }
         let shown = if is_held { Shown::Trailing } else { shown };
         self.reports.follow(self.rounds.online_since(), &mut self.roster);
         let is_agreed = self.rounds.knows_tip() && self.roster.most_are_near(now, &choice.target);

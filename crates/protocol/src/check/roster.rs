@@ -8,7 +8,9 @@ use kestrel_chain::{BlockId, Chain};
 use kestrel_poll::ProviderSet;
 
 use super::choice::Choice;
+use super::dissent::narrow;
 use super::growth::Growth;
+use super::noes::{Noes, is_spent};
 use super::watch::Watch;
 use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, PAROLE, SILENCE};
 use crate::sync::tree::{Tree, distance, lead};
@@ -18,6 +20,8 @@ use crate::{Blame, ConflictRecord, Evidence, Now, ProviderId, Records, Standing,
 pub(crate) struct Roster {
     watches: Vec<Watch>,
     pub(super) growth: Growth,
+    /// The work that most of the roster were last known to have reached. Only most of them can lower it.
+    pub(super) majority_work: u128,
     /// When a long run of headers last moved on. Until it ends, an unknown block is no one's fault.
     headers_came_at: Duration,
 }
@@ -49,7 +53,16 @@ impl Roster {
             watch.blamed = (!left.is_zero()).then(|| (now.elapsed, now.elapsed + left));
             watch.blame = Some(Box::new(blame));
         }
-        Self { watches, growth: Growth::new(now.elapsed, tip), headers_came_at: Duration::ZERO }
+        for (provider, noes) in kept.votes.noes {
+            let Some(watch) = watches.get_mut(usize::from(provider)) else { continue };
+            watch.noes = Some(Box::new(noes));
+        }
+        Self {
+            watches,
+            growth: Growth::new(now.elapsed, tip),
+            majority_work: kept.votes.majority_work,
+            headers_came_at: Duration::ZERO,
+        }
     }
 
     /// Whether so many providers are most of the roster.
@@ -123,7 +136,7 @@ impl Roster {
         self.current().filter_map(|watch| watch.heard).max()
     }
 
-    pub(super) fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
+    pub(super) fn accept(&mut self, now: Duration, named_at: Duration, statement: Arc<Statement>) {
         let (provider, time_ms) = (statement.claim.provider, statement.claim.time_ms);
         // The others' clocks keep a relay from passing old statements off as a return.
         let seems_back = self[provider].is_absent()
@@ -132,7 +145,71 @@ impl Roster {
         if seems_back {
             self[provider].await_again();
         }
-        self[provider].accept(now, statement);
+        self[provider].accept(now, named_at, statement);
+    }
+
+    pub(super) fn most_have_signed(&self, block: BlockId) -> bool {
+        self.is_majority(self.those(|it| it.blamed.is_none() && it.has_signed(block)).len())
+    }
+
+    pub(super) fn review_majority_work(&mut self, now: Duration) {
+        let settled = self.watches.iter().filter(|it| it.is_credible(now) && !it.owes_header(now));
+        let mut works =
+            Vec::from_iter(settled.filter_map(|it| Some(narrow(it.tip.as_ref()?.work()))));
+        if self.is_majority(works.len()) {
+            works.sort_unstable();
+            let half = self.watches.len() / 2;
+            self.majority_work =
+                self.majority_work.clamp(works[works.len() - 1 - half], works[half]);
+        }
+    }
+
+    /// Notes what each provider has said no to, and drops what is spent. `confirmed` has won a vote.
+    pub(super) fn review_noes(&mut self, tree: &Tree, confirmed: Option<&Chain>) {
+        let most_work = self.tips().map(Chain::work).max();
+        for provider in self.ids() {
+            let watch = &self[provider];
+            let has_objected = watch.noes.is_some() || watch.dissents().next().is_some();
+            if !has_objected && watch.tip.as_ref().map(Chain::work) == most_work {
+                continue;
+            }
+            let Some(mut noes) = self.latest_noes(watch).or_else(|| watch.noes.as_deref().cloned())
+            else {
+                continue;
+            };
+            noes.retain(|block| {
+                let has_won =
+                    confirmed.is_some_and(|it| it.contains(block)) || self.most_have_signed(block);
+                !tree
+                    .tips()
+                    .iter()
+                    .any(|branch| is_spent(block, watch.tip.as_ref(), branch, has_won))
+            });
+            if watch.noes.as_ref().is_none_or(|earlier| !noes.repeats(earlier)) {
+                self[provider].noes = (!noes.is_empty()).then(|| Box::new(noes));
+            }
+        }
+    }
+
+    /// `None` until the node has the header of a block that this provider has signed.
+    fn latest_noes(&self, watch: &Watch) -> Option<Noes> {
+        let (latest, tip) = watch.latest.as_ref().zip(watch.tip.as_ref())?;
+        let (time_ms, dissents) = (latest.claim.time_ms, watch.standing_dissents().collect());
+        let mut noes = Noes { tip: tip.id(), time_ms, dissents, lacks: Vec::new() };
+        if watch.inquiry.has_waived() {
+            return Some(noes);
+        }
+        if let Some(earlier) = watch.noes.as_ref().filter(|earlier| earlier.tip == tip.id()) {
+            noes.lacks.clone_from(&earlier.lacks);
+        }
+        let is_older = |other: &&Watch| watch.heard >= Some(other.named_at);
+        let known = self.watches.iter().filter(is_older).filter_map(|other| other.tip.as_ref());
+        for branch in known.filter(|it| it.work() > tip.work() && watch.unresolved_since.is_none())
+        {
+            let first = branch.fork_point(tip).and_then(|fork| branch.ancestor(fork.height() + 1));
+            first.into_iter().for_each(|block| noes.add_lack(block.id()));
+        }
+        Some(noes)
     }
 
     /// If one provider is back from an absence, the others that are not heard may be back with it.

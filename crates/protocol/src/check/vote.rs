@@ -11,6 +11,7 @@ use kestrel_poll::ProviderSet;
 
 use super::roster::Roster;
 use super::watch::Watch;
+use crate::limits::MAX_LAG;
 use crate::{ProviderId, Standing};
 
 const EVERY_BLOCK: Option<u32> = Some(u32::MAX);
@@ -126,7 +127,10 @@ impl Vote<'_> {
             winner = highest_winner(&ballots).max(highest_winner(&self.ballots(voters, None)));
         }
         Outcome {
-            winner: winner.and_then(|height| self.target.ancestor(height)).cloned(),
+            winner: self
+                .unheld(winner, ProviderSet::default())
+                .and_then(|height| self.target.ancestor(height))
+                .cloned(),
             lacks_witnesses: winner < among_all,
         }
     }
@@ -136,9 +140,32 @@ impl Vote<'_> {
     pub fn laggards_in_the_way(&self) -> ProviderSet {
         let laggards = self.roster.those(|watch| watch.inquiry.question().is_some());
         let voters = voters(self.roster);
-        let winner = |voters| highest_winner(&self.ballots(voters, EVERY_BLOCK));
-        let matter = !laggards.is_empty() && winner(voters.without(laggards)) > winner(voters);
+        let winner = |waived| {
+            self.unheld(highest_winner(&self.ballots(voters.without(waived), EVERY_BLOCK)), waived)
+        };
+        let matter = !laggards.is_empty() && winner(laggards) > winner(ProviderSet::default());
         if matter { laggards } else { ProviderSet::default() }
+    }
+
+    /// The highest block up to `winner` that no provider holds back by lacking it. One no holds a block that
+    /// most of the roster have not signed, until two lie on it. A dissent does so by cutting the target.
+    fn unheld(&self, winner: Option<u32>, waived: ProviderSet) -> Option<u32> {
+        let holders = self.roster.iter().filter(|(provider, watch)| {
+            !waived.contains(*provider)
+                && watch.blamed.is_none()
+                && !watch.dissents().any(|block| self.target.contains(block))
+        });
+        let noes = holders.filter_map(|(_, watch)| watch.no_to(self.target));
+        let Some(held) = noes.filter(|height| height + MAX_LAG > self.target.height()).min() else {
+            return winner;
+        };
+        let shown = self.height_of(self.shown);
+        let is_free = |block: &&Chain| {
+            block.height() < held
+                || Some(block.height()) <= shown
+                || self.roster.most_have_signed(block.id())
+        };
+        self.target.ancestor(winner?)?.iter().find(is_free).map(Chain::height)
     }
 
     fn height_of(&self, chain: Option<&Chain>) -> Option<u32> {
@@ -154,7 +181,12 @@ impl Vote<'_> {
                     (watch.fork_height(self.target), None)
                 }
                 true => (shown, None),
-                false if watch.is_away(self.now) => (None, asked.max(shown)),
+                false if watch.is_absent() => {
+                    let asked = if watch.is_away(self.now) { asked } else { EVERY_BLOCK };
+                    let unopposed =
+                        watch.no_to(self.target).map_or(EVERY_BLOCK, |no| no.checked_sub(1));
+                    (None, asked.min(unopposed).max(shown))
+                }
                 false => (None, EVERY_BLOCK),
             };
             Ballot { signed, abstains, is_blamed: watch.blamed.is_some() }

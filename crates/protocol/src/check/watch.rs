@@ -12,6 +12,7 @@ use super::downtime::{Credit, Downtime, OnlineClock, Symptoms};
 use super::false_dissents::FalseDissents;
 use super::growth::Growth;
 use super::inquiry::Inquiry;
+use super::noes::Noes;
 use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HEARTBEAT, MAX_LAG, SILENCE};
 use crate::timing::Alarm;
 use crate::{Blame, Dissent, Ground, Standing, Statement, Symptom};
@@ -44,6 +45,9 @@ pub(crate) struct Watch {
     pub latest: Option<Arc<Statement>>,
     /// The newest of its signed blocks whose header is known.
     pub tip: Option<Chain>,
+    /// From this time on, the other providers' statements are newer than its first of the block in `latest`.
+    pub(super) named_at: Duration,
+    pub(super) noes: Option<Box<Noes>>,
     anchor: Option<Anchor>,
     /// When `latest` was signed, at the earliest. `None` until it has answered a nonce.
     pub heard: Option<Duration>,
@@ -79,6 +83,8 @@ impl Watch {
         Self {
             latest: None,
             tip: None,
+            named_at: Duration::ZERO,
+            noes: None,
             anchor: None,
             heard: None,
             unresolved_since: None,
@@ -264,7 +270,8 @@ impl Watch {
     /// Whether a statement of this time would be news. One that runs ahead of the anchored clock
     /// is from another run of the provider; it is ignored, and the silence brings a new nonce.
     pub fn is_news(&self, now: Duration, time_ms: u64) -> bool {
-        self.latest.as_ref().is_none_or(|latest| time_ms > latest.claim.time_ms)
+        let latest = self.latest.as_ref().map(|latest| latest.claim.time_ms);
+        Some(time_ms) > latest.or(self.noes.as_ref().map(|noes| noes.time_ms))
             && !self.runs_ahead(now, time_ms)
     }
 
@@ -284,7 +291,10 @@ impl Watch {
         self.heard = signed_at.map(|at| at.min(now));
     }
 
-    pub(super) fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
+    pub(super) fn accept(&mut self, now: Duration, named_at: Duration, statement: Arc<Statement>) {
+        if self.latest.as_ref().is_none_or(|latest| latest.claim.block != statement.claim.block) {
+            self.named_at = named_at;
+        }
         self.hear(now, statement.claim.time_ms);
         self.news_at = now;
         if statement.claim.ledger.is_none() {
@@ -306,9 +316,33 @@ impl Watch {
         self.standing_dissents().map(Dissent::block)
     }
 
-    fn standing_dissents(&self) -> impl Iterator<Item = Dissent> {
-        let claimed = self.latest.iter().flat_map(|latest| &latest.claim.dissents);
-        claimed.copied().filter(|it| self.tip.as_ref().is_some_and(|tip| !tip.contains(it.block())))
+    /// Those that the node has kept stand in until it can place a statement.
+    pub(super) fn standing_dissents(&self) -> impl Iterator<Item = Dissent> {
+        let named = match (&self.tip, &self.latest, &self.noes) {
+            (Some(_), Some(latest), _) => &latest.claim.dissents[..],
+            (.., Some(kept)) => &kept.dissents,
+            _ => &[],
+        };
+        named.iter().copied().filter(|dissent| !self.has_signed(dissent.block()))
+    }
+
+    /// Whether the node knows where it stands now. Only then is a dissent held against it.
+    pub(super) fn is_placed(&self, now: Duration) -> bool {
+        self.is_heard(now) && self.tip.is_some()
+    }
+
+    /// Its dissents, less those that are spent and that it is not heard to repeat.
+    pub(super) fn live_dissents(&self, now: Duration) -> impl Iterator<Item = BlockId> {
+        let is_kept = |dissent: &Dissent| self.noes.iter().any(|it| it.dissents.contains(dissent));
+        let live = self.standing_dissents().filter(move |it| self.is_placed(now) || is_kept(it));
+        live.map(Dissent::block)
+    }
+
+    /// The height of the lowest block of `branch` to which its no stands.
+    pub(super) fn no_to(&self, branch: &Chain) -> Option<u32> {
+        let noes = self.noes.as_ref().filter(|_| !self.record.is_barred())?;
+        let blocks = noes.dissents.iter().map(|it| it.block()).chain(noes.lacks.iter().copied());
+        blocks.filter(|block| branch.contains(*block)).map(|block| block.height).min()
     }
 
     fn grounds_against(&self, branch: &Chain) -> impl Iterator<Item = Ground> {

@@ -79,6 +79,7 @@ impl Machine {
                     self.out.event(Event::ConflictCounted(record))
                 }
                 CheckEvent::CalledRecent(recent) => self.out.event(Event::CalledRecent(recent)),
+                CheckEvent::Voted(record) => self.out.event(Event::Voted(record)),
                 CheckEvent::Mismatch(block) => self.out.event(Event::LedgerMismatch { block }),
                 CheckEvent::Revalidate => {
                     let (why, tip) =

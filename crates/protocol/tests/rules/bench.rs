@@ -160,7 +160,11 @@ impl Bench {
 
     /// Starts the node again from where its ledger stands.
     pub fn resume(&mut self) {
-        let kept = (self.ledger.resume(&self.applied), self.records.clone());
+        let mut resume = self.ledger.resume(&self.applied);
+        let voted = self.records.votes.verified.iter().find(|it| self.applied.contains(**it));
+        let height = voted.map_or(0, |block| block.height).min(resume.verified.height());
+        resume.verified = self.applied.ancestor(height).unwrap().clone();
+        let kept = (resume, self.records.clone());
         let (providers, verifier) = (self.providers.len() as u8, Arc::new(DirectVerifier));
         self.machine = self.blocks.build(Role::Leaf, providers, self.clocks(), verifier, kept);
         (self.links, self.dials, self.answers) = Default::default();
@@ -457,6 +461,7 @@ impl Bench {
             Output::Event(Event::RolledBack { cause, .. }) => self.rollbacks.push(cause),
             Output::Event(Event::ConflictCounted(record)) => self.records.conflicts.push(*record),
             Output::Event(Event::CalledRecent(recent)) => self.records.recent = Some(recent),
+            Output::Event(Event::Voted(record)) => self.records.votes = *record,
             Output::Answer { .. } | Output::Punch { .. } | Output::Event(_) => {}
         }
     }

@@ -13,6 +13,7 @@ mod downtime;
 mod false_dissents;
 mod joining;
 mod monitors;
+mod noes;
 mod outages;
 mod proven;
 mod provider;

@@ -11,13 +11,13 @@ use rand_chacha::ChaCha8Rng;
 use crate::bench::Bench;
 use crate::outages::assert_never_shows;
 
-const BACKERS: [u8; 3] = [0, 2, 3];
-const HONEST: [u8; 4] = [1, 4, 5, 6];
+pub const BACKERS: [u8; 3] = [0, 2, 3];
+pub const HONEST: [u8; 4] = [1, 4, 5, 6];
 /// Who stays in reach: an honest provider, with or without a backer.
 const SIDES: [Range<u8>; 2] = [0..2, 1..2];
 
 /// Seven providers, `phase` seconds after a heartbeat. Honest ones are heard only when they are called.
-fn before_the_block(phase: u64) -> Bench {
+pub fn before_the_block(phase: u64) -> Bench {
     let mut bench = Bench::synced(7);
     bench.heartbeat = HEARTBEAT / 2;
     bench.change(0..7, |script| script.stands_firm = true);
@@ -28,7 +28,7 @@ fn before_the_block(phase: u64) -> Bench {
     bench
 }
 
-fn back(bench: &mut Bench, tip: &str) {
+pub fn back(bench: &mut Bench, tip: &str) {
     BACKERS.into_iter().for_each(|backer| bench.reach(backer..backer + 1, tip));
 }
 
@@ -125,7 +125,7 @@ fn providers_that_keep_returning_do_not_make_rounds_repeat_for_ever() {
         let mut bench = Bench::synced(9);
         bench.wait(phase);
         bench.change(4..9, |script| script.mute = true);
-        bench.reach(0..4, "a2");
+        bench.reach(0..4, "a4");
         for second in 0..60 {
             if second % 10 == offset {
                 let statement = bench.sign(8 - second / 10 % 3, None).into();
@@ -133,14 +133,14 @@ fn providers_that_keep_returning_do_not_make_rounds_repeat_for_ever() {
             }
             bench.wait(1);
         }
-        bench.shows() != Ok("a2")
+        bench.shows() != Ok("a4")
     };
     let cases = (0..10).flat_map(|phase| (0..10).map(move |offset| (phase, offset)));
     assert_eq!(Vec::from_iter(cases.filter(is_held)), []);
 }
 
 /// Puts all but `side` out of reach. Dials to them hang, unless they are refused.
-fn split(bench: &mut Bench, side: &[u8], is_refused: bool) {
+pub fn split(bench: &mut Bench, side: &[u8], is_refused: bool) {
     for (script, provider) in bench.providers.iter_mut().zip(0..) {
         script.mute = !side.contains(&provider);
         script.refuses = script.mute && is_refused;
@@ -148,7 +148,7 @@ fn split(bench: &mut Bench, side: &[u8], is_refused: bool) {
 }
 
 #[test]
-fn an_absence_from_an_overlapping_round_makes_no_witnesses_of_lost_backers() {
+fn an_absence_from_an_overlapping_round_gives_lost_backers_no_vote() {
     for (phase, honest) in (0..10).flat_map(|phase| [(phase, 1), (phase, 2)]) {
         let mut bench = before_the_block(phase);
         bench.wait(10);
@@ -242,12 +242,11 @@ fn no_number_of_splits_carries_a_block() {
 
 /// No split leaves more than one backer in reach, and the honest providers answer at once.
 #[test]
-#[should_panic(expected = "open bug changing-splits-carry-a-block")]
 fn splits_that_leave_other_providers_each_time_carry_no_block() {
     const IN_REACH: [&[u8]; 7] = [&[1], &[4], &[5], &[0, 1], &[0, 4], &[1, 4], &[0, 5, 6]];
     for seed in [2185, 2471, 2782] {
         let is_carried = drawn_splits_carry_the_block(seed, 6, |rng| IN_REACH.choose(rng).unwrap());
-        assert!(!is_carried, "open bug changing-splits-carry-a-block: seed {seed}");
+        assert!(!is_carried, "seed {seed}");
     }
 }
 
@@ -257,12 +256,12 @@ fn a_block_that_slips_through_a_long_split_is_not_carried() {
     for (phase, is_refused) in (0..5).flat_map(|phase| [(phase, true), (phase, false)]) {
         let mut bench = before_the_block(phase);
         split(&mut bench, &[0, 1, 2, 3], is_refused);
-        bench.reach(1..4, "a2");
+        bench.reach(1..4, "a4");
         bench.wait(25);
-        assert_eq!((bench.shows(), bench.standing(4)), (Ok("a2"), Standing::Silent));
-        back(&mut bench, "a3");
+        assert_eq!((bench.shows(), bench.standing(4)), (Ok("a4"), Standing::Silent));
+        back(&mut bench, "a5");
         split(&mut bench, &HONEST[..1], is_refused);
-        assert_never_shows(&mut bench, "a3", 60);
+        assert_never_shows(&mut bench, "a5", 60);
     }
 }
 

@@ -71,7 +71,10 @@ fn a_minority_that_lacks_a_block_of_the_nodes_own_does_not_make_it_synced() {
 fn one_provider_is_enough_once_it_signs_that_block_or_a_rival_or_rejects_it() {
     for arrival in ARRIVALS {
         for (tip, dissent) in [("a6", None), ("b6", None), ("a5", Some("a6"))] {
-            let mut bench = with_one_provider_in_reach(arrival, "a6");
+            // Its rejection is enough only against a block that most of the roster have not signed.
+            let mut bench =
+                with_one_provider_in_reach(arrival, if dissent.is_some() { "a5" } else { "a6" });
+            bench.announce(0, "a6");
             bench.fork("b", "a5", 1);
             bench.wait(2);
             bench.change(0..1, |it| (it.tip, it.dissent) = (tip.into(), dissent.map(Into::into)));

@@ -338,3 +338,41 @@ fn a_block_that_the_only_provider_refused_once_is_asked_for_again() {
     let hooks = Hooks { tap: Box::new(RefusesOnce(Some(2))), ..bench.hooks() };
     bench.expect_current(&Node::start(bench.config("trader"), hooks).unwrap());
 }
+
+/// Notes the height of the last block that the node has replayed.
+struct NotesApplied(Arc<AtomicU64>);
+
+impl Tap for NotesApplied {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        if let Input::Done(Done::Applied { block, .. }) = &input {
+            self.0.store(block.height.into(), Ordering::SeqCst);
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_restart_calls_no_block_verified_that_has_won_no_vote() {
+    // Two of the three providers have a full node that never gets the last block.
+    let bench = Bench::new(3);
+    let (verified, other) =
+        (bench.tip(), Process::start(Config::new(bench.history.clone())).unwrap());
+    let lacking = [1, 2].map(|id| {
+        bench.provider_with(id, bench.config(&format!("p{id}")), rpc(&other), bench.hooks())
+    });
+    lacking.iter().for_each(|provider| bench.expect_current(provider));
+    let (backer, applied) = (bench.provider(0), Arc::new(AtomicU64::new(0)));
+    let hooks = Hooks { tap: Box::new(NotesApplied(applied.clone())), ..bench.hooks() };
+    let node = Node::start(bench.config("trader"), hooks).unwrap();
+    bench.expect_current(&node);
+    bench.mine(Order::extend(1, LOAD));
+    eventually(|| {
+        let height = applied.load(Ordering::SeqCst);
+        if height > verified.height.into() { Ok(()) } else { Err(format!("at {height}")) }
+    });
+    node.stop().unwrap();
+    lacking.into_iter().chain([backer]).for_each(|provider| bench.stop(provider));
+    let (code, body) = call(&bench.node("trader"), &bench.balances_path(), &[]);
+    assert_eq!(code, 503);
+    assert_eq!(body["last_verified"]["block"]["hash"], verified.hash.to_string());
+}

@@ -147,6 +147,7 @@ impl Process {
                 host.records.conflicts.retain(|old| old.provider != record.provider);
                 return host.records.conflicts.push(*record);
             }
+            Event::Voted(record) => return host.records.votes = *record,
             Event::CalledRecent(recent) => return host.records.recent = Some(recent),
             Event::RolledBack { cause, .. } => {
                 if let (Host::Node(node), RollbackCause::Proofs) = (host.who, cause) {

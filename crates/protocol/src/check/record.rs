@@ -1,0 +1,40 @@
+//! What the votes so far have settled, which a node keeps across restarts.
+
+use kestrel_chain::{BlockId, Chain};
+use serde::{Deserialize, Serialize};
+
+use super::noes::Noes;
+use super::roster::Roster;
+use crate::ProviderId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteRecord {
+    /// The last verified block, and then ancestors of it, ever further apart. The ledger on disk may be
+    /// anywhere, since a node replays blocks before the vote, and logs them after it.
+    pub verified: Vec<BlockId>,
+    /// The work that most of the roster were last known to have reached.
+    pub majority_work: u128,
+    pub noes: Vec<(ProviderId, Noes)>,
+}
+
+impl VoteRecord {
+    /// Returns whether anything has changed.
+    pub(super) fn update(&mut self, verified: &Chain, roster: &Roster) -> bool {
+        let noes = || roster.iter().filter_map(|(id, watch)| Some((id, watch.noes.as_deref()?)));
+        if self.verified.first() == Some(&verified.id())
+            && self.majority_work == roster.majority_work
+            && noes().eq(self.noes.iter().map(|(id, noes)| (*id, noes)))
+        {
+            return false;
+        }
+        let depths = (0..4).chain((2..31).map(|power| 1 << power));
+        let blocks =
+            depths.map_while(|depth| verified.ancestor(verified.height().checked_sub(depth)?));
+        *self = Self {
+            verified: blocks.map(Chain::id).collect(),
+            majority_work: roster.majority_work,
+            noes: noes().map(|(id, noes)| (id, noes.clone())).collect(),
+        };
+        true
+    }
+}

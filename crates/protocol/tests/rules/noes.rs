@@ -1,0 +1,128 @@
+//! A provider's no stands through silence, splits, sleeps and restarts.
+
+use kestrel_protocol::limits::HEARTBEAT;
+use kestrel_protocol::{Message, Reason};
+
+use crate::bench::Bench;
+use crate::outages::assert_never_shows;
+
+const BREAKS: [fn(&mut Bench); 4] = [|_| {}, |bench| bench.sleep(4), Bench::resume, Bench::restart];
+
+/// Provider 0 backs `a2`. The next `noes` have said no to it, and now only the backer is in reach.
+fn alone_with_the_backer(noes: u8, is_signed: bool) -> Bench {
+    let mut bench = Bench::synced(5);
+    bench.heartbeat = HEARTBEAT / 2;
+    bench.change(1 + noes..5, |script| script.mute = true);
+    bench.reach(0..1, "a2");
+    bench.wait(1);
+    bench.change(1..1 + noes, |script| script.dissent = is_signed.then(|| "a2".into()));
+    bench.change(1..5, |script| script.mute = true);
+    bench
+}
+
+#[test]
+fn no_silence_sleep_or_restart_ends_a_no() {
+    for (noes, is_signed) in [(4, true), (1, true), (4, false), (1, false)] {
+        for interrupt in BREAKS {
+            let mut bench = alone_with_the_backer(noes, is_signed);
+            for tip in ["a2", "a3", "a4", "a20"] {
+                bench.reach(0..1, tip);
+                interrupt(&mut bench);
+                for second in 0..70 {
+                    let shown = bench.shows().unwrap_or("a1");
+                    assert_eq!(shown, "a1", "{noes} noes, signed: {is_signed}, after {second} s");
+                    bench.wait(1);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_providers_later_word_ends_its_no_and_an_earlier_one_does_not() {
+    for interrupt in BREAKS {
+        let mut bench = Bench::synced(5);
+        let earlier = bench.sign(1, None).into();
+        bench.wait(1);
+        bench.change(1..2, |script| script.dissent = Some("a2".into()));
+        bench.change(1..5, |script| script.mute = true);
+        bench.reach(0..1, "a2");
+        interrupt(&mut bench);
+        bench.relay(0, Message::Statements(vec![earlier]));
+        assert_never_shows(&mut bench, "a2", 70);
+        bench.change(1..2, |script| (script.tip, script.dissent) = ("a2".into(), None));
+        let later = bench.sign(1, None).into();
+        bench.relay(0, Message::Statements(vec![later]));
+        bench.wait(20);
+        assert_eq!(bench.shows(), Ok("a2"));
+    }
+}
+
+#[test]
+fn one_no_holds_a_minoritys_block_until_two_lie_on_it() {
+    for (is_signed, falls_silent) in [(true, true), (false, true), (false, false)] {
+        let mut bench = Bench::synced(7);
+        bench.heartbeat = HEARTBEAT / 2;
+        bench.change(3..7, |script| script.mute = true);
+        bench.reach(0..2, "a2");
+        bench.wait(1);
+        bench.change(2..3, |it| {
+            (it.dissent, it.stands_firm) = (is_signed.then(|| "a2".into()), true)
+        });
+        bench.change(2..3, |script| script.mute = falls_silent);
+        for (tip, shown) in [("a2", "a1"), ("a3", "a1"), ("a4", "a4"), ("a5", "a5")] {
+            bench.reach(0..2, tip);
+            bench.wait(70);
+            assert_eq!(bench.shows(), Ok(shown), "signed: {is_signed}, silent: {falls_silent}");
+        }
+    }
+}
+
+#[test]
+fn liars_that_say_no_and_fall_silent_hold_a_node_no_longer_than_those_that_are_barred() {
+    for is_signed in [true, false] {
+        let mut bench = alone_with_the_backer(4, is_signed);
+        bench.fork("b", "a2", 101);
+        for (tip, shown) in [("b102", None), ("b103", Some("b103"))] {
+            bench.reach(0..1, tip);
+            bench.wait(70);
+            assert_eq!(bench.shows().ok(), shown);
+        }
+    }
+}
+
+#[test]
+fn a_no_that_has_been_outvoted_holds_no_later_block() {
+    for interrupt in BREAKS {
+        let mut bench = Bench::synced(5);
+        bench.change(4..5, |script| script.dissent = Some("a2".into()));
+        bench.reach(0..4, "a5");
+        bench.change(1..5, |script| script.mute = true);
+        interrupt(&mut bench);
+        bench.reach(0..1, "a6");
+        bench.wait(70);
+        assert_eq!(bench.shows(), Ok("a6"));
+    }
+}
+
+#[test]
+fn a_minoritys_rejection_takes_no_node_below_what_most_of_the_roster_have_signed() {
+    for interrupt in BREAKS {
+        let mut bench = Bench::synced(5);
+        bench.reach(1..5, "a3");
+        bench.change(1..5, |script| script.mute = true);
+        bench.wait(50);
+        bench.change(0..1, |script| script.dissent = Some("a2".into()));
+        interrupt(&mut bench);
+        assert_never_shows(&mut bench, "a1", 70);
+        assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
+        // Most of the roster can take it there, and their word then holds when they are gone.
+        bench.change(1..5, |it| {
+            (it.tip, it.dissent, it.mute) = ("a1".into(), Some("a2".into()), false)
+        });
+        bench.wait(40);
+        bench.change(1..5, |script| script.mute = true);
+        bench.wait(70);
+        assert_eq!(bench.shows(), Ok("a1"));
+    }
+}
