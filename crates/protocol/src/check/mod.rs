@@ -24,6 +24,7 @@ mod noes;
 mod proofs;
 mod record;
 mod reports;
+mod roll_call;
 pub(crate) mod roster;
 mod round;
 mod rounds;
@@ -31,7 +32,6 @@ mod showing;
 pub(crate) mod table;
 mod vote;
 pub(crate) mod watch;
-mod witnesses;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -57,6 +57,7 @@ pub use self::record::VoteRecord;
 use self::reports::Reports;
 use self::roster::Roster;
 pub(crate) use self::round::LineTest;
+use self::round::Round;
 use self::rounds::Rounds;
 use self::showing::{Showing, Shown};
 use self::vote::{Outcome, Vote};
@@ -234,6 +235,24 @@ impl CrossCheck {
     pub fn on_past_statement(&mut self, statement: &Arc<Statement>, heaviest: &Chain) {
         self.roster[statement.claim.provider].false_dissents.note(statement, heaviest);
         self.alarm.ring();
+    }
+
+    /// The node has dialled some provider, to send it a nonce.
+    pub fn on_visit_began(&mut self, now: Duration) {
+        self.rounds.open_mut().filter_map(Round::roll_call).for_each(|call| call.on_dial(now));
+    }
+
+    /// Such a dial has made its connection.
+    pub fn on_visit_connected(
+        &mut self,
+        now: Duration,
+        provider: ProviderId,
+        dialled_at: Duration,
+    ) {
+        if self.roster[provider].dial_time.measure(now - dialled_at) {
+            let calls = self.rounds.open_mut().filter_map(Round::roll_call);
+            calls.for_each(|call| call.on_prompt_connection(provider, dialled_at));
+        }
     }
 
     /// Takes the checked answer to a nonce that was sent at `asked_at`, on a visit of `dialled_at`.
@@ -473,11 +492,12 @@ impl CrossCheck {
             let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
             self.roster.assess(now, &mut self.alarm, &choice, applied);
             let (vote, asked) = (self.vote(now, &choice), self.rounds.asked());
-            let Outcome { winner: wanted, lacks_witnesses } = vote.count(asked);
-            if lacks_witnesses {
-                self.rounds.ask_again_above(wanted.clone(), self.roster.unwitnessed(now));
-            }
+            let Outcome { winner: wanted, lacks_answers } =
+                vote.count(asked, self.rounds.roll_call());
             let alarm = &mut self.alarm;
+            if lacks_answers {
+                self.rounds.ask_again_above(now, alarm, wanted.as_ref());
+            }
             let progress =
                 self.rounds.advance(now, alarm, &mut self.roster, &choice, wanted.as_ref());
             self.events.extend(progress.calls.ask.iter().map(CheckEvent::Ask));

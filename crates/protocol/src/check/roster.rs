@@ -220,14 +220,6 @@ impl Roster {
         }
     }
 
-    /// The providers that may have been out of reach when one that is away was called.
-    pub(super) fn unwitnessed(&self, now: Duration) -> ProviderSet {
-        let all: ProviderSet = self.ids().collect();
-        let away = self.watches.iter().filter(|watch| watch.is_away(now));
-        away.filter_map(Watch::witnesses)
-            .fold(ProviderSet::default(), |so_far, witnesses| so_far.with(all.without(witnesses)))
-    }
-
     pub(super) fn on_wake(&mut self) {
         self.watches.iter_mut().for_each(Watch::on_wake);
     }

@@ -14,8 +14,7 @@ use kestrel_poll::{Poll, ProviderSet, Rule, Timer};
 
 use super::blockage::{Blockage, Step};
 use super::last_test::{self, LastTest};
-use super::roster::Roster;
-use super::witnesses::Witnesses;
+use super::roll_call::RollCall;
 use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE, SLOW_DIAL};
 use crate::{CloseReason, ProviderId};
 
@@ -44,11 +43,9 @@ pub(super) struct Round {
     retry: Option<Retry>,
     blockage: Blockage,
     last_test: LastTest,
-    witnesses: Witnesses,
-    /// These are called although they have answered, so that they can be witnesses.
-    summoned: ProviderSet,
-    /// The providers that were absent at its first decision.
-    absent_before: Option<ProviderSet>,
+    everyone: ProviderSet,
+    /// `None` until one is made, and after a failure of the line.
+    roll_call: Option<RollCall>,
 }
 
 /// A second call to the providers whose visits failed, with a test of the node's own line beside it.
@@ -83,6 +80,14 @@ pub(super) struct Tally {
     pub answered: ProviderSet,
     /// Those of them whose signatures could carry the block in question.
     pub backers: ProviderSet,
+    /// The others of them, and the providers whose no to that block stands.
+    pub opponents: ProviderSet,
+    /// That block can win only by a roll call.
+    pub needs_roll_call: bool,
+    /// The backers that such a call leaves out.
+    pub spared: ProviderSet,
+    /// A block has been signed since the last call.
+    pub has_news: bool,
     /// The providers that have had their time, whatever has become of their visits.
     pub overdue: ProviderSet,
     /// The providers that missed an earlier deadline.
@@ -105,8 +110,8 @@ pub(super) struct Tally {
 pub(super) enum Decision {
     /// The round goes on. The node makes the calls, and looks again by `until`.
     Continue { calls: Calls, until: Duration },
-    /// The round is over, and `absent` missed its deadline while `witnesses` were in reach.
-    End { absent: ProviderSet, witnesses: ProviderSet },
+    /// The round is over, and `absent` missed its deadline.
+    End { absent: ProviderSet },
 }
 
 impl Round {
@@ -124,21 +129,19 @@ impl Round {
             retry,
             blockage,
             last_test: LastTest::default(),
-            witnesses: Witnesses::default(),
-            summoned: ProviderSet::default(),
-            absent_before: None,
+            everyone: missing,
+            roll_call: None,
         }
     }
 
-    pub fn summoning(self, summoned: ProviderSet) -> Self {
-        Self { summoned, ..self }
+    /// A round whose nonces are just being sent.
+    pub fn asked(now: Duration, missing: ProviderSet) -> Self {
+        let roll_call = Some(RollCall::of(missing));
+        Self { stage: Stage::Calling, roll_call, ..Self::listening(now, missing) }
     }
 
-    /// A round whose nonces have just been sent.
-    pub fn asked(now: Duration, missing: ProviderSet) -> Self {
-        let mut witnesses = Witnesses::since(now);
-        witnesses.on_call(now);
-        Self { stage: Stage::Calling, witnesses, ..Self::listening(now, missing) }
+    pub fn roll_call(&mut self) -> Option<&mut RollCall> {
+        self.roll_call.as_mut()
     }
 
     pub fn timer(&self) -> &Timer {
@@ -176,6 +179,7 @@ impl Round {
         if began < self.timer().began() || self.timer().is_cut_off() {
             return;
         }
+        self.roll_call.iter_mut().for_each(|call| call.on_visit_failed(provider));
         let retry =
             self.retry.as_mut().filter(|retry| began >= retry.at && now < retry.at + LATE_AFTER);
         match (reason, retry) {
@@ -198,9 +202,7 @@ impl Round {
     /// A visit that was dialled at `dialled_at` has brought the answer to its nonce of `asked_at`.
     pub fn on_answer(&mut self, provider: ProviderId, dialled_at: Duration, asked_at: Duration) {
         self.on_connected(asked_at);
-        if asked_at < self.last_call_at() {
-            self.witnesses.on_answer(provider, dialled_at);
-        }
+        self.roll_call.iter_mut().for_each(|call| call.on_answer(provider, dialled_at));
     }
 
     /// A test or a visit that began at `began` has got through.
@@ -221,23 +223,28 @@ impl Round {
 
     /// The node's own line has failed, so no visit so far says anything about its provider.
     pub fn on_cut_off(&mut self, now: Duration) {
-        (self.timed_out, self.failed) = Default::default();
+        (self.timed_out, self.failed, self.roll_call) = Default::default();
         self.retry.iter_mut().for_each(|retry| retry.line_works = false);
         if self.poll.timer.on_cut_off(now) {
             (self.stage, self.last_test) = (Stage::Calling, LastTest::default());
-            self.witnesses = Witnesses::since(now);
         }
     }
 
-    fn call(&mut self, now: Duration) -> ProviderSet {
+    fn call(&mut self, now: Duration, tally: Tally) -> Calls {
         (self.called_at, self.failed, self.retry) = (Some(now), ProviderSet::default(), None);
         self.has_tested = false;
-        self.witnesses.on_call(now);
-        self.poll.awaited()
+        if !tally.needs_roll_call || self.roll_call.is_some() {
+            return Calls { ask: self.poll.awaited(), ..Calls::default() };
+        }
+        let called = self.everyone.without(tally.spared);
+        self.roll_call = Some(RollCall::of(called));
+        Calls { ask_anew: called, ..Calls::default() }
     }
 
     fn line_test(&self) -> LineTest {
-        LineTest { tries_relays: !self.blockage.has_been_seen(), missing: self.poll.awaited() }
+        let answered = self.roll_call.map(|call| call.answered()).filter(|it| !it.is_empty());
+        let missing = answered.map_or(self.poll.awaited(), |it| self.everyone.without(it));
+        LineTest { tries_relays: !self.blockage.has_been_seen(), missing }
     }
 
     /// When to test the line though some visits are still open, so that one that hangs cannot hide an outage.
@@ -307,48 +314,12 @@ impl Round {
         self.timer().deadline().map_or(Duration::MAX, |deadline| deadline - ANSWER_TAKES)
     }
 
-    pub fn review_witnesses(&mut self, now: Duration, roster: &Roster, tally: Tally) {
-        let absent_before = *self.absent_before.get_or_insert(tally.absent);
-        let missing = self.poll.awaited().without(tally.answered);
-        let were_lost =
-            missing.without(tally.absent).with(missing.without(absent_before)).is_empty();
-        if now < self.last_call_at() {
-            let outlasting = if were_lost { tally.answered } else { ProviderSet::default() };
-            self.witnesses.review(now, roster, outlasting);
-        }
-    }
-
-    /// The providers that have answered, and that the block may still need as witnesses.
-    fn wanted_witnesses(&self, tally: Tally) -> ProviderSet {
-        let unseen = tally.answered.without(self.witnesses.seen());
-        let suffice =
-            tally.backers.without(unseen).len() > tally.answered.without(tally.backers).len();
-        let is_wanted = |id| self.summoned.contains(id) || !suffice && tally.backers.contains(id);
-        unseen.iter().filter(|provider| is_wanted(*provider)).collect()
-    }
-
-    fn witness_call_due(&self, tally: Tally) -> Option<Duration> {
-        let may_call = match self.stage {
-            Stage::Listening => self.called_at.is_some(),
-            Stage::Calling => !self.timer().is_cut_off(),
-            Stage::LastCall => false,
-        };
-        self.witnesses.call_due(self.wanted_witnesses(tally)).filter(|_| may_call)
-    }
-
-    /// Calls the missing providers again if a wanted witness has just been heard.
-    fn call_for_witnesses(&mut self, now: Duration, tally: Tally) -> ProviderSet {
-        match self.witness_call_due(tally) {
-            Some(due) if now >= due => {
-                self.witnesses.on_call(now);
-                // Refusals from before this call must not end the round.
-                self.retry.take_if(|_| self.poll.awaited().without(tally.absent).is_empty());
-                return self.poll.awaited();
-            }
-            Some(_) => {}
-            None => self.witnesses.dismiss_candidates(),
-        }
-        ProviderSet::default()
+    /// Until when the roll call may yet bring an answer that the block needs.
+    fn awaits_backers(&self, now: Duration, tally: Tally) -> Option<Duration> {
+        let call = self.roll_call.filter(|_| tally.needs_roll_call)?;
+        let yeses = |group: ProviderSet| group.len() - group.without(tally.backers).len();
+        let suffice = call.groups().any(|group| yeses(group) > tally.opponents.len());
+        call.awaits(now, tally.backers).filter(|_| !suffice)
     }
 
     fn stage_ends(&self, tally: Tally) -> Duration {
@@ -372,8 +343,7 @@ impl Round {
 
     pub fn decide(&mut self, now: Duration, tally: Tally) -> Decision {
         self.record(tally.answered);
-        let (mut ask, is_due) = (ProviderSet::default(), now >= self.stage_ends(tally));
-        let mut ask_anew = ProviderSet::default();
+        let (mut call, is_due) = (Calls::default(), now >= self.stage_ends(tally));
         let missing = self.poll.awaited();
         let present = missing.without(tally.absent);
         let blockage = self.blockage.step(now);
@@ -385,23 +355,18 @@ impl Round {
         if self.is_listening() {
             if is_due || !tally.relays_suffice {
                 self.poll.timer.on_asked(now);
-                self.witnesses.stop_listening(now);
-                (self.stage, ask) = (Stage::Calling, self.call(now).with(self.summoned));
+                self.roll_call.take_if(|_| tally.has_news);
+                (self.stage, call) = (Stage::Calling, self.call(now, tally));
             } else if self.called_at.is_none() && present.without(tally.blamed).is_empty() {
-                // Relays are unlikely to bring these answers, and a call costs the sound providers nothing.
-                ask = self.call(now);
+                // Relays are unlikely to bring these answers.
+                call = self.call(now, tally);
             }
         } else if proven_at.is_some_and(|at| self.poll.timer.on_heard(now, at)) {
-            (self.timed_out, ask) = (ProviderSet::default(), self.call(now));
+            (self.timed_out, self.roll_call) = Default::default();
+            call = self.call(now, tally);
         } else if self.stage == Stage::Calling && is_due {
-            // A call for a witness must not take the last call's place.
-            if now < self.witnesses.next_call_from() {
-                ask_anew = missing;
-            }
-            self.witnesses.on_last_call();
-            (self.stage, ask) = (Stage::LastCall, missing);
+            (self.stage, call.ask) = (Stage::LastCall, missing);
         }
-        ask_anew = ask_anew.with(self.call_for_witnesses(now, tally));
 
         let last_test = self.advance_last_test(now, tally);
         let last_test_due = self.last_test_due(now, tally);
@@ -414,27 +379,26 @@ impl Round {
             (true, false) => missing.without(self.refused()),
             (false, _) => missing,
         };
-        let witnesses = self.witnesses.seen();
+        let awaits_backers = self.awaits_backers(now, tally);
         let has_run_out = trusts_silence && self.stage == Stage::LastCall && now >= stage_ends;
         let all_refuse = present.is_empty() && missing.without(self.refused()).is_empty();
-        if has_run_out && !in_reach.is_empty()
-            || all_refuse && self.wanted_witnesses(tally).is_empty()
-        {
-            Decision::End { absent: missing, witnesses }
+        if (has_run_out && !in_reach.is_empty() || all_refuse) && awaits_backers.is_none() {
+            Decision::End { absent: missing }
         } else if self.poll.meets(Rule::AllHeard(needed)) {
-            Decision::End { absent: ProviderSet::default(), witnesses }
+            Decision::End { absent: ProviderSet::default() }
         } else {
             let calls = self.examine_failures(now, tally);
             let retest = (blockage == Some(Step::TestLine)).then_some(self.line_test());
             let line_test = retest.or(last_test).or(calls.line_test);
-            let calls = Calls { ask: ask.with(calls.ask), ask_anew, line_test };
-            let stage_ends = Some(stage_ends).filter(|end| *end > now || trusts_silence);
+            let calls = Calls { ask: call.ask.with(calls.ask), line_test, ..call };
+            let stage_ends =
+                Some(stage_ends).filter(|end| *end > now || trusts_silence && !has_run_out);
             let times = [
                 stage_ends,
                 self.blockage.deadline(),
                 self.test_due(tally),
                 last_test_due,
-                self.witness_call_due(tally),
+                awaits_backers,
             ];
             Decision::Continue {
                 calls,

@@ -7,11 +7,12 @@ use kestrel_poll::ProviderSet;
 
 use super::choice::{Choice, HeldBranch};
 use super::downtime::OnlineClock;
+use super::roll_call::{RollCall, spare};
 use super::roster::Roster;
 use super::round::{Calls, Decision, Round, Tally};
 use super::vote::voters;
-use super::watch::{Absence, Watch};
-use crate::limits::{ANSWER_TAKES, ASK_DIRECTLY, HEARTBEAT, LATE_AFTER, MAX_LAG};
+use super::watch::Watch;
+use crate::limits::{ANSWER_TAKES, ASK_DIRECTLY, HEARTBEAT, LATE_AFTER, MAX_LAG, ROUND_DEADLINE};
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
 use crate::{ProviderId, Standing};
@@ -36,6 +37,8 @@ struct Open {
     round: Round,
     /// The newest signed block that was known when the missing providers were asked.
     covers: Option<Chain>,
+    /// The last roll call brought too few answers.
+    is_repeat: bool,
 }
 
 pub(super) struct Rounds {
@@ -47,8 +50,10 @@ pub(super) struct Rounds {
     online_since: Duration,
     /// The providers that are absent have missed a round that was held after this block was known.
     asked: Option<Chain>,
-    /// The providers that a block has lacked as witnesses. The next round calls them too.
-    unwitnessed: ProviderSet,
+    /// The roll call of the last round.
+    roll_call: RollCall,
+    /// It brought too few answers.
+    lacks_answers: bool,
     /// The branch that the last round about a dissent asked about. None is asked about twice.
     last_branch: Option<Chain>,
 }
@@ -101,6 +106,7 @@ impl Open {
         target: &Chain,
         overdue: ProviderSet,
         dials: bool,
+        is_held_up: bool,
     ) -> Decision {
         let answered = || roster.iter().filter(|(_, watch)| self.has_answered(now, watch));
         let agrees = |(_, watch): &(ProviderId, &Watch)| {
@@ -115,7 +121,21 @@ impl Open {
         let anchored =
             roster.iter().filter(|(_, it)| self.has_answered(now, it) || it.clock(now).is_some());
         let is_about_block = matches!(self.question, Question::Block(_));
+        let backers = roster.those(|it| self.has_answered(now, it) && self.is_backed_by(it));
+        let opposes = |it: &Watch| self.has_answered(now, it) || it.no_to(target).is_some();
+        let opponents = roster.those(opposes).without(backers);
         let tally = Tally {
+            backers,
+            opponents,
+            spared: if self.is_repeat {
+                ProviderSet::default()
+            } else {
+                spare(backers, opponents, self.since)
+            },
+            needs_roll_call: dials
+                && !roster.is_majority(backers.len())
+                && (is_held_up || self.question != Question::Silence),
+            has_news: self.covers.as_ref() != highest_signed(roster, target),
             overdue,
             dials,
             relays_suffice: roster.is_majority(anchored.count()),
@@ -123,8 +143,6 @@ impl Open {
                 && !roster.is_majority(answered().count())
                 && (roster.is_majority(known()) || known() > 2 * answered().count()),
             answered: answered().map(|(provider, _)| provider).collect(),
-            backers: roster
-                .those(|watch| self.has_answered(now, watch) && self.is_backed_by(watch)),
             absent: roster.those(|watch| is_about_block && watch.is_absent()),
             blamed: roster.those(|watch| is_about_block && watch.blamed.is_some()),
             // The other questions lapse by themselves once enough providers have spoken.
@@ -132,7 +150,6 @@ impl Open {
                 && roster.is_majority(answered().filter(agrees).count()),
             last_signed: roster.last_signed(),
         };
-        self.round.review_witnesses(now, roster, tally);
         self.round.decide(now, tally)
     }
 }
@@ -147,9 +164,23 @@ impl Rounds {
     /// At a start or a wake no provider's clock is anchored, so only a nonce can get an answer.
     pub fn starting(now: Duration, roster: &Roster) -> Self {
         let round = Round::asked(now, roster.ids().collect());
-        let open = vec![Open { question: Question::Tip, since: now, round, covers: None }];
-        let (asked, unwitnessed, last_branch) = Default::default();
-        Self { open, knows_tip: false, online_since: now, asked, unwitnessed, last_branch }
+        let open = vec![Open {
+            question: Question::Tip,
+            since: now,
+            round,
+            covers: None,
+            is_repeat: false,
+        }];
+        let (asked, roll_call, last_branch) = Default::default();
+        Self {
+            open,
+            knows_tip: false,
+            online_since: now,
+            asked,
+            roll_call,
+            lacks_answers: false,
+            last_branch,
+        }
     }
 
     pub fn knows_tip(&self) -> bool {
@@ -176,10 +207,16 @@ impl Rounds {
         self.asked.as_ref()
     }
 
-    /// Higher blocks need another round before they can win without the absent providers. A round lasts
-    /// as long as a heartbeat, so those that were quiet during one's calls would be so in every later one.
-    pub fn ask_again_above(&mut self, block: Option<Chain>, unwitnessed: ProviderSet) {
-        (self.asked, self.unwitnessed) = (block, unwitnessed);
+    pub fn roll_call(&self) -> &RollCall {
+        &self.roll_call
+    }
+
+    /// Higher blocks need another round before they can win without the absent providers. Refusals can end
+    /// a round at once, so the next one waits.
+    pub fn ask_again_above(&mut self, now: Duration, alarm: &mut Alarm, block: Option<&Chain>) {
+        if self.roll_call.left_at().is_none_or(|at| alarm.reached(now, at + ROUND_DEADLINE / 2)) {
+            (self.asked, self.lacks_answers) = (block.cloned(), true);
+        }
     }
 
     /// Every provider has had its chance to dissent from this branch.
@@ -225,16 +262,17 @@ impl Rounds {
                 Question::Tip | Question::Silence => now.saturating_sub(HEARTBEAT),
                 Question::Dissent(_) | Question::Block(_) => now,
             };
-            let round = Round::listening(now, roster.ids().collect())
-                .summoning(std::mem::take(&mut self.unwitnessed));
+            let round = Round::listening(now, roster.ids().collect());
             let covers = highest_signed(roster, &choice.target).cloned();
-            self.open.push(Open { question, since, round, covers });
+            self.open.push(Open { question, since, round, covers, is_repeat: self.lacks_answers });
         }
         let mut progress = Progress::default();
         let clock = &mut OnlineClock { now, online_since: self.proven_online_since(), alarm };
         let overdue = roster.those(|watch| !self.knows_tip && watch.is_overdue(clock));
+        let is_held_up =
+            highest_signed(roster, &choice.target).map(Chain::height) > wanted.map(Chain::height);
         for (place, open) in self.open.iter_mut().enumerate() {
-            let decision = open.decide(now, roster, &choice.target, overdue, true);
+            let decision = open.decide(now, roster, &choice.target, overdue, true, is_held_up);
             let round = &open.round;
             if open.question == Question::Tip {
                 self.online_since = round.timer().began();
@@ -252,8 +290,8 @@ impl Rounds {
                     progress.calls.ask_anew = progress.calls.ask_anew.with(calls.ask_anew);
                     progress.calls.line_test = progress.calls.line_test.or(calls.line_test);
                 }
-                Decision::End { absent, witnesses } => {
-                    self.end(place, roster, absent, witnesses);
+                Decision::End { absent } => {
+                    self.end(place, roster, absent);
                     return Progress { has_ended: true, ..progress };
                 }
             }
@@ -262,18 +300,14 @@ impl Rounds {
     }
 
     /// Ends a round, and with it those about earlier blocks.
-    fn end(
-        &mut self,
-        place: usize,
-        roster: &mut Roster,
-        absent: ProviderSet,
-        witnesses: ProviderSet,
-    ) {
-        let Open { question, since, covers, .. } = self.open.remove(place);
+    fn end(&mut self, place: usize, roster: &mut Roster, absent: ProviderSet) {
+        let Open { question, since, covers, mut round, .. } = self.open.remove(place);
         self.open.drain(..place);
-        absent
-            .iter()
-            .for_each(|provider| roster[provider].miss_deadline(Absence { since, witnesses }));
+        absent.iter().for_each(|provider| roster[provider].miss_deadline(since));
+        if question != Question::Silence || !absent.is_empty() {
+            self.roll_call = round.roll_call().copied().unwrap_or_default();
+            self.lacks_answers = false;
+        }
         match question {
             Question::Tip => {
                 (self.knows_tip, self.asked) = (true, covers.filter(|_| !absent.is_empty()));
@@ -300,7 +334,7 @@ impl Rounds {
         target: &Chain,
     ) {
         let Some(open) = self.open.first_mut() else { return self.knows_tip = true };
-        match open.decide(now, roster, target, ProviderSet::default(), false) {
+        match open.decide(now, roster, target, ProviderSet::default(), false, false) {
             Decision::Continue { until, .. } => alarm.set(until),
             Decision::End { .. } => (self.open, self.knows_tip) = (Vec::new(), true),
         }

@@ -2,13 +2,14 @@
 //!
 //! Time alone takes nobody's vote. A provider loses it by giving it up when it is asked, by being
 //! barred, or by missing a round about the very block in question. In that last case it is outvoted only
-//! by the round's [witnesses](super::witnesses).
+//! by the answers to one [`RollCall`], and its [no](super::noes) still counts.
 
 use std::time::Duration;
 
 use kestrel_chain::Chain;
 use kestrel_poll::ProviderSet;
 
+use super::roll_call::RollCall;
 use super::roster::Roster;
 use super::watch::Watch;
 use crate::limits::MAX_LAG;
@@ -107,31 +108,31 @@ pub(super) struct Vote<'a> {
 pub(super) struct Outcome {
     /// The highest block that most voters have reached.
     pub winner: Option<Chain>,
-    /// A higher block would win, had its backers been in reach when the absent providers were called.
-    pub lacks_witnesses: bool,
+    /// A higher block would win, had its backers answered the roll call.
+    pub lacks_answers: bool,
 }
 
 impl Vote<'_> {
     /// Absent providers may have come back unnoticed, so they count against every block beyond `asked`,
-    /// which they were asked about. A block wins either in spite of them, or among their witnesses.
-    pub fn count(&self, asked: Option<&Chain>) -> Outcome {
+    /// which they were asked about. A block wins either in spite of them, or by the answers to `roll_call`.
+    pub fn count(&self, asked: Option<&Chain>, roll_call: &RollCall) -> Outcome {
         let voters = voters(self.roster);
-        let mut ballots = self.ballots(voters, self.height_of(asked));
+        let ballots = self.ballots(voters, self.height_of(asked));
         let among_all = highest_winner(&ballots);
-        let mut winner = among_all;
-        let unwitnessed = self.roster.unwitnessed(self.now);
-        if !unwitnessed.is_empty() {
-            for provider in unwitnessed.iter().map(usize::from) {
-                ballots[provider] = ballots[provider].without_signature();
-            }
-            winner = highest_winner(&ballots).max(highest_winner(&self.ballots(voters, None)));
+        let among = |group: ProviderSet| {
+            let counted = self.roster.ids().zip(&ballots).map(|(provider, ballot)| {
+                if group.contains(provider) { *ballot } else { ballot.without_signature() }
+            });
+            highest_winner(&Vec::from_iter(counted))
+        };
+        let mut winner = asked.map_or(among_all, |_| highest_winner(&self.ballots(voters, None)));
+        if winner < among_all {
+            winner = roll_call.groups().map(among).fold(winner, Option::max);
         }
+        let unheld = self.unheld(winner, ProviderSet::default());
         Outcome {
-            winner: self
-                .unheld(winner, ProviderSet::default())
-                .and_then(|height| self.target.ancestor(height))
-                .cloned(),
-            lacks_witnesses: winner < among_all,
+            winner: unheld.and_then(|height| self.target.ancestor(height)).cloned(),
+            lacks_answers: winner < among_all,
         }
     }
 

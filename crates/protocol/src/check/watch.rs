@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
-use kestrel_poll::ProviderSet;
 
 use super::choice::Choice;
 use super::dissent::Record;
@@ -13,6 +12,7 @@ use super::false_dissents::FalseDissents;
 use super::growth::Growth;
 use super::inquiry::Inquiry;
 use super::noes::Noes;
+use super::roll_call::DialTime;
 use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HEARTBEAT, MAX_LAG, SILENCE};
 use crate::timing::Alarm;
 use crate::{Blame, Dissent, Ground, Standing, Statement, Symptom};
@@ -30,15 +30,6 @@ impl Anchor {
         let later = Duration::from_millis(time_ms.checked_sub(self.time_ms)?);
         Some(self.asked_at.saturating_add(later))
     }
-}
-
-/// A provider has missed the deadline of a round.
-#[derive(Clone, Copy)]
-pub(super) struct Absence {
-    /// It has proved no statement signed since this time.
-    pub since: Duration,
-    /// The providers that were in reach while it was called.
-    pub witnesses: ProviderSet,
 }
 
 pub(crate) struct Watch {
@@ -68,7 +59,9 @@ pub(crate) struct Watch {
     /// How it keeps up, going by `tip`: current, late or behind.
     pub(super) pace: Standing,
     pub inquiry: Inquiry,
-    absence: Option<Absence>,
+    /// It has missed the deadline of a round, and has proved no statement signed since this time.
+    absence: Option<Duration>,
+    pub(super) dial_time: DialTime,
     pub(super) downtime: Downtime,
     pub(super) record: Record,
     pub false_dissents: FalseDissents,
@@ -97,6 +90,7 @@ impl Watch {
             pace: Standing::Current,
             inquiry: Inquiry::default(),
             absence: None,
+            dial_time: DialTime::default(),
             downtime: Downtime::default(),
             record: Record::default(),
             false_dissents: FalseDissents::default(),
@@ -232,18 +226,13 @@ impl Watch {
         self.is_absent() && !self.owes_header(now)
     }
 
-    pub(super) fn miss_deadline(&mut self, absence: Absence) {
-        self.absence = Some(absence);
-    }
-
-    /// `None` unless it is absent.
-    pub(super) fn witnesses(&self) -> Option<ProviderSet> {
-        self.absence.map(|absence| absence.witnesses)
+    pub(super) fn miss_deadline(&mut self, since: Duration) {
+        self.absence = Some(since);
     }
 
     /// Whether it missed a deadline and has been heard since.
     pub(super) fn has_returned(&self) -> bool {
-        self.absence.is_some_and(|absence| self.heard >= Some(absence.since))
+        self.absence.is_some_and(|since| self.heard >= Some(since))
             && self.unresolved_since.is_none()
     }
 

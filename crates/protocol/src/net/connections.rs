@@ -164,6 +164,9 @@ impl Machine {
         let mut peer = Peer::new(self.out.now, kind, address, Origin::own(id.0));
         (peer.dialled, peer.errand, peer.phase) = (Some(target), errand, Phase::Dialling);
         peer.nonce = hello.as_ref().and_then(|hello| Some((hello.nonce?, self.out.now)));
+        if peer.nonce.is_some() {
+            self.check.on_visit_began(self.out.now);
+        }
         peer.inquiry = hello.as_ref().and_then(|hello| hello.inquiry);
         peer.reach = match target {
             Target::Punched { .. } => Reach::Punched,
@@ -213,6 +216,9 @@ impl Machine {
             }
         }
         peer.nonce = hello.nonce.map(|nonce| (nonce, self.out.now));
+        if let Some(provider) = peer.provider().filter(|_| peer.nonce.is_some()) {
+            self.check.on_visit_connected(self.out.now, provider, peer.since);
+        }
         self.out.send(id, Message::Hello(hello));
         if let Errand::Lookup(need) = peer.errand {
             self.look_up_holders(id, need.span);

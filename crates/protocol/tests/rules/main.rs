@@ -5,6 +5,7 @@ mod age;
 mod annexes;
 mod bench;
 mod calls;
+mod changing_splits;
 mod crowds;
 mod deep_forks;
 mod disputes;

@@ -136,12 +136,15 @@ fn a_liar_that_hangs_does_not_hide_a_firewall_that_refuses_dials() {
 }
 
 #[test]
-fn hosts_that_refuse_every_test_of_the_line_hold_a_round_for_a_bounded_time() {
+fn hosts_that_refuse_every_dial_hold_a_block_only_until_its_backer_can_be_called() {
     let mut bench = Bench::synced(3);
     bench.change(1..3, |script| script.mute = true);
     bench.outage = Some(Refused);
     bench.reach(0..1, "a2");
-    bench.wait(44);
+    // No block wins while no backer can be called.
+    assert_never_shows(&mut bench, "a2", 44);
+    bench.outage = None;
+    bench.wait(10);
     assert_eq!(bench.shows(), Ok("a2"));
 }
 #[test]
@@ -256,12 +259,29 @@ fn a_firewall_that_swallows_dials_lets_no_minority_carry_a_block() {
 }
 
 #[test]
-fn hosts_that_let_every_test_of_the_line_hang_hold_a_round_for_a_bounded_time() {
+fn hosts_that_let_every_dial_hang_hold_a_block_only_until_its_backer_can_be_called() {
     let mut bench = Bench::synced(3);
     bench.change(1..3, |script| script.mute = true);
     bench.providers[0].dial_takes = Duration::from_secs(1_000);
     bench.reach(0..1, "a2");
-    // A heartbeat, 14.5 s until the test has failed, 30 s with the clock stopped, and one more round.
-    bench.wait(65);
+    // No block wins while no backer can be called.
+    assert_never_shows(&mut bench, "a2", 65);
+    bench.providers[0].dial_takes = Duration::ZERO;
+    bench.wait(30);
     assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn hosts_that_fail_every_test_of_the_line_hold_a_round_for_a_bounded_time() {
+    // The test fails after 6.5 s, or 14.5 s if it hangs. Then come 30 s with the clock stopped, a heartbeat and a round.
+    for (outage, seconds) in [(Some(Refused), 48), (None, 56)] {
+        let mut bench = Bench::new(3);
+        bench.heartbeat = HEARTBEAT / 10;
+        bench.providers[2].mute = true;
+        bench.wait(0);
+        bench.outage = outage;
+        bench.providers.iter_mut().for_each(|it| it.dial_takes = Duration::from_secs(1_000));
+        bench.wait(seconds);
+        assert_eq!(bench.shows(), Ok("a1"), "{outage:?}");
+    }
 }

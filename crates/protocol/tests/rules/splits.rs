@@ -272,3 +272,52 @@ fn assert_shows_no_new_block(bench: &mut Bench, seconds: u64) {
         bench.wait(1);
     }
 }
+
+/// A dial that meets a split is sent again, so each backer answers the same poll when its turn comes.
+#[test]
+fn backers_that_are_in_reach_one_at_a_time_do_not_outvote_a_dissenter() {
+    for (tenths, retransmits) in (3..60).flat_map(|tenths| [(tenths, true), (tenths, false)]) {
+        let mut bench = before_the_block(0);
+        bench.retransmits = retransmits;
+        bench.change(1..2, |it| (it.dissent, it.is_unrelayed) = (Some("a2".into()), false));
+        for backer in BACKERS.into_iter().cycle().take(1_200 / tenths) {
+            split(&mut bench, &[1, backer], false);
+            back(&mut bench, "a5");
+            for _ in 0..tenths {
+                bench.wait_tenths(1);
+                assert_eq!(bench.shows().unwrap_or("a1"), "a1", "turns of {tenths} tenths");
+            }
+        }
+    }
+}
+
+#[test]
+fn no_gap_between_two_splits_carries_a_branch() {
+    for (opens, lasts) in (0..100).flat_map(|opens| [1, 3, 6].map(|lasts| (opens, lasts))) {
+        let mut bench = before_the_block(0);
+        bench.heartbeat = HEARTBEAT / 10;
+        back(&mut bench, "a4");
+        split(&mut bench, &[0, 1], false);
+        bench.wait_tenths(opens);
+        split(&mut bench, &[BACKERS.as_slice(), &HONEST].concat(), false);
+        back(&mut bench, "a5");
+        bench.wait_tenths(lasts);
+        split(&mut bench, &[0, 1], false);
+        assert_shows_no_new_block(&mut bench, 30);
+    }
+}
+
+#[test]
+fn backers_that_are_far_away_still_outvote_one_liar() {
+    let mut bench = Bench::new(7);
+    bench.heartbeat = HEARTBEAT / 2;
+    bench.providers[3..].iter_mut().for_each(|script| script.mute = true);
+    bench.providers[2].dissent = Some("a2".into());
+    bench.providers[1].dial_takes = HEARTBEAT / 4;
+    bench.reach(0..2, "a5");
+    bench.wait(200);
+    assert_eq!(bench.shows(), Ok("a5"));
+    bench.reach(0..2, "a6");
+    bench.wait(10);
+    assert_eq!(bench.shows(), Ok("a6"));
+}

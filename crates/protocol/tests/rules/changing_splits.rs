@@ -1,0 +1,68 @@
+//! Drawn runs of splits, sleeps and restarts, in which three of seven providers back an invalid branch.
+//!
+//! `SPLIT_SEEDS=FIRST..END` plays other seeds.
+
+use kestrel_protocol::limits::HEARTBEAT;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::bench::Bench;
+use crate::splits::{BACKERS, HONEST, back, before_the_block, split};
+
+fn watch(bench: &mut Bench, tenths: u64) -> Result<(), &'static str> {
+    (0..tenths).try_for_each(|_| {
+        bench.wait_tenths(1);
+        let is_invalid = bench.shows().is_ok_and(|block| block.starts_with('x'));
+        if is_invalid { Err("it shows an invalid block") } else { Ok(()) }
+    })
+}
+
+/// No split leaves more backers in reach than honest providers, and those answer at once.
+fn play(seed: u64) -> Result<(), &'static str> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let bench = &mut before_the_block(rng.random_range(0..5));
+    bench.fork("x", "a1", 8);
+    bench.heartbeat = HEARTBEAT / *[1, 2, 10].choose(rng).unwrap();
+    bench.retransmits = rng.random();
+    let (all, mut height) = ([BACKERS.as_slice(), &HONEST].concat(), 1);
+    for _ in 0..8 {
+        if rng.random_bool(0.4) {
+            height = (height + rng.random_range(1..4)).min(9);
+            back(bench, &format!("x{height}"));
+        }
+        if height > 1 && rng.random_bool(0.2) {
+            let honest = *HONEST.choose(rng).unwrap();
+            bench.change(honest..honest + 1, |script| script.dissent = Some("x2".into()));
+        }
+        let longest_gap = *[1, 8, 30].choose(rng).unwrap();
+        watch(bench, rng.random_range(0..longest_gap))?;
+        let honest = rng.random_range(0..3);
+        let backers = rng.random_range(0..=honest);
+        let side = HONEST.choose_multiple(rng, honest).chain(BACKERS.choose_multiple(rng, backers));
+        split(bench, &Vec::from_iter(side.copied()), rng.random());
+        for _ in 0..2 {
+            let longest = *[10, 40, 400].choose(rng).unwrap();
+            watch(bench, rng.random_range(1..longest))?;
+            match rng.random_range(0..12) {
+                0 => bench.sleep(*[4, 90].choose(rng).unwrap()),
+                1 => bench.resume(),
+                _ => {}
+            }
+        }
+        split(bench, &all, false);
+    }
+    watch(bench, 150)?;
+    bench.change(0..7, |script| (script.tip, script.dissent) = ("a12".into(), None));
+    watch(bench, 600)?;
+    if bench.shows() == Ok("a12") { Ok(()) } else { Err("it does not follow the valid chain") }
+}
+
+#[test]
+fn no_splits_sleeps_or_restarts_carry_a_branch() {
+    let seeds = std::env::var("SPLIT_SEEDS").unwrap_or("0..300".into());
+    let (first, end) = seeds.split_once("..").expect("FIRST..END");
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let failed = Vec::from_iter(seeds.filter_map(|seed| Some((seed, play(seed).err()?))));
+    assert!(failed.is_empty(), "{} runs: {failed:?}", failed.len());
+}
