@@ -1,7 +1,7 @@
 # healed-split-leaves-majority-absent: a single split could still make a node show an invalid block
 
 - **State:** fixed
-- **Test:** `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_makes_no_witnesses_of_lost_backers`
+- **Test:** `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_gives_lost_backers_no_vote`
 - **Found by:** a model, with random splits in the rule tests; it has not been shown on real nodes
 
 Three of seven providers backed invalid blocks, and relays hid the honest ones' heartbeats. One split left the node with at least as many honest providers as backers, and dials across it hung or were refused.

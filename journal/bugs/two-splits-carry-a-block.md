@@ -13,16 +13,7 @@ The backers' heartbeats came in that second and made them witnesses. The other h
 
 ## What remains
 
-**A gap that closes before the honest providers answer.** A backer's statement gets through, and the split is back before the answers to the call that follows it. Those providers must miss all the round's other calls too.
-Compare that with a world in which the block is valid, the missing providers are dead, and the provider in reach lies. Any rule sees finitely many messages there before it shows the block, as promise 2 demands.
-Let the splits open for just those messages, and for less than an honest provider's round trip each time. The node then has the same bytes in both worlds, so no rule refuses in one alone.
+Witnesses left four more ways: a gap that closed before the call, a later block in the same round, a gap that opened late, and backers that took turns. [Standing noes and the roll call](../standing-noes.md) replaced witnesses, and close those.
 
-**A gap that closes before the call.** A statement counts for a call that comes up to 0.7 s later, or 1.4 s if the missing providers were absent already. A round makes no call while it waits for relays.
-So a gap of 1.8 s, which ended 0.6 s before a round's first call, carried a block though the honest providers answer at once. The argument above does not excuse this, so it is [an open bug](changing-splits-carry-a-block.md).
-
-**A later block in the same round.** A round that still waits for relays covers any block that comes meanwhile, and makes no further call once its witnesses suffice. If a split leaves the node with more backers than honest providers,
-a gap of 2 s in which their next block comes need not save it. That is [K11](K11.md) too.
-
-**A gap that opens late.** A call for a witness leaves the missing providers between 1.5 and 7 s of the round. A slower one is heard only after the block is shown. A longer round would move that limit, and [not remove it](K9.md).
-
-**Backers that take turns.** Each split may leave another backer in reach, beside the same honest provider. The node has then heard more backers than honest providers, though it called the rest each time. That is [K11](K11.md).
+A fifth was a gap that lets the backers' answers through, and closes before those of slower honest providers. Any honest provider that was heard once now holds such a block until two lie on it.
+Beyond that lead, the backers that answered must outnumber every no that the node has heard, which is [K11](K11.md).

@@ -1,0 +1,45 @@
+# A no stands, and only one roll call outvotes it
+
+**Problem.** The vote added signatures of one instant to silences of another. [Witnesses](votes.md#only-witnesses-outvote-the-absent) tried to show afterwards that those instants were alike, and each mend only narrowed a window.
+A dissent also lapsed with 45 s of silence, a sleep or a restart. [The cross-check](../docs/cross-check.md#a-no-stands) has the rules that replace both.
+
+## Noes
+
+| Option | Verdict |
+|---|---|
+| A longer silence before a dissent lapses | A backer waits that out too. Not built |
+| Only signed dissents stand | An honest provider needs 10 s to dissent from a withheld block, and a split can come sooner. Not built |
+| Bar silent dissenters, as those that are heard | A relay could get honest providers barred for 1,000 blocks with their old statements, and so could a long sleep. Not built |
+| **A no stands, and lapses without a penalty where the bar would begin** | Kept |
+| A rival of equal work is a no | An ordinary race and a partition would stop one side for 100 blocks. Not built |
+| Keep the signed statements on disk | A signature covers the provider's place, which a new roster changes. The file has the blocks and the provider's clock instead |
+
+A no that a vote has outweighed is dropped. Otherwise a provider that froze and died an hour ago would tie with the one honest provider that a later split leaves.
+
+## The roll call
+
+| Option | Verdict |
+|---|---|
+| Any answer to the call counts | TCP and QUIC send a lost dial again for 8 s, so backers that take turns all answer the same call. Not built |
+| Only dials that connect within a fixed time count | A node behind a slow proxy would never count a yes. Not built |
+| Two calls in a row, and only those that answer both | It doubles the dials, and turns of the right length pass it. Not built |
+| **Dials count together if each took about its provider's usual time. A late one counts alone** | Kept |
+| A nonce in one datagram | It is exact, and far cheaper. It changes the wire, and was left for later |
+
+The kept rule tells instants apart no better than 100 ms and half a dial's time. Backers that are all in reach within that time count as one group, as in [K11](bugs/K11.md).
+
+**The tests of the line stay, though no yes rests on them any more.** The backers' answers show that the line worked when the call left. They do not show that it still worked while a slower provider's dial was under way,
+and a start beside a stale majority has no roll call to lose. `a_line_that_goes_silent_after_the_first_answers_costs_no_provider_its_say` is such a case. A test now dials a provider that has answered the roll call, if it has no relay.
+
+## The price
+
+Nothing changes for a block that most of the roster sign within 3 s, but for one small file write.
+
+| Case | Before | Now |
+|---|---|---|
+| Half of the roster are down | Relays carried the backers' word | Each node visits two backers for each block, and one more for each no. A node that can dial none shows no new block. A full fleet's load was not measured |
+| The same, and one provider lacks the block | 10 s | Until it signs the block, or two more lie on it |
+| The same, and the only backer takes 9 s to answer | 10 s | 12 s |
+| A minority dissents, and dies | 45 s | Until two more blocks lie on that one |
+| As many providers as the node can reach say no, and die | 45 s | Until one of them is heard, the roster drops them, or the branch leads by 102 |
+| A start with half down and a no standing, where a needed backer takes 2.5 s to dial | 10 to 20 s | Between 2 minutes and 200 s, while the node learns that time |
