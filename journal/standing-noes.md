@@ -9,8 +9,9 @@ A dissent also lapsed with 45 s of silence, a sleep or a restart. [The cross-che
 |---|---|
 | A longer silence before a dissent lapses | A backer waits that out too. Not built |
 | Only signed dissents stand | An honest provider needs 10 s to dissent from a withheld block, and a split can come sooner. Not built |
-| Bar silent dissenters, as those that are heard | A relay could get honest providers barred for 1,000 blocks with their old statements, and so could a long sleep. Not built |
-| **A no stands, and lapses without a penalty where the bar would begin** | Kept |
+| Bar every silent dissenter, as those that are heard | A relay could get honest providers barred for 1,000 blocks with their old statements, and so could a long sleep. Not built |
+| A no only lapses, without a penalty, where the bar would begin | Built first. Liars that showed up every 40 blocks to renew their noes then held a node for ever |
+| **It lapses there, and also counts towards the bar if the node has heard its provider since it last woke** | Kept |
 | A rival of equal work is a no | An ordinary race and a partition would stop one side for 100 blocks. Not built |
 | Keep the signed statements on disk | A signature covers the provider's place, which a new roster changes. The file has the blocks and the provider's clock instead |
 

@@ -101,9 +101,16 @@ fn are_blocking(dissents: &[Dissent], roster: &Roster) -> bool {
 /// Counts the blocks that half of the voters hold back, which may cost them their say. Those that
 /// only withhold their votes are counted too, or they could stop a node for good.
 fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
-    let mut dissents =
-        dissents_from(branch, roster, |watch| watch.dissents().chain(watch.inquiry.dissent()));
-    dissents.retain(|dissent| roster[dissent.provider].is_placed(now));
+    let mut dissents = dissents_from(branch, roster, |watch| {
+        let lacks = watch.noes.iter().filter(|_| watch.is_absent()).flat_map(|noes| &noes.lacks);
+        watch.live_dissents(now).chain(watch.inquiry.dissent()).chain(lacks.copied())
+    });
+    // An absent provider answers for a no that the node has heard from it since it last woke, or liars could
+    // show up only to renew theirs. Any other no may have been withdrawn long ago.
+    dissents.retain(|dissent| {
+        let watch = &roster[dissent.provider];
+        watch.is_placed(now) || watch.is_absent() && watch.heard.is_some() && watch.tip.is_some()
+    });
     if !are_blocking(&dissents, roster) {
         return;
     }

@@ -126,3 +126,25 @@ fn a_minoritys_rejection_takes_no_node_below_what_most_of_the_roster_have_signed
         assert_eq!(bench.shows(), Ok("a1"));
     }
 }
+
+#[test]
+fn liars_that_are_heard_only_to_renew_their_noes_are_barred() {
+    for is_signed in [true, false] {
+        let mut bench = Bench::synced(5);
+        bench.fork("b", "a1", 200);
+        for height in [2, 42, 82, 122] {
+            let (block, parent) = (format!("b{height}"), bench.block(&format!("b{height}")));
+            let parent = bench.blocks.name(parent.parent().unwrap().id()).to_owned();
+            bench.change(1..5, |it| (it.tip, it.dissent, it.mute) = (parent.clone(), None, false));
+            bench.wait(60);
+            bench.reach(0..1, &block);
+            bench.wait(1);
+            bench.change(1..5, |script| script.dissent = is_signed.then(|| block.clone()));
+            bench.change(1..5, |script| script.mute = true);
+            bench.wait(60);
+            bench.reach(0..1, &format!("b{}", height + 39));
+            bench.wait(60);
+        }
+        assert_eq!(bench.shows(), Ok("b161"), "signed: {is_signed}");
+    }
+}
