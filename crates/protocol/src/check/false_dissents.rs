@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_chain::Chain;
 
@@ -76,12 +77,21 @@ impl FalseDissents {
         }
     }
 
-    /// `latest` is the provider's present word, and `tip` the block that it names.
-    pub(super) fn review(&mut self, latest: &Arc<Statement>, tip: &Chain, heaviest: &Chain) {
+    /// `latest` is the provider's present word, and `tip` the block that it names. Its clock has yet to
+    /// pass `clock`, so a dissent of a later time is postdated, and no newer than that word.
+    pub(super) fn review(
+        &mut self,
+        latest: &Arc<Statement>,
+        clock: Duration,
+        tip: &Chain,
+        heaviest: &Chain,
+    ) {
         self.note(latest, heaviest);
         self.0.retain_mut(|Entry { dissent, statement, fate }| {
             let block = dissent.block();
-            if tip.contains(block) && latest.claim.time_ms > statement.claim.time_ms {
+            let time_ms = statement.claim.time_ms;
+            let is_older = time_ms < latest.claim.time_ms || Duration::from_millis(time_ms) > clock;
+            if tip.contains(block) && is_older {
                 *fate = Fate::Retracted;
             } else if *fate != Fate::Retracted {
                 let Some(rival) = rival(block, Some(tip), heaviest) else { return false };

@@ -365,7 +365,8 @@ impl Watch {
             && self.unresolved_since.is_none()
             && let (Some(latest), Some(tip)) = (&self.latest, &self.tip)
         {
-            self.false_dissents.review(latest, tip, heaviest);
+            let clock = self.clock(now).unwrap_or_default().saturating_add(CLOCK_SLACK);
+            self.false_dissents.review(latest, clock, tip, heaviest);
         }
     }
 

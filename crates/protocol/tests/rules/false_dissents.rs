@@ -163,3 +163,19 @@ fn totals_wait_for_a_provider_whose_two_true_rejections_a_miner_has_outweighed()
     assert_eq!(bench.shows(), Ok("x7"));
     assert_eq!(bench.machine.providers()[0].presence, Presence::Expected);
 }
+
+#[test]
+fn a_liar_that_postdates_the_evidence_of_its_dissents_is_discounted_all_the_same() {
+    let mut bench = Bench::synced(5);
+    let shown = [2, 3, 4, 5].map(|height| {
+        let block = format!("a{height}");
+        bench.announce(0, &block);
+        let liar = &mut bench.providers[0];
+        (liar.dissent, liar.clock_error_s) = (Some(block), 30_000_000);
+        let postdated = Arc::new(bench.sign(0, None));
+        bench.providers[0].clock_error_s = 0;
+        bench.relay(0, Message::FalseDissents(vec![postdated]));
+        shown_despite(&mut bench, height..height + 1, Rejected)[0]
+    });
+    assert_eq!(shown, [false, false, true, true]);
+}
