@@ -47,6 +47,9 @@ pub(crate) struct Activity {
     /// The trader has ended it with no transaction of its own: a quote, or a payment whose
     /// ancestor was cancelled.
     pub abandoned: bool,
+    /// The owner wants it cancelled, whether or not a cancellation could be signed. This is the last
+    /// [stamp](Known::stamp) that its versions had by then.
+    pub called_off: Option<u64>,
     /// It has read `cancelled` or `conflicted` with a transaction to its name.
     pub has_ended: bool,
     pub is_sweep: bool,

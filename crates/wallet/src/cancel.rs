@@ -15,7 +15,7 @@ use crate::draft::{Draft, Fee, Funded};
 use crate::error::items;
 use crate::graph::{Known, spends};
 use crate::keys::Branch;
-use crate::limits::FEE_RATE_KVB;
+use crate::limits::RENEWAL_FEE_FACTOR;
 use crate::lineage::Lineage;
 use crate::order::Item;
 use crate::pending::ancestry;
@@ -25,6 +25,14 @@ use crate::{Error, Ledger, Wallet};
 
 /// Prices a cancellation, whose inputs decide what it replaces.
 type Pricing<'a> = &'a dyn Fn(&Draft) -> Result<Fee, Error>;
+
+/// What an offer's cancellation does with an opening that is not mined.
+#[derive(Clone, Copy)]
+pub(crate) enum Opening {
+    /// It spends the offer's output, if a child can end the offer.
+    Keep,
+    Replace,
+}
 
 /// What one of the wallet's outputs rests on, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,15 +44,27 @@ enum Basis {
 }
 
 impl Wallet {
+    /// A cancellation that the owner orders. If an unmined opening's chain has no room for a child, it
+    /// replaces the opening.
     pub(crate) fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
-        // What providers refuse is outbid too if that can be done, since some full node may hold it.
-        let plan =
-            self.plan_cancel_with(id, &|draft| self.outbid(draft, rate, |_| true)).or_else(|_| {
-                self.plan_cancel_with(id, &|draft| {
-                    self.outbid(draft, rate, |txid| !self.verdicts.is_refused(txid))
-                })
-            });
-        match plan {
+        let plan = self.plan_gentle_cancel(id, rate)?;
+        if self.check_chain(&plan.funded.psbt.unsigned_tx, &[]).is_ok() {
+            return Ok(plan);
+        }
+        self.plan_outbidding(id, rate, Opening::Replace)
+    }
+
+    /// What providers refuse is outbid too if that can be done, since some full node may hold it.
+    fn plan_outbidding(&self, id: u64, rate: Option<u64>, opening: Opening) -> Result<Plan, Error> {
+        let plan = |may_hold: &dyn Fn(Txid) -> bool| {
+            self.plan_cancel_with(id, opening, &|draft| self.outbid(draft, rate, may_hold))
+        };
+        plan(&|_| true).or_else(|_| plan(&|txid| !self.verdicts.is_refused(txid)))
+    }
+
+    /// A cancellation that leaves a sound opening, and all that rests on it, alone.
+    pub(crate) fn plan_gentle_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
+        match self.plan_outbidding(id, rate, Opening::Keep) {
             Err(short @ Error::InsufficientCoin { .. }) => {
                 let has_rate = |plan: &Plan| rate.is_none_or(|rate| rate <= plan.funded.rate);
                 self.plan_cancel_from_reserve(id).filter(has_rate).ok_or(short)
@@ -55,7 +75,7 @@ impl Wallet {
 
     /// For when fees have outgrown an offer's reserve and no coin can make up the rest. A slow
     /// cancellation is better than none.
-    fn plan_cancel_from_reserve(&self, id: u64) -> Option<Plan> {
+    pub(crate) fn plan_cancel_from_reserve(&self, id: u64) -> Option<Plan> {
         let threats = self.read(self.activities.get(id).ok()?).unanswered();
         let mut lots = threats.into_iter().filter_map(|threat| threat.lot);
         let funded = self.spend_reserve(lots.find(|lot| self.view().is_sound(lot.txid))?)?;
@@ -66,7 +86,12 @@ impl Wallet {
         Some(Plan { warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
     }
 
-    pub(crate) fn plan_cancel_with(&self, id: u64, price: Pricing<'_>) -> Result<Plan, Error> {
+    pub(crate) fn plan_cancel_with(
+        &self,
+        id: u64,
+        opening: Opening,
+        price: Pricing<'_>,
+    ) -> Result<Plan, Error> {
         let activity = self.activities.get(id)?;
         let (state, _) = self.assess(activity);
         let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
@@ -86,7 +111,11 @@ impl Wallet {
             (is_unanswered, frees_coins, Some(it.txid) == likeliest)
         });
         let threat = *threat.filter(|_| is_open).ok_or_else(refusal)?;
-        let draft = match threat.lot.filter(|&lot| !self.must_replace_opening(lot, price)) {
+        let has_child = |lot: &OutPoint| match opening {
+            Opening::Keep => !self.must_replace_opening(*lot, price),
+            Opening::Replace => !self.graph.open.contains(&lot.txid),
+        };
+        let draft = match threat.lot.filter(has_child) {
             Some(lot) => self.draft_withdrawal(lot),
             None => self.draft_rival(threat.txid, &threats)?,
         };
@@ -154,17 +183,6 @@ impl Wallet {
         }
     }
 
-    /// Signs an offer's cancellation for the case that its opening is mined against expectation.
-    pub(crate) fn withdraw_if_opened(&mut self, ledger: &dyn Ledger, id: u64) -> Result<(), Error> {
-        let threats = self.read(self.activities.get(id)?).unanswered();
-        for threat in threats.into_iter().filter(|threat| threat.lot.is_some()) {
-            // The offer's reserve pays for the least rate.
-            self.answer(ledger, id, threat, self.fee_estimate())
-                .or_else(|_| self.answer(ledger, id, threat, *FEE_RATE_KVB.start()))?;
-        }
-        Ok(())
-    }
-
     /// Signs the very cancellation that another copy of the wallet made, and that a fork has removed.
     /// The chain gave it without its signatures. Full nodes mostly still hold it, and a new one would
     /// evict what that copy has built on it. Says whether there was one to sign.
@@ -208,8 +226,14 @@ impl Wallet {
             Some(lot) => self.draft_withdrawal(lot),
             None => self.draft_rival(threat.txid, &[threat])?,
         };
-        let funded = self.fund_cancellation(draft, &|_| Ok(Fee::at(rate)))?;
-        self.commit_cancellation(ledger, Plan::of(Item::Old(id), Role::Cancel, funded))
+        let plan = |funded| Plan::of(Item::Old(id), Role::Cancel, funded);
+        let at = |rate| self.fund_cancellation(draft.clone(), &|_| Ok(Fee::at(rate))).map(plan);
+        let from_reserve = threat.lot.and_then(|lot| self.spend_reserve(lot)).map(plan);
+        let plan = match at(rate) {
+            Ok(usual) => self.limit_unasked_fee(id, usual, at, from_reserve)?,
+            Err(refusal) => from_reserve.ok_or(refusal)?,
+        };
+        self.commit_cancellation(ledger, plan)
     }
 
     /// Moves an offer's tokens. Only a marked spend takes the entry from under the offer's signature.
@@ -344,7 +368,7 @@ impl Wallet {
                 "This also stops the cancellation of {}, whose fee came from item {id}. {}",
                 items(&redone),
                 if self.vault().is_ok() {
-                    "That is signed anew, at the usual fee rate."
+                    "That is signed anew, at up to the usual fee rate."
                 } else {
                     "Order that again."
                 }
@@ -390,7 +414,19 @@ impl Wallet {
         });
         let free = || {
             let paid = from(settled.coin.clone()).or_else(|_| from(coins.for_payment().coin));
-            paid.or_else(|_| from(coins.for_trade().coin))
+            let Ok(paid) = paid else { return from(coins.for_trade().coin) };
+            // Making up for a cheap parent may cost far more than a second cancellation would.
+            let owed = |coin| self.owed_for_parents(draft.spends().chain(coin), paid.rate);
+            let mut cheap = coins.for_trade().coin;
+            cheap.retain(|coin| coin.confirmed || owed(Some(coin.outpoint)) <= owed(None));
+            let is_far_cheaper = |cheap: &Funded| RENEWAL_FEE_FACTOR * cheap.fee < paid.fee;
+            let pays_for_coin =
+                self.owed_for_parents(spends(&paid.psbt.unsigned_tx), paid.rate) > owed(None);
+            Ok(pays_for_coin
+                .then(|| from(cheap).ok())
+                .flatten()
+                .filter(is_far_cheaper)
+                .unwrap_or(paid))
         };
         let tied = || {
             // A replacement may rest on no unconfirmed transaction that its rivals don't (BIP125, rule 2).

@@ -111,10 +111,7 @@ impl Wallet {
         may_spend: impl Fn(&OutPoint) -> bool,
         least: Net,
     ) -> Result<Checked, Error> {
-        let tx = &psbt.unsigned_tx;
-        let lineage = Lineage::of(&self.graph, spends(tx), &foreign);
-        check_ancestors(tx, &lineage)?;
-        self.check_kin(tx, &lineage)?;
+        self.check_chain(&psbt.unsigned_tx, &foreign)?;
         self.check_signed(ledger, psbt, foreign, may_spend, least)
     }
 
@@ -247,6 +244,13 @@ impl Wallet {
             return Err(Error::WrongState("the wallet already holds this very transaction".into()));
         }
         Ok(())
+    }
+
+    /// Refuses a transaction whose unconfirmed relatives are too many for full nodes.
+    pub(crate) fn check_chain(&self, tx: &Transaction, foreign: &[Parent]) -> Result<(), Error> {
+        let lineage = Lineage::of(&self.graph, spends(tx), foreign);
+        check_ancestors(tx, &lineage)?;
+        self.check_kin(tx, &lineage)
     }
 
     /// Refuses one more descendant, or one more in a cluster, than full nodes would take.

@@ -213,6 +213,7 @@ impl Wallet {
         }
     }
 
+    /// An order that gives no tokens spends no token output, whatever its key names.
     pub(crate) fn choose_tokens(
         &self,
         held: &[Spendable],
@@ -220,7 +221,8 @@ impl Wallet {
         key_coin: Option<OutPoint>,
     ) -> Result<Vec<Spendable>, Error> {
         let spendable = held.iter().map(|output| output.tokens).sum();
-        let chosen = choose_with(key_coin, held, tokens, |output| output.tokens)?;
+        let chosen =
+            choose_with(key_coin.filter(|_| tokens > 0), held, tokens, |output| output.tokens)?;
         chosen.ok_or_else(|| self.short_of_tokens(tokens, spendable))
     }
 

@@ -64,6 +64,10 @@ impl Endings {
         Ending::new(self.signed.get(lot)?.tx.clone())
     }
 
+    pub fn fee(&self, lot: &OutPoint) -> Option<u64> {
+        Some(self.signed.get(lot)?.made.fee)
+    }
+
     /// The end of the offer on `lot`, and how many providers hold its ending.
     pub fn status(&self, lot: &OutPoint) -> Option<(u64, usize)> {
         Some((self.get(lot)?.time(), self.holders.get(lot).copied().unwrap_or(0)))
@@ -96,20 +100,30 @@ impl Wallet {
         item.offers.iter().find_map(|(lot, _)| Some(self.endings.status(lot)?.0))
     }
 
-    pub(crate) fn offer_warning(&self, ends: Option<u64>) -> String {
-        let reserve = coin(self.network.reserve_in(self.offer_output().value.to_sat()));
+    /// What a seller must know of `count` new offers.
+    pub(crate) fn offer_warning(&self, ends: Option<u64>, count: u64) -> String {
+        let reserve = coin(count * self.network.reserve_in(self.offer_output().value.to_sat()));
+        let holds = match count {
+            1 => format!("The offer holds {reserve}"),
+            _ => format!("Together the {count} offers hold {reserve}"),
+        };
         match ends.map(utc) {
             None => format!(
                 "An offer's signature never expires. It is listed for all, and anyone can take it at \
-                 this price until you cancel it, which takes a transaction and a fee. The offer holds \
-                 {reserve} for that fee, and what is not used comes back to you when it ends."
+                 this price until you cancel it, which takes a transaction and a fee. {holds} for that \
+                 fee, and what is not used comes back to you when it ends."
             ),
             Some(end) => format!(
                 "An offer is listed for all. Providers cancel it about 7 blocks after {end}, also if \
-                 your node is off, and anyone can take it at this price until that is mined. The offer \
-                 holds {reserve}, nearly all of which pays for that cancellation. A sale returns it."
+                 your node is off, and anyone can take it at this price until that is mined. {holds}, \
+                 nearly all of which pays for that cancellation. A sale returns it."
             ),
         }
+    }
+
+    /// The fee of a new offer's ending.
+    pub(crate) fn ending_fee(&self) -> u64 {
+        self.offer_output().value.to_sat() - 2 * self.network.dust
     }
 
     /// The ending of a new offer, whose opening the wallet need not hold yet.

@@ -12,7 +12,6 @@ mod amount;
 mod amounts;
 mod ancestors;
 pub mod api;
-#[allow(dead_code)]
 mod atomic;
 pub mod backup;
 mod balance;

@@ -54,7 +54,7 @@ impl Wallet {
 
     /// The free coins that the keys of cancelled or conflicted orders name, those for `subject` first and
     /// then the newest. Another copy could still carry such an order out. The owner may now be ordering it
-    /// anew, so the new order spends that coin, and at most one of the two is mined.
+    /// anew, so the new order spends that coin if it gives that asset, and at most one of the two is mined.
     fn coins_of_ended_orders(&self, subject: &impl Serialize) -> Vec<OutPoint> {
         let (funds, subject) = (Coins::of(self).for_trade(), self.hash_subject(subject));
         let named = funds.coin.iter().chain(&funds.tokens).filter_map(|output| {

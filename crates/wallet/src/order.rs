@@ -291,9 +291,8 @@ impl Wallet {
                 id
             }
         };
-        if let (Action::Cancel(_), Some(whole)) = (&order.action, self.limit_orders.order_of(id)) {
-            // The order would otherwise make up for the part that its owner has cancelled.
-            self.stop_order(whole);
+        if let Action::Cancel(_) = order.action {
+            self.stop_orders_of(&[id]);
         }
         self.restate();
         self.activity(id).map(Outcome::Placed)
@@ -434,7 +433,9 @@ impl Wallet {
         checked: &Checked,
     ) -> Result<u64, Error> {
         let later = (plan.later.clone(), plan.funded.rate);
+        let stops = plan.stops.clone();
         let id = self.sign_plan(ledger, time, plan, checked)?;
+        self.stop_orders_of(&stops);
         if let Action::SendMany(payees) = action.tidied() {
             self.complete_batch(ledger, (time, key), id, &payees, later);
         }

@@ -151,7 +151,7 @@ impl Wallet {
         self.fund_tokens(&mut draft, funds.tokens, tokens, fee.key_coin)?;
         let funded = self.fund(draft, funds.coin, fee)?;
         let plan = Plan::new(Kind::Sell, None, funded, 0, 0);
-        let (offer, warnings) = (Some((Tokens(tokens), price)), vec![self.offer_warning(ends)]);
+        let (offer, warnings) = (Some((Tokens(tokens), price)), vec![self.offer_warning(ends, 1)]);
         Ok(Plan { role: Role::Split, offer, ends, warnings, ..plan })
     }
 

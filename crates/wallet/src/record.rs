@@ -233,6 +233,10 @@ pub(crate) enum Record {
     Releases(crate::Releases),
     /// The work of the chain up to the tip of the position before this, with its lowest byte first.
     Weighed([u8; 32]),
+    /// The owner has cancelled the order that this item is a part of.
+    CalledOff {
+        id: u64,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -8,6 +8,7 @@ use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Role;
+use crate::check::Net;
 use crate::coins::Coins;
 use crate::draft::{Draft, Fee, Funded, output};
 use crate::graph::{Made, Moved, spends};
@@ -15,9 +16,7 @@ use crate::keys::Branch;
 use crate::limits::{
     FEE_RATE_KVB, PRESIGNED_COINS, RESERVE_ESTIMATES, RESERVE_RATE_KVB, TRACED_FORK_BLOCKS,
 };
-use crate::order::Item;
 use crate::pending::ancestry;
-use crate::plan::Plan;
 use crate::record::Record;
 use crate::{Error, Ledger, Wallet};
 
@@ -129,11 +128,16 @@ impl Wallet {
         let item = self.activities.get(id).ok();
         let Some(item) = item.filter(|item| item.is_cancel_asked(&self.graph)) else { return };
         let open = item.threats(&self.graph).into_iter().filter_map(|threat| threat.lot);
-        let ended = item.offers.iter().map(|(lot, _)| *lot).filter(|lot| self.may_reopen(lot));
+        let may_return = |lot: &OutPoint| {
+            let is_sold = self.graph.mined_spender(lot).is_some_and(|(_, it)| self.takes(it, lot));
+            (is_sold || self.graph.txs[&lot.txid].dead) && !self.is_gone_for_good(*lot)
+        };
+        let lots = item.offers.iter().map(|(lot, _)| *lot);
+        let ended = lots.filter(|lot| self.may_reopen(lot) || may_return(lot));
         for lot in Vec::from_iter(open.chain(ended)) {
             let reserve = self.spend_reserve(lot).map(|funded| vec![funded]);
             for funded in reserve.unwrap_or_else(|| self.spend_each_coin(lot)) {
-                // The gate may refuse it while the opening is in too long a chain. The next order tries again.
+                // If the gate refuses it, the next order tries again.
                 let _ = self.presign(ledger, id, funded);
             }
         }
@@ -151,9 +155,10 @@ impl Wallet {
         {
             return Ok(());
         }
-        let plan = Plan::of(Item::Old(id), Role::Cancel, funded);
-        let checked = self.check_plan(ledger, &plan)?;
-        let made = checked.made(plan.funded.fee, plan.funded.change);
+        // It may wait for a block, so its chain need have no room for it now.
+        let least = Net::default().after_fee(funded.fee);
+        let checked = self.check_signed(ledger, funded.psbt, Vec::new(), |_| true, least)?;
+        let made = checked.made(funded.fee, funded.change);
         let tx = self.sign(&checked)?;
         let cancellation = Presigned { tx, made, moved: checked.moved }.into();
         self.record(Record::SignedAhead { id, cancellation });

@@ -5,10 +5,9 @@ use bitcoin::{OutPoint, TxOut, Txid};
 
 use crate::activity::{Activity, Role};
 use crate::api::State;
+use crate::cancel::Opening;
 use crate::draft::Fee;
-
-use crate::limits::FEE_RATE_KVB;
-use crate::limits::RENEWAL_FEE_FACTOR;
+use crate::limits::{BUDGET_SHARE, FEE_RATE_KVB, RENEWAL_FEE_FACTOR};
 use crate::pending::whole_fee;
 use crate::plan::Plan;
 use crate::postings::Part;
@@ -183,12 +182,42 @@ impl Wallet {
     /// A cancellation in place of a lost one. Outbidding that and all that rests on it may cost any sum, and
     /// gains little: a mempool that holds the lost one ends the offer with that.
     fn plan_renewal(&self, id: u64) -> Result<Plan, Error> {
-        let (item, plan) = (self.activities.get(id)?, self.plan_cancel(id, None)?);
+        let (item, plan) = (self.activities.get(id)?, self.plan_gentle_cancel(id, None)?);
         if plan.funded.fee <= RENEWAL_FEE_FACTOR * self.dearest_cancellation(item) {
             return Ok(plan);
         }
         let is_other = |txid| !item.txs.contains(&(txid, Role::Cancel));
-        self.plan_cancel_with(id, &|draft| self.outbid(draft, None, is_other)).or(Ok(plan))
+        let at = |rate| {
+            self.plan_cancel_with(id, Opening::Keep, &|draft| self.outbid(draft, rate, is_other))
+        };
+        let (usual, from_reserve) = (at(None).unwrap_or(plan), self.plan_cancel_from_reserve(id));
+        self.limit_unasked_fee(id, usual, |rate| at(Some(rate)), from_reserve)
+    }
+
+    /// Lowers the rate of a cancellation that nobody has previewed, until its fee is in proportion to those
+    /// that the owner has agreed to for the item, or to its price. The `usual` one stands only if full nodes
+    /// would take no cheaper one.
+    pub(crate) fn limit_unasked_fee(
+        &self,
+        id: u64,
+        usual: Plan,
+        at_rate: impl Fn(u64) -> Result<Plan, Error>,
+        from_reserve: Option<Plan>,
+    ) -> Result<Plan, Error> {
+        let item = self.activities.get(id)?;
+        let deals = item.versions(&self.graph, Role::Deal);
+        let fees = deals.filter_map(|(_, known)| Some(known.made.as_ref()?.fee));
+        let agreed = fees.fold(self.dearest_cancellation(item), u64::max);
+        let price = self.activity(id)?.coin.map_or(0, |coin| coin.0.unsigned_abs() as u64);
+        let reserve = from_reserve.as_ref().map_or(0, |plan| plan.funded.fee);
+        let most = (RENEWAL_FEE_FACTOR * agreed).max(price / BUDGET_SHARE);
+        if usual.funded.fee <= most.max(reserve) {
+            return Ok(usual);
+        }
+        let rate = (usual.funded.rate * most / usual.funded.fee).max(*FEE_RATE_KVB.start());
+        let fits =
+            |plan: &Plan| from_reserve.is_none() || (reserve..=most).contains(&plan.funded.fee);
+        Ok(at_rate(rate).ok().filter(fits).or(from_reserve).unwrap_or(usual))
     }
 
     /// A cancellation that costs no more than the owner has agreed to. For a taker that is its own
@@ -208,7 +237,7 @@ impl Wallet {
         let own_rate = (own_fee * 1000 / known.tx.vsize() as u64).max(least);
         let mut refusal = Error::Changed("a cancellation would cost more than was agreed".into());
         for rate in [self.fee_estimate().max(own_rate), own_rate, least] {
-            match self.plan_cancel_with(id, &|_| Ok(Fee::at(rate))) {
+            match self.plan_cancel_with(id, Opening::Keep, &|_| Ok(Fee::at(rate))) {
                 Ok(plan) if plan.funded.fee <= most => return Ok(plan),
                 Ok(_) => {}
                 Err(error) => refusal = error,

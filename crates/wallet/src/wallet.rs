@@ -320,6 +320,7 @@ impl Wallet {
                 item.negotiation = Some(negotiation.into());
             }
             Record::Abandoned { id } => self.activities.edit(id)?.abandoned = true,
+            Record::CalledOff { id } => self.activities.edit(id)?.call_off(&self.graph),
             Record::Fingerprint(master) => self.keys.fingerprint = Some(master),
             Record::Posted { quote, settings } => {
                 self.activities.edit(quote)?;

@@ -1,13 +1,22 @@
 //! Cancelling a limit order in one step. What it has traded stays traded.
+//!
+//! The wish is saved for every other part, also for one that has failed or was sold, since a fork may
+//! bring that back. The wallet then carries it on as it does a [lost cancellation](crate::stalled).
 
-use crate::activity::{Activity, is_on_offer};
-use crate::api::{Advice, Agreed, Outcome, Preview, State, Units};
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
+
+use crate::activity::{Activity, Role};
+use crate::api::{Advice, Kind, Outcome, Preview, Units};
 use crate::error::items;
-use crate::order::fee_rate;
-use crate::{Action, Error, Ledger, Order, Stalled, Wallet};
+use crate::plan::Plan;
+use crate::record::Record;
+use crate::{Error, Ledger, Order, Wallet};
 
 impl Wallet {
     /// Stops an order, ends its quotes, and cancels each part that another trader could still complete.
+    /// It does all of that or nothing.
     pub(crate) fn cancel_order(
         &mut self,
         ledger: &dyn Ledger,
@@ -15,102 +24,135 @@ impl Wallet {
         id: u64,
         request: &Order,
     ) -> Result<Outcome, Error> {
-        let open = self.open_parts(id)?;
-        if !open.is_empty() {
-            self.ready_to_sign(ledger)?;
-        }
-        let (parts, doubtful): (Vec<_>, Vec<_>) =
-            open.iter().partition(|&&part| self.can_be_cancelled_now(part));
-        let mut preview = self.preview_cancellations(ledger, id, &parts, request.fee_rate)?;
-        if !doubtful.is_empty() {
-            preview.advice.warn(format!(
-                "The wallet does not expect {} to be mined. If that happens all the same, a swap \
-                 stands, and a lot is cancelled for a fee of its own.",
-                items(&doubtful)
-            ));
-        }
-        if request.dry_run {
-            return Ok(Outcome::Preview(preview));
-        }
-        request.agreed.allows(&preview, false)?;
-        if !open.is_empty() {
-            self.check_unlocked()?;
-        }
-        let all = self.limit_orders.get(id)?.parts.clone();
-        self.stop_order(id);
-        all.iter().for_each(|&part| self.close_quote(part));
-        self.restate();
-        let agreed = Agreed { stops: [preview.agreed.stops, all].concat(), ..Agreed::default() };
-        // A part that can't be cancelled must not leave the later ones on offer.
-        let mut outcome = Ok(());
-        for part in parts {
-            // Replacing one transaction also stops those that rest on it.
-            if self.open_parts(id)?.contains(&part) && self.can_be_cancelled_now(part) {
-                let (fee_rate, agreed) = (request.fee_rate, agreed.clone());
-                let cancel = Order { fee_rate, agreed, ..Action::Cancel(part).into() };
-                outcome = outcome.and(self.place_tagged(ledger, time, &cancel, None).map(drop));
+        let (rate, ready) = (self.fee_rate(request.fee_rate)?, self.ready_to_sign(ledger));
+        let parts = self.parts(id).filter(|(_, part)| self.is_to_be_cancelled(part));
+        let parts = Vec::from_iter(parts.map(|(part, _)| part));
+        let free = Preview::new(ledger.block(), Units(0), Units(0), Units(0));
+        let sign = |wallet: &mut Self| wallet.sign_cancellations(ledger, time, (id, &parts), rate);
+        match (parts.iter().any(|&part| self.needs_signature(part)), request.dry_run) {
+            (false, true) => {
+                return Ok(Outcome::Preview(Preview { fee_rate: rate as f64 / 1000.0, ..free }));
+            }
+            (false, false) => self.call_off(id, &parts),
+            (true, true) => return ready.and_then(|()| self.dry_run(sign)).map(Outcome::Preview),
+            (true, false) => {
+                ready.and(self.check_unlocked())?;
+                self.atomically(|wallet| request.agreed.allows(&sign(wallet)?, false))?;
             }
         }
-        for part in self.open_parts(id)? {
-            outcome = outcome.and(self.withdraw_if_opened(ledger, part));
-        }
         self.restate();
-        outcome.and(self.activity(id)).map(Outcome::Placed)
+        self.activity(id).map(Outcome::Placed)
     }
 
-    /// An order's lots that no cancellation of their own races, and the live swaps that providers refuse
-    /// and its other side holds.
-    fn open_parts(&self, order: u64) -> Result<Vec<u64>, Error> {
-        let stalled = self.stalled_swaps();
-        let is_open = |part: &u64| {
-            let is_lot = self.activities.get(*part).is_ok_and(|item| {
-                let is_raced = || match item.abandoned {
-                    true => item.is_cancel_asked(&self.graph),
-                    false => self.is_being_cancelled(item),
-                };
-                let may_be_sold =
-                    |state| is_on_offer(state) || state == State::Cancelling && !is_raced();
-                !item.offers.is_empty() && item.state.is_some_and(may_be_sold)
-            });
-            is_lot || stalled.iter().any(|(swap, why)| swap == part && *why != Stalled::Unsigned)
+    /// Whether a part is a lot, or a swap that the order does not count as traded. One that its maker has
+    /// yet to sign is left to [`Wallet::cancel_unattended`].
+    fn is_to_be_cancelled(&self, part: &Activity) -> bool {
+        let has_failed = || match self.read(part).version(Role::Deal) {
+            Some((txid, swap)) => {
+                swap.block.is_none() && swap.is_complete() && !self.view().is_leading(txid)
+            }
+            None => part.versions(&self.graph, Role::Deal).any(|(_, swap)| swap.is_complete()),
         };
-        Ok(self.limit_orders.get(order)?.parts.iter().copied().filter(is_open).collect())
+        !part.offers.is_empty() || matches!(part.kind, Some(Kind::Buy | Kind::Sell)) && has_failed()
     }
 
-    /// False if another item's cancellation has stopped it, or if no coin can pay to replace it.
-    fn can_be_cancelled_now(&self, part: u64) -> bool {
-        let is_stopped = |item: &Activity| item.abandoned && item.state == Some(State::Cancelling);
-        !self.activities.get(part).is_ok_and(is_stopped)
-            && !matches!(self.plan_cancel(part, None), Err(Error::InsufficientCoin { .. }))
+    /// A lot that may come back needs one too, since the wallet may be locked by then.
+    fn needs_signature(&self, id: u64) -> bool {
+        self.activities.get(id).is_ok_and(|part| {
+            let is_new_wish = !part.offers.is_empty() && !part.is_cancel_asked(&self.graph);
+            self.read(part).is_unopposed() || is_new_wish && self.is_undecided(part)
+        })
     }
 
-    fn preview_cancellations(
-        &self,
-        ledger: &dyn Ledger,
-        order: u64,
-        parts: &[u64],
-        named_rate: Option<f64>,
-    ) -> Result<Preview, Error> {
-        let named = named_rate.map(fee_rate).transpose()?;
-        let (mut fee, mut rates, mut stops, mut warnings) = (0, Vec::new(), Vec::new(), Vec::new());
-        for &part in parts {
-            let plan = self.plan_cancel(part, named)?;
-            fee += plan.funded.fee;
-            rates.push(plan.funded.rate);
-            stops.extend(plan.stops);
-            warnings.extend(plan.warnings);
+    /// Whether no final block has settled a part.
+    fn is_undecided(&self, part: &Activity) -> bool {
+        let mut versions = part.txs.iter().filter(|(_, role)| *role != Role::Cancel);
+        versions.any(|&(txid, _)| !self.is_gone_for_good(OutPoint::new(txid, 0)))
+    }
+
+    /// Saves the owner's wish.
+    fn call_off(&mut self, order: u64, parts: &[u64]) {
+        for &id in parts {
+            if self.activities.get(id).is_ok_and(|part| !part.is_cancel_asked(&self.graph)) {
+                self.record(Record::CalledOff { id });
+            }
         }
-        // Clients name the preview's rate in the order, so one rate must do for every part.
-        let rate = rates.iter().copied().max().unwrap_or(self.fee_rate(named_rate)?);
-        if named.is_none() && rates.iter().any(|&its| its != rate) {
-            let same = self.preview_cancellations(ledger, order, parts, Some(rate as f64 / 1000.0));
-            if same.is_ok() {
-                return same;
+        let all = Vec::from_iter(self.parts(order).map(|(part, _)| part));
+        all.into_iter().for_each(|part| self.close_quote(part));
+        self.unsettle_open();
+        self.stop_order(order);
+    }
+
+    /// Carries the cancellation out, and says what it has done.
+    fn sign_cancellations(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        (order, parts): (u64, &[u64]),
+        rate: u64,
+    ) -> Result<Preview, Error> {
+        let known_before = self.graph.txs.len();
+        let (mut stops, mut warnings) = (BTreeSet::new(), Vec::new());
+        let (mut slow, mut dear, mut late, mut dormant) = (vec![], vec![], vec![], vec![]);
+        for &id in parts {
+            let part = self.activities.get(id)?;
+            // Replacing one transaction also stops those that rest on it.
+            if !self.read(part).is_unopposed() {
+                let may_return = !part.is_cancel_asked(&self.graph) && self.is_undecided(part);
+                dormant.extend(may_return.then_some(id));
+            } else if let Some(plan) = self.plan_cancel_of_part(ledger, id, rate) {
+                slow.extend((plan.funded.rate < rate).then_some(id));
+                dear.extend((plan.funded.rate > rate).then_some(id));
+                stops.extend(plan.stops.iter().copied());
+                self.carry_out(ledger, time, plan)?;
+            } else {
+                late.push(id);
             }
         }
         stops.retain(|&item| self.limit_orders.order_of(item) != Some(order));
+        let stops = Vec::from_iter(stops);
+        self.stop_orders_of(&stops);
+        self.call_off(order, parts);
+        for &id in parts {
+            self.answer_threats(ledger, id, rate);
+            self.presign_cancellations(ledger, id);
+        }
+        late.iter().for_each(|&id| _ = self.send_presigned(id));
+
+        let mut warn = |ids: &[u64], text: &str| {
+            warnings.extend((!ids.is_empty()).then(|| text.replace("{}", &items(ids))));
+        };
+        warn(&stops, STOPS);
+        warn(&slow, SLOW);
+        warn(&dear, DEAR);
+        warn(&late, LATE);
+        warn(&dormant, DORMANT);
+        let signed = self.graph.txs[known_before..].iter();
+        let sent = signed.filter(|(txid, _)| !self.view().is_withdrawn(**txid));
+        let fee: u64 = sent.filter_map(|(_, known)| Some(known.made.as_ref()?.fee)).sum();
         let mut preview = Preview::new(ledger.block(), Units(0), Units(0), fee.into());
         (preview.fee_rate, preview.agreed.stops) = (rate as f64 / 1000.0, stops);
         Ok(Preview { advice: Advice::new(None, warnings), ..preview })
     }
+
+    /// The cancellation that is nearest to `rate`, of those that full nodes would take now. A replacement
+    /// may have to pay more, and a lot's reserve alone may pay less.
+    fn plan_cancel_of_part(&self, ledger: &dyn Ledger, id: u64, rate: u64) -> Option<Plan> {
+        let plan = match self.plan_cancel(id, Some(rate)) {
+            Err(Error::BadAmount(_)) => self.plan_cancel(id, None),
+            plan => plan,
+        };
+        let passes = |plan: &Plan| self.check_plan(ledger, plan).is_ok();
+        plan.ok().filter(passes).or_else(|| self.plan_cancel_from_reserve(id).filter(passes))
+    }
 }
+
+const STOPS: &str = "This also stops {}, which can't be mined without this order's transactions. Order \
+    again what you still want, once the cancellation is mined.";
+const SLOW: &str = "The wallet has no coin to add for {}, so that cancellation pays just the offer's \
+    reserve and may be slow. Raise its fee once there is coin.";
+const DEAR: &str = "Cancelling {} replaces a transaction, which takes a higher fee rate.";
+const LATE: &str = "Full nodes would take no cancellation of {} that the wallet can pay for now, so \
+    others may still complete that. The node keeps trying while it runs.";
+const DORMANT: &str = "A reorganisation or a lost race may bring back {}. The wallet then cancels \
+    what has not traded, for a fee of its own.";

@@ -27,7 +27,7 @@ pub struct Mandate {
     pub terms: Terms,
     /// Base units for a virtual byte. The default is the providers' estimate.
     pub fee_rate: Option<f64>,
-    /// The most that its swaps and the openings of its lots may cost together.
+    /// The most that its swaps and the openings and endings of its lots may cost together.
     pub max_fee: Option<u64>,
     /// The standing lots that all of the amount would make. Without them, it rests as a live quote.
     pub lots: Option<u32>,
@@ -139,6 +139,13 @@ impl Wallet {
         if self.limit_orders.working.contains(&order) {
             self.record(Record::Stopped { order });
             self.restate();
+        }
+    }
+
+    /// Stops the orders of the items that their owner has ended. They would otherwise make up for those.
+    pub(crate) fn stop_orders_of(&mut self, items: &[u64]) {
+        for &item in items {
+            self.limit_orders.order_of(item).into_iter().for_each(|order| self.stop_order(order));
         }
     }
 

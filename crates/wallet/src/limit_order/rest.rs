@@ -1,13 +1,21 @@
 //! Leaving the rest of a limit order in the book, as a live quote or as standing lots.
 
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
 use super::Mandate;
 use crate::api::Units;
-use crate::coins::Coins;
+use crate::coins::{Coins, Funds, Spendable};
 use crate::draft::{Fee, INPUT_VBYTES};
-use crate::limits::{BUDGET_SHARE, USUAL_LOTS};
+use crate::graph::spends;
+use crate::keys::Branch;
+use crate::limits::{BUDGET_SHARE, MAX_CLUSTER, USUAL_LOTS};
+use crate::lineage::too_long_chain;
+use crate::pending::cluster;
 use crate::plan::Plan;
+use crate::rehearsal::made_up;
 use crate::{Error, FeeLimit, Ledger, Posting, Terms, Ties, Wallet};
 
 /// An opening with two inputs, its lot, the payload and both kinds of change.
@@ -23,7 +31,7 @@ pub struct RestCost {
     pub lots: u32,
     /// An estimate for the lots' openings.
     pub fee: u64,
-    /// The most that openings can cost, if none of the order trades at once.
+    /// The most that openings and endings can cost, if none of the order trades at once.
     pub most_fee: u64,
     pub warning: String,
 }
@@ -87,24 +95,74 @@ impl Wallet {
             return Ok(RestCost { warning: QUOTE_WARNING.into(), ..RestCost::default() });
         };
         let (rate, funds) = (self.fee_rate(mandate.fee_rate)?, Coins::of(self).for_trade());
-        let (lots, each) =
-            (mandate.lots_for(tokens).len() as u64, Fee::at(rate).of(OPENING_VBYTES));
-        let needed = lots * (each + self.offer_output().value.to_sat());
-        let free = funds.coin.iter().map(|coin| coin.value).sum::<u64>();
-        if free + proceeds < needed {
-            return Err(self.short_of_coin(needed - proceeds, free));
-        }
+        let lots = mandate.lots_for(tokens);
+        let fee = match self.rehearse_lots(&lots, funds.clone(), proceeds, rate) {
+            Err(Error::InsufficientCoin { needed, spendable, .. }) => {
+                let each = Fee::at(rate).of(OPENING_VBYTES) + self.offer_output().value.to_sat();
+                let all = (lots.len() as u64 * each + self.network.dust).saturating_sub(proceeds);
+                let free = funds.coin.iter().map(|coin| coin.value).sum::<u64>();
+                return Err(
+                    self.short_of_coin(all.max(free + needed.saturating_sub(spendable)), free)
+                );
+            }
+            fee => fee?,
+        };
         // Lots spend each of the wallet's outputs at most once, and otherwise each other's change.
         let inputs = (funds.coin.len() + funds.tokens.len()) as u64 + u64::from(most_lots);
+        let each = Fee::at(rate).of(OPENING_VBYTES) + self.fee_to_end_lot(mandate);
         let most_fee = u64::from(most_lots) * each
             + Fee::at(rate).of(inputs * INPUT_VBYTES)
             + self.most_for_parents(rate);
-        let warning = self.offer_warning(mandate.ends);
-        Ok(RestCost { lots: lots as u32, fee: lots * each, most_fee, warning })
+        let warning = self.offer_warning(mandate.ends, lots.len().max(1) as u64);
+        Ok(RestCost { lots: lots.len() as u32, fee, most_fee, warning })
     }
 
-    /// Leaves `tokens` of an order in the book. If `ties` name no order, the first listing saves one and
-    /// names it there, so an error may come after that.
+    /// Plans each opening on the change of the one before, and gives their fees.
+    fn rehearse_lots(
+        &self,
+        lots: &[Terms],
+        mut funds: Funds,
+        proceeds: u64,
+        rate: u64,
+    ) -> Result<u64, Error> {
+        let change = |vout, branch, value, tokens| {
+            Spendable::unconfirmed(made_up(vout), self.keys.next(branch), value, tokens)
+        };
+        let mut line = (proceeds > 0).then(|| change(0, Branch::CoinChange, proceeds, 0));
+        let (mut fees, mut spent) = (0, BTreeSet::new());
+        for (lot, nth) in lots.iter().zip(1..) {
+            let kin = cluster(&self.graph, spent.iter().map(|from: &OutPoint| from.txid));
+            if kin.len() + nth as usize - 1 > MAX_CLUSTER {
+                return Err(too_long_chain());
+            }
+            funds.coin.extend(line);
+            let fee = Fee { key_coin: line.map(|coin| coin.outpoint), ..Fee::at(rate) };
+            let funded =
+                self.plan_sell((lot.tokens.0, lot.price), None, funds.clone(), fee)?.funded;
+            let tx = &funded.psbt.unsigned_tx;
+            spent.extend(spends(tx));
+            let given = funds.tokens.iter().filter(|output| spent.contains(&output.outpoint));
+            let left = given.map(|output| output.tokens).sum::<u64>() - lot.tokens.0;
+            funds.retain(|output| !spent.contains(&output.outpoint));
+            let dust = self.network.dust;
+            funds
+                .tokens
+                .extend((left > 0).then(|| change(2 * nth + 1, Branch::TokenChange, dust, left)));
+            line = tx
+                .output
+                .last()
+                .map(|to| change(2 * nth, Branch::CoinChange, to.value.to_sat(), 0));
+            fees += funded.fee;
+        }
+        Ok(fees)
+    }
+
+    fn fee_to_end_lot(&self, mandate: &Mandate) -> u64 {
+        mandate.ends.map_or(0, |_| self.ending_fee())
+    }
+
+    /// Leaves `tokens` of an order in the book. It lists all of them or none. If `ties` name no
+    /// order, it saves one and names it there.
     pub fn place_rest(
         &mut self,
         ledger: &dyn Ledger,
@@ -124,12 +182,18 @@ impl Wallet {
             ties.order = Some(self.add_part(ties.order, mandate, root, quote)?);
             return Ok(());
         }
-        self.rest_cost(mandate, tokens, 0)?;
-        for lot in mandate.lots_for(tokens) {
-            let plan = self.plan_lot(ties, mandate, lot)?;
-            let part = self.carry_out(ledger, time, plan)?;
-            ties.order = Some(self.add_to_order(ties.order, mandate, part)?);
-        }
+        let mut tied = ties.clone();
+        self.atomically(|wallet| {
+            for lot in mandate.lots_for(tokens) {
+                let plan = wallet.plan_lot(&tied, mandate, lot)?;
+                let part = wallet.carry_out(ledger, time, plan)?;
+                tied.order = Some(wallet.add_to_order(tied.order, mandate, part)?);
+            }
+            Ok(())
+        })
+        // The preview's refusal tells of all the lots.
+        .map_err(|refusal| self.rest_cost(mandate, tokens, 0).err().unwrap_or(refusal))?;
+        *ties = tied;
         Ok(())
     }
 
@@ -139,7 +203,7 @@ impl Wallet {
         let fee = self.tied_fee(ties, fees)?;
         let funds = Coins::of(self).for_trade();
         let mut plan = self.plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;
-        fees.check(plan.funded.fee)?;
+        fees.check(plan.funded.fee + self.fee_to_end_lot(mandate))?;
         self.check_line(ties.order, &plan.funded.psbt.unsigned_tx, lot.tokens)?;
         self.tag_plan(&mut plan, ties.new_key(), fee.key_coin)?;
         Ok(plan)

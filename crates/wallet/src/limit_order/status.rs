@@ -1,12 +1,13 @@
 //! How far a limit order has come. All of it is read from the order's parts and its line.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
 
 use super::Mandate;
 use crate::activity::{Activity, is_on_offer};
 use crate::api::{LimitOrder, State, Units};
 use crate::limits::WORKING_SECONDS;
+use crate::pending::ancestry;
 use crate::record::Record;
 use crate::{Terms, Wallet};
 
@@ -38,7 +39,7 @@ impl Wallet {
         self.limit_orders.working.contains(&order) && !self.parts(order).any(has_ended)
     }
 
-    fn parts(&self, order: u64) -> impl Iterator<Item = (u64, &Activity)> + Clone {
+    pub(super) fn parts(&self, order: u64) -> impl Iterator<Item = (u64, &Activity)> + Clone {
         let parts = self.limit_orders.get(order).into_iter().flat_map(|saved| &saved.parts);
         parts.filter_map(|&part| Some((part, self.activities.get(part).ok()?)))
     }
@@ -64,7 +65,15 @@ impl Wallet {
     pub(super) fn fees_left(&self, order: u64) -> Option<u64> {
         let most = self.limit_orders.get(order).ok()?.mandate.max_fee?;
         let paid = self.fees_of_order(order).and_then(|paid| paid.try_into().ok());
-        Some(most.saturating_sub(paid.unwrap_or(most)))
+        let open = self.parts(order).filter(|(_, part)| part.state.is_some_and(is_on_offer));
+        let lots = open.filter_map(|(_, part)| Some(self.listing(part)?.0));
+        let lots = lots.filter(|lot| self.is_mined_or_leading(lot.txid));
+        let to_end: u64 = lots.filter_map(|lot| self.endings.fee(&lot)).sum();
+        Some(most.saturating_sub(paid.unwrap_or(most)).saturating_sub(to_end))
+    }
+
+    fn is_mined_or_leading(&self, txid: Txid) -> bool {
+        self.view().get(txid).is_none() || self.view().is_leading(txid)
     }
 
     /// An order is open while it can still trade. After that it is as far as its slowest part.
@@ -107,6 +116,7 @@ impl Wallet {
         let saved = self.limit_orders.get(order).ok()?;
         let Mandate { terms, lots, ends, .. } = saved.mandate;
         let (mut traded, mut confirmed, mut resting, mut price) = (0, 0, 0, Some(0));
+        let mut unplaced = i128::from(self.unplaced_tokens(order).unwrap_or_default().0);
         for item in saved.parts.iter().filter_map(|&part| self.activity(part).ok()) {
             let tokens = item.tokens.map_or(0, |tokens| tokens.0.abs());
             let is_mined = matches!(item.state, State::Confirmed | State::Final);
@@ -116,10 +126,12 @@ impl Wallet {
                 State::Cancelling | State::Cancelled | State::Conflicted => {}
                 State::Negotiating => resting += tokens,
                 _ if !is_mined && let Some(lot) = item.offer => {
-                    let opening = lot.outpoint.txid;
-                    let stands =
-                        self.view().get(opening).is_none() || self.view().is_leading(opening);
-                    resting += if stands { tokens } else { 0 };
+                    let tokens =
+                        if self.is_mined_or_leading(lot.outpoint.txid) { tokens } else { 0 };
+                    match self.why_unlisted(item.id) {
+                        Some(_) => unplaced += tokens,
+                        None => resting += tokens,
+                    }
                 }
                 _ if is_mined || is_expected => {
                     traded += tokens;
@@ -139,7 +151,7 @@ impl Wallet {
             confirmed: Units(confirmed),
             price: price.map(Units),
             resting: Units(resting),
-            unplaced: self.unplaced_tokens(order).unwrap_or_default().0.into(),
+            unplaced: Units(unplaced),
             fee: self.fees_of_order(order).map(Units),
             parts: saved.parts.clone(),
         })
@@ -151,6 +163,19 @@ impl Wallet {
         let locked = || self.check_unlocked().err().map(|error| error.to_string());
         let own = self.unplaced_tokens(order).and_then(|_| locked().or(saved.obstacle.clone()));
         let mut open = saved.parts.iter().filter(|part| self.activities.unsettled.contains(part));
-        own.or_else(|| open.find_map(|&part| self.pause_of(part)).map(String::from))
+        let pause = |&part| self.why_unlisted(part).or_else(|| Some(self.pause_of(part)?.into()));
+        own.or_else(|| open.find_map(pause))
+    }
+
+    /// Why a lot that has its share of the order's amount is not in the book, and will not be after a block.
+    fn why_unlisted(&self, id: u64) -> Option<String> {
+        let part = self.activities.get(id).ok().filter(|it| it.state.is_some_and(is_on_offer))?;
+        let (lot, _) = self.listing(part).filter(|(lot, _)| self.is_mined_or_leading(lot.txid))?;
+        let unmined = ancestry(&self.graph, [lot.txid]);
+        let refusal = unmined.into_iter().find_map(|txid| self.verdicts.refusal(txid))?;
+        Some(format!(
+            "providers refuse the lot in item {id} ({}); the node sends it again at each block",
+            refusal.reason
+        ))
     }
 }

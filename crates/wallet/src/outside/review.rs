@@ -3,6 +3,8 @@
 //! The node that made a PSBT may be lying. So a [`Review`] holds only what the signatures commit to, or what
 //! the signer's own keys prove, and a PSBT whose worst outcome can't be told that way is refused.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bitcoin::bip32::KeySource;
 use bitcoin::sighash::SighashCache;
 use bitcoin::{
@@ -26,7 +28,7 @@ const UNSEEN_OFFER: &str = "This machine has no ledger, so it can't tell whether
 const OWN_TOKENS: &str = "This purchase also spends from your token account, so the tokens that it pays you may be your own.";
 const DETACHES: &str = "This spends from your token account as plain coin. Any tokens there are detached, until `kestrel reattach` recovers them.";
 
-type Origins = std::collections::BTreeMap<XOnlyPublicKey, (Vec<TapLeafHash>, KeySource)>;
+type Origins = BTreeMap<XOnlyPublicKey, (Vec<TapLeafHash>, KeySource)>;
 
 /// What signing a PSBT allows.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -76,10 +78,35 @@ impl Signer {
             self.key_of(&fields.tap_key_origins, &output.script_pubkey)
                 .filter(|key| key.index < network.ring_keys)
         });
+        let keys = Vec::from_iter(keys);
+        self.require_no_own_offer(network, &inputs, &keys)?;
         match inputs.sighash {
-            OFFER => review_offer(psbt, &inputs, &Vec::from_iter(keys)),
-            _ => review_transaction(network, &psbt.unsigned_tx, &inputs, &Vec::from_iter(keys)),
+            OFFER => review_offer(psbt, &inputs, &keys),
+            _ => review_transaction(network, &psbt.unsigned_tx, &inputs, &keys),
         }
+    }
+
+    /// An offer of this wallet's is already signed, and passes for another's if its origin is left out. What
+    /// it spends would then be missing from the total. One on a key past the rings is known by its payout,
+    /// or else counts as a loss of that payout.
+    fn require_no_own_offer(
+        &self,
+        network: &Network,
+        inputs: &Inputs,
+        paid_keys: &[Option<KeyId>],
+    ) -> Result<(), Error> {
+        let is_other = |at: &usize| inputs.own.iter().all(|(own, _)| own != at);
+        let others = Vec::from_iter((0..inputs.prevouts.len()).filter(is_other));
+        let pays_wallet = others.iter().any(|&at| matches!(paid_keys.get(at), Some(Some(_))));
+        let spent =
+            BTreeSet::from_iter(others.iter().map(|&at| &inputs.prevouts[at].script_pubkey));
+        let mut rings = (0..network.ring_keys)
+            .flat_map(|index| Branch::ALL.map(|branch| KeyId { branch, index }));
+        require(
+            others.is_empty()
+                || !pays_wallet && !rings.any(|key| spent.contains(&self.script(key))),
+            "it passes off this wallet's own offer or coin as another's",
+        )
     }
 
     /// Adds the signatures of this wallet's inputs to a PSBT that passes its review.

@@ -31,8 +31,17 @@ impl Activity {
     /// Whether the owner's last word is to cancel it. A payment or a swap that has been mined since
     /// then stands, even if a fork removes it again.
     pub fn is_cancel_asked(&self, graph: &Graph) -> bool {
-        let last = |role| self.versions(graph, role).map(|(_, known)| known.stamp).max();
-        last(Role::Cancel) > last(Role::Deal).filter(|_| self.offers.is_empty())
+        let asked = self.last_stamp(graph, Role::Cancel).max(self.called_off);
+        asked.is_some()
+            && asked >= self.last_stamp(graph, Role::Deal).filter(|_| self.offers.is_empty())
+    }
+
+    pub fn call_off(&mut self, graph: &Graph) {
+        self.called_off = Some(self.last_stamp(graph, Role::Deal).unwrap_or(0));
+    }
+
+    fn last_stamp(&self, graph: &Graph, role: Role) -> Option<u64> {
+        self.versions(graph, role).map(|(_, known)| known.stamp).max()
     }
 
     /// The ways in which it can still complete, oldest first.
@@ -99,12 +108,20 @@ impl<'a> ItemView<'a> {
         threats
     }
 
-    /// Whether it can complete with nothing in its way, though its owner has asked to cancel it. An
-    /// opening that the wallet has replaced has that replacement in its way.
+    /// Whether it can complete with nothing in its way. The replacement of an ancestor is in the way of an
+    /// opening, and of a swap that has never had a cancellation of its own.
+    pub fn is_unopposed(&self) -> bool {
+        let was_cancelled = self.item.last_stamp(self.graph, Role::Cancel).is_some();
+        self.unanswered().iter().any(|threat| match (threat.lot, self.view.get(threat.txid)) {
+            (_, None) => true,
+            (Some(_), Some(open)) => !open.is_replaced,
+            (None, Some(open)) => was_cancelled || open.replacements.is_empty(),
+        })
+    }
+
+    /// Whether that is so though its owner has asked to cancel it.
     pub fn has_lost_cancellation(&self) -> bool {
-        let is_unopposed =
-            |threat: &Threat| threat.lot.is_none() || !self.view.is_replaced(threat.txid);
-        self.item.is_cancel_asked(self.graph) && self.unanswered().iter().any(is_unopposed)
+        self.item.is_cancel_asked(self.graph) && self.is_unopposed()
     }
 
     /// Its state at a tip of this `height`, and the transaction that decides that. `takes` tells whether

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bitcoin::Transaction;
-use kestrel_wallet::api::{Holding, State};
-use kestrel_wallet::{Action, Error, Order, PreviewKey, RunId};
+use bitcoin::{OutPoint, Transaction};
+use kestrel_wallet::api::{Holding, Payee, State, Units};
+use kestrel_wallet::{Action, Error, Intent, Order, PreviewKey, RunId, Ties};
 
 use crate::cheat::{Cheat, build};
 use crate::orders::preview;
@@ -509,6 +509,39 @@ fn a_split_leaves_the_coin_of_a_failed_order_alone() {
         let inputs = psbt.parse::<bitcoin::Psbt>().unwrap().unsigned_tx.input;
         assert_eq!(Vec::from_iter(inputs.iter().map(|input| input.previous_output)), [largest]);
     }
+}
+
+#[test]
+fn an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone() {
+    let (mut world, mut trader, mut maker) = market();
+    let (quote, ask) = quoted(&world, &mut maker);
+    deposit(&mut world, &mut trader, COIN / 2);
+    let to = maker.wallet.receive(false).token_address;
+    let first = trader.place(&mut world, send(&to, 10));
+    let mut copy = trader.copied(&world);
+    // Its key names the first payment's token change, and another copy takes the coin for its fee.
+    let failing = with_key(&world, &mut trader, send(&to, 20));
+    let failed = trader.place(&mut world, failing).id;
+    let rival = copy.place(&mut world, at(50.0, rent()));
+    let tokens = OutPoint::new(first.txid.unwrap(), 1);
+    world.mine_only(vec![signed(&world, &first), signed(&world, &rival)]);
+    wait(&mut world, &mut trader, 7);
+    assert_eq!(trader.state(failed), State::Conflicted);
+
+    let list = Action::SendMany(vec![Payee { to: stranger(1).0, amount: Units(9_000) }]);
+    let psbt = preview(&mut trader, &world, list).unwrap().psbt.unwrap();
+    let list = psbt.parse::<bitcoin::Psbt>().unwrap();
+    maker.sync(&mut world);
+    let shown = world.shown();
+    let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let (wallet, terms) = (&mut trader.wallet, ask.mirrored());
+    let (_, key) = wallet.rehearse_first(&shown, &Intent::Live(terms), None, None, &()).unwrap();
+    let ties = Ties { key: Some(key.issued(RUN, [0; 8]).to_string()), ..Ties::default() };
+    let (_, purchase) =
+        wallet.propose_tied(&shown, (0, &ties), terms, &share, None.into()).unwrap();
+    let spends_tokens =
+        |psbt: bitcoin::Psbt| psbt.unsigned_tx.input.iter().any(|it| it.previous_output == tokens);
+    assert_eq!([list, purchase].map(spends_tokens), [false, false]);
 }
 
 #[test]

@@ -144,3 +144,25 @@ fn a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has
         assert_all_free(&mut world, &mut copy);
     }
 }
+
+#[test]
+fn a_lost_cancellation_is_renewed_at_a_risen_rate_only_if_that_is_a_small_share_of_the_price() {
+    for (price, is_worth_it) in [(5_000, false), (5_000_000, true)] {
+        let (mut world, mut seller, other) = market();
+        let (id, _) = seller.list(&mut world, 400, price);
+        let fee = |seller: &Trader| seller.wallet.activity(id).unwrap().fee.unwrap().0;
+        let (opening, script) = (fee(&seller), seller.wallet.receive(true).coin_script);
+        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
+        wait(&mut world, &mut seller, 1);
+        seller.place(&mut world, dear_cancel(id));
+        let agreed = fee(&seller) - opening;
+        wait(&mut world, &mut seller, 1);
+        fork(&mut world, &mut seller, 2, vec![rival]);
+        (7..=9).for_each(|provider| seller.wallet.estimated([provider; 32], 100_000));
+        seller.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+        wait(&mut world, &mut seller, 1);
+        assert_eq!(seller.state(id), State::Cancelled);
+        let paid = fee(&seller) - opening;
+        assert_eq!(paid > 2 * agreed, is_worth_it, "{paid} after {agreed}");
+    }
+}

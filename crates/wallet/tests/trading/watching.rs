@@ -390,6 +390,29 @@ fn the_signer_shows_what_a_lying_node_hides_or_refuses_it() {
 }
 
 #[test]
+fn the_signer_does_not_take_the_wallets_own_offer_for_a_strangers() {
+    let (world, mut watcher, _, mut other) = watched_market();
+    let (signer, to) = (Signer::new(&watcher.seed(), 1), other.wallet.receive(false));
+    let offer = watcher.signed(&world, sell(30, 4_000)).remove(1);
+    let payment = psbts_of(&watcher.prepare(&world, send(&to.coin_address, 70_000))).remove(0);
+    for payout in [offer.outputs[0].clone(), Default::default()] {
+        let (mut psbt, lot) = (payment.clone(), &offer.inputs[0]);
+        let tx = &mut psbt.unsigned_tx;
+        tx.input.insert(0, offer.unsigned_tx.input[0].clone());
+        tx.output[1].value -= Amount::from_sat(4_000);
+        tx.output.insert(0, offer.unsigned_tx.output[0].clone());
+        let hidden = bitcoin::psbt::Input {
+            witness_utxo: lot.witness_utxo.clone(),
+            final_script_witness: lot.tap_key_sig.as_ref().map(bitcoin::Witness::p2tr_key_spend),
+            ..Default::default()
+        };
+        psbt.inputs.insert(0, hidden);
+        psbt.outputs.insert(0, payout);
+        assert_refused(signer.sign_psbt(&world.network, &mut psbt), "unsafe", "own offer");
+    }
+}
+
+#[test]
 fn a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin() {
     let (mut world, mut watcher, _, mut other) = watched_market();
     let deposit = world.pay(&watcher.wallet.receive(false).coin_script, 3 * COIN, 0);

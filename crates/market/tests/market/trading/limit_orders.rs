@@ -3,10 +3,11 @@
 mod cancelling;
 mod checks;
 mod random;
+mod resting;
 
 use kestrel_market::api::{Rest, RowKind};
 use kestrel_wallet::Selection;
-use kestrel_wallet::api::{Activity, Outcome};
+use kestrel_wallet::api::{Activity, Outcome, Preview};
 use kestrel_wallet::limits::WORKING_SECONDS;
 
 use super::losers::{RIVAL, floor_with};
@@ -66,21 +67,27 @@ impl Floor {
         (taker.trading, taker.is_sending) = (Trading::new([seed; 32]), false);
     }
 
-    /// Cancels the order as a client does, on its preview's terms.
     fn cancel_order(&mut self) -> Units {
-        let cancel = kestrel_wallet::Order::from(Action::Cancel(self.own_order().id));
-        let (taker, dry_run) = (
-            &mut self.nodes[TAKER].trader,
-            kestrel_wallet::Order { dry_run: true, ..cancel.clone() },
-        );
-        let Ok(Outcome::Preview(preview)) = taker.wallet.place(&self.world.shown(), 0, &dry_run)
-        else {
-            panic!("no preview")
-        };
-        let (agreed, fee_rate) = (preview.agreed, Some(preview.fee_rate));
-        taker.place(&mut self.world, kestrel_wallet::Order { agreed, fee_rate, ..cancel });
+        self.cancel(self.own_order().id, None).fee
+    }
+
+    fn preview_cancel(&mut self, id: u64, fee_rate: Option<f64>) -> Preview {
+        let dry_run =
+            kestrel_wallet::Order { dry_run: true, fee_rate, ..Action::Cancel(id).into() };
+        match self.nodes[TAKER].trader.wallet.place(&self.world.shown(), 0, &dry_run) {
+            Ok(Outcome::Preview(preview)) => preview,
+            other => panic!("no preview: {other:?}"),
+        }
+    }
+
+    /// Cancels one of the taker's items as a client does, on its preview's terms.
+    fn cancel(&mut self, id: u64, fee_rate: Option<f64>) -> Preview {
+        let preview = self.preview_cancel(id, fee_rate);
+        let (agreed, fee_rate) = (preview.agreed.clone(), Some(preview.fee_rate));
+        let cancel = kestrel_wallet::Order { agreed, fee_rate, ..Action::Cancel(id).into() };
+        self.nodes[TAKER].trader.place(&mut self.world, cancel);
         self.turn(TAKER);
-        preview.fee
+        preview
     }
 }
 
