@@ -8,6 +8,7 @@
 //! bought it lowers both, and after it has sold it raises them. It changes each quote with one call,
 //! and the node keeps its stock in enough outputs. Its quotes expire if it dies.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -15,9 +16,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use kestrel_market::api::{Quote, Side, Withdrawn};
 use kestrel_node::folder::{read_address, read_token};
-use kestrel_wallet::api::{
-    Activity, Balance, History, Kind, Outputs, Preview, Requote, State, Units,
-};
+use kestrel_wallet::api::{Activity, History, Kind, Outputs, Preview, Requote, State, Units};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -45,7 +44,7 @@ struct Bot {
 }
 
 fn main() -> Result<()> {
-    let (bot, mut start) = (Bot::parse(), None);
+    let (bot, mut position) = (Bot::parse(), Position::default());
     if bot.stop {
         // Once this has answered, the node signs nothing more for them.
         let Withdrawn { items } =
@@ -55,18 +54,41 @@ fn main() -> Result<()> {
     }
     loop {
         // The node may be restarting or out of sync. It has saved whatever it answered.
-        if let Err(error) = bot.turn(&mut start) {
+        if let Err(error) = bot.turn(&mut position) {
             eprintln!("{error:#}");
         }
         std::thread::sleep(Duration::from_secs(1));
     }
 }
 
+/// What quotes have traded since the bot started. The balance would not tell, as deposits move it too.
+#[derive(Default)]
+struct Position {
+    /// The tokens of each swap, by its item.
+    swaps: BTreeMap<u64, i128>,
+    /// Their sum at the first turn.
+    start: Option<i128>,
+}
+
+impl Position {
+    fn update(&mut self, bot: &Bot) -> Result<i128> {
+        let History { items, .. } =
+            bot.call("/v1/wallet/history?by_trade=true&limit=1000", None)?;
+        for item in items.iter().filter(|item| item.quote.is_some()) {
+            let has_traded =
+                !matches!(item.state, State::Negotiating | State::Cancelled | State::Conflicted);
+            let tokens = item.tokens.filter(|_| has_traded).map_or(0, |tokens| tokens.0);
+            self.swaps.insert(item.id, tokens);
+        }
+        self.swaps.retain(|_, tokens| *tokens != 0);
+        let sum = self.swaps.values().sum();
+        Ok(sum - *self.start.get_or_insert(sum))
+    }
+}
+
 impl Bot {
-    fn turn(&self, start: &mut Option<i128>) -> Result<()> {
-        let Balance { tokens, .. } = self.call("/v1/wallet/balance", None)?;
-        let held = tokens.total.0 + tokens.pending.0;
-        let lots = (held - *start.get_or_insert(held)) as f64 / self.tokens as f64;
+    fn turn(&self, position: &mut Position) -> Result<()> {
+        let lots = position.update(self)? as f64 / self.tokens as f64;
         let open: History = self.call("/v1/wallet/history?open=true&limit=1000", None)?;
         let [bid, ask] = [(Side::Buy, Kind::Buy, -1.0), (Side::Sell, Kind::Sell, 1.0)].map(
             |(side, kind, away)| {

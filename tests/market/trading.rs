@@ -303,6 +303,15 @@ fn the_example_bot_quotes_both_sides_and_earns_its_margin() {
     taker.expect_book(&[(100, 105_000)], &[(100, 95_000)]);
     assert_eq!(ends(), paused, "the bot has resumed its quotes, and not waited to renew them");
 
+    let to: Value = maker.post("/v1/wallet/receive", json!({}));
+    taker.run::<Activity>(&format!("send {} 500 --yes", to["token_address"].as_str().unwrap()));
+    floor.mine(1);
+    // A deposit is no purchase, so only the sale after it moves the prices.
+    taker.expect_book(&[(100, 105_000)], &[(100, 95_000)]);
+    taker.run::<Traded>("buy 50 --for 0.000525 --yes");
+    floor.mine(1);
+    taker.expect_book(&[(100, 107_500)], &[(100, 97_500)]);
+
     drop(bot);
     let stopped = command().arg("--stop").output().unwrap();
     assert_eq!(String::from_utf8(stopped.stdout).unwrap(), "withdrew 2 quotes\n");

@@ -439,6 +439,7 @@ pub struct Resume {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[schema(as = ResumedQuotes)]
 pub struct Resumed {
     /// The quotes that a restart had paused.
     pub items: Vec<Activity>,

@@ -6,7 +6,7 @@ use bitcoin::{Script, ScriptBuf, Txid};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{ImportedLabels, Label};
-use crate::limits::MAX_LABEL_CHARS;
+use crate::limits::{MAX_LABEL_CHARS, MAX_LABELS_FILE_BYTES};
 use crate::record::Record;
 use crate::{Destination, Error, Wallet};
 
@@ -146,6 +146,10 @@ impl Wallet {
 
     /// Adds the labels of a BIP329 file, and replaces none. A file with a bad line adds nothing.
     pub fn import_labels(&mut self, file: &str) -> Result<ImportedLabels, Error> {
+        if file.len() > MAX_LABELS_FILE_BYTES {
+            let most = MAX_LABELS_FILE_BYTES >> 20;
+            return Err(Error::BadRequest(format!("a file of labels has at most {most} MiB")));
+        }
         let lines = file.trim_start_matches('\u{feff}').lines().zip(1..);
         let records = lines.filter(|(line, _)| !line.trim().is_empty()).map(|(line, number)| {
             self.read_record(line)

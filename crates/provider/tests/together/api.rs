@@ -144,6 +144,9 @@ fn the_openapi_document_describes_every_response_and_every_schema_that_it_names(
         let is_described = |response: &Value| response["description"].is_string();
         assert!(members(&operation["responses"]).iter().all(is_described), "{operation}");
     }
+    let reply = &document["paths"]["/v1/market/quotes/resume"]["post"]["responses"]["200"];
+    let schema = reply["content"]["application/json"]["schema"]["$ref"].as_str().unwrap();
+    assert_eq!(document.pointer(&schema[1..]).unwrap()["required"][0], "items");
     for rest in document.to_string().split(r##""$ref":"#"##).skip(1) {
         let pointer = rest.split('"').next().unwrap();
         assert!(document.pointer(pointer).is_some(), "{pointer}");

@@ -104,3 +104,11 @@ fn a_label_stays_text_in_the_csv() {
         assert_eq!([&row[13], &row[14]], [address, cell]);
     }
 }
+
+#[test]
+fn an_import_past_the_limit_of_a_file_is_refused() {
+    let mut shop = crate::trader::Trader::new(&mut crate::world::World::new(), 1);
+    let most = " ".repeat(kestrel_wallet::limits::MAX_LABELS_FILE_BYTES);
+    shop.wallet.import_labels(&most).unwrap();
+    assert!(shop.wallet.import_labels(&(most + " ")).unwrap_err().to_string().contains("8 MiB"));
+}
