@@ -55,6 +55,11 @@ export function oddReplies(world, browser) {
     }
   });
 
+  it("calls the total of base coin unsure while providers are unheard", async () => {
+    await alter("/v1/wallet/balance", ({ coin }) => ({ coin: { ...coin, unheard_providers: 9 } }));
+    await tab.sees("with 9 of the providers", tab.region("Balance"));
+  });
+
   it("shows the notice of a release as text, until it is withdrawn", async () => {
     const text = `Get it at https://example.org/kestrel ${MARKUP}`;
     await alter("/v1/status", () => ({ update: { version: "9.1.0", installed: "0.5.0", text } }));

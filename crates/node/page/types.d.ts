@@ -95,6 +95,7 @@ interface Balance {
     total: Units | null;
     unknown: string | null;
     with_tokens: Units;
+    unheard_providers: number;
   };
   offer_reserves: Units;
   outside_ring: number;

@@ -42,6 +42,13 @@ export function balance() {
       ["Carrying tokens", String(BigInt(coin.with_tokens) - BigInt(held.offer_reserves))],
       ["Held to cancel offers", held.offer_reserves],
     ]),
+    coin.total !== null &&
+      coin.unheard_providers > 0 &&
+      h(
+        "p.hint",
+        {},
+        `The total of base coin is unsure. The wallet could not search that far with ${coin.unheard_providers} of the providers, and the others may be hiding a payment or a spend.`,
+      ),
     held.not_counted && h("p.hint", {}, held.not_counted),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),
     held.outside_ring > 0 && remedy(OUTSIDE_RING, "Move older funds", "/v1/wallet/migrate"),
