@@ -42,6 +42,10 @@ impl Wallet {
         for txid in contents.txids.clone() {
             self.unsettle(txid);
             self.unlist_if_foreign(txid);
+            if !is_early && self.graph.txs[&txid].activity.is_none() {
+                // Its inputs, or the item of another version, may have been found since it was learnt.
+                self.link_version(txid);
+            }
             let known = &self.graph.txs[&txid];
             let lot = self.lot_in(txid, known);
             let is_opening = lot.map_or(Some(false), |_| self.is_own_opening(known));

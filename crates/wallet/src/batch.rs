@@ -2,7 +2,8 @@
 //!
 //! A payload names only about 15 token amounts, so a batch may take several transactions, each with its
 //! own item. The first gathers all the funds, and each later one spends the change of the one before. So
-//! none can be short of funds, and all lie on the [line](crate::key_coin) of the order's key.
+//! none can be short of funds, and all lie on the [line](crate::key_coin) of the order's key. A batch
+//! is saved whole or not at all.
 
 mod placed;
 
@@ -23,7 +24,7 @@ use crate::order::amount;
 use crate::pending::cluster;
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Destination, Error, Ledger, Wallet};
+use crate::{Action, Destination, Error, Ledger, Wallet};
 
 /// A batch's transactions after its first.
 #[derive(Clone, Default)]
@@ -201,34 +202,33 @@ impl Wallet {
         first: u64,
         payees: &[Payee],
         (later, rate): (Later, u64),
-    ) {
+    ) -> Result<(), Error> {
         let later_payees: usize = later.drafts.iter().map(|draft| draft.outputs.len()).sum();
         let (own, mut rest) = payees.split_at(payees.len() - later_payees);
-        let mut batch = Batch { parts: vec![(first, own.to_vec())], cut_short: None };
+        let mut parts = vec![(first, own.to_vec())];
         let (mut last, mut tokens, mut budget) = ((first, own.len()), None, later.fee);
         for draft in &later.drafts {
             let (token_change, coin) = self.change_of_part(last);
             tokens = token_change.or(tokens);
-            let signed =
-                self.plan_later_part(draft, (tokens, coin), rate).and_then(|(mut plan, _)| {
-                    let left = budget.checked_sub(plan.funded.fee);
-                    budget = left.ok_or_else(|| {
-                        Error::Changed("the fee would be more than the preview's".into())
-                    })?;
-                    self.tag_plan(&mut plan, key, Some(coin.outpoint))?;
-                    self.carry_out(ledger, time, plan)
-                });
-            match signed {
-                Ok(id) => last = (id, draft.outputs.len()),
-                Err(cause) => {
-                    batch.cut_short = Some(cause.to_string());
-                    break;
-                }
-            }
+            let (mut plan, _) = self.plan_later_part(draft, (tokens, coin), rate)?;
+            budget = (budget.checked_sub(plan.funded.fee))
+                .ok_or_else(|| Error::Changed("the fee would be more than the preview's".into()))?;
+            self.put_tag(&mut plan.funded.psbt, &self.continuation(), Some(coin.outpoint))?;
+            self.tag_plan(&mut plan, key, None)?;
+            last = (self.carry_out(ledger, time, plan)?, draft.outputs.len());
             let own = rest.split_off(..last.1).expect("the drafts are of these payees");
-            batch.parts.push((last.0, own.to_vec()));
+            parts.push((last.0, own.to_vec()));
         }
-        self.record(Record::Batched(batch));
+        self.record(Record::Batched(Batch { parts, cut_short: None }));
+        Ok(())
+    }
+
+    /// Records whom an item pays, if `action` is a batch that fits in that one item.
+    pub(crate) fn record_payees(&mut self, id: u64, action: &Action) {
+        if let (Action::SendMany(payees), None) = (action, self.batches.of(id)) {
+            let parts = vec![(id, payees.clone())];
+            self.record(Record::Batched(Batch { parts, cut_short: None }));
+        }
     }
 
     /// The token change, if any, and the coin change of a part that has just been signed for `payees` payees.

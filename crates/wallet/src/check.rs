@@ -295,8 +295,16 @@ impl Wallet {
     /// Signs the wallet's inputs over the whole transaction, and keeps the others' witnesses.
     /// An order asks [`Wallet::ready_to_sign`] once for all of its signatures, so it never stops halfway.
     pub(crate) fn sign(&self, checked: &Checked) -> Result<Transaction, Error> {
+        self.sign_inputs(&checked.psbt, &checked.prevouts)
+    }
+
+    /// The same without the gate, for a transaction that a block has held, and so is signed already.
+    pub(crate) fn sign_inputs(
+        &self,
+        psbt: &Psbt,
+        prevouts: &[TxOut],
+    ) -> Result<Transaction, Error> {
         let signer = self.custody.signer()?;
-        let Checked { psbt, prevouts, .. } = checked;
         let keys = prevouts.iter().map(|prevout| self.keys.owner(&prevout.script_pubkey));
         let inputs = keys.enumerate().filter_map(|(index, key)| Some((index, key?))).collect();
         let (tx, sighash) = (&psbt.unsigned_tx, TapSighashType::Default);

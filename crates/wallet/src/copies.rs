@@ -56,8 +56,12 @@ impl Wallet {
         let is_later =
             |known: &Known| known.block.or(known.left).map(|block| block.height) > declared_at;
         let mut learnt = self.graph.txs.iter().skip(known_then).rev();
-        let (txid, _) =
-            learnt.find(|(_, known)| is_later(known) && self.is_signed_elsewhere(known))?;
+        let (txid, _) = learnt.find(|(txid, known)| {
+            // A signer may have sent one of this copy's own orders.
+            is_later(known)
+                && self.is_signed_elsewhere(known)
+                && self.waiting.with_transaction(txid).is_empty()
+        })?;
         Some(format!("another copy of this wallet signed transaction {txid}"))
     }
 

@@ -66,6 +66,10 @@ impl Requests {
         keys.filter(|&key| PreviewKey::binding_of(Some(key)).is_some_and(|it| it.amended.is_none()))
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        self.done.keys().chain(self.reserved.keys()).map(String::as_str)
+    }
+
     pub fn of_quote(&self, quote: u64) -> Option<&str> {
         self.of_quotes.get(&quote).map(String::as_str)
     }
@@ -120,14 +124,18 @@ impl Wallet {
         request: &impl Serialize,
     ) -> Result<Option<u64>, Error> {
         let found = self.served(key, request)?;
-        key.filter(|key| found.is_none() && is_bare(key))
-            .map_or(Ok(()), |key| self.require_unused(key))?;
+        match key.filter(|_| found.is_none()) {
+            Some(key) if is_bare(key) => self.require_unused(key)?,
+            Some(key) => self.require_no_used_end(key)?,
+            None => {}
+        }
         Ok(found)
     }
 
     /// A key whose tag turns up gets no item, since among all of a wallet's transactions a tag is too
     /// short to prove which is this order's.
     fn require_unused(&self, key: &str) -> Result<(), Error> {
+        self.require_no_cut_key(key)?;
         let tagger = self.tagger(key);
         let foreign = self.graph.txs.iter().filter(|(_, known)| known.made.is_none());
         let tagged =

@@ -129,7 +129,9 @@ impl Wallet {
         }
         let item = |known: &Known| match known.activity {
             Some(id) if is_cancellation(known) => {
-                Err(Error::KeyUsedElsewhere(format!("an order that it cancelled in item {id}")))
+                let caveat = if self.is_final(known) { "" } else { MAY_YET_BE_MINED };
+                let order = format!("an order that it cancelled in item {id}{caveat}");
+                Err(Error::KeyUsedElsewhere(order))
             }
             Some(id) if !self.coverage().is_rescanning => Ok(id),
             _ => Err(Error::Rescanning(self.scanned())),
@@ -152,7 +154,7 @@ impl Wallet {
         is_change && !is_recovery(&known.tx)
     }
 
-    /// Whether two transactions have one key's tag on the same coin of the wallet's.
+    /// Whether two transactions have one tag on the same coin of the wallet's.
     pub(crate) fn shares_tag(&self, old: &Known, new: &Known) -> bool {
         let mut tagged = old.tx.input.iter().filter(|input| is_tag(input.sequence));
         tagged.any(|input| {
@@ -160,15 +162,6 @@ impl Wallet {
             self.own_key(&input.previous_output).is_some()
                 && same.is_some_and(|same| same.sequence == input.sequence)
         })
-    }
-
-    /// Whether two copies of the wallet have signed these for one key, and to the same effect.
-    pub(crate) fn is_same_order(&self, old: &Known, new: &Known) -> bool {
-        // A swap's first output has its price.
-        self.shares_tag(old, new)
-            && !self.only_takes_back(old)
-            && !self.only_takes_back(new)
-            && (self.is_all_own(old) || old.tx.output.first() == new.tx.output.first())
     }
 
     /// Refuses the key of a payment if a spender of its coin pays the same payee and has no tag.
@@ -240,3 +233,6 @@ impl Wallet {
 pub(crate) const COIN_IS_BUSY: Error = Error::KeyUndecided(Cow::Borrowed(
     "the coin that it names is in another transaction, or waits for a block",
 ));
+
+/// Follows the news that another copy's order has failed, while a fork could undo that.
+pub(crate) const MAY_YET_BE_MINED: &str = ", but which may yet be mined until that is final";

@@ -168,7 +168,6 @@ impl Wallet {
         let outcome = self.place_tagged(ledger, time, order, key)?;
         if let Outcome::Placed(item) = &outcome {
             self.remember(key, &request, item.id);
-            self.batches.require_whole(item.id)?;
         }
         Ok(outcome)
     }
@@ -193,7 +192,7 @@ impl Wallet {
             && matches!(self.activities.get(id)?.state, Some(State::Conflicted | State::Cancelled))
         {
             // The item would tell nothing of the payees in parts that this copy has never seen.
-            return Err(Error::KeyUsedElsewhere(format!("a list that failed whole in item {id}")));
+            return Err(self.refusal_of_failed_list(id));
         }
         Ok(elsewhere.first().copied().or(own))
     }
@@ -350,17 +349,26 @@ impl Wallet {
         self.key_coin(key.filter(|_| !action.is_amendment()))
     }
 
-    /// Gives a plan its key's tag. A new offer gets one in any case, or two copies would open offers
-    /// at different prices on one output.
+    /// Gives a plan its order's tag. A bare key does not fix an offer's price, so the opening then has a
+    /// second tag that does. Otherwise offers at two prices could be signed for one output.
     pub(crate) fn tag_plan(
         &self,
         plan: &mut Plan,
         key: Option<&str>,
         coin: Option<OutPoint>,
     ) -> Result<(), Error> {
-        let offer = plan.offer.filter(|_| matches!(plan.item, Item::New { .. }));
-        let price = offer.map(|(_, price)| format!("\0{price}"));
-        self.tag(&mut plan.funded.psbt, key.or(price.as_deref()), coin)
+        let (psbt, is_new) = (&mut plan.funded.psbt, matches!(plan.item, Item::New { .. }));
+        if is_new || key.is_some() {
+            self.tag(psbt, key, coin)?;
+        }
+        match plan.offer {
+            Some((_, price))
+                if is_new && key.is_some() && PreviewKey::binding_of(key).is_none() =>
+            {
+                self.put_tag(psbt, &self.tagger(&format!("\0{price}")), None)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Signs a plan that needs no preview, and gives its item.
@@ -432,14 +440,18 @@ impl Wallet {
         plan: Plan,
         checked: &Checked,
     ) -> Result<u64, Error> {
+        let Action::SendMany(payees) = action.tidied() else {
+            let stops = plan.stops.clone();
+            let id = self.sign_plan(ledger, time, plan, checked)?;
+            self.stop_orders_of(&stops);
+            return Ok(id);
+        };
         let later = (plan.later.clone(), plan.funded.rate);
-        let stops = plan.stops.clone();
-        let id = self.sign_plan(ledger, time, plan, checked)?;
-        self.stop_orders_of(&stops);
-        if let Action::SendMany(payees) = action.tidied() {
-            self.complete_batch(ledger, (time, key), id, &payees, later);
-        }
-        Ok(id)
+        self.atomically(|wallet| {
+            let id = wallet.sign_plan(ledger, time, plan, checked)?;
+            wallet.complete_batch(ledger, (time, key), id, &payees, later)?;
+            Ok(id)
+        })
     }
 
     pub(crate) fn sign_plan(

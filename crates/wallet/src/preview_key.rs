@@ -1,18 +1,23 @@
 //! The idempotency key that a preview gives out, and its text.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use bitcoin::OutPoint;
 use bitcoin::bech32::primitives::decode::CheckedHrpstring;
-use bitcoin::bech32::{self, Bech32m, Hrp};
+use bitcoin::bech32::{self, Bech32m, Fe32, Hrp};
 use kestrel_ledger::unpaste;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, Wallet};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("kstkey");
 const VERSION: u8 = 1;
+/// This many letters hold 60 bits, so no two keys share them by chance.
+const PIECE_LETTERS: usize = 12;
+/// More letters of Bech32 in a row than any address has.
+const MOST_LETTERS: usize = 64;
 
 /// Tells one run of a node from every other.
 pub type RunId = [u8; 8];
@@ -75,6 +80,41 @@ impl PreviewKey {
 
     pub(crate) fn is_from(&self, run: RunId) -> bool {
         self.issue.is_some_and(|(issuer, _)| issuer == run)
+    }
+}
+
+impl Wallet {
+    /// Refuses a new bare key that is what pasting has left of a preview's key, since it would place that
+    /// key's order again. Most of a key is known by its letters, and less by the keys that have been used.
+    pub(crate) fn require_no_cut_key(&self, key: &str) -> Result<(), Error> {
+        let text = unpaste(key).to_ascii_lowercase();
+        let is_letter = |c: char| Fe32::from_char(c).is_ok();
+        let runs =
+            Vec::from_iter(text.split(|c| !is_letter(c)).filter(|it| it.len() >= PIECE_LETTERS));
+        let is_most = |run: &&str| {
+            // A hexadecimal key may happen to have only such letters, but never so many different ones.
+            run.len() >= MOST_LETTERS && BTreeSet::from_iter(run.chars()).len() > 16
+        };
+        let is_piece = |run: &&str| {
+            let mut used = self.requests.keys().chain(self.waiting.keys());
+            used.any(|used| used.starts_with("kstkey1") && used.contains(run))
+        };
+        match runs.iter().any(|run| is_most(run) || is_piece(run)) {
+            true => Err(Error::BadRequest("that preview's key is mistyped or cut short".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses a new preview's key whose end has been used as a bare key.
+    pub(crate) fn require_no_used_end(&self, key: &str) -> Result<(), Error> {
+        let mut ends = (1..=key.len().saturating_sub(PIECE_LETTERS)).filter_map(|at| key.get(at..));
+        let used = ends.find(|end| self.has_served(end) || !self.waiting.with_key(end).is_empty());
+        used.map_or(Ok(()), |end| {
+            Err(Error::KeyUnverifiable(format!(
+                "an order was placed with its last {} letters as the key. Look for the order in the history",
+                end.len()
+            )))
+        })
     }
 }
 

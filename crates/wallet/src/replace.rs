@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
 
 use crate::activity::Role;
@@ -118,7 +118,15 @@ impl Wallet {
                 && self.graph.spenders(outpoint).all(|(_, spender)| spender.dead)
         });
         let change = change.filter_map(|outpoint| Some((outpoint, self.graph.output(&outpoint)?)));
-        let (outpoint, prevout) = change.max_by_key(|(_, to)| to.value).ok_or_else(|| {
+        // A child pays only for its ancestors, so it goes below as many parts of a batch as it can.
+        let (_, batch) = self.batches.of(id).unwrap_or_default();
+        let parts_above = |outpoint: &OutPoint| {
+            let above = ancestry(&self.graph, [outpoint.txid]).into_iter();
+            let items = above.filter_map(|txid| self.graph.txs[&txid].activity);
+            items.filter(|item| batch.contains(item)).count()
+        };
+        let best = change.max_by_key(|(outpoint, to)| (parts_above(outpoint), to.value));
+        let (outpoint, prevout) = best.ok_or_else(|| {
             Error::WrongState(format!(
                 "item {id} can't be replaced, because {why}, and it leaves you no base coin that \
                  providers accept to pay for it with; wait, or cancel it"

@@ -1,5 +1,8 @@
-//! An order's transaction has a *tag*: a salted hash of its idempotency key, in the sequence number of
-//! one input. By it, a copy of the wallet whose file lacks the key recognises the order.
+//! Every order's transaction has a *tag*: a salted hash in the sequence number of one input. All versions
+//! of an order keep its tag, in any copy of the wallet, and no two orders share one.
+//!
+//! The hash is of the order's idempotency key, so a copy whose file lacks the key still recognises the
+//! order. An order with no key is named by the node's run and its place in that run.
 
 use bitcoin::absolute::LockTime;
 use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn, TxOut, Txid};
@@ -12,7 +15,7 @@ use crate::draft::{Draft, input};
 use crate::graph::spends;
 use crate::key_coin::COIN_IS_BUSY;
 use crate::keys::{Branch, KeyId};
-use crate::{Error, Tagged, Wallet};
+use crate::{Error, RunId, Tagged, Wallet};
 
 /// Gives one key's tags. They differ by the output that is spent, so nobody can copy one.
 pub(crate) struct Tagger([u8; 32]);
@@ -44,26 +47,52 @@ impl Wallet {
         Tagger(self.salted(key.as_bytes()))
     }
 
+    /// Gives the tag by which any copy knows that a transaction continues the list whose change it spends.
+    pub(crate) fn continuation(&self) -> Tagger {
+        self.tagger("\0continuation")
+    }
+
+    /// Names the node's present run. The wallet has no randomness of its own, and needs this to tell
+    /// its orders from equal ones that another copy places on the same coins.
+    pub fn set_run(&mut self, run: RunId) {
+        self.run = run;
+    }
+
     /// Whether an input is the wallet's, and has neither a tag nor the time lock of a recovery.
     pub(crate) fn can_tag(&self, input: &TxIn) -> bool {
         self.own_key(&input.previous_output).is_some()
             && input.sequence == self.input(input.previous_output).sequence
     }
 
-    /// Puts a key's tag on one of the wallet's inputs that has no time lock, the key's coin if it can.
-    /// Failing that, a replacement of a tagged order has it in its lock time. Any other order has it on
-    /// the last input from the genesis transaction, since one lock does for all of those.
-    ///
-    /// Every new order passes here before it is signed. If its key has a `coin`, it is refused unless
-    /// it spends that coin and has room for the tag.
+    /// Tags an order's transaction before it is signed. One with no key that takes another's place keeps
+    /// the tag that it has. If the key has a `coin`, the order is refused unless it spends that coin.
     pub(crate) fn tag(
         &self,
         psbt: &mut Psbt,
         key: Option<&str>,
         coin: Option<OutPoint>,
     ) -> Result<(), Error> {
-        let (Some(key), tx) = (key, &mut psbt.unsigned_tx) else { return Ok(()) };
-        let (tagger, may_use_lock_time) = (self.tagger(key), self.may_tag_lock_time(tx));
+        match key {
+            Some(key) => self.put_tag(psbt, &self.tagger(key), coin),
+            None if self.tagged_input(&psbt.unsigned_tx).is_some() => Ok(()),
+            None => {
+                let place = (self.run, self.activities.last_id(), self.waiting.newest());
+                self.put_tag(psbt, &self.tagger(&format!("\0{place:?}")), None)
+            }
+        }
+    }
+
+    /// Puts a tag on one of the wallet's inputs that has no time lock, `coin` if it can. Failing that, a
+    /// transaction that has a tag already gets this one in its lock time. Any other has it on the last
+    /// input from the genesis transaction, since one lock does for all of those.
+    pub(crate) fn put_tag(
+        &self,
+        psbt: &mut Psbt,
+        tagger: &Tagger,
+        coin: Option<OutPoint>,
+    ) -> Result<(), Error> {
+        let tx = &mut psbt.unsigned_tx;
+        let may_use_lock_time = self.may_tag_lock_time(tx);
         let places = spends(tx).enumerate().filter(|&(at, _)| self.can_tag(&tx.input[at]));
         let places = Vec::from_iter(places);
         if coin.is_some_and(|coin| places.iter().all(|&(_, from)| from != coin)) {
@@ -85,7 +114,7 @@ impl Wallet {
         Ok(())
     }
 
-    /// The wallet's coin on which a transaction has a key's tag.
+    /// The wallet's coin on which a transaction has a tag.
     pub(crate) fn tagged_input(&self, tx: &Transaction) -> Option<OutPoint> {
         let tagged = tx.input.iter().filter(|input| is_tag(input.sequence));
         tagged.map(|input| input.previous_output).find(|from| self.own_key(from).is_some())

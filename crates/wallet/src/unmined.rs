@@ -29,8 +29,15 @@ impl Wallet {
             answered: shown.len(),
             held_by: shown.iter().flatten().count(),
             unverified: shown.iter().flatten().next().map(|tx| self.claims_of(txid, tx)),
-            item: self.graph.txs.get(&txid).and_then(|known| known.activity),
+            item: self.item_of_transaction(txid),
         }
+    }
+
+    /// An offer's item does not list its buyer's transaction, which may take several offers.
+    fn item_of_transaction(&self, txid: Txid) -> Option<u64> {
+        let known = self.graph.txs.get(&txid)?;
+        let offer = || known.spends().find_map(|lot| self.activities.listed.get(&lot).copied());
+        known.activity.or_else(offer)
     }
 
     fn claims_of(&self, txid: Txid, tx: &Transaction) -> Vec<Deposit> {

@@ -1,9 +1,14 @@
-//! Recognising the versions of an order by what they spend and pay, whichever copy of the wallet
-//! signed them. An order whose other version is mined has not failed, and must not be placed again.
+//! Recognising the versions of an order, whichever copy of the wallet signed them. An order whose other
+//! version is mined has not failed, and must not be placed again.
+//!
+//! Anyone can copy a transaction's outputs and payload. So a version must have the wallet's signature over
+//! all of it, must exclude the order's other versions from the chain, and must have the order's
+//! [tag](crate::tags). Only where earlier releases or other software have left no tag does a shape take
+//! the tag's place.
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, TxOut, Txid};
+use bitcoin::{Amount, OutPoint, Script, TxOut, Txid};
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
@@ -14,25 +19,24 @@ use crate::record::Record;
 use crate::tags::is_tag;
 
 impl Wallet {
-    /// Gives a transaction from the chain to the item that has another version of it, if there is one.
+    /// Gives a transaction from the chain to the order that it carries out or cancels, if there is one.
     pub(crate) fn link_version(&mut self, txid: Txid) {
+        if self.link_sent_by_signer(txid) {
+            return;
+        }
         let new = &self.graph.txs[&txid];
-        let rivals = new.spends().flat_map(|from| self.graph.spenders(&from));
-        let versions = rivals.filter_map(|(rival, old)| {
-            let (id, role) = self.activities.purpose(rival, old)?;
-            let is_version = self.is_version(old, new, self.activities.get(id).ok()?.is_sweep)
-                && (role == Role::Cancel || !have_different_keys(old, new))
-                || old.made.is_some() && self.is_same_order(old, new);
-            // Without the order's tag, a cancellation can't be told from a merge of the same coins.
-            let cancels = || self.shares_tag(old, new) && self.only_takes_back(new);
-            let role = if is_version { role } else { cancels().then_some(Role::Cancel)? };
-            Some(((is_version, !old.dead, old.order), id, role))
-        });
-        let best = versions.max_by_key(|(preference, ..)| *preference);
-        let later_part = || Some((self.item_of_later_part(new)?, Role::Deal));
-        let Some((id, role)) = best.map(|(_, id, role)| (id, role)).or_else(later_part) else {
+        if !self.has_own_signature(new) {
+            return;
+        }
+        let Some((id, role)) = self.item_of_rival(new).or_else(|| self.item_of_later_part(new))
+        else {
             return;
         };
+        self.link_unsigned(id, txid, role);
+    }
+
+    /// Adds a transaction to an item, without the signatures that this copy would have if it had placed it.
+    pub(crate) fn link_unsigned(&mut self, id: u64, txid: Txid, role: Role) {
         let lot = OutPoint::new(txid, 0);
         if role != Role::Split {
             self.record(Record::Linked { id, txid, role });
@@ -41,6 +45,77 @@ impl Wallet {
             self.record(Record::Linked { id, txid, role });
             self.record(Record::Listed { id, outpoint: lot, offer: None });
         }
+    }
+
+    /// Whether some copy of the wallet has signed all of a transaction. Whoever buys an offer spends one
+    /// of the wallet's outputs too, but with a signature that covers only the price.
+    pub(crate) fn has_own_signature(&self, known: &Known) -> bool {
+        let is_replayed =
+            |from| known.moved.iter().flat_map(|it| &it.spent).any(|(spent, _)| *spent == from);
+        known.made.is_some()
+            || known.spends().any(|from| match self.own_key(&from) {
+                Some(key) if key.branch != Branch::Offer && !self.is_offered(&from) => true,
+                key => (key.is_some() || is_replayed(from)) && !self.takes(known, &from),
+            })
+    }
+
+    /// The item and role of `new`, if it has an input in common with a version of the same order.
+    pub(crate) fn item_of_rival(&self, new: &Known) -> Option<(u64, Role)> {
+        let rivals = new.spends().flat_map(|from| self.graph.spenders(&from));
+        let own = rivals.filter(|(_, old)| self.has_own_signature(old));
+        let versions = own.filter_map(|(rival, old)| {
+            let (id, role) = self.activities.purpose(rival, old)?;
+            let shares_tag = self.shares_tag(old, new);
+            let is_version = shares_tag && self.has_same_effect(old, new)
+                || self.differs_only_in_fee(old, new, self.activities.get(id).ok()?.is_sweep)
+                    && (role == Role::Cancel || !have_different_tags(old, new));
+            // Without the order's tag, a cancellation can't be told from a merge of the same coins.
+            let cancels = shares_tag && self.only_takes_back(new);
+            let role = if is_version { role } else { cancels.then_some(Role::Cancel)? };
+            Some(((is_version, !old.dead, old.order), id, role))
+        });
+        versions.max_by_key(|(preference, ..)| *preference).map(|(_, id, role)| (id, role))
+    }
+
+    /// Whether two transactions with one tag pay the same. The tag alone does not show that, since a
+    /// cancellation keeps it, and a disk image may have used a bare key for another order.
+    pub(crate) fn has_same_effect(&self, old: &Known, new: &Known) -> bool {
+        if self.only_takes_back(old) || self.only_takes_back(new) {
+            return false;
+        }
+        if Self::is_swap(old) || Self::is_swap(new) {
+            // A swap's first output has its price, and its first amount is what the buyer gets.
+            return old.tx.output.first() == new.tx.output.first()
+                && amounts(old).first() == amounts(new).first();
+        }
+        match (&self.payouts(old)[..], &self.payouts(new)[..]) {
+            ([(was, ..)], [(is, ..)]) if self.may_be_sweep(old) && self.may_be_sweep(new) => {
+                was == is
+            }
+            (was, is) => was == is,
+        }
+    }
+
+    /// The script, coin and tokens of each output that is not change. Copies choose a lot's key and
+    /// reserve for themselves, so only its tokens count.
+    fn payouts<'a>(&self, known: &'a Known) -> Vec<(&'a Script, Amount, Tokens)> {
+        let amounts = amounts(known);
+        let payouts = (0..).zip(&known.tx.output).filter_map(|(vout, to)| {
+            let tokens = amounts.iter().find(|(at, _)| *at == vout).map_or(Tokens::ZERO, |it| it.1);
+            match self.keys.owner(&to.script_pubkey).map(|key| key.branch) {
+                _ if to.script_pubkey.is_op_return() => None,
+                Some(Branch::CoinChange | Branch::TokenChange) => None,
+                Some(Branch::Offer) => Some((Script::new(), Amount::ZERO, tokens)),
+                _ => Some((to.script_pubkey.as_script(), to.value, tokens)),
+            }
+        });
+        payouts.collect()
+    }
+
+    /// Whether a payment leaves no change of its asset, so that its amount may be all that a copy had.
+    fn may_be_sweep(&self, known: &Known) -> bool {
+        let is_opening = self.keys.paid_by(&known.tx).any(|key| key.branch == Branch::Offer);
+        known.tx.output.len() == 1 || amounts(known).len() == 1 && !is_opening
     }
 
     /// The versions that this copy has signed of the deal in a transaction's item.
@@ -60,9 +135,12 @@ impl Wallet {
         keys.any(|key| self.tagger(key).has_tagged(opening, &known.tx)).then_some(offer.price)
     }
 
-    /// Whether two transactions with an input in common are the wallet's, and differ only in their fees.
-    /// A sweep's fee comes out of its payment.
-    fn is_version(&self, old: &Known, new: &Known, is_sweep: bool) -> bool {
+    /// Whether `new` has the shape of `old` with another fee. A sweep's fee comes out of its payment, and
+    /// only the copy that placed it knows it for one.
+    fn differs_only_in_fee(&self, old: &Known, new: &Known, is_sweep: bool) -> bool {
+        let is_placed_here = self.signed_versions(old).next().is_some();
+        let is_sweep =
+            is_sweep || !is_placed_here && [old, new].iter().all(|it| it.tx.output.len() == 1);
         let paid = self.payments(old);
         let pays_alike = match &new.tx.output[..] {
             // A merge of base coin and the cancellation of a plain payment have only their inputs to go by.
@@ -78,11 +156,7 @@ impl Wallet {
             }
         };
         // A higher fee only adds inputs, and two copies may have added different ones.
-        let is_own = self.is_own(old) || self.looks_own(old);
-        is_own
-            && old.spends().next() == new.spends().next()
-            && pays_alike
-            && amounts(old) == amounts(new)
+        old.spends().next() == new.spends().next() && pays_alike && amounts(old) == amounts(new)
     }
 
     fn is_change(&self, output: &TxOut) -> bool {
@@ -109,8 +183,8 @@ pub(crate) fn have_same_terms(old: &Known, new: &Known) -> bool {
         && (was.first(), was.len()) == (is.first(), is.len())
 }
 
-/// A new idempotency key means a new order, even if it pays the same. Versions keep their order's tag.
-fn have_different_keys(old: &Known, new: &Known) -> bool {
+/// Another tag means another order, even if it pays the same.
+fn have_different_tags(old: &Known, new: &Known) -> bool {
     let [old, new] = [old, new].map(|known| {
         let tagged = known.tx.input.iter().filter(|input| is_tag(input.sequence));
         BTreeSet::from_iter(tagged.map(|input| (input.previous_output, input.sequence)))

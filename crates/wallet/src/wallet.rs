@@ -61,6 +61,8 @@ pub struct Wallet {
     pub(crate) copies: Copies,
     pub(crate) verdicts: Verdicts,
     pub(crate) outbox: Outbox,
+    /// See [`Wallet::set_run`]. It is not saved.
+    pub(crate) run: crate::RunId,
     /// See [`Wallet::set_racing`]. It is not saved, since a restart ends every race.
     pub(crate) racing: Vec<u64>,
     /// See [`Wallet::note_full_chain`]. It is not saved.
@@ -214,6 +216,7 @@ impl Wallet {
             reading: Reading::default(),
             fee_rates: BTreeMap::new(),
             verdicts: Verdicts::default(),
+            run: Default::default(),
             racing: Vec::new(),
             on_full_chains: Default::default(),
             outbox: Outbox::default(),

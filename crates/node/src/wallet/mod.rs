@@ -161,7 +161,11 @@ impl Purse {
                 let saved = file.wallet()?.last_event();
                 purse.0.told.send_modify(|told| _ = told.get_or_insert(saved));
                 purse.catch_up(file);
-                file.run(ledger, |wallet| work(wallet, ledger), |parcel| drop(parcels.send(parcel)))
+                let work = |wallet: &mut Wallet| {
+                    wallet.set_run(purse.run());
+                    work(wallet, ledger)
+                };
+                file.run(ledger, work, |parcel| drop(parcels.send(parcel)))
             });
             if let Some(wallet) = file.loaded() {
                 let (event, rate) = (wallet.last_event(), wallet.usual_least_fee_rate());

@@ -9,15 +9,16 @@ use crate::activity::Role;
 use crate::api::Payee;
 use crate::error::items;
 use crate::graph::Known;
+use crate::key_coin::MAY_YET_BE_MINED;
+use crate::keys::Branch;
 use crate::tags::Tagger;
-use crate::versions::amounts;
 use crate::{Action, Error, Order, PreviewKey, Wallet};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch {
     /// Each item with its payees, in the order given.
     pub(super) parts: Vec<(u64, Vec<Payee>)>,
-    /// Why the remaining payees have no transaction, if any remain.
+    /// Why the remaining payees have no transaction. Only release 0.5.0 has saved such batches.
     pub(super) cut_short: Option<String>,
 }
 
@@ -65,8 +66,8 @@ impl Batches {
     /// Refuses to pass a batch that was cut short for one that is placed.
     pub fn require_whole(&self, id: u64) -> Result<(), Error> {
         match self.find(id) {
-            Some((batch @ Batch { cut_short: Some(cause), .. }, _)) => {
-                Err(batch.partly_placed(&format!("the others were not signed: {cause}")))
+            Some((batch @ Batch { cut_short: Some(_), .. }, _)) => {
+                Err(batch.partly_placed("the others were not signed, and need a new order"))
             }
             _ => Ok(()),
         }
@@ -74,23 +75,60 @@ impl Batches {
 }
 
 impl Wallet {
-    /// The item of which a transaction is another copy's version, if it is a later part of a batch. The two
-    /// have no input in common, since each spends the change of its own copy's earlier part.
-    pub(crate) fn item_of_later_part(&self, new: &Known) -> Option<u64> {
-        new.spends().find_map(|from| {
-            let (parent, role) =
-                self.activities.purpose(from.txid, self.graph.txs.get(&from.txid)?)?;
-            let (batch, place) = self.batches.find(parent).filter(|_| role == Role::Deal)?;
-            let (id, payees) = batch.parts.get(place + 1)?;
-            let (_, old) =
-                self.activities.get(*id).ok()?.versions(&self.graph, Role::Deal).next()?;
-            let [was, is] = [old, new].map(|known| {
-                let mut tokens = amounts(known);
-                tokens.retain(|&(vout, _)| (vout as usize) < payees.len());
-                (known.tx.output.get(..payees.len()), tokens)
-            });
-            (was == is).then_some(*id)
+    /// The item and role of `new`, if it is another copy's version or cancellation of a batch's later part.
+    /// The two have no input in common, since each spends the change of its own copy's earlier part.
+    pub(crate) fn item_of_later_part(&self, new: &Known) -> Option<(u64, Role)> {
+        new.spends().find_map(|change| {
+            self.other_versions_of_change(change).find_map(|other| {
+                self.graph.spenders(&other).find_map(|(txid, old)| {
+                    let (id, role) = self.activities.purpose(txid, old)?;
+                    let is_part = match (self.continues(old, other), self.continues(new, change)) {
+                        (true, true) => true,
+                        // The parts that release 0.5.0 signs have only their key's tag, if any.
+                        (true, false) => self.has_key_of_batch(new, id),
+                        (false, _) => {
+                            self.batches.find(id).is_some_and(|(_, place)| place > 0)
+                                && self.has_same_effect(old, new)
+                        }
+                    };
+                    match (self.only_takes_back(old), self.only_takes_back(new)) {
+                        _ if !is_part => None,
+                        (true, true) => Some((id, role)),
+                        (false, true) => Some((id, Role::Cancel)),
+                        _ => self.has_same_effect(old, new).then_some((id, role)),
+                    }
+                })
+            })
         })
+    }
+
+    /// If an output is the change of a payment, the change of that payment's other versions.
+    fn other_versions_of_change(&self, change: OutPoint) -> impl Iterator<Item = OutPoint> {
+        let parent = self.graph.txs.get(&change.txid);
+        let parent = parent.filter(|it| self.coin_change(change.txid, it) == Some(change));
+        let purpose = parent.and_then(|parent| self.activities.purpose(change.txid, parent));
+        let item = purpose.filter(|(_, role)| *role == Role::Deal);
+        let item = item.and_then(|(id, _)| self.activities.get(id).ok());
+        let versions = item.into_iter().flat_map(|item| item.versions(&self.graph, Role::Deal));
+        let all = versions.filter_map(|(txid, known)| self.coin_change(txid, known));
+        all.filter(move |other| *other != change)
+    }
+
+    fn coin_change(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
+        let last = known.outpoints(txid).last()?;
+        (self.own_key(&last)?.branch == Branch::CoinChange).then_some(last)
+    }
+
+    /// Whether a transaction spends a part's `change` as the next part, or as the cancellation of that.
+    fn continues(&self, known: &Known, change: OutPoint) -> bool {
+        let tag = self.continuation().tag(change);
+        known.input_of(&change).is_some_and(|at| known.tx.input[at].sequence == tag)
+    }
+
+    fn has_key_of_batch(&self, known: &Known, id: u64) -> bool {
+        let first = self.batches.find(id).map(|(batch, _)| batch.parts[0].0);
+        let mut keys = first.into_iter().flat_map(|first| self.requests.bound_to(first));
+        keys.any(|key| self.tagger(key).has_tagged(known.tx.compute_txid(), &known.tx))
     }
 
     /// The batch that another copy has placed with an order's key. It refuses while the wallet knows only
@@ -105,13 +143,13 @@ impl Wallet {
             return Err(Error::KeyReused);
         }
         let tagger = self.tagger(key);
-        let path = self.parts_from(&tagger, binding.coin);
-        let is_signed_here = |(txid, _): &(Txid, _)| self.graph.txs[txid].made.is_some();
-        let Some((_, change)) = path.last().filter(|_| !path.iter().all(is_signed_here)) else {
+        let path = self.parts_from(&tagger, binding.coin, false);
+        let is_signed_here = |txid: &Txid| self.graph.txs[txid].made.is_some();
+        let Some(&last) = path.last().filter(|_| !path.iter().all(is_signed_here)) else {
             return Ok(None);
         };
         let (mut batch, mut rest) = (Batch { parts: Vec::new(), cut_short: None }, &payees[..]);
-        for ((txid, _), draft) in path.iter().zip(self.pack(payees)?) {
+        for (txid, draft) in path.iter().zip(self.pack(payees)?) {
             let id = self.graph.txs[txid].activity.filter(|_| !self.coverage().is_rescanning);
             let own =
                 rest.split_off(..draft.outputs.len()).expect("the drafts are of these payees");
@@ -127,14 +165,34 @@ impl Wallet {
             }
             return Ok(Some(batch));
         }
-        Err(batch.partly_placed(&match self.graph.mined_spender(change) {
-            Some((txid, _)) => format!("transaction {txid} has spent the coin for the others"),
-            None => "another copy has signed payments to the others, which may yet be mined".into(),
-        }))
+        Err(batch.partly_placed(&self.fate_of_parts_after(last)))
     }
 
-    /// Whether a fork could bring back a version of a part that none of a batch's items has. Until a batch
-    /// is saved, nothing shows two later parts to be versions of each other, so each gets an item.
+    /// A client may pay the other payees anew once it is told that their coin is spent. So that waits
+    /// until the spender is final.
+    fn fate_of_parts_after(&self, last: Txid) -> String {
+        let change = self.coin_change(last, &self.graph.txs[&last]);
+        let open = "another copy has signed payments to the others, which may yet be mined";
+        match change.and_then(|change| self.graph.mined_spender(&change)) {
+            Some((txid, spender)) if self.is_final(spender) => {
+                format!("transaction {txid} has spent the coin for the others")
+            }
+            Some((txid, _)) => format!("{open} until transaction {txid} is final"),
+            None => open.into(),
+        }
+    }
+
+    /// The reply to the key of another copy's list whose first part, item `id`, has failed.
+    pub(crate) fn refusal_of_failed_list(&self, id: u64) -> Error {
+        let item = self.activities.get(id).into_iter();
+        let mut versions = item.flat_map(|item| item.versions(&self.graph, Role::Deal));
+        let is_final = versions.all(|(txid, _)| self.is_gone_for_good(OutPoint::new(txid, 0)));
+        let caveat = if is_final { "" } else { MAY_YET_BE_MINED };
+        Error::KeyUsedElsewhere(format!("a list that failed whole in item {id}{caveat}"))
+    }
+
+    /// Whether a fork could bring back a version of a part that none of a batch's items has. That takes
+    /// parts that release 0.5.0 has signed, or that were found before the parts whose change they spend.
     fn may_move_to_other_items(&self, batch: &Batch, tagger: &Tagger, coin: OutPoint) -> bool {
         let items = batch.items();
         self.line(tagger, coin).into_iter().filter(|&change| change != coin).any(|change| {
@@ -143,13 +201,19 @@ impl Wallet {
         })
     }
 
-    /// The parts that follow from `coin`, each with its change: the mined ones, and then the longest chain
-    /// that can still be mined.
-    fn parts_from(&self, tagger: &Tagger, coin: OutPoint) -> Vec<(Txid, OutPoint)> {
-        let live = self.graph.spenders(&coin).filter(|(_, known)| !known.dead);
-        let paths = live.filter_map(|(txid, known)| {
-            let change = self.next_coin(tagger, txid, known)?;
-            Some([vec![(txid, change)], self.parts_from(tagger, change)].concat())
+    /// The parts that follow from `coin`: the mined ones, and then the longest chain that can still be
+    /// mined. A key may name the change of another list, so only the key's own tag shows a first part.
+    fn parts_from(&self, tagger: &Tagger, coin: OutPoint, is_change_of_part: bool) -> Vec<Txid> {
+        let parts = self.graph.spenders(&coin).filter(|&(txid, known)| {
+            let is_tagged = tagger.has_tagged(txid, &known.tx)
+                || is_change_of_part && self.continues(known, coin);
+            is_tagged && !known.dead && !self.only_takes_back(known)
+        });
+        let paths = parts.map(|(txid, known)| {
+            // A higher fee may have used up the last part's change.
+            let change = self.coin_change(txid, known);
+            let later = change.map(|change| self.parts_from(tagger, change, true));
+            [vec![txid], later.unwrap_or_default()].concat()
         });
         paths.max_by_key(Vec::len).unwrap_or_default()
     }

@@ -5,18 +5,21 @@
 
 mod prepared;
 mod review;
+mod sent;
 mod signatures;
 mod stale;
 mod text;
+mod waiting;
 
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Psbt};
 
-pub(crate) use self::prepared::{Prepared, Waiting};
+pub(crate) use self::prepared::Prepared;
 pub use self::review::{Paid, Review};
 pub(crate) use self::signatures::Signatures;
 pub use self::text::read_psbts;
+pub(crate) use self::waiting::Waiting;
 use crate::api::{Outcome, Placement, UnsignedOrder, UnsignedOrders};
 use crate::graph::spends;
 use crate::keys::Branch;
@@ -48,15 +51,14 @@ impl Wallet {
         may_cross: bool,
     ) -> Result<Placement, Error> {
         let key = order.key.as_deref();
-        let earlier = self.waiting.under(key).filter(|_| !order.dry_run);
-        if let Some((number, prepared)) = earlier
+        self.waiting.require_same_action(key, &order.action)?;
+        if let Some((number, prepared)) = self.waiting.under(key)
             && self.item_of_key(order)?.is_none()
         {
             prepared.is_for(order).then_some(()).ok_or(Error::KeyReused)?;
             self.ready_to_sign(ledger)?;
-            let unsigned = self.unsigned_order(ledger, time, number)?;
-            if unsigned.stale.is_none() {
-                return Ok(Placement::Unsigned(unsigned));
+            if let Some(placement) = self.repeat_unsigned(ledger, time, number, order)? {
+                return Ok(placement);
             }
         }
         // This refusal comes last, so the order has passed every other check.
@@ -65,25 +67,44 @@ impl Wallet {
             outcome => return outcome.map(Placement::from),
         }
         let prepared = self.prepare(ledger, time, order, may_cross)?;
-        let stale = self.waiting.under(key).map(|(number, _)| number);
-        // One payment would pass for both.
-        if let Some((twin, _)) = (self.waiting.iter()).find(|(number, it)| {
-            Some(*number) != stale && it.transaction() == prepared.transaction()
-        }) && !order.action.is_amendment()
-        {
-            return Err(Error::WrongState(format!(
-                "unsigned order {twin} has this very transaction; submit or discard that first, or give this order a key"
-            )));
-        }
-        if let Some(stale) = stale {
+        self.forget_carried_out();
+        if let Some((stale, _)) = self.waiting.under(key) {
             self.record(Record::Unprepared(stale));
-        } else if self.waiting.iter().count() >= MAX_UNSIGNED_ORDERS {
+        } else if self.unsigned_numbers().len() >= MAX_UNSIGNED_ORDERS {
             return Err(Error::WrongState(format!(
                 "{MAX_UNSIGNED_ORDERS} orders already wait for their signatures; submit or discard some"
             )));
         }
         self.record(Record::Prepared(prepared.into()));
         self.unsigned_order(ledger, time, self.waiting.newest()).map(Placement::Unsigned)
+    }
+
+    /// The reply to a repeat of unsigned order `number`, or None if that is stale. A repeat gives the same
+    /// PSBTs at any fee rate, so their figures are what it previews, and what must have been agreed.
+    fn repeat_unsigned(
+        &self,
+        ledger: &dyn Ledger,
+        time: u64,
+        number: u64,
+        order: &Order,
+    ) -> Result<Option<Placement>, Error> {
+        let prepared = self.waiting.get(number)?;
+        let Ok(checked) = self.check_again(ledger, time, prepared) else { return Ok(None) };
+        let plan = Plan {
+            offer: prepared.offer.as_ref().map(|offer| (offer.tokens, offer.price)),
+            warnings: vec![format!(
+                "This order already waits for its signature, as unsigned order {number}. To change its fee, discard that first."
+            )],
+            ..prepared.plan()
+        };
+        let mut preview = self.preview(ledger, &order.action, &plan, &checked);
+        if order.dry_run {
+            preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
+            preview.key = Some(self.preview_key(order.key.as_deref(), None, &()));
+            return Ok(Some(Outcome::Preview(preview).into()));
+        }
+        order.agreed.allows(&preview, plan.is_sweep)?;
+        self.unsigned_order(ledger, time, number).map(Placement::Unsigned).map(Some)
     }
 
     fn prepare(
@@ -108,8 +129,14 @@ impl Wallet {
 
     /// The coin that a bare key's next order must spend, since the signer may have signed its last one.
     pub(crate) fn coin_of_unsigned_order(&self, key: Option<&str>) -> Option<OutPoint> {
-        let (_, prepared) = self.waiting.under(key).filter(|(_, it)| it.order().action.pays())?;
-        self.tagged_input(prepared.transaction()).filter(|&coin| !self.is_gone_for_good(coin))
+        let tagger = self.tagger(key?);
+        let tagged = self.waiting.tags_of(key?).iter().find(|input| tagger.matches(input))?;
+        Some(tagged.from).filter(|&coin| !self.is_gone_for_good(coin))
+    }
+
+    fn unsigned_numbers(&self) -> Vec<u64> {
+        let open = self.waiting.iter().filter(|(_, prepared)| !self.is_carried_out(prepared));
+        open.map(|(number, _)| number).collect()
     }
 
     pub fn unsigned_orders(
@@ -117,7 +144,7 @@ impl Wallet {
         ledger: &dyn Ledger,
         time: u64,
     ) -> Result<UnsignedOrders, Error> {
-        let numbers = Vec::from_iter(self.waiting.iter().map(|(number, _)| number));
+        let numbers = self.unsigned_numbers();
         if !numbers.is_empty() {
             self.ready_to_sign(ledger)?;
         }
@@ -134,8 +161,11 @@ impl Wallet {
         let prepared = self.waiting.get(number)?;
         let psbts = prepared.psbts(&self.network).into_iter();
         let psbts = psbts.map(|psbt| self.with_key_origins(psbt).to_string()).collect();
-        let stale = self.check_again(ledger, time, prepared).err().map(|cause| cause.to_string());
-        Ok(prepared.describe(number, psbts, stale))
+        let stale = match self.item_that_placed(prepared.transaction().compute_txid()) {
+            Some(_) => prepared.require_unexpired(time).err(),
+            None => self.check_again(ledger, time, prepared).err(),
+        };
+        Ok(prepared.describe(number, psbts, stale.map(|cause| cause.to_string())))
     }
 
     /// Forgets an unsigned order. That does not undo a signature which its signer has already made.
@@ -152,7 +182,12 @@ impl Wallet {
         named: Option<u64>,
         key: Option<&str>,
     ) -> Result<Returned, Error> {
-        let named = named.or(self.waiting.under(key).map(|(number, _)| number));
+        let keyed = key.map_or(&[][..], |key| self.waiting.with_key(key));
+        let is_meant = |number: &u64| {
+            named.is_none_or(|named| named == *number)
+                && (keyed.is_empty() || keyed.contains(number))
+        };
+        let named = named.or(keyed.last().copied());
         let txids = Vec::from_iter(psbts.iter().map(|psbt| psbt.unsigned_tx.compute_txid()));
         let placed = txids.iter().find_map(|&txid| self.item_that_placed(txid));
         let other = |cause| Err(Error::OtherOrder(cause));
@@ -160,6 +195,10 @@ impl Wallet {
         {
             return other(format!("the idempotency key is that of item {id}"));
         }
+        let placed_by_named = || {
+            let placed = txids.iter().filter(|&&txid| self.item_that_placed(txid).is_some());
+            placed.flat_map(|txid| self.waiting.with_transaction(txid)).any(is_meant)
+        };
         // Equal amendments have equal transactions, so the named one goes first.
         let find = |fits: &dyn Fn(&Prepared) -> bool| {
             let numbers = self
@@ -177,24 +216,27 @@ impl Wallet {
         let number = match find(&|prepared| !given(prepared).contains(&false)) {
             Some(number) => number,
             None if let Some(id) = placed => {
-                return match named.filter(|&named| self.waiting.get(named).is_ok()) {
-                    Some(named) => other(format!("it has placed item {id}, and is not for unsigned order {named}")),
+                return match named.filter(|_| !placed_by_named()) {
+                    Some(_) => other(format!("it has placed item {id}, and is not for the order that was named")),
                     None => Ok(Returned::Placed(id)),
                 };
             }
             None if let Some(number) = find(&|prepared| given(prepared).contains(&true)) => number,
-            None if let Some(number) = txids.iter().find_map(|txid| self.waiting.ended(txid)) => {
+            None if let Some(number) = txids.iter().find_map(|txid| self.waiting.with_transaction(txid).last()) => {
                 return Err(Error::StalePsbt(format!("unsigned order {number} was discarded, or its key has been used again")));
             }
             // A transaction that no order has is taken for an altered one of the order whose coins it spends.
             None if let Some(number) = find(&|prepared| spends(prepared.transaction()).any(|from| spent.contains(&from))) => number,
             None => return other("no unsigned order here has its transaction; it may be from a preview, or from another node".into()),
         };
-        if let Some(named) = named.filter(|&named| named != number) {
-            return placed.map_or(
-                other(format!("it is for unsigned order {number}, and not for {named}")),
-                |id| Ok(Returned::Placed(id)),
-            );
+        if !is_meant(&number) {
+            return match (placed.filter(|_| placed_by_named()), named) {
+                (Some(id), _) => Ok(Returned::Placed(id)),
+                (_, Some(named)) if named != number => {
+                    other(format!("it is for unsigned order {number}, and not for {named}"))
+                }
+                _ => other(format!("the idempotency key is not that of unsigned order {number}")),
+            };
         }
         let prepared = self.waiting.get(number)?;
         Ok(Returned::Waiting {
@@ -241,7 +283,12 @@ impl Wallet {
     ) -> Result<u64, Error> {
         let (order, plan) = (prepared.order(), prepared.plan());
         let id = match self.item_that_placed(prepared.transaction().compute_txid()) {
-            Some(id) => id,
+            Some(id) => {
+                prepared.require_unexpired(time).map_err(|it| Error::StalePsbt(it.to_string()))?;
+                self.save_signatures(prepared)?;
+                self.record_payees(id, &order.action);
+                id
+            }
             None if let Some(id) = self.item_of_key(&order)? => return Ok(id),
             None => {
                 let checked = self

@@ -1,8 +1,6 @@
 //! What the wallet saves of an order while that is with its signer.
 
-use std::collections::BTreeMap;
-
-use bitcoin::{OutPoint, Psbt, Transaction, Txid};
+use bitcoin::{Psbt, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::stale::Footing;
@@ -10,63 +8,16 @@ use crate::activity::Role;
 use crate::api::{Preview, Units, UnsignedOrder};
 use crate::check::Net;
 use crate::draft::Funded;
-use crate::graph::spends;
 use crate::order::Item;
 use crate::plan::Plan;
-use crate::{Action, Error, Network, Offer, Order, PreviewKey};
-
-/// The unsigned orders, by their numbers.
-#[derive(Clone, Default)]
-pub(crate) struct Waiting {
-    orders: BTreeMap<u64, Prepared>,
-    /// The transactions of those that wait no more, so that a refusal can name the true cause.
-    ended: BTreeMap<Txid, u64>,
-    newest: u64,
-}
-
-impl Waiting {
-    pub fn push(&mut self, prepared: Prepared) {
-        self.newest += 1;
-        self.orders.insert(self.newest, prepared);
-    }
-
-    pub fn remove(&mut self, number: u64) -> Option<()> {
-        self.ended.insert(self.orders.remove(&number)?.transaction().compute_txid(), number);
-        Some(())
-    }
-
-    pub fn ended(&self, txid: &Txid) -> Option<u64> {
-        self.ended.get(txid).copied()
-    }
-
-    pub fn newest(&self) -> u64 {
-        self.newest
-    }
-
-    pub fn get(&self, number: u64) -> Result<&Prepared, Error> {
-        self.orders.get(&number).ok_or(Error::NoUnsignedOrder(number))
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (u64, &Prepared)> {
-        self.orders.iter().map(|(number, prepared)| (*number, prepared))
-    }
-
-    /// The one order that has an idempotency key.
-    pub fn under(&self, key: Option<&str>) -> Option<(u64, &Prepared)> {
-        self.iter().find(|(_, prepared)| key.is_some() && prepared.key.as_deref() == key)
-    }
-
-    pub fn inputs(&self) -> impl Iterator<Item = OutPoint> {
-        self.orders.values().flat_map(|prepared| spends(prepared.transaction()))
-    }
-}
+use crate::{Action, Network, Offer, Order, PreviewKey};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Prepared {
-    time: u64,
+    pub(super) time: u64,
     action: SavedAction,
     fee_rate: Option<f64>,
-    key: Option<String>,
+    pub(super) key: Option<String>,
     pub(super) may_cross: bool,
     /// The tokens and the coin of its preview.
     legs: [Units; 2],
@@ -129,9 +80,13 @@ impl Prepared {
 
     /// Whether an order with its key is a repeat. A key that names a coin holds at any fee.
     pub(super) fn is_for(&self, order: &Order) -> bool {
-        Vec::from(self.action.clone()) == Vec::from(SavedAction(order.action.tidied()))
+        self.subject() == subject(&order.action)
             && (self.fee_rate == order.fee_rate
                 || PreviewKey::binding_of(self.key.as_deref()).is_some())
+    }
+
+    pub(super) fn subject(&self) -> Subject {
+        subject(&self.action.0)
     }
 
     /// The plan of its transaction, without the offer that rests on that.
@@ -182,6 +137,13 @@ impl Prepared {
         let (time, [tokens, coin], fee) = (self.time, self.legs, self.fee.into());
         UnsignedOrder { unsigned, time, title, tokens, coin, fee, to, psbts, stale }
     }
+}
+
+/// A hash of what is ordered, at whatever fee.
+pub(super) type Subject = [u8; 16];
+
+pub(super) fn subject(action: &Action) -> Subject {
+    crate::filter::hash(&Vec::from(SavedAction(action.tidied())))
 }
 
 /// It is saved as BIP174's bytes, which no upgrade of a library changes.

@@ -20,6 +20,16 @@ pub(super) struct Footing {
     doubts: BTreeSet<Txid>,
 }
 
+impl Prepared {
+    /// Refuses an offer whose end has passed.
+    pub(super) fn require_unexpired(&self, time: u64) -> Result<(), Error> {
+        let end = self.ending().map(|psbt| psbt.unsigned_tx.lock_time.to_consensus_u32().into());
+        end.filter(|&end| end <= time).map_or(Ok(()), |end| {
+            Err(Error::WrongState(format!("the offer was to end at {}", utc(end))))
+        })
+    }
+}
+
 impl Wallet {
     pub(super) fn footing(&self, tx: &Transaction) -> Footing {
         Footing {
@@ -37,11 +47,7 @@ impl Wallet {
     ) -> Result<Checked, Error> {
         let order = prepared.order();
         self.check_footing(prepared, &order.action).map_err(Error::WrongState)?;
-        let end =
-            prepared.ending().map(|psbt| psbt.unsigned_tx.lock_time.to_consensus_u32().into());
-        if let Some(end) = end.filter(|&end| end <= time) {
-            return Err(Error::WrongState(format!("the offer was to end at {}", utc(end))));
-        }
+        prepared.require_unexpired(time)?;
         self.coin_of_order(&order.action, order.key.as_deref())?;
         if let Action::Take(offer) = &order.action {
             self.draft_take(ledger, offer)?;

@@ -2,9 +2,11 @@
 
 use bitcoin::bech32::{Hrp, segwit};
 use kestrel_wallet::api::{Activity, Outcome, Payee, Placement, Preview, State, Units};
+use kestrel_wallet::limits::FINAL_DEPTH;
 use kestrel_wallet::{Action, Destination, Error, Order};
 
-use crate::steps::signed;
+use crate::replacing::at;
+use crate::steps::{fork, signed, wait};
 use crate::trader::Trader;
 use crate::truth::has_moved;
 use crate::world::World;
@@ -176,12 +178,119 @@ fn a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid() {
     let batch = payer.place(&mut world, order.clone()).batch;
     payer.place(&mut world, Action::Cancel(batch[1]));
     world.mine(1);
-    for fate in ["has spent the coin", "may yet be mined"] {
-        copy.sync(&mut world);
-        let refusal = copy.order(&mut world, order.clone()).unwrap_err();
+    let mut assert_fate = |world: &mut World, fate| {
+        copy.sync(world);
+        let refusal = copy.order(world, order.clone()).unwrap_err();
         assert!(matches!(&refusal, Error::PartlyPlaced(why) if why.contains(fate)), "{refusal}");
-        world.reorganise(1, Vec::new());
+    };
+    assert_fate(&mut world, "may yet be mined");
+    world.reorganise(1, Vec::new());
+    assert_fate(&mut world, "may yet be mined");
+    world.mine(FINAL_DEPTH);
+    assert_fate(&mut world, "may yet be mined");
+    world.mine(1);
+    assert_fate(&mut world, "has spent the coin");
+}
+
+#[test]
+fn a_payees_deposit_is_no_version_of_the_next_part() {
+    let (mut world, mut shop) = exchange();
+    let mut eve = Trader::new(&mut world, 2);
+    crate::steps::deposit(&mut world, &mut eve, 100_000);
+    let line = |to: &String, amount| Payee { to: to.clone(), amount: Units(amount) };
+    let [own, till] = [&mut eve, &mut shop].map(|it| it.wallet.receive(true).token_address);
+    let list = [vec![line(&own, 500)], payees(&mut shop, 19, |_| true), vec![line(&own, 200)]];
+    shop.sync(&mut world);
+    let last = shop.place(&mut world, Action::SendMany(list.concat())).batch[1];
+    wait(&mut world, &mut eve, 1);
+    shop.sync(&mut world);
+    let before = shop.wallet.activity(last).unwrap();
+    assert_eq!(before.payees, [line(&own, 200)]);
+
+    let sent = eve.place(&mut world, Action::SendMany(vec![line(&own, 200), line(&till, 300)]));
+    wait(&mut world, &mut shop, 1);
+    assert_eq!(shop.wallet.activity(last).unwrap().txid, before.txid);
+    assert_eq!((shop.items()[0].txid, shop.items()[0].tokens), (sent.txid, Some(Units(300))));
+}
+
+#[test]
+fn a_last_part_whose_higher_fee_has_used_up_its_change_is_still_a_part() {
+    let (mut world, mut payer) = exchange();
+    let mut payees = payees(&mut payer, 160, |nth| nth < 30);
+    payees[..30].iter_mut().for_each(|payee| payee.amount = Units(2));
+    let (order, _) = previewed(&world, &mut payer, &payees);
+    let first = payer.place(&mut world, order.clone());
+    world.mine_only(vec![signed(&world, &first)]);
+    payer.sync(&mut world);
+    let last = payer.wallet.activity(*first.batch.last().unwrap()).unwrap();
+    let tx = signed(&world, &last);
+    let all = tx.output.last().unwrap().value.to_sat() as i128 + last.fee.unwrap().0;
+    let rate = (all - 100) as f64 / (tx.vsize() + 2) as f64;
+    let bumped = payer.place(&mut world, at(rate, Action::Bump(last.id)));
+    assert_eq!(signed(&world, &bumped).output.len(), last.payees.len());
+    world.mine(1 + FINAL_DEPTH);
+    let mut copy = payer.restored(&mut world, 0);
+    let reply = copy.place(&mut world, order);
+    assert_tells_of_all(&world, &copy, &reply, &payees);
+}
+
+#[test]
+fn a_third_copys_items_follow_a_list_through_forks_of_any_depth() {
+    for is_asked_early in [true, false] {
+        let (mut world, mut first) = exchange();
+        let payees = payees(&mut first, 50, |_| true);
+        let (order, _) = previewed(&world, &mut first, &payees);
+        let (mut second, mut third) = (first.copied(&world), first.copied(&world));
+        let sign = |world: &mut World, copy: &mut Trader| {
+            let batch = copy.place(world, order.clone()).batch;
+            let parts = batch.iter().map(|&id| signed(world, &copy.wallet.activity(id).unwrap()));
+            let parts = Vec::from_iter(parts);
+            world.base.forget_pending();
+            parts
+        };
+        let ours = sign(&mut world, &mut first);
+        // The second copy spends this in place of the first one's tokens.
+        world.pay(&second.wallet.receive(false).token_script, 546, 20_000);
+        wait(&mut world, &mut second, 1);
+        let theirs = sign(&mut world, &mut second);
+        assert_ne!(ours[0].input[0].previous_output, theirs[0].input[0].previous_output);
+
+        world.mine_only(ours.clone());
+        third.sync(&mut world);
+        let early = is_asked_early.then(|| third.place(&mut world, order.clone()));
+        fork(&mut world, &mut third, 1, theirs);
+        wait(&mut world, &mut third, FINAL_DEPTH);
+        let reply = early.unwrap_or_else(|| third.place(&mut world, order.clone()));
+        assert_tells_of_all(&world, &third, &reply, &payees);
+        fork(&mut world, &mut third, 2 + FINAL_DEPTH, ours);
+        assert_eq!(times_paid(&world, &payees), [1; 50]);
+        assert_tells_of_all(&world, &third, &reply, &payees);
     }
+}
+
+#[test]
+fn a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync() {
+    for answers in 0..8 {
+        let (mut world, mut payer) = exchange();
+        let payees = payees(&mut payer, 90, |_| true);
+        let (order, _) = previewed(&world, &mut payer, &payees);
+        let _ = payer.wallet.place(&world.shown().synced_for(answers), 0, &order);
+        payer.flush(&mut world);
+        payer.place(&mut world, order);
+        world.mine(1);
+        assert_eq!(times_paid(&world, &payees), [1; 90]);
+    }
+}
+
+#[test]
+fn a_bump_reaches_the_last_part_of_a_list_that_pays_the_wallet_itself() {
+    let (mut world, mut payer) = exchange();
+    let own = Payee { to: payer.wallet.receive(true).coin_address, amount: Units(120_000) };
+    let list = [vec![own], payees(&mut payer, 50, |_| true)].concat();
+    let batch = payer.place(&mut world, Action::SendMany(list)).batch;
+    let child = payer.place(&mut world, Action::Bump(batch[0]));
+    let last = payer.wallet.activity(batch[2]).unwrap();
+    assert!(world.ancestry(child.txid.unwrap()).contains(&last.txid.unwrap()));
 }
 
 #[test]

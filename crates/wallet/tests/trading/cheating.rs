@@ -143,7 +143,7 @@ fn inputs_with_no_tokens_or_too_few() {
     let (quoted, mut swap) = table.quote(Side::Buy);
     swap.input.iter_mut().find(|input| input.previous_output == tokens).unwrap().previous_output =
         coin;
-    swap.input.dedup();
+    swap.input.dedup_by_key(|input| input.previous_output);
     refused(table.accept(&quoted, swap), "would move no tokens");
 
     // The rogue forgets its half-made swap.

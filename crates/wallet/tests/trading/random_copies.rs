@@ -229,7 +229,7 @@ fn a_copy_that_saw_a_list_fail_gives_no_item_without_payees() {
 }
 
 #[test]
-fn a_copy_with_two_items_for_one_part_of_a_list_names_neither_until_one_is_final() {
+fn a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part() {
     use Move::*;
     let signed = [(PayMany, 2, 52), (PayMany, 0, 14), (Deposit, 0, 1)];
     let forked = [&signed[..], &[(Reorganise, 1, 152), (MineAny, 0, 1), (PayMany, 1, 1)]].concat();
@@ -237,8 +237,9 @@ fn a_copy_with_two_items_for_one_part_of_a_list_names_neither_until_one_is_final
     for moves in [forked_back, forked] {
         let mut desk = run(&moves);
         assert_eq!(times_paid(&desk.world, &desk.batch.1), [1; 60]);
-        let refusal = desk.pay_many(1, 2.0).unwrap_err();
-        assert!(refusal.to_string().contains("once they are final"), "{refusal}");
+        desk.pay_many(1, 2.0).unwrap();
+        let items = desk.copies[1].trader.items();
+        assert!(items.iter().all(|item| item.kind != Kind::Send || !item.payees.is_empty()));
         desk.world.mine(FINAL_DEPTH);
         desk.tend_and_check(1);
         desk.pay_many(1, 2.0).unwrap();

@@ -116,8 +116,9 @@ impl Trader {
 
     /// Its descriptors alone, on a machine that has seen no block.
     pub fn watched(&self, world: &mut World) -> Self {
-        let wallet =
-            Wallet::watch(world.network, &self.wallet.info().descriptors.join("\n")).unwrap();
+        let wallet = world.start(
+            Wallet::watch(world.network, &self.wallet.info().descriptors.join("\n")).unwrap(),
+        );
         let mut trader =
             Self { wallet, writes: Vec::new(), applied: world.base.tip().clone(), ..*self };
         trader.sync(world);
@@ -131,7 +132,7 @@ impl Trader {
 
     /// A backup made now, restored on a machine that will see only the blocks to come.
     pub fn backed_up(&self, world: &World) -> Self {
-        let wallet = Wallet::restore(world.network, &self.writes).unwrap();
+        let wallet = world.start(Wallet::restore(world.network, &self.writes).unwrap());
         let (writes, applied) = (self.writes.clone(), world.base.tip().clone());
         let mut copy = Self { wallet, writes, number: self.number, applied, first_block: 0 };
         copy.save();
@@ -140,7 +141,7 @@ impl Trader {
 
     /// A copy of its data folder, which nothing tells that it is one.
     pub fn copied(&self, world: &World) -> Self {
-        let wallet = Wallet::open(world.network, &self.writes).unwrap();
+        let wallet = world.start(Wallet::open(world.network, &self.writes).unwrap());
         Self {
             wallet,
             writes: self.writes.clone(),
@@ -173,7 +174,8 @@ impl Trader {
     pub fn with(world: &World, number: u8, origin: Origin) -> Self {
         let seed = Seed::from_entropy([number; 16]);
         let vault = Vault::seal(&seed, "", 0, [number; 24]).unwrap();
-        let wallet = Wallet::create(world.network, vault, Signer::new(&seed, 1), origin);
+        let wallet =
+            world.start(Wallet::create(world.network, vault, Signer::new(&seed, 1), origin));
         Self {
             wallet,
             writes: Vec::new(),
@@ -192,7 +194,7 @@ impl Trader {
     }
 
     pub fn restart_paused(&mut self, world: &World) {
-        self.wallet = Wallet::open(world.network, &self.writes).unwrap();
+        self.wallet = world.start(Wallet::open(world.network, &self.writes).unwrap());
     }
 
     pub fn save(&mut self) {

@@ -28,3 +28,14 @@ fn a_provider_can_not_change_what_an_unmined_payment_claims() {
     shop.sync(&mut world);
     assert_eq!(shop.wallet.unmined(txid, &answers).item, Some(shop.items()[0].id));
 }
+
+#[test]
+fn the_sale_of_an_offer_is_not_taken_for_a_new_payment() {
+    let (mut world, mut shop, mut buyer) = market();
+    let (id, offer) = shop.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    let txid = buyer.place(&mut world, kestrel_wallet::Action::Take(offer)).txid.unwrap();
+    world.mine(1);
+    shop.sync(&mut world);
+    assert_eq!(shop.wallet.unmined(txid, &[]).item, Some(id));
+}

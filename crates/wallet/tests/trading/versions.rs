@@ -1,10 +1,12 @@
-//! Higher fees that another copy of the wallet has signed.
+//! Which transactions are versions of an order: those that a copy of the wallet has signed for it.
 
-use kestrel_wallet::Action;
 use kestrel_wallet::api::{Holding, State};
+use kestrel_wallet::{Action, Order};
 
+use crate::cheat::{Cheat, build, output, prevout};
 use crate::preview_keys::with_key;
-use crate::steps::{deposit, fork, stranger, tend, wait};
+use crate::replacing::at;
+use crate::steps::{deposit, fork, signed, stranger, tend, wait};
 use crate::trader::{Trader, market, sell, send};
 
 #[test]
@@ -158,4 +160,101 @@ fn the_preview_of_a_cancellation_counts_the_fee_of_an_opening_that_a_fork_has_re
     let item = copy.wallet.activity(id).unwrap();
     assert_eq!((item.state, item.fee), (State::Cancelled, shown.total_fee));
     assert!(shown.total_fee > Some(shown.fee));
+}
+
+#[test]
+fn a_sellers_copy_of_a_purchase_is_no_version_of_it() {
+    let (mut world, mut buyer, mut seller) = market();
+    let (_, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    let item = buyer.place(&mut world, Action::Take(offer.clone()));
+    let cheat = Cheat::new(&seller);
+    let (coin, mut outputs) = (cheat.coin(&world), signed(&world, &item).output);
+    let held = prevout(&world, coin);
+    *outputs.last_mut().unwrap() = output(held.value.to_sat() - 50_000, &held.script_pubkey);
+    let copy = cheat.sign(&world, build(&[offer.outpoint, coin], outputs));
+    world.note_sent(copy.clone());
+    world.mine_only(vec![copy]);
+    buyer.audit(&mut world);
+    assert_eq!(buyer.state(item.id), State::Conflicted);
+}
+
+#[test]
+fn equal_payments_of_two_copies_are_two_orders_whichever_has_a_key() {
+    for (keys, rate) in [([true, false], 20.0), ([false, true], 20.0), ([false; 2], 2.0)] {
+        let (mut world, first, _) = market();
+        let mut copies = [first.copied(&world), first];
+        let ids = [0, 1].map(|nth| {
+            let mut order = at([2.0, rate][nth], send(&stranger(1).0, 9_000));
+            if keys[nth] {
+                order = with_key(&world, &mut copies[nth], order);
+            }
+            copies[nth].order(&mut world, order).unwrap().id
+        });
+        world.mine(1);
+        copies.iter_mut().for_each(|copy| copy.sync(&mut world));
+        let paid = copies.iter().zip(ids).filter(|(copy, id)| copy.state(*id) == State::Confirmed);
+        assert_eq!((paid.count(), world.payments_to(&stranger(1).1)), (1, 1), "{keys:?}");
+    }
+}
+
+#[test]
+fn two_orders_that_disk_images_place_under_one_bare_key_are_two_orders() {
+    for actions in [
+        [send(&stranger(1).0, 9_000), send(&stranger(2).0, 9_000)],
+        [send(&stranger(1).0, 9_000), send(&stranger(1).0, 900)],
+    ] {
+        let (mut world, mut loser, _) = market();
+        let (mut winner, [first, second]) = (loser.copied(&world), actions);
+        let keyed = |order| Order { key: Some("rent".into()), ..order };
+        let id = loser.place(&mut world, keyed(at(2.0, first))).id;
+        winner.place(&mut world, keyed(at(20.0, second)));
+        wait(&mut world, &mut loser, 1);
+        assert_eq!(loser.state(id), State::Conflicted);
+    }
+}
+
+#[test]
+fn offers_at_two_prices_under_one_bare_key_have_two_lots() {
+    let (mut world, seller, _) = market();
+    let lots = [1_000, 9_000].map(|price| {
+        let order = Order { key: Some("lot".into()), ..sell(250, price).into() };
+        seller.copied(&world).order(&mut world, order).unwrap().offer.unwrap().outpoint
+    });
+    assert_ne!(lots[0], lots[1]);
+}
+
+#[test]
+fn a_restored_wallets_sweep_keeps_its_item_if_a_fork_mines_its_other_version() {
+    let (mut world, mut payer, _) = market();
+    let first = payer.place(&mut world, Action::Send { to: stranger(1).0, amount: None });
+    let bumped = payer.place(&mut world, Action::Bump(first.id));
+    let [first, bumped] = [first, bumped].map(|item| signed(&world, &item));
+    world.mine_only(vec![first]);
+    let mut copy = payer.restored(&mut world, 0);
+    let id = copy.items()[0].id;
+    fork(&mut world, &mut copy, 1, vec![bumped]);
+    assert_eq!((copy.items()[0].id, copy.state(id)), (id, State::Confirmed));
+}
+
+#[test]
+fn no_part_of_a_previews_key_places_its_order_again() {
+    let (mut world, mut payer, _) = market();
+    let mut image = payer.copied(&world);
+    let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
+    let cut = |order: &Order, lost: usize| Order {
+        key: order.key.as_ref().map(|key| key[lost..].into()),
+        ..order.clone()
+    };
+    payer.place(&mut world, order.clone());
+    for lost in [8, 30, 90] {
+        assert_eq!(payer.order(&mut world, cut(&order, lost)).unwrap_err().code(), "bad_request");
+    }
+    assert_eq!(image.order(&mut world, cut(&order, 30)).unwrap_err().code(), "bad_request");
+
+    let order = with_key(&world, &mut payer, send(&stranger(2).0, 9_000));
+    payer.place(&mut world, cut(&order, 100));
+    assert_eq!(payer.order(&mut world, order).unwrap_err().code(), "key_unverifiable");
+    let hexadecimal = Some("02acdef9".repeat(8));
+    payer.place(&mut world, Order { key: hexadecimal, ..send(&stranger(3).0, 9_000).into() });
 }

@@ -22,7 +22,7 @@ fn watched_market() -> (World, Trader, Trader, Trader) {
 }
 
 impl Trader {
-    fn ask(&mut self, world: &World, order: impl Into<Order>) -> Result<Placement, Error> {
+    pub fn ask(&mut self, world: &World, order: impl Into<Order>) -> Result<Placement, Error> {
         let placement = self.wallet.place_or_prepare(&world.shown(), NOW, &order.into(), true);
         self.save();
         placement
@@ -36,7 +36,7 @@ impl Trader {
         unsigned
     }
 
-    fn sign(&self, world: &World, order: &UnsignedOrder) -> Vec<Psbt> {
+    pub fn sign(&self, world: &World, order: &UnsignedOrder) -> Vec<Psbt> {
         let (signer, mut psbts) = (Signer::new(&self.seed(), 1), psbts_of(order));
         psbts.iter_mut().for_each(|psbt| signer.sign_psbt(&world.network, psbt).unwrap());
         psbts
@@ -73,7 +73,7 @@ fn psbts_of(order: &UnsignedOrder) -> Vec<Psbt> {
 }
 
 /// What a signer could send by itself.
-fn finished(psbt: &Psbt) -> bitcoin::Transaction {
+pub fn finished(psbt: &Psbt) -> bitcoin::Transaction {
     let mut tx = psbt.unsigned_tx.clone();
     for (input, signed) in tx.input.iter_mut().zip(&psbt.inputs) {
         input.witness = bitcoin::Witness::p2tr_key_spend(&signed.tap_key_sig.unwrap());
@@ -451,9 +451,9 @@ fn two_equal_orders_are_not_both_acknowledged_by_one_payment() {
     let (mut world, mut watcher, _, mut other) = watched_market();
     let to = other.wallet.receive(true);
     let first = watcher.signed(&world, send(&to.coin_address, 5_000));
-    let second = watcher.ask(&world, send(&to.coin_address, 5_000));
-    assert_refused(second, "wrong_state", "unsigned order 1 has this very transaction");
+    let second = watcher.signed(&world, send(&to.coin_address, 5_000));
     watcher.submit(&mut world, &first).unwrap();
+    assert_refused(watcher.submit(&mut world, &second), "stale_psbt", "would now replace");
     watcher.place_outside(&mut world, send(&to.coin_address, 5_000));
     world.mine(1);
     assert_eq!(world.payments_to(&to.coin_script), 2);
@@ -505,4 +505,95 @@ fn a_bare_key_pays_once_if_a_fork_frees_the_coin_of_its_stale_psbt() {
         wait(&mut world, &mut watcher, 1);
         assert_eq!(world.payments_to(&to.coin_script), 1);
     }
+}
+
+#[test]
+fn the_key_of_a_discarded_order_stays_bound_to_its_terms_and_its_coin() {
+    let (mut world, mut watcher, _, mut other) = watched_market();
+    let [to, wrong] = [(); 2].map(|()| other.wallet.receive(true));
+    watcher.wallet.declare_only_copy(&world.shown()).unwrap();
+    let keyed = |key: &str, action: Action| Order { key: Some(key.into()), ..action.into() };
+    let rent = keyed("rent", send(&to.coin_address, 5_000));
+    let first = watcher.signed(&world, rent.clone()).remove(0);
+    watcher.prepare(&world, keyed("lot", sell(100, 1_000)));
+    (1..=2).for_each(|number| watcher.wallet.discard_unsigned(number).unwrap());
+    deposit(&mut world, &mut watcher, 50_000);
+    watcher.restart(&world);
+    watcher.sync(&mut world);
+    for order in [keyed("rent", send(&wrong.coin_address, 5_000)), keyed("lot", sell(100, 9_000))] {
+        assert_eq!(watcher.ask(&world, order), Err(Error::KeyReused));
+    }
+    let id = watcher.place_outside(&mut world, Order { fee_rate: Some(9.0), ..rent }).id;
+    world.mine_only(vec![finished(&first)]);
+    wait(&mut world, &mut watcher, 1);
+    assert_eq!((world.payments_to(&to.coin_script), watcher.state(id)), (1, State::Confirmed));
+}
+
+#[test]
+fn an_order_that_its_signer_has_sent_is_recorded_like_any_other() {
+    for gets_tokens in [(|_| false) as fn(u32) -> bool, |nth| nth == 0] {
+        let (mut world, mut watcher, ..) = watched_market();
+        watcher.wallet.declare_only_copy(&world.shown()).unwrap();
+        let payees = crate::batches::payees(&mut watcher, 2, gets_tokens);
+        let order = Order { key: Some("list".into()), ..Action::SendMany(payees.clone()).into() };
+        let psbts = watcher.signed(&world, order.clone());
+        world.send(finished(&psbts[0])).unwrap();
+        wait(&mut world, &mut watcher, 1);
+        let item = watcher.items().remove(0);
+        assert_eq!((&item.payees, watcher.wallet.info().other_copy), (&payees, None));
+        assert_eq!(watcher.wallet.unsigned_orders(&world.shown(), NOW).unwrap().orders, []);
+        assert_eq!(watcher.ask(&world, order), Ok(Outcome::Placed(item.clone()).into()));
+        assert_eq!(watcher.submit(&mut world, &psbts), Ok(item.clone()));
+
+        world.reorganise(1, Vec::new());
+        world.base.forget_pending();
+        watcher.sync(&mut world);
+        assert_eq!(watcher.submit(&mut world, &psbts).unwrap().id, item.id);
+        wait(&mut world, &mut watcher, 1);
+        assert_eq!(watcher.state(item.id), State::Confirmed);
+    }
+}
+
+#[test]
+fn a_waiting_order_is_previewed_as_it_is_and_held_to_what_was_agreed() {
+    let (world, mut watcher, _, mut other) = watched_market();
+    let payment =
+        crate::replacing::at(200.0, send(&other.wallet.receive(true).coin_address, 5_000));
+    let dear = crate::preview_keys::with_key(&world, &mut watcher, payment);
+    let cheap = Order { fee_rate: Some(2.0), ..dear.clone() };
+    let agreed = crate::orders::preview(&mut watcher, &world, cheap.clone()).unwrap().agreed;
+    let unsigned = watcher.prepare(&world, dear);
+    let shown = watcher.ask(&world, Order { dry_run: true, ..cheap.clone() }).unwrap();
+    let Placement::Done(shown) = shown else { panic!("a dry run has prepared it") };
+    assert!(matches!(*shown, Outcome::Preview(shown) if shown.fee == unsigned.fee));
+    let cheap = Order { agreed, ..cheap };
+    assert_refused(watcher.ask(&world, cheap.clone()), "changed", "the fee");
+    watcher.wallet.discard_unsigned(unsigned.unsigned).unwrap();
+    assert_eq!(Some(watcher.prepare(&world, cheap.clone()).fee), cheap.agreed.fee);
+}
+
+#[test]
+fn a_placed_orders_psbts_do_not_pass_for_those_of_an_order_that_waits_no_more() {
+    let (mut world, mut watcher, ..) = watched_market();
+    watcher.wallet.declare_only_copy(&world.shown()).unwrap();
+    let first = watcher.signed(&world, sell(1, 9_000));
+    watcher.prepare(&world, Order { key: Some("lot".into()), ..sell(2, 9_000).into() });
+    watcher.submit(&mut world, &first).unwrap();
+    watcher.wallet.discard_unsigned(2).unwrap();
+    for (named, key) in
+        [(Some(2), None), (Some(7), None), (None, Some("lot")), (Some(1), Some("lot"))]
+    {
+        assert_refused(watcher.wallet.identify(&first, named, key), "other_order", "has placed");
+    }
+    assert!(matches!(watcher.wallet.identify(&first, Some(1), None), Ok(Returned::Placed(_))));
+}
+
+#[test]
+fn an_offer_whose_end_has_passed_is_not_listed_though_its_signer_has_sent_the_opening() {
+    let (mut world, mut watcher, ..) = watched_market();
+    let psbts = watcher.signed(&world, timed_offer(30));
+    world.send(finished(&psbts[0])).unwrap();
+    wait(&mut world, &mut watcher, 1);
+    assert_refused(watcher.submit(&mut world, &psbts), "stale_psbt", "was to end");
+    assert_eq!(watcher.wallet.open_offers(), []);
 }

@@ -1,5 +1,6 @@
 //! A base chain whose every block a test chooses, with the token ledger after each.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -10,7 +11,7 @@ use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, View, apply};
 use kestrel_traffic::{Block, History, Load, Payment, Recipe};
 use kestrel_wallet::filter::Indexed;
 use kestrel_wallet::proofs::Proofs;
-use kestrel_wallet::{Ledger, Network};
+use kestrel_wallet::{Ledger, Network, Wallet};
 
 pub const MARK: u8 = 0x4b;
 pub const RING_KEYS: u32 = 50;
@@ -78,6 +79,51 @@ impl Ledger for Shown {
     }
 }
 
+impl Shown {
+    pub fn synced_for(self, answers: u32) -> Lapsing {
+        Lapsing(self, answers.into())
+    }
+}
+
+/// A node that says so many more times that it is synced, as one that falls asleep does.
+pub struct Lapsing(Shown, Cell<u32>);
+
+impl View for Lapsing {
+    fn entry(&self, outpoint: &OutPoint) -> Option<Entry> {
+        self.0.entry(outpoint)
+    }
+
+    fn merkle_root(&self, height: u32) -> Option<TxMerkleNode> {
+        self.0.merkle_root(height)
+    }
+
+    fn genesis_height(&self) -> u32 {
+        self.0.genesis_height()
+    }
+}
+
+impl Ledger for Lapsing {
+    fn block(&self) -> BlockId {
+        self.0.block()
+    }
+
+    fn is_synced(&self) -> bool {
+        self.1.replace(self.1.get().saturating_sub(1)) > 0
+    }
+
+    fn header(&self, height: u32) -> Option<Header> {
+        self.0.header(height)
+    }
+
+    fn recent_chain(&self) -> Option<&Chain> {
+        self.0.recent_chain()
+    }
+
+    fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)> {
+        self.0.entries_of(owner)
+    }
+}
+
 pub struct World {
     pub base: FullNode,
     pub network: Network,
@@ -96,6 +142,8 @@ pub struct World {
     time: u32,
     /// The seconds between blocks.
     spacing: u32,
+    /// How many wallets have been started.
+    runs: Cell<u64>,
 }
 
 impl World {
@@ -129,6 +177,7 @@ impl World {
             replaces: true,
             time: end_time,
             spacing,
+            runs: Cell::new(0),
         };
         while let Some(block) = world.builder.next_in_history() {
             world.apply(&block);
@@ -151,6 +200,12 @@ impl World {
         let transactions = bitcoin::consensus::deserialize::<bitcoin::Block>(&raw).unwrap().txdata;
         let applied = Applied { chain, ledger, bundle, delta, indexed, transactions };
         self.blocks.insert(applied.chain.hash(), applied.into());
+    }
+
+    /// Gives a wallet a run of its own, as its node would.
+    pub fn start(&self, mut wallet: Wallet) -> Wallet {
+        wallet.set_run(self.runs.replace(self.runs.get() + 1).to_le_bytes());
+        wallet
     }
 
     pub fn shown(&self) -> Shown {
