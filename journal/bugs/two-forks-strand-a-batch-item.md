@@ -1,7 +1,7 @@
 # two-forks-strand-a-batch-item: after two forks, a third copy's item called paid payees unpaid
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/random_copies.rs::a_copy_with_two_items_for_one_part_of_a_list_names_neither_until_one_is_final`
+- **Test:** `crates/wallet/tests/trading/random_copies.rs::a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part`
 - **Found by:** the random test of lists, with seed 71, after 1,316 good cases
 
 Two copies sign one list of two parts with one key, at different fee rates. Call their chains A and B. This is the trace of a third copy.
@@ -16,7 +16,7 @@ Two copies sign one list of two parts with one key, at different fee rates. Call
 A2 and B2 have no input in common, and a copy links such versions only once it has saved the batch. This copy saw both before that.
 
 A repeat now saves no batch while a fork could bring back a version that lies outside its items. It replies `partly_placed`, says that all the payees are in the wallet's items, and gives the batch once the fork's winner is final.
-The cost is a wait of about six blocks, in a copy that has seen both chains mined. A fork that undoes a final block can still strand the item.
+The cost is a wait of about six blocks, in a copy that has seen both chains mined. The fix of [deep-fork-strands-lists-item](deep-fork-strands-lists-item.md) has since removed that wait for new lists.
 
 | Option | Why not |
 |---|---|
