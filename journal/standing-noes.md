@@ -44,3 +44,13 @@ Nothing changes for a block that most of the roster sign within 3 s, but for one
 | A minority dissents, and dies | 45 s | Until two more blocks lie on that one |
 | As many providers as the node can reach say no, and die | 45 s | Until one of them is heard, the roster drops them, or the branch leads by 102 |
 | A start with half down and a no standing, where a needed backer takes 2.5 s to dial | 10 to 20 s | Between 2 minutes and 200 s, while the node learns that time |
+
+## The check
+
+All figures are from builds of the dev profile, at the commit that added these rules.
+
+| Check | Result |
+|---|---|
+| 50,000 fresh drawn runs of splits, sleeps and restarts (`SPLIT_SEEDS` from 1,000,000 and 2,000,000). Honest providers answer at once, and no split leaves more backers than them | None showed an invalid block, and all then followed the valid chain |
+| 9,300 fresh runs of `lab faults`, in all families | No wrong answer. One node [stayed unsynced](bugs/dead-providers-no-holds-node.md) |
+| `providers-vanish` with 300 modelled nodes, one run each | The p99 waits are as before: 1.53 s with all providers, and 10.26 s without most |

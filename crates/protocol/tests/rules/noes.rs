@@ -148,3 +148,13 @@ fn liars_that_are_heard_only_to_renew_their_noes_are_barred() {
         assert_eq!(bench.shows(), Ok("b161"), "signed: {is_signed}");
     }
 }
+
+/// `a9` is valid here. `no_silence_sleep_or_restart_ends_a_no` gives the node the same bytes.
+#[test]
+#[should_panic(expected = "open bug dead-providers-no-holds-node")]
+fn one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died() {
+    let mut bench = alone_with_the_backer(1, false);
+    bench.reach(0..1, "a9");
+    bench.wait(300);
+    assert_eq!(bench.shows(), Ok("a9"), "open bug dead-providers-no-holds-node");
+}

@@ -1,0 +1,12 @@
+# dead-providers-no-holds-node: providers that say no and then die keep a node unsynced for up to 102 blocks
+
+- **State:** open
+- **Test:** `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died`
+- **Found by:** a model, with `kestrel lab faults --family homes --seed 7300002`, which 0.5.0 passes
+
+One of three providers lacked a valid block, and fell silent. So did a second. The node then had one yes against one no, and stayed unsynced beside its honest provider.
+It needs as many standing noes as there are backers in reach, so half of the roster or more must be gone or against the block.
+
+**Cause.** [A no stands](../standing-noes.md) through silence. The node has the same bytes when the block is invalid, and a split hides the provider that lacked it.
+
+**A possible fix,** not tried: let a statement that merely lacks a block count only below a lead of 3. A backer with three invalid blocks and a split would then get them shown, so the node refuses instead.
