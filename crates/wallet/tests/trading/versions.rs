@@ -3,7 +3,7 @@
 use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::{Action, Order};
 
-use crate::cheat::{Cheat, build, output, prevout};
+use crate::cheat::{Cheat, build, payload};
 use crate::preview_keys::with_key;
 use crate::replacing::at;
 use crate::steps::{deposit, fork, signed, stranger, tend, wait};
@@ -170,8 +170,8 @@ fn a_sellers_copy_of_a_purchase_is_no_version_of_it() {
     let item = buyer.place(&mut world, Action::Take(offer.clone()));
     let cheat = Cheat::new(&seller);
     let (coin, mut outputs) = (cheat.coin(&world), signed(&world, &item).output);
-    let held = prevout(&world, coin);
-    *outputs.last_mut().unwrap() = output(held.value.to_sat() - 50_000, &held.script_pubkey);
+    outputs.truncate(2);
+    outputs.push(payload(&[(1, 100)], 0));
     let copy = cheat.sign(&world, build(&[offer.outpoint, coin], outputs));
     world.note_sent(copy.clone());
     world.mine_only(vec![copy]);
