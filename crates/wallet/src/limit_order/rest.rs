@@ -6,7 +6,6 @@ use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
 use super::Mandate;
-use crate::api::Units;
 use crate::coins::{Coins, Funds, Spendable};
 use crate::draft::{Fee, INPUT_VBYTES};
 use crate::graph::spends;
@@ -25,11 +24,14 @@ const QUOTE_WARNING: &str = "Others can take any part of the rest at your limit,
     without asking again. It is paused while the node is off or the wallet is locked, and after a \
     restart until you resume it.";
 
+const STAKE_WARNING: &str = " Your coin came in a transaction that is too large to prove in a listing. \
+    So your node first makes a small payment to you, and lists the rest once that is mined.";
+
 /// What it takes to leave some of an order in the book.
 #[derive(Clone, Debug, Default)]
 pub struct RestCost {
     pub lots: u32,
-    /// An estimate for the lots' openings.
+    /// An estimate for the lots' openings, or for the payment that lets a quote be listed.
     pub fee: u64,
     /// The most that openings and endings can cost, if none of the order trades at once.
     pub most_fee: u64,
@@ -45,11 +47,10 @@ impl Mandate {
         (0..count).map(|nth| self.terms.part(size(nth))).collect()
     }
 
-    /// Its fills all spend one coin, so splitting the stock would gain nothing.
-    fn posting(&self, time: u64, tokens: Tokens) -> Posting {
+    fn posting(&self, time: u64, tokens: Tokens, fee_budget: u64) -> Posting {
         let seconds = self.ends.unwrap_or(0).saturating_sub(time).try_into().unwrap_or(u32::MAX);
         let posting = Posting::new(self.terms.part(tokens), Tokens(1), seconds);
-        Posting { fee_budget: Some(Units(0)), ..posting }
+        Posting { fee_budget: Some(fee_budget.into()), ..posting }
     }
 }
 
@@ -71,7 +72,7 @@ impl Wallet {
             let dust = self.network.dust;
             return Err(Error::BadAmount(format!("an order is for at least {dust} base units")));
         }
-        let posting = mandate.posting(time, mandate.terms.tokens);
+        let posting = mandate.posting(time, mandate.terms.tokens, self.fee_for_stake());
         match mandate.lots {
             Some(_) => self.check_funds(ledger, mandate.terms),
             None => self.preview_quote(ledger, time, &posting).map(drop),
@@ -92,7 +93,10 @@ impl Wallet {
         proceeds: u64,
     ) -> Result<RestCost, Error> {
         let Some(most_lots) = mandate.lots else {
-            return Ok(RestCost { warning: QUOTE_WARNING.into(), ..RestCost::default() });
+            let most_fee = self.fee_for_stake();
+            let fee = if tokens > Tokens::ZERO { most_fee } else { 0 };
+            let warning = [QUOTE_WARNING, if fee > 0 { STAKE_WARNING } else { "" }].concat();
+            return Ok(RestCost { lots: 0, fee, most_fee, warning });
         };
         let (rate, funds) = (self.fee_rate(mandate.fee_rate)?, Coins::of(self).for_trade());
         let lots = mandate.lots_for(tokens);
@@ -157,6 +161,13 @@ impl Wallet {
         Ok(fees)
     }
 
+    /// All that a live rest may cost: a payment that gives the wallet an output to list it against, if it
+    /// has none. Its fills all spend one coin, so splitting the stock would gain nothing.
+    fn fee_for_stake(&self) -> u64 {
+        let plan = self.stake(None).is_none().then(|| self.plan_stake(u64::MAX));
+        plan.flatten().map_or(0, |plan| plan.funded.fee)
+    }
+
     fn fee_to_end_lot(&self, mandate: &Mandate) -> u64 {
         mandate.ends.map_or(0, |_| self.ending_fee())
     }
@@ -178,7 +189,9 @@ impl Wallet {
                 None => (self.best_root(stock.iter().map(|output| output.outpoint)))
                     .ok_or(Error::OrderHeld("all that it could trade waits for a block"))?,
             };
-            let quote = self.quote(ledger, time, &mandate.posting(time, tokens))?;
+            let fee = self.fee_for_stake();
+            self.fee_limit(ties, mandate).check(fee)?;
+            let quote = self.quote(ledger, time, &mandate.posting(time, tokens, fee))?;
             ties.order = Some(self.add_part(ties.order, mandate, root, quote)?);
             return Ok(());
         }
@@ -197,9 +210,13 @@ impl Wallet {
         Ok(())
     }
 
-    fn plan_lot(&self, ties: &Ties, mandate: &Mandate, lot: Terms) -> Result<Plan, Error> {
+    fn fee_limit(&self, ties: &Ties, mandate: &Mandate) -> FeeLimit {
         let most = ties.order.map_or(mandate.max_fee, |order| self.fees_left(order));
-        let fees = FeeLimit { rate: mandate.fee_rate, most };
+        FeeLimit { rate: mandate.fee_rate, most }
+    }
+
+    fn plan_lot(&self, ties: &Ties, mandate: &Mandate, lot: Terms) -> Result<Plan, Error> {
+        let fees = self.fee_limit(ties, mandate);
         let fee = self.tied_fee(ties, fees)?;
         let funds = Coins::of(self).for_trade();
         let mut plan = self.plan_sell((lot.tokens.0, lot.price), mandate.ends, funds, fee)?;

@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
 
 use super::Mandate;
-use crate::activity::{Activity, is_on_offer};
+use crate::activity::{Activity, Role, is_on_offer};
 use crate::api::{LimitOrder, State, Units};
 use crate::limits::WORKING_SECONDS;
 use crate::pending::ancestry;
@@ -46,8 +46,23 @@ impl Wallet {
 
     fn unplaced_tokens(&self, order: u64) -> Option<Tokens> {
         let saved = self.limit_orders.get(order).ok().filter(|_| self.is_working(order))?;
-        let tokens = self.left_beyond(order, self.quotes_of(order));
+        let left = self.left_beyond(order, self.quotes_of(order));
+        let tokens = Tokens(left.0.saturating_sub(self.traded_only_on_old_chain(order)));
         self.is_tradable(&saved.mandate, tokens).then_some(tokens)
+    }
+
+    /// The line follows a fork at once, while the history may [stay on the old chain](crate::horizon).
+    /// These tokens then read as traded, though the line has them back.
+    fn traded_only_on_old_chain(&self, order: u64) -> u64 {
+        let is_on_line = |&(txid, role): &(Txid, Role)| {
+            role != Role::Cancel && !self.graph.txs[&txid].dead && self.is_mined_or_leading(txid)
+        };
+        let undone = self.parts(order).filter(|(_, part)| {
+            matches!(self.old_outcome(part), Some((State::Confirmed | State::Final, _)))
+                && !part.txs.iter().any(is_on_line)
+        });
+        let tokens = undone.filter_map(|(id, _)| self.activity(id).ok()?.tokens);
+        tokens.map(|tokens| tokens.0.unsigned_abs() as u64).sum()
     }
 
     pub fn unplaced(&self, order: u64) -> Option<Unplaced> {
@@ -82,6 +97,7 @@ impl Wallet {
             _ if self.postings.bound_quotes.contains(&id) && self.has_ended(id) => {
                 Some(State::Cancelling)
             }
+            _ if part.is_restock => None,
             state if is_on_offer(state) && !part.offers.is_empty() => Some(State::Negotiating),
             State::Signed => Some(State::Pending),
             state => Some(state),
@@ -171,6 +187,12 @@ impl Wallet {
     fn why_unlisted(&self, id: u64) -> Option<String> {
         let part = self.activities.get(id).ok().filter(|it| it.state.is_some_and(is_on_offer))?;
         let (lot, _) = self.listing(part).filter(|(lot, _)| self.is_mined_or_leading(lot.txid))?;
+        if part.has_ended {
+            return Some(format!(
+                "a reorganisation has brought back the lot in item {id}, which had ended and is not \
+                 listed again; cancel the order, and order its rest anew"
+            ));
+        }
         let unmined = ancestry(&self.graph, [lot.txid]);
         let refusal = unmined.into_iter().find_map(|txid| self.verdicts.refusal(txid))?;
         Some(format!(

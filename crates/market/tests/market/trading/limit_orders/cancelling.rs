@@ -147,7 +147,7 @@ impl Floor {
         self.results.pop().unwrap().unwrap().order.unwrap().id
     }
 
-    fn mempool(&self) -> Vec<Transaction> {
+    pub(super) fn mempool(&self) -> Vec<Transaction> {
         let is_pending = |tx: &&Transaction| self.world.base.pending(&tx.compute_txid()).is_some();
         self.world.sent.iter().filter(is_pending).cloned().collect()
     }

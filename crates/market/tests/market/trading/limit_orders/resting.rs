@@ -1,5 +1,7 @@
 //! What a limit order's preview and its item say of its rest is what the book gets.
 
+use kestrel_wallet::api::Payee;
+
 use super::cancelling::{floor_with_coins, lots};
 use super::*;
 
@@ -63,4 +65,85 @@ fn lots_that_providers_refuse_do_not_read_as_listed() {
     assert!(floor.own_order().paused.unwrap().contains("min relay fee not met"));
     floor.mine();
     assert_eq!((floor.progress().1, floor.own_order().paused), ([0, 400, 0], None));
+}
+
+#[test]
+fn an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+    floor.nodes[RIVAL].trader.place(&mut floor.world, Action::Take(offers[0].clone()));
+    let rival = floor.world.sent.last().unwrap().clone();
+    floor.world.base.forget_pending();
+    floor.place_order(TAKER, Side::Buy, limit_order(100, 8_000)).unwrap();
+    let id = floor.own_order().id;
+    floor.world.mine(30);
+    floor.settle();
+    floor.world.reorganise(30, vec![rival]);
+    floor.nodes[TAKER].trader.skip(&floor.world);
+    floor.nodes[TAKER].trader.wallet.follow(&floor.world.shown());
+    let Activity { state, order, .. } = floor.nodes[TAKER].trader.wallet.activity(id).unwrap();
+    let figures = order.map(|order| [order.traded.0, order.resting.0, order.unplaced.0]);
+    assert_eq!((state, figures), (State::Final, Some([100, 0, 0])));
+    floor.settle();
+    floor.run(seconds(20.0));
+    assert_eq!(floor.progress(), (State::Negotiating, [0, 100, 0]));
+}
+
+#[test]
+fn coin_from_a_batch_that_is_too_large_to_prove_can_place_a_limit_purchase() {
+    for (limit, traded) in [(10_000, 100), (9_000, 0)] {
+        let (mut floor, _) = floor_with(&[]);
+        let mut buyer = Trader::new(&mut floor.world, 9);
+        let payee = |to, amount| Payee { to, amount: Units(amount) };
+        let banker = &mut floor.nodes[RIVAL].trader;
+        let mut payees = vec![payee(banker.wallet.receive(false).coin_address, 330); 220];
+        payees.push(payee(buyer.wallet.receive(false).coin_address, 300_000));
+        banker.place(&mut floor.world, Action::SendMany(payees));
+        floor.nodes[TAKER].trader = buyer;
+        floor.mine();
+        let dry_run = Order { dry_run: true, ..limit_order(100, limit) };
+        let Traded { max_fee, rest, .. } = *floor.place_order(TAKER, Side::Buy, dry_run).unwrap();
+        floor.place_order(TAKER, Side::Buy, Order { max_fee, ..limit_order(100, limit) }).unwrap();
+        floor.mine();
+        floor.run(seconds(20.0));
+        assert_eq!(floor.progress().1, [traded, 100 - traded, 0]);
+        if traded == 0 {
+            assert_eq!(floor.rival_trades(Side::Sell, 100, limit), 100);
+            assert_eq!(floor.own_order().order.unwrap().fee, Some(rest.unwrap().fee));
+        }
+    }
+}
+
+/// An order has made up for a swap that its maker replaced, and a fork then mines the swap and the first lots.
+fn floor_with_revived_lots() -> Floor {
+    let mut floor = floor_with_bid();
+    floor.place_order(TAKER, Side::Sell, limit_order(500, 450_000)).unwrap();
+    let (first, maker) = (floor.mempool(), &mut floor.nodes[MAKER].trader);
+    let back_out = Action::Cancel(maker.items()[0].id).into();
+    maker.place(&mut floor.world, kestrel_wallet::Order { fee_rate: Some(200.0), ..back_out });
+    floor.mine();
+    floor.run(seconds(20.0));
+    floor.world.reorganise(1, first);
+    floor.settle();
+    floor.run(seconds(20.0));
+    floor.mine();
+    floor
+}
+
+#[test]
+fn lots_that_a_fork_has_brought_back_do_not_read_as_listed() {
+    let mut floor = floor_with_revived_lots();
+    assert_eq!(floor.nodes[TAKER].trader.wallet.open_offers(), []);
+    assert_eq!(floor.progress(), (State::Negotiating, [100, 0, 400]));
+    assert!(floor.own_order().paused.unwrap().contains("reorganisation"));
+    floor.cancel_order();
+    floor.mine();
+    assert_eq!(floor.progress(), (State::Confirmed, [100, 0, 0]));
+}
+
+#[test]
+#[should_panic(expected = "the rest is not listed")]
+fn an_order_makes_up_for_lots_that_a_fork_has_brought_back() {
+    let offers = floor_with_revived_lots().nodes[TAKER].trader.wallet.open_offers();
+    let listed = offers.iter().map(|offer| offer.tokens.0).sum::<u64>();
+    assert_eq!(listed, 400, "the rest is not listed");
 }
