@@ -7,7 +7,7 @@ use bitcoin::Txid;
 use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Advice, Block, State, Units};
-use kestrel_wallet::{Asset, Error, Ledger, Posting, Terms};
+use kestrel_wallet::{Asset, Error, Ledger, Posting, Terms, Wallet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -276,7 +276,11 @@ impl Fill {
     }
 
     /// Refuses a swap whose tokens are unknown, since any figure might lead to ordering the rest again.
-    pub fn made(item: Activity, fill: Option<&crate::Fill>) -> Result<Self, kestrel_wallet::Error> {
+    pub fn made(
+        wallet: &Wallet,
+        item: Activity,
+        fill: Option<&crate::Fill>,
+    ) -> Result<Self, kestrel_wallet::Error> {
         let size = |leg: Option<Units>| leg.map(|leg| Units(leg.0.abs()));
         let unknown = || kestrel_wallet::Error::KeyUsedElsewhere(format!("item {}", item.id));
         Ok(Self {
@@ -285,7 +289,7 @@ impl Fill {
             tokens: size(item.tokens).ok_or_else(unknown)?,
             // An item's coin includes a fee that is unknown.
             price: size(item.fee.and(item.coin)),
-            fee: size(item.fee),
+            fee: size(wallet.fee_if_mined(&item)),
             item: Some(item),
         })
     }

@@ -245,9 +245,13 @@ impl Book {
         let slots = slots(bytes).ok_or(Flaw::Forged)?;
         if let Some(held) = self.held.get_mut(&outpoint) {
             held.is_own |= is_own;
-            if held.dormant_since.is_none()
-                && (held.listing.rank(), held.id) >= (listing.rank(), id)
-            {
+            let is_outranked = match (held.dormant_since, &held.listing) {
+                (None, _) => (held.listing.rank(), held.id) >= (listing.rank(), id),
+                // Anyone can give an old sheet another proof, which its signature does not cover.
+                (Some(_), Listing::Sheet(_)) => held.listing.rank() > listing.rank(),
+                (Some(_), _) => false,
+            };
+            if is_outranked {
                 return Ok(false);
             }
         }

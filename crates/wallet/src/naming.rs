@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::coins::{Coins, Spendable};
 use crate::limits::REMEMBERED_PREVIEWS;
-use crate::{Error, Wallet};
+use crate::{Error, Side, Wallet};
 
 /// The coins that the latest previews have named, oldest first. They are not saved, and not held.
 #[derive(Clone, Default)]
@@ -66,6 +66,19 @@ impl Wallet {
         let mut named = Vec::from_iter(named);
         named.sort_unstable();
         named.into_iter().rev().take(REMEMBERED_PREVIEWS).map(|(.., coin)| coin).collect()
+    }
+
+    /// The first of those that a limit order on `side` can spend. Its key names no coin, so its line begins there.
+    pub fn coin_of_ended_order(&self, side: Side, subject: &impl Serialize) -> Option<OutPoint> {
+        let suits = |coin: &OutPoint| {
+            self.can_swap(coin) && (side == Side::Sell || self.is_base_coin(coin))
+        };
+        self.coins_of_ended_orders(subject).into_iter().find(suits)
+    }
+
+    pub(crate) fn can_swap(&self, coin: &OutPoint) -> bool {
+        let funds = Coins::of(self).for_swap();
+        funds.coin.iter().chain(&funds.tokens).any(|output| output.outpoint == *coin)
     }
 
     /// A coin to take the place of one that another preview has named, so that both orders can be placed.

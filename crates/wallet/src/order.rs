@@ -209,11 +209,11 @@ impl Wallet {
                 "this order is already placed, as item {id}, and the wallet does not know all of its figures"
             )));
         }
-        let warning =
-            format!("This order is already placed, as item {id}. Nothing more will be signed.");
+        let mut advice = Advice::default();
+        advice.warn_of_repeat(&[id]);
         Ok(Outcome::Preview(Preview {
             fee_rate: self.fee_rate(order.fee_rate)? as f64 / 1000.0,
-            advice: Advice::new(None, vec![warning]),
+            advice,
             key: Some(self.preview_key(order.key.as_deref(), None, &())),
             ..self.figures_of(ledger, id)?
         }))
@@ -228,11 +228,11 @@ impl Wallet {
     /// The tokens, coin and fee of an item and of the rest of its batch.
     fn sums_of(&self, first: &Activity) -> [Option<Units>; 3] {
         let rest = Vec::from_iter(first.batch.iter().skip(1).flat_map(|&id| self.activity(id)));
-        let sum = |figure: fn(&Activity) -> Option<Units>| {
+        let sum = |figure: &dyn Fn(&Activity) -> Option<Units>| {
             let figures = rest.iter().chain([first]).map(|item| Some(figure(item)?.0));
             figures.sum::<Option<_>>().map(Units)
         };
-        [sum(|item| item.tokens), sum(|item| item.coin), sum(|item| item.fee)]
+        [sum(&|item| item.tokens), sum(&|item| item.coin), sum(&|item| self.fee_if_mined(item))]
     }
 
     /// As [`Wallet::place`], for a caller that recalls and remembers `key` itself. It ignores the order's own.

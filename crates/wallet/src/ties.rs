@@ -8,7 +8,7 @@ use bitcoin::{OutPoint, Transaction, TxOut, Txid};
 use kestrel_messages::Cause;
 
 use crate::activity::Role;
-use crate::api::{Kind, State};
+use crate::api::{Activity, Kind, State, Units};
 use crate::coins::{Coins, Spendable};
 use crate::draft::Fee;
 use crate::graph::{Known, spends};
@@ -27,6 +27,8 @@ pub struct Ties {
     pub follows: Option<Txid>,
     /// The limit order whose line it must continue. That takes the place of `follows`.
     pub order: Option<u64>,
+    /// The coin at which a new limit order's line begins, if that is still free.
+    pub root: Option<OutPoint>,
 }
 
 /// How the newest version of a taker's swap has fared.
@@ -54,6 +56,15 @@ impl Wallet {
             (_, None) if self.verdicts.is_accepted(txid) => Fate::Won,
             (_, None) => Fate::Awaited,
         })
+    }
+
+    /// The fee that goes with an item's legs. The item itself has only the fees that are paid or expected,
+    /// but a deal that providers refuse can still be mined.
+    pub fn fee_if_mined(&self, item: &Activity) -> Option<Units> {
+        let is_open = matches!(item.state, State::Signed | State::Pending | State::Reorged);
+        let is_refused = is_open && item.fee == Some(Units(0));
+        let signed = || Some(self.newest_version(item.id).ok()?.1.made.as_ref()?.fee.into());
+        is_refused.then(signed).flatten().or(item.fee)
     }
 
     /// Names all the items whose swaps an order at work would replace if they lost.
@@ -147,6 +158,7 @@ impl Wallet {
                 Some(self.line_coin(order)?)
             }
             (_, Some(txid)) => Some(self.change_of(txid)?),
+            (None, _) if ties.replaces.is_none() => ties.root.filter(|root| self.can_swap(root)),
             (coin, _) => coin,
         };
         Ok(Fee { key_coin, ..Fee::at(self.fee_rate(fees.rate)?) })

@@ -3,8 +3,8 @@
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Message, schnorr};
 use bitcoin::{OutPoint, Script, TxOut, Txid, XOnlyPublicKey};
-use kestrel_chain::BlockId;
-use kestrel_ledger::{Entry, Owner, SpendProof, Tokens};
+use kestrel_chain::{BlockId, Tx};
+use kestrel_ledger::{Entry, Owner, Payload, SpendProof, Tokens};
 use serde::{Deserialize, Serialize};
 
 use crate::coins::Coins;
@@ -40,7 +40,7 @@ impl Voucher {
         let parent = proof.verify(ledger.merkle_root(proof.height)?)?;
         let (_, script) = parent.outputs().nth(self.outpoint.vout as usize)?;
         let owner = Owner::from_script(script).filter(|_| parent.txid() == self.outpoint.txid)?;
-        Some(Entry::new(Tokens::ZERO, owner))
+        shows_base_coin(proof, self.outpoint).then(|| Entry::new(Tokens::ZERO, owner))
     }
 
     /// Whether `owner`, whom its entry names, signed `message`.
@@ -138,11 +138,25 @@ impl Wallet {
         let is_short =
             |proof: &SpendProof| crate::query::encode(proof).len() <= MAX_STAKE_PROOF_BYTES;
         if let Some(outpoint) = self.graph.txs[&txid].outpoints(txid).find(is_coin)
-            && let Some(proof) = prove().filter(is_short)
+            && let Some(proof) = prove().filter(|it| is_short(it) && shows_base_coin(it, outpoint))
         {
             self.record(Record::Proven { block, outpoint, proof });
         }
     }
+}
+
+/// Whether the transaction in a proof gives `output` no tokens. A voucher's signature does not cover its
+/// proof, so anyone could otherwise add one, and make a spent entry stand again as base coin.
+pub(crate) fn shows_base_coin(proof: &SpendProof, output: OutPoint) -> bool {
+    let names = |amounts: &[(u32, Tokens)]| amounts.iter().any(|(vout, _)| *vout == output.vout);
+    let gives_tokens = |(payload, _)| match payload {
+        Payload::Issue { amounts } => names(&amounts),
+        Payload::Transfer { amounts, remainder } => names(&amounts) || remainder == output.vout,
+        Payload::Recovery { vout, .. } => vout == output.vout,
+    };
+    Tx::parse(&proof.spender).is_some_and(|parent| {
+        !parent.outputs().filter_map(|(_, script)| Payload::from_script(script)).any(gives_tokens)
+    })
 }
 
 fn verify(script: &Script, signature: &[[u8; 32]; 2], digest: &Message) -> bool {

@@ -350,7 +350,10 @@ impl Wallet {
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,
             Record::Proven { block, outpoint, proof } => {
-                self.graph.keep_coin_proof(block, outpoint, proof)
+                // Release 0.5.0 also kept the proof of tokens that were sent to a coin address.
+                if crate::voucher::shows_base_coin(&proof, outpoint) {
+                    self.graph.keep_coin_proof(block, outpoint, proof)
+                }
             }
             Record::Answered { txid, refusal } => self.verdicts.load(txid, refusal),
             Record::SignedAhead { id, cancellation } => {

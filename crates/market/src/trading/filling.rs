@@ -460,7 +460,7 @@ impl Filling {
             false => ticket.remember(turn.wallet, self.done.fills.len(), id),
         }
         self.races.note_signed(turn.wallet.newest_swap(id)?);
-        self.done.fills.push(api::Fill::made(turn.wallet.activity(id)?, Some(fill))?);
+        self.done.fills.push(api::Fill::made(turn.wallet, turn.wallet.activity(id)?, Some(fill))?);
         Ok(())
     }
 
@@ -468,7 +468,7 @@ impl Filling {
     fn refresh(&mut self, turn: &Turn) {
         for fill in &mut self.done.fills {
             let item = fill.item.as_ref().and_then(|item| turn.wallet.activity(item.id).ok());
-            if let Some(now) = item.and_then(|item| api::Fill::made(item, None).ok()) {
+            if let Some(now) = item.and_then(|item| api::Fill::made(turn.wallet, item, None).ok()) {
                 *fill = api::Fill { row: fill.row.take(), kind: fill.kind, ..now };
             }
         }

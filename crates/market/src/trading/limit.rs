@@ -44,7 +44,7 @@ pub(super) fn recall(
     let parts = item.iter().flat_map(|item| &item.order).flat_map(|order| &order.parts);
     let parts = parts.filter_map(|&part| wallet.activity(part).ok());
     let swaps = parts.filter(|it| it.offer.is_none() && it.quote.is_none() && it.expires.is_none());
-    let fills = swaps.map(|swap| Fill::made(swap, None)).collect::<Result<_, _>>()?;
+    let fills = swaps.map(|swap| Fill::made(wallet, swap, None)).collect::<Result<_, _>>()?;
     Ok((item, fills))
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
+use bitcoin::OutPoint;
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{Activity, Units};
 use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Ties, Wallet};
@@ -47,13 +48,15 @@ pub(super) struct Ticket {
     pub key: Option<String>,
     /// Set for a limit order, from its first turn on.
     pub mandate: Option<Mandate>,
+    /// The coin of a failed order, which a new limit order spends so that the two are never both mined.
+    pub root: Option<OutPoint>,
     /// The saved limit order that this goes on with. No client waits for the result.
     pub resumes: Option<u64>,
 }
 
 impl Ticket {
     pub fn ties(&self) -> Ties {
-        Ties { key: self.key.clone(), order: self.resumes, ..Ties::default() }
+        Ties { key: self.key.clone(), order: self.resumes, root: self.root, ..Ties::default() }
     }
 
     /// Each fill is saved with a key of its own, in the same write as its signature.
@@ -100,7 +103,7 @@ impl Ticket {
             .filter(|_| is_repeat)
             .filter_map(|fill| wallet.item_under(&self.key_of(fill)?));
         let ids = BTreeSet::from_iter(own.chain(elsewhere));
-        let fills = ids.into_iter().map(|id| api::Fill::made(wallet.activity(id)?, None));
+        let fills = ids.into_iter().map(|id| api::Fill::made(wallet, wallet.activity(id)?, None));
         Ok((fills.collect::<Result<_, Error>>()?, notes))
     }
 }
@@ -200,7 +203,7 @@ struct Entry {
 
 impl Orders {
     pub fn add(&mut self, side: Side, order: api::Order, key: Option<String>) -> u64 {
-        self.start(Ticket { side, order, key, mandate: None, resumes: None })
+        self.start(Ticket { side, order, key, mandate: None, root: None, resumes: None })
     }
 
     fn start(&mut self, ticket: Ticket) -> u64 {
@@ -276,6 +279,8 @@ impl Entry {
                 }
                 if let Some(rest) = ticket.order.rest {
                     ticket.mandate = Some(limit::admit(turn, ticket, rest, max_fee)?);
+                    let root = turn.wallet.coin_of_ended_order(ticket.side, &ticket.subject());
+                    ticket.root = root;
                 }
                 self.filling.insert(Filling::new(turn, ticket, done, max_fee)?)
             }

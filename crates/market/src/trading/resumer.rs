@@ -68,6 +68,7 @@ impl Resumer {
             order,
             key: None,
             mandate: Some(mandate),
+            root: None,
             resumes: Some(id),
         })
     }

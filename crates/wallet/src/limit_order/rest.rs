@@ -186,6 +186,7 @@ impl Wallet {
             let stock = Coins::of(self).for_swap().of_side(mandate.terms.side);
             let root = match ties.order {
                 Some(order) => self.line_coin(order)?,
+                None if let Some(root) = ties.root.filter(|root| self.can_swap(root)) => root,
                 None => (self.best_root(stock.iter().map(|output| output.outpoint)))
                     .ok_or(Error::OrderHeld("all that it could trade waits for a block"))?,
             };

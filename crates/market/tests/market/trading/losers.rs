@@ -468,3 +468,16 @@ fn a_loser_takes_the_next_row_after_a_restart() {
     floor.buy(seconds(5.0)).unwrap().unwrap();
     assert_eq!(floor.tokens()[1], 1_100, "open bug restart-ends-order");
 }
+
+#[test]
+fn a_refused_swap_that_can_still_be_mined_shows_the_fee_that_it_would_pay() {
+    let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+    floor.outrun(hundred_for(8_000), None, &offers[0]);
+    let lost = floor.unsent_swap();
+    let traded = floor.deliver();
+    floor.world.mine_only(vec![lost]);
+    floor.settle();
+    let item = floor.nodes[TAKER].trader.items().remove(0);
+    assert_eq!((traded.undecided, item.state), (Units(100), State::Confirmed));
+    assert_eq!(traded.fee, item.fee);
+}

@@ -1,7 +1,7 @@
 //! What the book lists, and what a maker is told if its listing is left out.
 
 use bitcoin::consensus::serialize;
-use kestrel_ledger::View;
+use kestrel_ledger::{SpendProof, View};
 use kestrel_market::{Sheet, Stall};
 use kestrel_wallet::Ledger;
 
@@ -161,6 +161,70 @@ fn providers_list_no_offer_whose_opening_was_replaced_even_if_that_is_mined_afte
     floor.world.mine_only(vec![opening]);
     floor.provider.advance(&floor.world.shown(), floor.now);
     assert_eq!(floor.provider.book().listings(), 0);
+}
+
+#[test]
+fn providers_list_whichever_opening_is_mined_unless_the_offer_was_cancelled() {
+    for (mined, cancels) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut floor = Floor::new();
+        let order = |floor: &mut Floor, action: Action| {
+            let is_offered = !matches!(action, Action::Cancel(_));
+            let item = floor.nodes[MAKER].trader.place(&mut floor.world, action);
+            let sent = floor.world.sent.last().unwrap().clone();
+            floor.provider.note_accepted(&serialize(&sent), floor.now);
+            if is_offered {
+                assert!(floor.provider.expect(offer_of(&item), &floor.world.shown(), floor.now));
+            }
+            (item.id, sent)
+        };
+        let (id, first) = order(&mut floor, sell(100, 9_000));
+        let (_, second) = order(&mut floor, Action::Bump(id));
+        // The full node has only the second, as a block without either would show.
+        floor.provider.forget_expected(&[bitcoin::OutPoint::new(first.compute_txid(), 0)].into());
+        cancels.then(|| order(&mut floor, Action::Cancel(id)));
+        floor.world.mine_only(vec![[first, second][mined].clone()]);
+        floor.provider.advance(&floor.world.shown(), floor.now);
+        assert_eq!(floor.provider.book().listings(), usize::from(!cancels), "{mined}");
+    }
+}
+
+#[test]
+fn a_copy_with_another_amount_does_not_keep_providers_from_listing_an_offer() {
+    for tokens in [100, 1_000] {
+        let mut floor = Floor::new();
+        let item = floor.nodes[MAKER].trader.place(&mut floor.world, sell(tokens, 9_000));
+        floor.provider.note_accepted(&serialize(floor.world.sent.last().unwrap()), floor.now);
+        let mut altered = offer_of(&item);
+        altered.tokens.0 += 1;
+        floor.provider.expect(altered, &floor.world.shown(), floor.now);
+        assert!(floor.provider.expect(offer_of(&item), &floor.world.shown(), floor.now));
+        floor.world.mine(1);
+        floor.provider.advance(&floor.world.shown(), floor.now);
+        let rows = floor.provider.book().rows(Side::Sell, floor.now);
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.most)), [offer_of(&item).tokens]);
+    }
+}
+
+#[test]
+fn an_added_proof_does_not_bring_back_a_sheet_whose_tokens_are_spent() {
+    let mut floor = Floor::new();
+    let (wallet, shown) = (&floor.nodes[MAKER].trader.wallet, floor.world.shown());
+    let stake = wallet.listed_stake().unwrap();
+    let Some(Listing::Sheet(mut sheet)) = floor.sheets.book().at(&stake).cloned() else { panic!() };
+    let parent = floor.world.transaction(stake.txid).unwrap();
+    sheet.voucher.proof = (1..=shown.block().height).rev().find_map(|height| {
+        SpendProof::new(height, &floor.world.shown_at(height).at.bundle, parent).map(Box::new)
+    });
+    assert!(sheet.voucher.proof.is_some());
+    let to = floor.nodes[TAKER].trader.wallet.receive(false).token_address;
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.nodes[MAKER].trader.place(&mut floor.world, send(&to, 1_000));
+    floor.mine();
+    // The provider's book has seen neither the sheet nor its withdrawal.
+    for gossip in [&mut floor.nodes[TAKER].gossip, &mut floor.provider] {
+        give(gossip, vec![Listing::Sheet(sheet.clone())], &floor.world.shown(), floor.now);
+        assert!(gossip.book().rows(Side::Sell, floor.now).is_empty());
+    }
 }
 
 #[test]

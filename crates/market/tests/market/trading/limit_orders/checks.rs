@@ -134,3 +134,25 @@ fn a_watch_only_wallet_previews_nothing_that_it_would_refuse() {
         assert_eq!(preview, Err(Error::WatchOnly));
     }
 }
+
+#[test]
+fn a_failed_purchase_and_the_limit_order_that_repeats_it_are_never_both_mined() {
+    // It either takes the quote, or rests until the rival sells to it.
+    for limit in [10_000, 9_000] {
+        let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+        let failed = Order { rest: None, ..limit_order(100, 8_000) };
+        let preview =
+            floor.place_order(TAKER, Side::Buy, Order { dry_run: true, ..failed.clone() });
+        let key = preview.unwrap().key.map(|key| key.issued([1; 8], [2; 8]).to_string());
+        floor.outrun(failed, key, &offers[0]);
+        let lost = floor.unsent_swap();
+        floor.deliver();
+        floor.mine();
+        floor.place_order(TAKER, Side::Buy, limit_order(100, limit)).unwrap();
+        floor.rival_trades(Side::Sell, 100, limit);
+        let mut items = floor.nodes[TAKER].trader.items().into_iter();
+        let swap = items.find_map(|item| item.part_of.and(item.txid)).unwrap();
+        let spent = floor.world.inputs(swap);
+        assert!(lost.input.iter().any(|input| spent.contains(&input.previous_output)), "{limit}");
+    }
+}
