@@ -197,6 +197,7 @@ impl Wallet {
         self.postings.is_synced = ledger.is_synced();
         let shown = ledger.block();
         let tip = self.search.tip();
+        self.reading.note_start(ledger, tip);
         // A ledger that is rebuilt comes back to the same block, by way of some that were missed.
         let is_current = self.entries.block() == Some(shown)
             && self.graph.unplaced().all(|block| ledger.contains(block) != Some(true));

@@ -64,6 +64,15 @@ impl Reading {
         self.way.replayed_from = Some(self.way.replayed_from.unwrap_or(height).min(height));
     }
 
+    /// Keeps the chain that the node starts with, if it has the wallet's `tip`. The node may have left
+    /// it by the time it is synced.
+    pub fn note_start(&mut self, ledger: &dyn Ledger, tip: Option<BlockId>) {
+        if self.way.followed.is_none() {
+            let has_tip = |chain: &&Chain| tip.is_some_and(|tip| chain.contains(tip));
+            self.way.followed = ledger.recent_chain().filter(has_tip).cloned();
+        }
+    }
+
     /// The ancestor of `tip` at this height, if the wallet has followed that chain in this run.
     pub fn ancestor_of(&self, tip: BlockId, height: u32) -> Option<BlockId> {
         self.way.followed.as_ref().filter(|it| it.contains(tip))?.ancestor(height).map(Chain::id)

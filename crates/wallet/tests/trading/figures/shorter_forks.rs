@@ -1,14 +1,14 @@
 //! A heavier branch may have fewer blocks than the one that it replaces.
 
 use kestrel_wallet::api::{State, Units};
-use kestrel_wallet::{Archive, Ledger, Origin};
+use kestrel_wallet::{Archive, Ledger, Origin, Subject};
 use proptest::prelude::*;
 
 use super::{is_current, pass};
 use crate::providers::{Line, Provider};
 use crate::trader::{Trader, send};
 use crate::truth::Truth;
-use crate::world::World;
+use crate::world::{Shown, World};
 
 /// A wallet whose only deposit is final, and `depth` blocks deep.
 fn paid(depth: u32) -> (World, Trader) {
@@ -39,6 +39,26 @@ fn a_shorter_fork_takes_its_deposit_out_of_the_history() {
         assert_eq!(history.block, Some(world.shown().block()));
         assert_eq!(history.items[0].state, State::Reorged);
         assert!(is_current(&world, &mut trader));
+    }
+}
+
+#[test]
+fn a_wallet_follows_its_node_off_a_heavier_branch_that_has_proved_invalid() {
+    for restarts in [false, true] {
+        let mut world = World::new();
+        let mut trader = Trader::new(&mut world, 1);
+        world.mine(100);
+        let valid = world.shown();
+        world.reorganise(20, Vec::new());
+        world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+        world.mine(29);
+        trader.sync(&mut world);
+        if restarts {
+            trader.restart(&world);
+            trader.wallet.follow(&Shown { synced: false, ..world.shown() });
+        }
+        trader.wallet.follow(&valid);
+        assert!(trader.wallet.is_at(&valid));
     }
 }
 
