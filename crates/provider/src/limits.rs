@@ -62,6 +62,8 @@ pub const MEMPOOL_BATCH: usize = 64;
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.
 pub const FEE_TARGET_BLOCKS: u32 = 2;
 pub const FEE_LIFETIME: Duration = Duration::from_secs(30);
+/// A lookup needs only the index, so it waits no longer than this for the fee rate of a hung full node.
+pub const FEE_PATIENCE: Duration = Duration::from_secs(4);
 
 /// The most new blocks at once that are searched for spent offers.
 pub const WATCHED_BLOCKS: usize = 32;

@@ -24,7 +24,7 @@ use crate::cache::Cache;
 use crate::endings::Endings;
 use crate::index::{Chain, Index, Tries};
 use crate::limits::{
-    CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
+    CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_PATIENCE, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
     PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_SUBMISSIONS,
     WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
@@ -411,8 +411,9 @@ impl Caller {
         let mut last = self.desk.fee_rate.lock().await;
         if last.is_none_or(|(at, _)| at.elapsed() > FEE_LIFETIME) {
             let base = self.desk.base.clone();
-            let rate = blocking(move || base.estimate_fee(FEE_TARGET_BLOCKS)).await;
-            *last = Some((Instant::now(), rate.ok().flatten()));
+            let estimate = blocking(move || base.estimate_fee(FEE_TARGET_BLOCKS).ok().flatten());
+            let rate = timeout(FEE_PATIENCE, estimate).await;
+            *last = Some((Instant::now(), rate.unwrap_or(last.and_then(|(_, rate)| rate))));
         }
         last.and_then(|(_, rate)| rate)
     }
