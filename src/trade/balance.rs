@@ -101,3 +101,26 @@ fn describe(balance: &Balance) -> String {
         not_counted.as_ref().map(|what| format!("{what}\n")).unwrap_or_default(),
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_total_is_called_unsure_while_a_provider_is_unheard() {
+        let is_unsure = |unheard: u32| {
+            let block = json!({ "height": 9, "hash": "00".repeat(32) });
+            let mut figures = json!({ "block": block, "unheard_providers": unheard });
+            let lines = "total pending spendable swappable waiting with_tokens maturing offered detached pruned";
+            lines.split(' ').for_each(|line| figures[line] = "0".into());
+            let balance = json!({
+                "block": block, "tokens": figures, "coin": figures, "offer_reserves": "0",
+                "outside_ring": 0, "counted_from": 1, "waiting_for": []
+            });
+            describe(&serde_json::from_value(balance).unwrap()).contains("unsure")
+        };
+        assert_eq!([0, 2].map(is_unsure), [false, true]);
+    }
+}
