@@ -3,6 +3,7 @@
 mod addendum;
 mod ancestors;
 mod archive;
+mod bounded;
 pub mod commitment;
 mod digest;
 mod ending;

@@ -8,17 +8,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::commitment::{Commitment, Opening};
 use crate::filter::FilterHash;
+use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN};
 use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
 use crate::outspend::{OutspendQuery, Outspends};
 use crate::proofs::Proofs;
-use crate::{Addendum, Annex, Excerpt, ProviderKey, Tagged};
+use crate::{Addendum, Annex, Excerpt, ProviderKey, Tagged, bounded};
 
 const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// Raw transactions, parents first. The answer is about the last.
-    Submit(Vec<Vec<u8>>),
+    Submit(
+        #[serde(deserialize_with = "bounded::list::<MAX_PARCEL_TRANSACTIONS, _, _>")] Vec<Vec<u8>>,
+    ),
     Hashes(Vec<BlockHash>),
     Filters(Vec<BlockHash>),
     /// The transactions with one of the sorted `fingerprints`, from position `from` in a block on.
@@ -78,7 +81,7 @@ pub enum Answer {
         hashes: Vec<FilterHash>,
         fee_rate: Option<u64>,
     },
-    Filters(Vec<Vec<u8>>),
+    Filters(#[serde(deserialize_with = "bounded::list::<MAX_QUERY_BLOCKS, _, _>")] Vec<Vec<u8>>),
     Proofs {
         header: Header,
         proofs: Proofs,
@@ -96,6 +99,7 @@ pub enum Answer {
     },
     /// They have no witnesses. `next` is the first block that was not read.
     Ancestors {
+        #[serde(deserialize_with = "bounded::list::<MAX_RELAYED_CHAIN, _, _>")]
         shown: Vec<Vec<u8>>,
         next: BlockId,
     },

@@ -7,7 +7,7 @@ use bitcoin::Txid;
 use bytes::Bytes;
 use kestrel_poll::{Attendance, Poll, ProviderId, ProviderSet, Rule};
 
-use crate::limits::{REFUSAL_PATIENCE, SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES};
+use crate::limits::{MAX_REASON_CHARS, REFUSAL_PATIENCE, SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES};
 use crate::query::{self, Answer, Query};
 use crate::{Refusal, Verdict};
 
@@ -85,7 +85,8 @@ impl Submitter {
         match body.and_then(query::decode) {
             Some(Answer::Accepted) => poll.on_answer(now, provider, Ok(())),
             Some(Answer::Rejected(refusal)) if attendance.current.contains(provider) => {
-                poll.on_answer(now, provider, Err(refusal))
+                let reason = refusal.reason.chars().take(MAX_REASON_CHARS).collect();
+                poll.on_answer(now, provider, Err(Refusal { reason, ..refusal }))
             }
             _ => match SUBMIT_PAUSES.get(*failures) {
                 Some(&pause) => {
@@ -205,6 +206,13 @@ mod tests {
             reply(&mut submitter, call, Some(error), true);
         }
         assert_eq!(told(&mut submitter, START), [Some("TRUC-violation").into()]);
+    }
+
+    #[test]
+    fn only_the_start_of_a_long_reason_is_kept() {
+        let ((mut submitter, calls), reason) = (sending(1), "x".repeat(1_000_000));
+        reply(&mut submitter, &calls[0], Some(&reason), true);
+        assert!(told(&mut submitter, START) == [Some(&reason[..MAX_REASON_CHARS]).into()]);
     }
 
     #[test]

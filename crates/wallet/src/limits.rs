@@ -94,10 +94,12 @@ pub(crate) const MAX_KEY_BYTES: usize = 200;
 /// For how long new keys go by the same lists of providers' mempools, so that a burst of orders
 /// calls each provider once.
 pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(10);
+/// A wallet that has another copy asks for that one's unmined orders at most this often, and an order
+/// waits this long for the answers.
+pub(crate) const COPY_SURVEY_PAUSE: Duration = Duration::from_secs(5);
+pub(crate) const COPY_SURVEY_WAIT: Duration = Duration::from_secs(1);
 /// The further time that a provider gets, once in a run, to read its mempool. A full one takes about 10 s.
 pub(crate) const MEMPOOL_PATIENCE: Duration = Duration::from_secs(60);
-/// Characters kept of a provider's reason for refusing a transaction.
-pub(crate) const MAX_REASON_CHARS: usize = 120;
 /// An offer with no reserve has cancellations signed ahead with the coins of this many transactions.
 pub(crate) const PRESIGNED_COINS: usize = 32;
 

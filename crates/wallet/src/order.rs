@@ -99,7 +99,7 @@ impl Action {
     }
 
     /// Whether it acts on an earlier item, whose coins decide what it spends.
-    pub(crate) fn is_amendment(&self) -> bool {
+    pub fn is_amendment(&self) -> bool {
         matches!(self, Self::Cancel(_) | Self::Bump(_))
     }
 

@@ -9,8 +9,8 @@
 //! lost its orders before it starts, so the round also waits for each provider that is still at work
 //! on its first list of this run.
 //!
-//! New orders take listed coins last. So a wallet that knows itself to be a copy also asks once in each
-//! run, as soon as it has found its keys. No order waits for that.
+//! New orders take listed coins last. So a wallet that knows itself to be a copy also asks as soon as it
+//! has found its keys, and again before it chooses an order's coins.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +20,10 @@ use kestrel_chain::BlockId;
 use kestrel_poll::Timer;
 
 use crate::filter::{fingerprint, script_item};
-use crate::limits::{MAX_LISTED_TAGS, MAX_PREFIXES, MEMPOOL_PATIENCE, SEARCH_GRACE, SURVEY_LIFE};
+use crate::limits::{
+    COPY_SURVEY_PAUSE, COPY_SURVEY_WAIT, MAX_LISTED_TAGS, MAX_PREFIXES, MEMPOOL_PATIENCE,
+    SEARCH_GRACE, SURVEY_LIFE,
+};
 use crate::lookup::Prefixes;
 use crate::query::Query;
 use crate::search::Witnesses;
@@ -33,6 +36,8 @@ pub(crate) struct Survey {
     /// Until when keys may go by the newest round, and the time that providers have in it.
     round: Option<(Duration, Timer)>,
     is_done: bool,
+    /// When a round was last begun for the choice of an order's coins.
+    refreshed_at: Option<Duration>,
     reports: BTreeMap<ProviderKey, Report>,
 }
 
@@ -74,10 +79,14 @@ impl Survey {
     /// Begins a round, unless another key has just done so.
     pub fn renew(&mut self, now: Duration) {
         if self.round.is_none_or(|(until, _)| now >= until) {
-            self.round = Some((now + SURVEY_LIFE, Timer::new(now, SEARCH_GRACE)));
-            self.is_done = false;
-            self.reports.values_mut().for_each(|report| report.tip = None);
+            self.begin(now, now + SURVEY_LIFE);
         }
+    }
+
+    fn begin(&mut self, now: Duration, serves_keys_until: Duration) {
+        self.round = Some((serves_keys_until, Timer::new(now, SEARCH_GRACE)));
+        self.is_done = false;
+        self.reports.values_mut().for_each(|report| report.tip = None);
     }
 
     pub fn is_done(&self) -> bool {
@@ -122,8 +131,19 @@ impl Wallet {
     pub(crate) fn survey_if_copy(&mut self, ledger: &dyn Ledger, now: Duration) {
         let has_searched = || ledger.is_synced() && self.scanned() >= ledger.block().height;
         if self.survey.round.is_none() && self.is_copy() && has_searched() {
-            self.survey.round = Some((Duration::ZERO, Timer::new(now, SEARCH_GRACE)));
+            self.survey.begin(now, Duration::ZERO);
         }
+    }
+
+    /// Asks anew for another copy's unmined orders, if there is a sign of one. Gives the time until
+    /// which the choice of an order's coins should wait for the answers.
+    pub fn survey_before_order(&mut self, now: Duration) -> Option<Duration> {
+        self.sign_of_other_copy()?;
+        if self.survey.refreshed_at.is_none_or(|at| now >= at + COPY_SURVEY_PAUSE) {
+            self.survey.refreshed_at = Some(now);
+            self.survey.begin(now, Duration::ZERO);
+        }
+        self.survey.refreshed_at.map(|at| at + COPY_SURVEY_WAIT)
     }
 
     /// Whether the newest round still waits for providers.

@@ -200,12 +200,18 @@ impl Purse {
     }
 
     /// Refuses a key that the wallet may not carry out. Only a new bare key waits, for the survey.
+    /// With no key, the order's coins are yet to be chosen, and so a copy first asks which are taken.
     pub(crate) async fn admit_key(
         &self,
         key: Option<String>,
         action: Option<Action>,
     ) -> Result<(), ApiError> {
-        let Some(key) = key else { return Ok(()) };
+        let Some(key) = key else {
+            if !action.as_ref().is_some_and(Action::is_amendment) {
+                self.hear_of_other_copies().await;
+            }
+            return Ok(());
+        };
         let Err(fault) = self.check_key(key.clone(), action).await else { return Ok(()) };
         // A key that the saved wallet has served needs no check.
         self.repeat(Some(key), fault, |_, _| Ok(())).await.map_err(|error| self.refusal(error))
@@ -239,6 +245,19 @@ impl Purse {
         tokio::select! {
             checked = self.await_survey(key, height, deadline) => checked,
             never = prove_line => never,
+        }
+    }
+
+    async fn hear_of_other_copies(&self) {
+        let (now, mut turns) = (self.0.handle.clock().elapsed(), self.0.scanned.subscribe());
+        let (began, until) =
+            (Instant::now(), self.serve(move |it, _| Ok(it.survey_before_order(now))));
+        let Ok(Some(until)) = until.await else { return };
+        let deadline = began + until.saturating_sub(now);
+        while Instant::now() < deadline
+            && self.with(|wallet, _| Ok(wallet.is_surveying())).await == Ok(true)
+        {
+            let _ = timeout_at(deadline, turns.changed()).await;
         }
     }
 

@@ -220,6 +220,36 @@ fn a_key_waits_for_a_provider_that_is_still_reading_its_mempool() {
 }
 
 #[test]
+fn a_running_copy_spares_the_coin_of_a_payment_that_was_made_after_its_start() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 2 * COIN);
+    let (mut copy, mut line) = (payer.restored(&mut world, 0), outnumbered(0));
+    let minute = Duration::from_secs(60);
+    line.providers.iter_mut().for_each(|it| it.heard_at = Some(Duration::ZERO));
+    line.run((&world, &world.shown()), &mut copy.wallet, minute, |_| {});
+    payer.place(&mut world, keyed("rent", send(&stranger(1).0, 9_000)));
+    let wait = copy.wallet.survey_before_order(line.now).unwrap() - line.now;
+    line.run((&world, &world.shown()), &mut copy.wallet, wait, |_| {});
+    copy.place(&mut world, at(50.0, send(&stranger(2).0, 9_000)));
+    world.mine(1);
+    assert_eq!([1, 2].map(|payee| world.payments_to(&stranger(payee).1)), [1, 1]);
+}
+
+#[test]
+#[should_panic(expected = "open bug copy-replaces-acknowledged-payment")]
+fn a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment() {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 2 * COIN);
+    payer.copied(&world).place(&mut world, keyed("rent", send(&stranger(1).0, 9_000)));
+    let mut line = outnumbered(0);
+    payer.wallet.survey_before_order(line.now);
+    line.run((&world, &world.shown()), &mut payer.wallet, Duration::from_secs(1), |_| {});
+    payer.place(&mut world, at(50.0, send(&stranger(2).0, 9_000)));
+    world.mine(1);
+    assert_eq!(world.payments_to(&stranger(1).1), 1, "open bug copy-replaces-acknowledged-payment");
+}
+
+#[test]
 fn a_provider_that_never_ends_its_reading_is_awaited_once() {
     let (world, mut payer, _) = market();
     let endless = Provider { delay: Duration::from_secs(20), ..mute() };
