@@ -31,7 +31,8 @@ This lists wire 6. The wallet's service was read in the code. The other rows com
 | `Tags`, `StaleTips` | 1,024 and 32 are kept |
 | `Unmined` | It must have the txid, and is not kept |
 
-A list of empty byte strings takes 24 times its size in memory. So the lists in `Submit`, `Filters`, `Ancestors` and `Proofs` are now refused by their count as they are decoded.
+A list of empty byte strings takes 24 times its size in memory. So the lists in `Submit` and `Ancestors` are now refused by their count as they are decoded.
+The same was tried for `Filters` and `Proofs`, and taken out. The search then saw a failed call in place of a lie, kept asking, and fetched 440 MB. One such reply can still take about 115 MB until it is judged.
 
 ## What is left
 

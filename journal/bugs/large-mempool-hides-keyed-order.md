@@ -14,3 +14,4 @@ and a liar gets that minute only once. A provider keeps the call open while its 
 Reading the mempool in the background was weighed, but it only shortens the window. A new answer that says "still reading" would tell no more than the open call does.
 
 **Cost.** A hung or lying provider can have new bare keys refused for a minute, once in each run. With no provider that shows its mempool, only previews' keys work.
+A dissenter that shows no mempool also has bare keys refused while it holds the node below the other providers' tip. Their lists can't count then, since the held block may have the order.

@@ -36,16 +36,11 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for AtMost<T> {
 
 #[cfg(test)]
 mod tests {
-    use crate::query::{Answer, Query, decode, encode};
+    use crate::query::{Query, decode, encode};
 
     #[test]
     fn a_message_with_too_many_items_does_not_decode() {
-        let decodes = |count| {
-            let items = || vec![Vec::new(); count];
-            let filters = decode::<Answer>(&encode(&Answer::Filters(items())));
-            (filters.is_some(), decode::<Query>(&encode(&Query::Submit(items()))).is_some())
-        };
-        let expected = [(true, true), (false, true), (false, true), (false, false)];
-        assert_eq!([16, 17, 25, 26].map(decodes), expected);
+        let decodes = |count| decode::<Query>(&encode(&Query::Submit(vec![Vec::new(); count])));
+        assert_eq!([25, 26].map(|count| decodes(count).is_some()), [true, false]);
     }
 }

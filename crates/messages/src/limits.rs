@@ -73,8 +73,8 @@ pub const MAX_FILTER_BYTES: usize = 70_000;
 pub const REPLY_BYTES: usize = 1_000_000;
 /// A reply with proofs stops growing at this size apart from the coinbase, or at the coinbase's if that is more.
 pub(crate) const PROOF_REPLY_BYTES: usize = 250_000;
-pub(crate) const MAX_BLOCK_TRANSACTIONS: usize = 17_000;
-/// Replies that the proofs of one block can take, which come to 9.2 MB at most.
+/// Replies that the proofs of one block can take. A block holds at most 17,000 transactions, which
+/// come to 9.2 MB with their branches.
 pub const MAX_PROOF_PAGES: usize = 40;
 /// The abandoned branches that a provider names, and in which a wallet has it look for ancestors.
 pub const MAX_STALE_TIPS: usize = 32;

@@ -6,9 +6,8 @@ use kestrel_chain::{Header, Tx, is_included};
 use kestrel_ledger::SpendProof;
 use serde::{Deserialize, Serialize};
 
-use crate::bounded;
 use crate::filter::fingerprints;
-use crate::limits::{MAX_BLOCK_TRANSACTIONS, PROOF_REPLY_BYTES};
+use crate::limits::PROOF_REPLY_BYTES;
 use crate::lookup::Fingerprint;
 
 /// The coinbase fixes the depth of the tree. A miner can make it nearly as large as a block, so it
@@ -17,7 +16,6 @@ use crate::lookup::Fingerprint;
 pub struct Proofs {
     /// None if there are no transactions.
     pub coinbase: Option<Inclusion>,
-    #[serde(deserialize_with = "bounded::list::<MAX_BLOCK_TRANSACTIONS, _, _>")]
     pub transactions: Vec<Inclusion>,
 }
 
