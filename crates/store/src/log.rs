@@ -7,6 +7,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
+use bitcoin::Target;
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain, Header, MAX_WIRE_BYTES};
 use twox_hash::XxHash3_64;
@@ -85,9 +86,10 @@ struct State {
 impl BundleLog {
     /// With a cap, the oldest bundles make way for new ones. Without, the log is an archive.
     pub fn open(disk: Arc<dyn Disk>, cap_bytes: Option<u64>) -> Result<BundleLog> {
-        let mut segments = Vec::new();
+        let (mut segments, mut last_number) = (Vec::new(), None);
         for file in disk.list().during("list", "the bundle log")? {
             let Some((number, heights)) = parse_name(&file.name) else { continue };
+            last_number = last_number.max(Some(number));
             let unclosed = heights.is_none();
             let mut segment = Segment {
                 name: file.name,
@@ -97,8 +99,9 @@ impl BundleLog {
                 slots: None,
             };
             if unclosed {
-                let heights: Vec<u32> =
-                    scan(&*disk, &segment.name).iter().map(|slot| slot.block.height).collect();
+                // The file may be sound, so it stays for the next start.
+                let Ok(slots) = scan(&*disk, &segment.name) else { continue };
+                let heights: Vec<u32> = slots.iter().map(|slot| slot.block.height).collect();
                 let Some((low, high)) = heights.iter().min().zip(heights.iter().max()) else {
                     discard(&*disk, &segment.name);
                     continue;
@@ -109,7 +112,7 @@ impl BundleLog {
             segments.push(segment);
         }
         segments.sort_by_key(|segment| segment.number);
-        let next_number = segments.last().map_or(0, |last| last.number.wrapping_add(1));
+        let next_number = last_number.map_or(0, |last| last.wrapping_add(1));
         let state = State {
             disk,
             cap_bytes,
@@ -184,29 +187,34 @@ impl BundleLog {
         self.header(block).is_some()
     }
 
-    /// Up to `limit` headers of the longest logged branch after `parent`. The later logged wins a tie.
+    /// Up to `limit` headers of the heaviest logged branch after `parent`. The later logged wins a tie.
     pub fn branch_after(&self, parent: BlockId, limit: usize) -> Vec<Header> {
         let mut state = lock(&self.0);
-        let mut levels: Vec<Vec<Slot>> = Vec::new();
+        // The blocks at each height, with their work above `parent`.
+        let mut levels: Vec<Vec<(Slot, u128)>> = Vec::new();
         for height in (parent.height..u32::MAX).take(limit) {
-            let mut level = state.slots_at(height + 1);
-            level.retain(|slot| match levels.last() {
-                Some(below) => {
-                    below.iter().any(|other| other.block.hash == slot.header.prev_blockhash)
-                }
-                None => slot.header.prev_blockhash == parent.hash,
-            });
+            let weigh = |slot: Slot| {
+                let (previous, work) = (slot.header.prev_blockhash, work_of(&slot.header));
+                let Some(below) = levels.last() else {
+                    return (previous == parent.hash).then_some((slot, work));
+                };
+                let (_, so_far) = below.iter().find(|(other, _)| other.block.hash == previous)?;
+                Some((slot, so_far.saturating_add(work)))
+            };
+            let level = Vec::from_iter(state.slots_at(height + 1).into_iter().filter_map(weigh));
             if level.is_empty() {
                 break;
             }
             levels.push(level);
         }
+        let blocks = levels.iter().flatten().rev();
+        let mut next = blocks.clone().max_by_key(|(_, work)| *work).map(|(it, _)| it.block.hash);
         let mut branch: Vec<Header> = Vec::new();
-        for level in levels.iter().rev() {
-            let linked = |slot: &&Slot| {
-                branch.last().is_none_or(|child| child.prev_blockhash == slot.block.hash)
-            };
-            branch.extend(level.iter().find(linked).map(|slot| slot.header));
+        for (slot, _) in blocks {
+            if next == Some(slot.block.hash) {
+                next = Some(slot.header.prev_blockhash);
+                branch.push(slot.header);
+            }
         }
         branch.reverse();
         branch
@@ -293,7 +301,7 @@ impl State {
             self.indexed.push_back(self.segments[at].number);
         }
         let segment = &mut self.segments[at];
-        segment.slots.get_or_insert_with(|| scan(&*self.disk, &segment.name))
+        segment.slots.get_or_insert_with(|| scan(&*self.disk, &segment.name).unwrap_or_default())
     }
 
     fn write(
@@ -391,6 +399,15 @@ impl Segment {
     }
 }
 
+/// It saturates, since a file's headers have not been checked yet.
+fn work_of(header: &Header) -> u128 {
+    let target = header.target();
+    if target < Target::from_le_bytes(std::array::from_fn(|at| u8::from(at == 17))) {
+        return u128::MAX;
+    }
+    u128::from_le_bytes(*target.to_work().to_le_bytes().first_chunk().expect("work has 32 bytes"))
+}
+
 pub(crate) fn parse_name(name: &str) -> Option<(u64, Option<RangeInclusive<u32>>)> {
     match name.strip_prefix("bundles-")?.strip_suffix(".log")?.split('-').collect::<Vec<_>>()[..] {
         [number] => Some((number.parse().ok()?, None)),
@@ -402,8 +419,8 @@ pub(crate) fn parse_name(name: &str) -> Option<(u64, Option<RangeInclusive<u32>>
 }
 
 /// The bundles in a segment, up to the first frame that is torn or damaged.
-fn scan(disk: &dyn Disk, name: &str) -> Vec<Slot> {
-    let file = disk.map(name).unwrap_or_default();
+fn scan(disk: &dyn Disk, name: &str) -> io::Result<Vec<Slot>> {
+    let file = disk.map(name)?;
     let (mut slots, mut rest) = (Vec::new(), &file[..]);
     while slots.len() < LOG_SEGMENT_BLOCKS
         && let Ok((frame, after)) = Frame::ref_from_prefix(rest)
@@ -422,5 +439,5 @@ fn scan(disk: &dyn Disk, name: &str) -> Vec<Slot> {
         });
         rest = &after[frame.wire_bytes.get() as usize..];
     }
-    slots
+    Ok(slots)
 }

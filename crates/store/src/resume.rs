@@ -40,7 +40,7 @@ pub fn resume(
     condemned: &BTreeSet<String>,
     acceptable: impl Fn(BlockId) -> bool,
 ) -> Result<Resumed> {
-    let mut tables = open_tables(files, genesis, condemned)?;
+    let (mut tables, has_read_all) = open_tables(files, genesis, condemned)?;
     let notes = Abandoned::list(&*files.disk);
     let is_abandoned = |layer: &Arc<Layer>| {
         layer.file_name().is_some_and(is_release_file)
@@ -86,7 +86,8 @@ pub fn resume(
             let spare = fallback(&stacks, layers, limits.release_undo_blocks());
             let needed = || layers.iter().chain(spare.into_iter().flatten());
             let unused = tables.iter().filter(|it| !needed().any(|layer| Arc::ptr_eq(layer, it)));
-            retire_all(files, unused);
+            // So may any table on this branch, once a file that could not be read just now can be.
+            retire_all(files, unused.filter(|it| has_read_all || !acceptable(it.span().to.id)));
         }
         release.iter().for_each(|it| sweep_steps(&*files.disk, &Release::new(it.clone())));
         let pinned_height = release.as_ref().map(|release| release.span().height());
@@ -119,12 +120,13 @@ fn retire_all<'a>(files: &Files, tables: impl Iterator<Item = &'a Arc<Layer>>) {
     }
 }
 
+/// Also returns whether every table could be read.
 fn open_tables(
     files: &Files,
     genesis: &Layer,
     condemned: &BTreeSet<String>,
-) -> Result<Vec<Arc<Layer>>> {
-    let mut tables = Vec::new();
+) -> Result<(Vec<Arc<Layer>>, bool)> {
+    let (mut tables, mut has_read_all) = (Vec::new(), true);
     for file in files.disk.list().during("list", "the ledger's folder")? {
         let name = &file.name;
         let is_release = is_release_file(name);
@@ -151,14 +153,16 @@ fn open_tables(
                 Err(error) => {
                     tracing::warn!(%error, "passing over a snapshot");
                     // The file may be sound if it merely could not be read just now.
-                    if !matches!(error, Error::Disk { .. }) {
+                    if matches!(error, Error::Disk { .. }) {
+                        has_read_all = false;
+                    } else {
                         files.condemn(name);
                     }
                 }
             }
         }
     }
-    Ok(tables)
+    Ok((tables, has_read_all))
 }
 
 /// Every snapshot, as the shortest stack that leads to it, with the most work first. Of equally short

@@ -179,7 +179,7 @@ impl Worker {
                 headers = self.log.branch_after(self.store.chain().id(), REPLAY_BLOCKS).into_iter();
             }
             if let Some(runs) = self.reader.pieces.runs.as_ref().filter(|_| headers.len() == 0) {
-                headers = runs.branch_after(self.store.chain().id()).into_iter();
+                headers = runs.branch_after(self.store.chain().id(), &self.log).into_iter();
             }
             let Some(header) = headers.next() else { break };
             let Ok(block) = self.store.chain().extend_trusted(self.store.params(), &header) else {

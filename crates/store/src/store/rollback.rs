@@ -175,11 +175,9 @@ impl Store {
         Ok(())
     }
 
-    /// Tables that were kept for a missing release would bring a branch back at the next start.
+    /// Tables that were kept for a missing release or an unreadable file would bring a branch back at the next start.
     fn retire_orphans(&self) {
-        if self.release.is_none() && self.files.pin.is_some() {
-            self.files.retire_if(|height, _| height > self.chain().height());
-        }
+        self.files.retire_if(|height, _| height > self.chain().height());
     }
 
     fn moved_back_from(&mut self, old: &LedgerView) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_chain::{Chain, Header};
+use kestrel_chain::{Chain, CompactTarget, Header};
 use kestrel_store::{BundleLog, Disk, MemoryDisk};
 
 use crate::world::{SMALL, World, names};
@@ -105,5 +105,29 @@ fn damaged_and_torn_bundles_are_missed_and_can_be_logged_again() {
         append(&log, &main, 0);
         let log = open(&disk, None);
         assert!(above(&main, 0).all(|block| log.read(block.id()).unwrap() == wire(block)));
+    }
+}
+
+#[test]
+fn a_restart_prefers_a_heavier_branch_to_a_longer_one() {
+    let (_, main) = empty_blocks(10);
+    let log = open(&MemoryDisk::new(), None);
+    let bits = CompactTarget::from_consensus(0x1d00_ffff);
+    let hard = Header { bits, ..*main.ancestor(6).unwrap().header() };
+    log.restore(6, &hard, b"hard").unwrap();
+    append(&log, &main, 0);
+    assert_eq!(log.branch_after(main.ancestor(5).unwrap().id(), 1000), [hard]);
+}
+
+#[test]
+fn a_disk_error_at_one_start_costs_no_bundle() {
+    let (_, main) = empty_blocks(10);
+    for call in 0..4 {
+        let disk = MemoryDisk::new();
+        append(&open(&disk, None), &main, 0);
+        disk.fail_calls(call..call + 1, 5);
+        drop(BundleLog::open(Arc::new(disk.clone()), None));
+        disk.fail_calls(0..0, 5);
+        assert_eq!(open(&disk, None).read(main.id()), Some(wire(&main).into()), "call {call}");
     }
 }

@@ -438,3 +438,26 @@ fn replay_never_trusts_an_index_that_went_bad_after_it_was_searched() {
     }
     assert!(refused > 0, "no read met the damage");
 }
+
+#[test]
+fn a_disk_error_at_one_start_costs_no_snapshot() {
+    let (mut world, whole) = (World::new(1, SMALL), MemoryDisk::new());
+    let mut main = world.genesis();
+    while names(&whole).len() < 3 {
+        assert!(main.height() < 500, "no three tables");
+        main = world.grow(&main, 5);
+        drop(world.synced(&whole, &main));
+    }
+    let probe = whole.fork();
+    let before = probe.calls();
+    let newest = world.open(&probe).chain().id();
+    // A file is tried several times, so the fault must outlast the tries.
+    for (call, length) in (0..probe.calls() - before).flat_map(|at| (1..8).map(move |it| (at, it)))
+    {
+        let disk = whole.fork();
+        disk.fail_calls(call..call + length, 5);
+        drop(Store::open(Arc::new(disk.clone()), world.options.clone()));
+        disk.fail_calls(0..0, 5);
+        assert_eq!(world.open(&disk).chain().id(), newest, "call {call}");
+    }
+}

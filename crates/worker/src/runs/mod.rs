@@ -10,9 +10,9 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Extent, Header, Run, Span, Statement, TokenBlock, Verifier};
-use kestrel_protocol::limits::RUN_PARTS;
+use kestrel_protocol::limits::{FRESH_BLOCKS, RUN_PARTS};
 use kestrel_protocol::{HeldRuns, RunId, RunInventory};
-use kestrel_store::{LoggedRun, RunLog};
+use kestrel_store::{BundleLog, LoggedRun, RunLog};
 
 pub use self::check::CheckedRun;
 pub use self::namer::{Namer, Naming};
@@ -172,14 +172,34 @@ impl Runs {
         block_of(&self.with_block(block)?, block)
     }
 
-    /// The headers from the child of `parent` to the end of a logged run that has them.
-    pub(crate) fn branch_after(&self, parent: BlockId) -> Vec<Header> {
-        let after = |run: Run| {
+    /// The headers that a start may replay from a logged run, from the child of `parent` on. The newest
+    /// blocks never come by a proof, so each such block must have enough logged ones above it.
+    pub(crate) fn branch_after(&self, parent: BlockId, bundles: &BundleLog) -> Vec<Header> {
+        let Some((run, mut headers)) = self.run_after(parent) else { return Vec::new() };
+        let (length, fresh) = (headers.len(), FRESH_BLOCKS as usize);
+        while run.rests_on_proof() && headers.len() < length + fresh {
+            let (height, hash) =
+                (parent.height + headers.len() as u32, headers[headers.len() - 1].block_hash());
+            let last = BlockId { height, hash };
+            let above =
+                self.run_after(last).map_or_else(|| bundles.branch_after(last, fresh), |it| it.1);
+            if above.is_empty() {
+                headers.truncate(headers.len().saturating_sub(fresh));
+                break;
+            }
+            headers.extend(above);
+        }
+        headers.truncate(length);
+        headers
+    }
+
+    /// A logged run that has the child of `parent`, and its headers from there on.
+    fn run_after(&self, parent: BlockId) -> Option<(Run, Vec<Header>)> {
+        self.over(parent.height + 1).find_map(|run| {
             let headers = run.blocks().iter().map(|block| *block.header());
-            Vec::from_iter(headers.skip_while(|header| header.prev_blockhash != parent.hash))
-        };
-        let mut branches = self.over(parent.height + 1).map(after);
-        branches.find(|headers| !headers.is_empty()).unwrap_or_default()
+            let after = Vec::from_iter(headers.skip_while(|it| it.prev_blockhash != parent.hash));
+            (!after.is_empty()).then_some((run, after))
+        })
     }
 }
 

@@ -12,7 +12,7 @@ fn about(extent: Extent, height: u32) -> Rig {
 fn woken(parts: impl Fn(&Rig) -> Vec<Bytes>) -> Rig {
     let mut rig = about(INTERIM, 29);
     assert!(matches!(rig.check(true, &parts(&rig)), RunVerdict::Good { held } if held.len() == 15));
-    rig.restart(true);
+    rig.replay_from_log();
     rig
 }
 

@@ -9,7 +9,7 @@ use kestrel_chain::{
     Verifier,
 };
 use kestrel_ledger::Delta;
-use kestrel_protocol::limits::{PROOF_PARTS, RUN_PARTS};
+use kestrel_protocol::limits::{FRESH_BLOCKS, PROOF_PARTS, RUN_PARTS};
 use kestrel_protocol::{Done, Job, PeerId, RunId, RunVerdict, SliceSet, Stall};
 use kestrel_store::{BundleLog, Disk, LedgerView, MemoryDisk, Options, RunLog, Store};
 use kestrel_traffic::{Block, History, Load, Recipe, World};
@@ -186,6 +186,14 @@ impl Rig {
         matches!(self.run(Job::ListRuns), Done::Runs(it) if it.held.has_any(SPAN))
     }
 
+    /// A start leaves the newest blocks of a proven run, which a higher target then has replayed from the log.
+    fn replay_from_log(&mut self) {
+        self.restart(true);
+        for height in self.worker.resume().tip.height() + 1..=self.extent.last {
+            assert!(matches!(self.apply(height), Done::Applied { .. }));
+        }
+    }
+
     fn restart(&mut self, replays_proofs: bool) {
         self.worker = open(&self.disk, &self.options, replays_proofs);
     }
@@ -220,7 +228,24 @@ fn a_restart_replays_a_logged_run_unless_the_node_takes_no_proofs() {
     assert_eq!(rig.worker.resume().tip.height(), 35);
     rig.restart(true);
     let resume = rig.worker.resume();
-    assert_eq!((resume.tip.height(), resume.proven.map(|it| it.first)), (SPAN.last(), Some(36)));
+    // For all that the log shows, the run ends at the tip.
+    let last = SPAN.last() - FRESH_BLOCKS;
+    assert_eq!((resume.tip.height(), resume.proven.map(|it| it.first)), (last, Some(36)));
+}
+
+#[test]
+fn a_restart_takes_by_proof_only_the_blocks_that_lie_deep_enough_under_logged_ones() {
+    for above in [5, FRESH_BLOCKS] {
+        let mut rig = Rig::of(History::new(1, 100, END_TIME).then(80, LOAD), 35);
+        rig.check(true, &rig.parts(true));
+        let log = BundleLog::open(Arc::new(rig.disk.clone()), None).unwrap();
+        for block in &rig.blocks[SPAN.last() as usize + 1..][..above as usize] {
+            log.append(&block.chain, &block.bundle(MARK).unwrap().wire()).unwrap();
+        }
+        rig.restart(true);
+        let last = rig.worker.resume().proven.map(|it| it.last);
+        assert_eq!(last, Some(SPAN.last() + above - FRESH_BLOCKS));
+    }
 }
 
 #[test]

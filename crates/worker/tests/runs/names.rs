@@ -31,7 +31,7 @@ fn named() -> Bytes {
 fn a_node_that_fetched_no_glossary_replays_and_serves_the_whole_run() {
     let (mut rig, parts) = (Rig::at(29), parts_of(&named(), true));
     assert!(matches!(rig.check(true, &parts[..LEADING]), RunVerdict::Good { .. }));
-    rig.restart(true);
+    rig.replay_from_log();
     assert_eq!(rig.worker.resume().ledger, Rig::at(SPAN.last()).worker.resume().ledger);
     assert_eq!(rig.served(true), Some(parts));
 }
