@@ -221,10 +221,14 @@ pub(crate) const HEADERS_BEHIND: u32 = 2_016;
 pub(crate) const LANDMARK_BLOCKS: u32 = 1_024;
 /// Two rounds with this many find a fork in a million blocks.
 pub(crate) const LANDMARKS_PER_LOCATOR: usize = 48;
-/// A branch from a landmark is fetched while it has one part in this many of the applied chain's work.
+/// A branch from a landmark is kept while it has one part in this many of the applied chain's work.
 pub(crate) const DEEP_BRANCH_SHARE: u32 = 16;
 /// Headers fetched beyond the ledger's tip.
 pub(crate) const HEADERS_AHEAD: u32 = 6_000;
+/// When that many have waited this long for the ledger, the providers' other branches are weighed.
+pub(crate) const PRESYNC_AFTER: Duration = secs(10);
+/// Each batch of headers that is weighed and not kept adds this to the pause before that provider's next.
+pub(crate) const PRESYNC_PAUSE_STEP: Duration = ms(500);
 /// Branches kept beside those that providers have signed.
 pub(crate) const UNSIGNED_BRANCHES: usize = 8;
 /// Unknown blocks that one peer may have named.

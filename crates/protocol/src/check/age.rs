@@ -89,6 +89,11 @@ impl TipAge {
         self.unsaved.take()
     }
 
+    /// Elapsed time stands still while a virtual machine is paused, so the providers' clocks must speak again.
+    pub fn on_wake(&mut self) {
+        self.vouched_until = None;
+    }
+
     /// How much longer a block is recent by a clock that reads `clock` now.
     fn time_left(&self, block: &Chain, clock: Duration) -> Duration {
         (mined_at(block) + self.quiet + MINER_CLOCK_SLACK).saturating_sub(clock)

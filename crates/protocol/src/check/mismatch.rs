@@ -14,19 +14,25 @@ use crate::timing::Alarm;
 pub(super) struct Mismatch {
     /// Since when a provider has contradicted the replay, with none to settle it.
     contradicted_since: Option<Duration>,
-    /// No provider agreed with the replay at this height, and none has since.
-    height: Option<u32>,
+    /// No provider agreed with the replay at this block, and none has since.
+    block: Option<Chain>,
+}
+
+/// Whether an agreement at `agreed` leaves the replay of `block` in doubt. Work decides below the headers in memory.
+fn may_precede(agreed: &Chain, block: &Chain) -> bool {
+    agreed.work() < block.work()
+        && (agreed.height() < block.root_height() || block.contains(agreed.id()))
 }
 
 impl Mismatch {
     pub fn holds(&self) -> bool {
-        self.height.is_some()
+        self.block.is_some()
     }
 
     /// Returns whether the mismatch is new.
-    pub fn enter(&mut self, block: BlockId) -> bool {
-        let is_new = self.height.is_none();
-        self.height.get_or_insert(block.height);
+    pub fn enter(&mut self, block: &Chain) -> bool {
+        let is_new = self.block.is_none();
+        self.block.get_or_insert_with(|| block.clone());
         is_new
     }
 
@@ -40,8 +46,8 @@ impl Mismatch {
         audit: &Audit,
         applied: &Chain,
     ) -> Option<BlockId> {
-        let agreed = audit.agreed_height(applied);
-        self.height.take_if(|height| agreed >= Some(*height));
+        let agreed = audit.agreed_height(applied).and_then(|height| applied.ancestor(height));
+        self.block.take_if(|block| agreed.is_some_and(|agreed| !may_precede(agreed, block)));
         let block = audit.unsettled().map(|statement| statement.claim.block).min();
         self.contradicted_since = block.map(|_| self.contradicted_since.unwrap_or(now));
         let since = self.contradicted_since?;

@@ -161,7 +161,13 @@ impl CrossCheck {
             contact: Contact::default(),
             reports: Reports::default(),
             mismatch: Mismatch::default(),
-            proofs: ProofGuard::new(proven, is_confirmed, false_proof, takes_proofs),
+            proofs: ProofGuard::new(
+                proven,
+                verified.height(),
+                is_confirmed,
+                false_proof,
+                takes_proofs,
+            ),
             showing: Showing::new(verified, age),
             record: VoteRecord::default(),
             minority_dissents: Vec::new(),
@@ -457,6 +463,7 @@ impl CrossCheck {
     /// Nothing said before a sleep is current after it.
     pub fn on_wake(&mut self, now: Duration) {
         self.roster.on_wake();
+        self.showing.age.on_wake();
         self.proofs.on_absence();
         self.rounds = Rounds::starting(now, &self.roster);
         self.alarm.ring();
@@ -643,8 +650,10 @@ impl CrossCheck {
             let signed_since = watch.latest.iter().filter(|_| watch.news_at > blamed_at);
             signed_since.for_each(|latest| self.audit.compare(latest));
         }
-        let verified = view.replay.tip.fork_point(self.showing.block());
-        self.proofs.set_verified(verified.map_or(0, Chain::height));
+        // In a long catch-up the headers in memory no longer reach the shown block.
+        if let Some(verified) = view.replay.tip.fork_point(self.showing.block()) {
+            self.proofs.set_verified(verified.height());
+        }
         self.audit.comparisons.drain(..).for_each(|comparison| self.proofs.on_compared(comparison));
         let lies = std::mem::take(&mut self.audit.lies);
         for (provider, evidence) in self.proofs.pass_blame(view.now.elapsed, lies) {
@@ -658,7 +667,7 @@ impl CrossCheck {
         let (now, alarm, applied) = (view.now.elapsed, &mut self.alarm, &view.replay.tip);
         let refuted = self.mismatch.review(now, alarm, &self.roster, &self.audit, applied);
         let Some(block) = refuted.filter(|_| self.rounds.knows_tip()) else { return false };
-        if self.mismatch.enter(block) {
+        if self.mismatch.enter(applied.ancestor(block.height).unwrap_or(applied)) {
             self.events.push_back(CheckEvent::Mismatch(block));
         }
         true

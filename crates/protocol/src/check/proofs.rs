@@ -111,11 +111,12 @@ pub(crate) struct ProofGuard {
 impl ProofGuard {
     pub(super) fn new(
         proven: Option<Proven>,
+        verified: u32,
         is_confirmed: bool,
         false_proof: Option<Bytes>,
         takes_proofs: bool,
     ) -> Self {
-        let (parties, hearing_since, verified) = Default::default();
+        let (parties, hearing_since) = Default::default();
         let ceiling = (!takes_proofs || false_proof.is_some()).then_some(0);
         let confirmed = proven.filter(|_| is_confirmed);
         Self { proven, parties, hearing_since, ceiling, verified, false_proof, confirmed }
@@ -157,6 +158,7 @@ impl ProofGuard {
     /// The ledger now stands at `height`, and rests on these proofs.
     pub(super) fn on_ledger_moved(&mut self, height: u32, proven: Option<Proven>) {
         let before = std::mem::replace(&mut self.proven, proven);
+        self.verified = self.verified.min(height);
         // A provider has not been heard on the blocks that replace undone ones.
         for party in self.parties.values_mut() {
             party.heard_through = party.heard_through.min(height);

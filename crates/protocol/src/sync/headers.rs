@@ -7,12 +7,13 @@ use kestrel_chain::{BlockId, Chain, Checkpoint, Header, MAX_FUTURE_S};
 use rand::Rng;
 
 use super::landmarks::{Landmarks, Progress, Search};
+use super::presync::Presync;
 use super::tree::{Tree, blocks_after};
 use crate::check::roster::Roster;
 use crate::limits::{
-    FAR_BEHIND_BLOCKS, HEADER_READ_EFFORT, HEADERS_AHEAD, HEADERS_BEHIND, HEADERS_TIMEOUT,
-    HEDGE_AFTER, MAX_HEADERS, MAX_LOCATOR, MAX_TIP_HEADERS, PROOF_OF_WORK_EFFORT,
-    SOURCE_HEADERS_TIMEOUT, WANTED_PER_PEER,
+    FAR_BEHIND_BLOCKS, HEADER_READ_EFFORT, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER,
+    MAX_HEADERS, MAX_LOCATOR, MAX_TIP_HEADERS, PROOF_OF_WORK_EFFORT, SOURCE_HEADERS_TIMEOUT,
+    WANTED_PER_PEER,
 };
 use crate::net::effort::Effort;
 use crate::net::peers::Peers;
@@ -32,6 +33,8 @@ pub(crate) struct PeerHeaders {
     /// Blocks that it named and that this node has no header for, newest naming last.
     wanted: Vec<BlockId>,
     request: Option<(BlockId, Duration)>,
+    /// The last request was made with no room for more headers, to learn whether its branch is a rival.
+    is_probed: bool,
     /// The block of a request that has timed out, and may still be answered once.
     overdue: Option<BlockId>,
     /// The end of its last full batch, where the next one starts.
@@ -95,6 +98,7 @@ pub(crate) enum HeaderEvent {
 
 #[derive(Default)]
 pub(crate) struct HeaderSync {
+    presync: Presync,
     events: VecDeque<HeaderEvent>,
     alarm: Alarm,
 }
@@ -180,12 +184,15 @@ impl HeaderSync {
         }
         self.alarm.ring();
         let (before, search) = (peer.headers.reached.take(), peer.headers.search.take());
-        let is_source = peer.is_source();
+        let (is_source, is_probed) = (peer.is_source(), peer.headers.is_probed);
+        let provider = peer.provider();
+        let weighed = provider.and_then(|it| self.presync.end(it)).filter(|end| end.id() == parent);
         // A long branch is lighter at first, and one honest provider must be enough to prove it.
-        let may_check = peer.provider().is_some() || cx.may_check_headers(id);
+        let may_check = provider.is_some() || cx.may_check_headers(id);
         let progress = match search {
             _ if !may_check => Progress::Failed,
             Some(search) => cx.tree.landmarks.narrow(search, parent, headers),
+            None if weighed.is_some() => weighed.cloned().map_or(Progress::Failed, Progress::Found),
             // The peer has no block of the locator. A signature makes that worth a search.
             None if headers.is_empty() && (is_source || cx.is_vouched_for(want)) => {
                 Progress::Narrowed(Search::below(cx.target))
@@ -201,30 +208,40 @@ impl HeaderSync {
                 cx.peers.update(id, |peer| peer.headers.search = Some(search));
                 return;
             }
-            Progress::Found(start) => Some(start),
-            Progress::Failed => None,
+            Progress::Found(start) => start,
+            Progress::Failed => return self.give_up_header(cx, id, want),
         };
-        let reached = start.and_then(|start| self.accept_headers(cx, id, start, headers));
+        let proven = provider.and_then(|it| self.presync.proven_height(it, cx.tree, cx.target));
+        let is_kept = Some(start.height()) < proven || !is_probed && weighed.is_none();
+        let reached = match is_kept {
+            true => self.accept_headers(cx, id, start, headers),
+            false => Some(self.check_headers(cx, id, start, headers))
+                .filter(|end| end.height() - parent.height == headers.len() as u32),
+        };
+        let Some(reached) = reached else { return self.give_up_header(cx, id, want) };
 
         // Each batch must go further than the last. A lighter branch may not outgrow the ledger's
         // by much, or cheap headers from an old fork could fill memory.
-        let applied = cx.applied;
-        let goes_on = reached.filter(|reached| {
-            headers.len() == MAX_HEADERS
-                && reached.height() < want.height
-                && before.is_none_or(|before| reached.height() > before.height())
-                && (is_source
-                    || reached.work() > applied.work()
-                    || reached.height() < applied.height() + HEADERS_BEHIND
-                        && cx.tree.landmarks.is_rivalled_by(reached))
-        });
-        let Some(peer) = cx.peers.get_mut(&id) else { return };
-        if goes_on.is_some() {
-            peer.headers.reached = goes_on;
-            self.events.push_back(HeaderEvent::Coming);
-        } else {
-            self.give_up_header(cx, id, want);
+        let has_more = headers.len() == MAX_HEADERS
+            && reached.height() < want.height
+            && (!is_kept || before.is_none_or(|before| reached.height() > before.height()));
+        let has_room = is_source
+            || Some(reached.height()) < proven
+            || reached.work() > cx.applied.work()
+            || reached.height() < cx.applied.height() + HEADERS_BEHIND
+                && cx.tree.landmarks.is_rivalled_by(&reached);
+        if is_kept && has_more && has_room {
+            cx.peers.update(id, |peer| peer.headers.reached = Some(reached));
+            return self.events.push_back(HeaderEvent::Coming);
         }
+        if let Some(provider) = provider.filter(|_| has_more || !is_kept) {
+            let batch = (&reached, headers.len());
+            self.presync.advance(cx.out.now, provider, batch, (cx.target, cx.applied));
+            if has_more || reached.work() > cx.target.work() && !headers.is_empty() {
+                return;
+            }
+        }
+        self.give_up_header(cx, id, want);
     }
 
     /// A reply after its time-out is no fault. On a slow line every full batch is late, so one that
@@ -260,39 +277,9 @@ impl HeaderSync {
         parent: Chain,
         headers: &[Header],
     ) -> Option<Chain> {
-        // A wrong local clock must not keep the node off the real chain.
-        let clock = cx.out.unix.max(cx.roster.median_clock(cx.out.now));
-        // A provider's full node has judged the time already, by a clock that may be the better one.
-        let latest_time = match cx.peers.get(&from).is_some_and(|peer| peer.is_source()) {
-            true => u64::MAX,
-            false => clock.as_secs() + u64::from(MAX_FUTURE_S),
-        };
-        let (mut branch, mut count, mut checks, mut bad) = (parent, 0, 0, None);
-        // A header from the future is no lie. It is asked for again when it is next named.
-        for header in headers.iter().take_while(|header| u64::from(header.time) <= latest_time) {
-            let id = || BlockId { height: branch.height() + 1, hash: header.block_hash() };
-            let may_be_known = checks == 0 && header.prev_blockhash == branch.hash();
-            let child = match may_be_known.then(|| cx.tree.find(id())).flatten() {
-                Some(known) => Ok(known.clone()),
-                None => {
-                    checks += 1;
-                    cx.verifier.extend(cx.rules, &branch, header)
-                }
-            };
-            match child {
-                Ok(child) => (branch, count) = (child, count + 1),
-                Err(error) => {
-                    bad =
-                        Some(Evidence::BadHeader { parent: branch.id(), cause: error.to_string() });
-                    break;
-                }
-            }
-        }
-        let is_news = branch.work() > cx.tree.heaviest().work();
-        if let Some(peer) = cx.peers.get(&from).filter(|_| !is_news) {
-            cx.effort.charge(cx.out.now, peer, PROOF_OF_WORK_EFFORT * checks);
-        }
-        self.events.extend(bad.map(|evidence| HeaderEvent::Lied(from, evidence)));
+        let below = parent.height();
+        let branch = self.check_headers(cx, from, parent, headers);
+        let count = (branch.height() - below) as usize;
         if count == 0 {
             return None;
         }
@@ -306,11 +293,56 @@ impl HeaderSync {
         (count == headers.len()).then_some(branch)
     }
 
+    /// Returns the branch as far as its headers are good.
+    fn check_headers(
+        &mut self,
+        cx: &mut Context,
+        from: PeerId,
+        parent: Chain,
+        headers: &[Header],
+    ) -> Chain {
+        // A wrong local clock must not keep the node off the real chain.
+        let clock = cx.out.unix.max(cx.roster.median_clock(cx.out.now));
+        // A provider's full node has judged the time already, by a clock that may be the better one.
+        let latest_time = match cx.peers.get(&from).is_some_and(|peer| peer.is_source()) {
+            true => u64::MAX,
+            false => clock.as_secs() + u64::from(MAX_FUTURE_S),
+        };
+        let (mut branch, mut checks, mut bad) = (parent, 0, None);
+        // A header from the future is no lie. It is asked for again when it is next named.
+        for header in headers.iter().take_while(|header| u64::from(header.time) <= latest_time) {
+            let id = || BlockId { height: branch.height() + 1, hash: header.block_hash() };
+            let may_be_known = checks == 0 && header.prev_blockhash == branch.hash();
+            let child = match may_be_known.then(|| cx.tree.find(id())).flatten() {
+                Some(known) => Ok(known.clone()),
+                None => {
+                    checks += 1;
+                    cx.verifier.extend(cx.rules, &branch, header)
+                }
+            };
+            match child {
+                Ok(child) => branch = child,
+                Err(error) => {
+                    bad =
+                        Some(Evidence::BadHeader { parent: branch.id(), cause: error.to_string() });
+                    break;
+                }
+            }
+        }
+        let is_news = branch.work() > cx.tree.heaviest().work();
+        if let Some(peer) = cx.peers.get(&from).filter(|_| !is_news) {
+            cx.effort.charge(cx.out.now, peer, PROOF_OF_WORK_EFFORT * checks);
+        }
+        self.events.extend(bad.map(|evidence| HeaderEvent::Lied(from, evidence)));
+        branch
+    }
+
     fn give_up_header(&mut self, cx: &mut Context, id: PeerId, block: BlockId) {
         let Some(peer) = cx.peers.get_mut(&id) else { return };
         peer.headers.wanted.retain(|other| *other != block);
         (peer.headers.reached, peer.headers.search) = (None, None);
-        if let Some(provider) = peer.provider().filter(|_| cx.tree.find(block).is_none()) {
+        let is_owed = !peer.headers.is_probed && cx.tree.find(block).is_none();
+        if let Some(provider) = peer.provider().filter(|_| is_owed) {
             self.events.push_back(HeaderEvent::Withheld(provider, block));
         }
     }
@@ -341,10 +373,12 @@ impl HeaderSync {
             self.give_up_header(cx, id, block);
             self.alarm.ring();
         }
-        if cx.target.height() >= cx.applied.height() + HEADERS_AHEAD {
+        self.presync.follow(now, cx.target, cx.applied);
+        let is_full = self.presync.is_full();
+        if is_full {
             // The ledger must catch up first. The providers owe nothing meanwhile.
             self.events.push_back(HeaderEvent::Coming);
-            return self.alarm.set(now + HEDGE_AFTER);
+            self.alarm.set(now + HEDGE_AFTER);
         }
 
         // Visitors go last, since one address can have thousands that name a block and stay silent.
@@ -356,6 +390,11 @@ impl HeaderSync {
         for (.., id) in idle {
             let Some(peer) = cx.peers.get_mut(&id) else { continue };
             let Some(&want) = peer.headers.wanted.last() else { continue };
+            // Only providers' branches are weighed, so the others wait until there is room.
+            let provider = peer.provider();
+            if provider.map_or(is_full, |it| !self.alarm.reached(now, self.presync.due(it))) {
+                continue;
+            }
             let asked = || open.iter().filter(|(block, _)| *block == want).map(|(_, at)| *at);
             // A nap's headers fit a packet or two, and all else waits for them, so two providers send them.
             let is_short =
@@ -372,8 +411,11 @@ impl HeaderSync {
                 Some(_) if !cx.tree.landmarks.are_ready(cx.out) => continue,
                 Some(search) => cx.tree.landmarks.locator(search),
             };
-            locator.splice(..0, peer.headers.reached.as_ref().map(Chain::id));
-            peer.headers.request = Some((want, now));
+            let weighed = provider
+                .filter(|&it| self.presync.proven_height(it, cx.tree, cx.target).is_none())
+                .and_then(|it| self.presync.end(it));
+            locator.splice(..0, peer.headers.reached.as_ref().or(weighed).map(Chain::id));
+            (peer.headers.request, peer.headers.is_probed) = (Some((want, now)), is_full);
             open.push((want, now));
             self.alarm.set(now + HEADERS_TIMEOUT);
             cx.out.send(id, Message::GetHeaders { want, locator });

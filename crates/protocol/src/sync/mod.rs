@@ -3,6 +3,7 @@
 pub(crate) mod following;
 pub(crate) mod headers;
 pub(crate) mod landmarks;
+mod presync;
 pub(crate) mod progress;
 pub(crate) mod replay;
 pub(crate) mod review;

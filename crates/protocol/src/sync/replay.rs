@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_chain::{BlockId, Chain};
+use kestrel_chain::{BlockId, Chain, Checkpoint};
 
 use crate::limits::{FAULT_RETRY, HEADERS_AHEAD, QUEUED_APPLIES, REVALIDATE_BLOCKS};
 use crate::outbox::Outbox;
@@ -36,7 +36,7 @@ pub(crate) struct Replay {
     refused: Option<BlockId>,
     /// The ledger reported a local fault, and is not tried again before this.
     fault: Option<Duration>,
-    revalidated_at: Option<u32>,
+    revalidated_at: Option<Checkpoint>,
 }
 
 impl Replay {
@@ -116,7 +116,7 @@ impl Replay {
         let toward = toward.clone();
         self.rewinding = Some((why, toward.clone()));
         if why == Rewind::Rollback(RollbackCause::Revalidation) {
-            self.revalidated_at = Some(self.tip.height());
+            self.revalidated_at = Some(self.tip.checkpoint());
             out.job(Job::Revalidate { toward });
         } else {
             out.job(Job::Rewind { toward });
@@ -131,8 +131,12 @@ impl Replay {
         }
     }
 
+    /// Either way of earning another replay takes work, so liars can't keep the node replaying.
     pub fn may_revalidate(&self) -> bool {
-        self.revalidated_at.is_none_or(|last| self.tip.height() >= last + REVALIDATE_BLOCKS)
+        self.revalidated_at.is_none_or(|last| {
+            self.tip.height() >= last.id.height + REVALIDATE_BLOCKS
+                || self.tip.work() > last.work && !self.tip.contains(last.id)
+        })
     }
 
     fn dequeue(&mut self, block: BlockId) -> Option<Chain> {

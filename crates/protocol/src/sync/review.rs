@@ -150,8 +150,14 @@ impl Machine {
                 *chain = self.tree.find(chain.id()).unwrap_or(chain).clone();
             }
         }
+        // Clients still read the earlier replay of this block, which may rest on a damaged table.
+        let is_shown = self.published.take_if(|status| status.block == block).is_some();
         // Far from the tip, a block changes nothing that is shown.
-        if claimed || was_faulty || block.height + AUDITED_BLOCKS as u32 > self.target.height() {
+        if claimed
+            || was_faulty
+            || is_shown
+            || block.height + AUDITED_BLOCKS as u32 > self.target.height()
+        {
             self.alarms.review.ring();
         } else {
             self.report_progress();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Input, Reason};
+use kestrel_protocol::{Input, Message, Reason};
 
 use crate::bench::Bench;
 
@@ -327,4 +327,39 @@ fn a_tip_that_was_mined_after_the_corrected_time_refutes_the_correction() {
     bench.reach(0..3, "a2");
     assert_eq!(bench.shows(), Ok("a2"));
     assert!(!is_ever_deceived(bench, 6_000));
+}
+
+#[test]
+fn a_pause_that_only_the_wall_clock_shows_does_not_keep_a_block_recent() {
+    for heard in [3, 1] {
+        let mut bench = Bench::synced(3);
+        bench.reach(0..3, "a2");
+        assert_eq!(bench.shows(), Ok("a2"));
+        bench.providers[heard..].iter_mut().for_each(|script| script.mute = true);
+        bench.clock_error_s = DAY_S;
+        set_providers_clocks(&mut bench, DAY_S);
+        bench.give(Input::Woke);
+        bench.wait(30);
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet), "{heard} heard");
+    }
+}
+
+/// `journal/bugs/corrected-clock-lets-statements-replay.md` says what a fix needs.
+#[test]
+#[should_panic(expected = "open bug corrected-clock-lets-statements-replay")]
+fn statements_from_a_run_with_a_fast_clock_are_not_taken_for_new_ones() {
+    let mut bench = Bench::new(1);
+    let kept = [10, 20, 30, 40].map(|ahead_s| {
+        set_providers_clocks(&mut bench, ahead_s);
+        bench.sign(0, None)
+    });
+    set_providers_clocks(&mut bench, 0);
+    let peer = bench.meet_relay();
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.providers[0].mute = true;
+    for statement in kept {
+        bench.wait(10);
+        bench.give(Input::Received { peer, message: Message::Statements(vec![statement.into()]) });
+    }
+    assert_ne!(bench.shows(), Ok("a1"), "open bug corrected-clock-lets-statements-replay");
 }

@@ -538,13 +538,14 @@ impl Bench {
             }
             Job::Apply { block } => {
                 assert_eq!(block.parent(), Some(&self.applied));
-                self.applied = block.clone();
+                // The node's copy may lack old ancestors, which a ledger has.
+                self.applied = self.blocks.child(&self.applied, block.header());
                 let ledger = if self.corrupt {
                     LedgerHash([0xbb; 32])
                 } else {
                     self.ledger.hash(block.id())
                 };
-                let proven = self.ledger.proven(&block);
+                let proven = self.ledger.proven(&self.applied);
                 Done::Applied { block: block.id(), ledger, held_from: 1, proven }
             }
             Job::Rewind { toward } | Job::Revalidate { toward } => {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_chain::{BlockHash, BlockId, Chain};
+use kestrel_chain::{BlockHash, BlockId, Chain, Header, Params};
 use kestrel_protocol::*;
 
 use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger};
@@ -32,6 +32,8 @@ struct Fleet {
     headers_withheld: bool,
     /// Bundles are not served.
     withheld: bool,
+    /// This provider serves no bundles.
+    pruned: Option<ProviderId>,
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,
     now: Duration,
@@ -70,6 +72,7 @@ impl Fleet {
             difficulty_rose: false,
             headers_withheld: false,
             withheld: false,
+            pruned: None,
             links: BTreeMap::new(),
             inputs: VecDeque::new(),
             now: START,
@@ -219,7 +222,9 @@ impl Fleet {
                 vec![reply]
             }
             Message::GetBundle { .. } | Message::GetSlices { .. } if self.withheld => vec![],
-            Message::GetBundle { block, .. } if tip.contains(block) => {
+            Message::GetBundle { block, .. }
+                if tip.contains(block) && self.pruned != Some(provider) =>
+            {
                 vec![Message::Bundle { block, part: 0, parts: 1, bytes: "true".into() }]
             }
             Message::GetBundle { block, .. } => vec![Message::NotHeld { block }],
@@ -435,4 +440,77 @@ fn a_node_that_slept_for_days_on_a_stale_block_leaves_it() {
     fleet.inputs.push_back(Input::Woke);
     fleet.wait(60);
     assert_eq!(fleet.shown(), Some(live.id()));
+}
+
+/// A node on a few blocks above `a200`, whose difficulty rose until they had the work of over 5,400.
+fn on_hard_branch() -> Fleet {
+    let mut fleet = Fleet::new(Role::Leaf, 3, 100);
+    let (params, mut hard) = (Params::simulated(63, 4), fleet.ledger.clone());
+    let goal = (0..5_400).fold(hard.work(), |work, _| work + hard.header().work());
+    while hard.work() < goal {
+        let (prev_blockhash, bits) = (hard.hash(), hard.next_bits(&params));
+        let header =
+            Header { prev_blockhash, bits, time: hard.header().time + 1, ..*hard.header() };
+        hard = hard.extend_trusted(&params, &header).unwrap();
+    }
+    fleet.blocks.insert("hard", hard.clone());
+    (fleet.ledger, fleet.tips) = (hard.clone(), vec![hard.clone(); 3]);
+    fleet.machine = fleet.blocks.resumed(Role::Leaf, 3, fleet.now, Arc::new(DirectVerifier), &hard);
+    fleet.links.clear();
+    fleet.wait(1);
+    fleet
+}
+
+#[test]
+fn one_provider_proves_a_branch_that_is_lighter_for_thousands_of_blocks() {
+    let mut fleet = on_hard_branch();
+    fleet.tips[2] = fleet.fork(200, 7_000);
+    fleet.wait(30);
+    assert_eq!(fleet.ledger, fleet.tips[2]);
+}
+
+#[test]
+fn a_long_light_branch_is_weighed_once_and_is_not_kept() {
+    let mut fleet = on_hard_branch();
+    fleet.tips[2] = fleet.fork(200, 5_500);
+    fleet.wait(60);
+    // The locator's nearest block is 8 below the fork.
+    assert_eq!((fleet.headers_sent, fleet.rewinds), (5_308, 0));
+    assert_eq!(fleet.machine.providers()[2].standing, Standing::Unproven);
+}
+
+#[test]
+fn a_long_branch_whose_blocks_do_not_come_is_overtaken() {
+    let mut fleet = Fleet::new(Role::Leaf, 3, 100);
+    fleet.now += Duration::from_secs(2_000);
+    fleet.inputs.push_back(Input::Woke);
+    (fleet.tips[2], fleet.pruned) = (fleet.fork(200, 6_700), Some(2));
+    fleet.wait(2);
+    assert_eq!(fleet.status.map(|it| it.target), Some(fleet.blocks["b6200"].id()));
+    fleet.blocks.fork("a", "a200", 8_300);
+    fleet.tips[..2].fill(fleet.blocks["a8500"].clone());
+    fleet.wait(60);
+    assert_eq!(fleet.shown(), Some(fleet.tips[0].id()));
+}
+
+#[test]
+fn a_ledger_that_waits_for_blocks_costs_one_more_batch_from_each_provider() {
+    let mut fleet = Fleet::new(Role::Leaf, 3, 100);
+    fleet.now += Duration::from_secs(2_000);
+    fleet.inputs.push_back(Input::Woke);
+    (fleet.tips, fleet.withheld) = (vec![fleet.fork(200, 8_500); 3], true);
+    fleet.wait(120);
+    assert_eq!(fleet.status.map(|it| it.target), Some(fleet.blocks["b6200"].id()));
+    assert!(fleet.headers_sent <= 6 * limits::MAX_HEADERS, "{} headers", fleet.headers_sent);
+}
+
+#[test]
+fn a_provider_publishes_its_block_again_once_it_has_replayed_it_after_damage() {
+    let mut fleet = Fleet::provider(100);
+    fleet.wait(1);
+    (fleet.ledger, fleet.status) = (fleet.release.clone(), None);
+    let (tip, ledger) = (fleet.ledger.clone(), true_ledger(fleet.ledger.id()));
+    fleet.inputs.push_back(Input::Done(Done::Rewound { held_to: 200, tip, ledger, proven: None }));
+    fleet.settle();
+    assert_eq!(fleet.shown(), Some(fleet.tips[0].id()));
 }

@@ -402,6 +402,21 @@ fn one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed() {
     assert_eq!(bench.machine.stats().blocks_applied, 720 + 80);
 }
 
+#[test]
+fn one_liar_undoes_no_shown_block_after_an_absence_longer_than_the_headers_in_memory() {
+    let mut bench = returning();
+    bench.wait(1);
+    bench.fork("a", "a660", 4_360);
+    bench.ledger.heights = Some(Heights { to: 5_000, ..PROVEN });
+    bench.providers.iter_mut().for_each(|script| script.tip = "a5020".into());
+    (bench.providers[0].wrong_from, bench.providers[0].started_at) = (Some(20), 5_010);
+    bench.now += Duration::from_secs(4_380);
+    bench.give(Input::Woke);
+    bench.wait(100);
+    assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok("a5020"), &[RollbackCause::Proofs][..]));
+    assert_eq!(bench.machine.stats().blocks_applied, 5_020 + 4_380);
+}
+
 /// `journal/bugs/N30.md` says why no node can do this.
 #[test]
 #[should_panic(expected = "open bug N30")]

@@ -19,6 +19,7 @@ mod outages;
 mod proven;
 mod provider;
 mod reach;
+mod recovery;
 mod rounds;
 mod serving;
 mod shares;

@@ -133,6 +133,14 @@ impl Blocks {
         }
     }
 
+    pub fn insert(&mut self, name: &str, block: Chain) {
+        self.named.insert(name.into(), block);
+    }
+
+    pub fn child(&self, parent: &Chain, header: &Header) -> Chain {
+        parent.extend_trusted(&self.params, header).unwrap()
+    }
+
     pub fn name(&self, block: BlockId) -> &str {
         self.named.iter().find(|(_, named)| named.id() == block).unwrap().0
     }
