@@ -37,6 +37,7 @@ mod providers;
 mod quotes;
 mod random;
 mod random_copies;
+mod random_identity;
 mod random_market;
 mod random_payments;
 mod reach;
