@@ -8,10 +8,10 @@ PATH=$PATH:/usr/sbin:/sbin
 # shellcheck source=scripts/need.sh
 . scripts/need.sh
 need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm ip:iproute2 nft:nftables microsocks:microsocks unshare:util-linux \
-  ssh-keygen:openssh-client shasum:perl "${CHROMIUM:-chromium}":chromium
+  ssh-keygen:openssh-client shasum:perl strace:strace faketime:faketime "${CHROMIUM:-chromium}":chromium
 need_venv
 
-shellcheck test.sh .ci/run audit/run fuzz/run scripts/*.sh
+shellcheck test.sh .ci/run audit/run fuzz/run tests/open-bugs/run scripts/*.sh
 audit/run test
 for patch in scripts/planted-faults/*.patch; do git apply --check "$patch"; done
 cargo fmt --all --check
@@ -34,3 +34,4 @@ else
     exit "${status:-0}"
   }
 fi
+tests/open-bugs/run "${CARGO_TARGET_DIR:-target}/debug/kestrel"

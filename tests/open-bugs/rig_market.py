@@ -1,0 +1,3 @@
+import os
+import sys
+from rig_record import *
