@@ -1,20 +1,116 @@
 # Bugs
 
-The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
+| G24 | open | [G24.md](bugs/G24.md) | none yet |
+| G27 | open | [G27.md](bugs/G27.md) | none yet |
+| G28 | open | [G28.md](bugs/G28.md) | none yet |
+| G29 | open | [G29.md](bugs/G29.md) | none yet |
+| G30 | open | [G30.md](bugs/G30.md) | none yet |
+| G31 | open | [G31.md](bugs/G31.md) | none yet |
+| G32 | open | [G32.md](bugs/G32.md) | none yet |
+| G33 | open | [G33.md](bugs/G33.md) | none yet |
+| G34 | open | [G34.md](bugs/G34.md) | none yet |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
+| attest-calls-deep-block-shallow | open | [attest-calls-deep-block-shallow.md](bugs/attest-calls-deep-block-shallow.md) | `tests/open-bugs/attest-calls-deep-block-shallow.py` |
+| autostart-mixes-up-data-folders | open | [autostart-mixes-up-data-folders.md](bugs/autostart-mixes-up-data-folders.md) | `tests/open-bugs/autostart-mixes-up-data-folders.py` |
+| bare-event-number-misses-events | open | [bare-event-number-misses-events.md](bugs/bare-event-number-misses-events.md) | `tests/open-bugs/bare-event-number-misses-events.py` |
 | beaten-taker-pays-beside-a-fork | open | [beaten-taker-pays-beside-a-fork.md](bugs/beaten-taker-pays-beside-a-fork.md) | none is expected to fail yet. The audit's rule `no_fee_is_paid_for_nothing` showed it once, in `ladder` with seed 550101 |
-| changing-splits-carry-a-block | open | [changing-splits-carry-a-block.md](bugs/changing-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::splits_that_leave_other_providers_each_time_carry_no_block` |
+| bot-reprices-owners-quote | open | [bot-reprices-owners-quote.md](bugs/bot-reprices-owners-quote.md) | `tests/open-bugs/bot-reprices-owners-quote.py` |
+| changing-the-token-locks-out-stop | open | [changing-the-token-locks-out-stop.md](bugs/changing-the-token-locks-out-stop.md) | `tests/open-bugs/changing-the-token-locks-out-stop.py` |
+| comment-is-taken-for-checksum | open | [comment-is-taken-for-checksum.md](bugs/comment-is-taken-for-checksum.md) | `tests/open-bugs/comment-is-taken-for-checksum.py` |
+| copy-carries-out-failed-order | open | [copy-carries-out-failed-order.md](bugs/copy-carries-out-failed-order.md) | `tests/open-bugs/copy-carries-out-failed-order.py` |
+| copy-replaces-acknowledged-payment | open | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/repeats.rs::a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment` |
+| corrected-clock-lets-statements-replay | open | [corrected-clock-lets-statements-replay.md](bugs/corrected-clock-lets-statements-replay.md) | `crates/protocol/tests/rules/age.rs::statements_from_a_run_with_a_fast_clock_are_not_taken_for_new_ones` |
+| cut-preview-key-pays-twice | open | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/versions.rs::no_part_of_a_previews_key_places_its_order_again` |
+| dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
+| deep-fork-strands-lists-item | open | [deep-fork-strands-lists-item.md](bugs/deep-fork-strands-lists-item.md) | `crates/wallet/tests/trading/batches.rs::a_third_copys_items_follow_a_list_through_forks_of_any_depth` |
+| descriptor-gives-sparrow-other-addresses | open | [descriptor-gives-sparrow-other-addresses.md](bugs/descriptor-gives-sparrow-other-addresses.md) | `tests/open-bugs/descriptor-gives-sparrow-other-addresses.py` |
+| disk-image-pays-bare-key-twice | open | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `tests/open-bugs/disk-image-pays-bare-key-twice.py` |
+| dropped-list-cannot-be-bumped | open | [dropped-list-cannot-be-bumped.md](bugs/dropped-list-cannot-be-bumped.md) | `tests/open-bugs/dropped-list-cannot-be-bumped.py` |
+| dropped-provider-costs-upgrade-its-ledger | open | [dropped-provider-costs-upgrade-its-ledger.md](bugs/dropped-provider-costs-upgrade-its-ledger.md) | `tests/open-bugs/dropped-provider-costs-upgrade-its-ledger.py` |
+| dropped-provider-counts-as-holder | open | [dropped-provider-counts-as-holder.md](bugs/dropped-provider-counts-as-holder.md) | `tests/open-bugs/dropped-provider-counts-as-holder.py` |
+| endings-hold-up-orders-after-start | open | [endings-hold-up-orders-after-start.md](bugs/endings-hold-up-orders-after-start.md) | `tests/open-bugs/endings-hold-up-orders-after-start.py`, which is run by hand |
+| equal-payments-both-read-final | open | [equal-payments-both-read-final.md](bugs/equal-payments-both-read-final.md) | `crates/wallet/tests/trading/versions.rs::equal_payments_of_two_copies_are_two_orders_whichever_has_a_key` |
+| failed-pin-replaces-snapshot | open | [failed-pin-replaces-snapshot.md](bugs/failed-pin-replaces-snapshot.md) | `tests/open-bugs/failed-pin-replaces-snapshot.py` |
+| failed-roster-drop-takes-effect | open | [failed-roster-drop-takes-effect.md](bugs/failed-roster-drop-takes-effect.md) | `tests/open-bugs/failed-roster-drop-takes-effect.py` |
+| false-unpruning-stops-all-signing | open | [false-unpruning-stops-all-signing.md](bugs/false-unpruning-stops-all-signing.md) | `tests/open-bugs/false-unpruning-stops-all-signing.py` |
+| far-coin-cannot-be-moved-in | open | [far-coin-cannot-be-moved-in.md](bugs/far-coin-cannot-be-moved-in.md) | `tests/open-bugs/far-coin-cannot-be-moved-in.py` |
+| fast-blocks-unsync-beside-honest-providers | open | [fast-blocks-unsync-beside-honest-providers.md](bugs/fast-blocks-unsync-beside-honest-providers.md) | `tests/open-bugs/fast-blocks-unsync-beside-honest-providers.py` |
+| fast-clock-prolongs-offer | open | [fast-clock-prolongs-offer.md](bugs/fast-clock-prolongs-offer.md) | `tests/open-bugs/fast-clock-prolongs-offer.py` |
+| finished-transactions-cannot-be-pasted | open | [finished-transactions-cannot-be-pasted.md](bugs/finished-transactions-cannot-be-pasted.md) | `tests/open-bugs/finished-transactions-cannot-be-pasted.py` |
+| fork-freezes-busy-makers-wallet | open | [fork-freezes-busy-makers-wallet.md](bugs/fork-freezes-busy-makers-wallet.md) | `tests/open-bugs/fork-freezes-busy-makers-wallet.py`, which is run by hand |
+| frozen-provider-starves-helper | open | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | `tests/open-bugs/frozen-provider-starves-helper.py` |
 | full-fleet-does-not-recover | open | [full-fleet-does-not-recover.md](bugs/full-fleet-does-not-recover.md) | `lab/model/tests/overload.rs::a_full_fleet_recovers_from_a_nap` |
+| heading-units-still-paid-as-coin | open | [heading-units-still-paid-as-coin.md](bugs/heading-units-still-paid-as-coin.md) | `tests/open-bugs/heading-units-still-paid-as-coin.py` |
+| heartbeats-keep-wallets-redialling | open | [heartbeats-keep-wallets-redialling.md](bugs/heartbeats-keep-wallets-redialling.md) | `tests/open-bugs/heartbeats-keep-wallets-redialling.py`, which is run by hand |
+| import-drops-second-label | open | [import-drops-second-label.md](bugs/import-drops-second-label.md) | `tests/open-bugs/import-drops-second-label.py` |
+| index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `tests/open-bugs/index-rebuild-sends-wallets-for-blocks.py` |
+| joint-restart-empties-book | open | [joint-restart-empties-book.md](bugs/joint-restart-empties-book.md) | `tests/open-bugs/joint-restart-empties-book.py` |
+| labelled-only-burns-other-kind | open | [labelled-only-burns-other-kind.md](bugs/labelled-only-burns-other-kind.md) | `tests/open-bugs/labelled-only-burns-other-kind.py` |
+| lapsing-provider-holds-coin-total | open | [lapsing-provider-holds-coin-total.md](bugs/lapsing-provider-holds-coin-total.md) | `tests/open-bugs/lapsing-provider-holds-coin-total.py` |
+| large-list-cannot-be-cancelled | open | [large-list-cannot-be-cancelled.md](bugs/large-list-cannot-be-cancelled.md) | `tests/open-bugs/large-list-cannot-be-cancelled.py` |
+| limit-bids-stall-the-maker | open | [limit-bids-stall-the-maker.md](bugs/limit-bids-stall-the-maker.md) | `tests/open-bugs/limit-bids-stall-the-maker.py`, which is run by hand |
+| link-with-open-amount-is-refused | open | [link-with-open-amount-is-refused.md](bugs/link-with-open-amount-is-refused.md) | `tests/open-bugs/link-with-open-amount-is-refused.py` |
+| list-hides-payees-labels | open | [list-hides-payees-labels.md](bugs/list-hides-payees-labels.md) | `tests/open-bugs/list-hides-payees-labels.py` |
+| list-past-largest-supply-panics | open | [list-past-largest-supply-panics.md](bugs/list-past-largest-supply-panics.md) | `tests/open-bugs/list-past-largest-supply-panics.py` |
+| live-rest-cannot-be-taken | open | [live-rest-cannot-be-taken.md](bugs/live-rest-cannot-be-taken.md) | `tests/open-bugs/live-rest-cannot-be-taken.py` |
+| locked-restore-sells-cancelled-offer | open | [locked-restore-sells-cancelled-offer.md](bugs/locked-restore-sells-cancelled-offer.md) | `tests/open-bugs/locked-restore-sells-cancelled-offer.py` |
+| long-label-stops-import | open | [long-label-stops-import.md](bugs/long-label-stops-import.md) | `tests/open-bugs/long-label-stops-import.py` |
+| made-up-tags-stop-merges | open | [made-up-tags-stop-merges.md](bugs/made-up-tags-stop-merges.md) | `tests/open-bugs/made-up-tags-stop-merges.py` |
+| migration-refuses-its-previews-key | open | [migration-refuses-its-previews-key.md](bugs/migration-refuses-its-previews-key.md) | `tests/open-bugs/migration-refuses-its-previews-key.py` |
+| mistyped-earlier-pin-reads-revoked | open | [mistyped-earlier-pin-reads-revoked.md](bugs/mistyped-earlier-pin-reads-revoked.md) | `tests/open-bugs/mistyped-earlier-pin-reads-revoked.py` |
+| monitors-miss-provider-three-blocks-behind | open | [monitors-miss-provider-three-blocks-behind.md](bugs/monitors-miss-provider-three-blocks-behind.md) | `tests/open-bugs/monitors-miss-provider-three-blocks-behind.py` |
+| moved-endings-are-lost | open | [moved-endings-are-lost.md](bugs/moved-endings-are-lost.md) | `tests/open-bugs/moved-endings-are-lost.py` |
+| new-program-asks-for-its-own-release | open | [new-program-asks-for-its-own-release.md](bugs/new-program-asks-for-its-own-release.md) | `tests/open-bugs/new-program-asks-for-its-own-release.py` |
+| new-pruned-providers-open-false-gap | open | [new-pruned-providers-open-false-gap.md](bugs/new-pruned-providers-open-false-gap.md) | `tests/open-bugs/new-pruned-providers-open-false-gap.py` |
+| old-deposit-gets-next-payers-label | open | [old-deposit-gets-next-payers-label.md](bugs/old-deposit-gets-next-payers-label.md) | `tests/open-bugs/old-deposit-gets-next-payers-label.py` |
+| old-verdict-returns-with-late-signatures | open | [old-verdict-returns-with-late-signatures.md](bugs/old-verdict-returns-with-late-signatures.md) | `tests/open-bugs/old-verdict-returns-with-late-signatures.py` |
+| one-dissent-stops-bare-keys | open | [one-dissent-stops-bare-keys.md](bugs/one-dissent-stops-bare-keys.md) | `tests/open-bugs/one-dissent-stops-bare-keys.py` |
+| open-fails-on-a-failing-disk | open | [open-fails-on-a-failing-disk.md](bugs/open-fails-on-a-failing-disk.md) | `tests/open-bugs/open-fails-on-a-failing-disk.py` |
+| ordinary-payee-lists-are-refused | open | [ordinary-payee-lists-are-refused.md](bugs/ordinary-payee-lists-are-refused.md) | `tests/open-bugs/ordinary-payee-lists-are-refused.py` |
 | outbid-order-stops | open | [outbid-order-stops.md](bugs/outbid-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_that_is_outbid_after_its_reply_takes_the_next_row` |
+| overtaken-branch-loses-its-noes | open | [overtaken-branch-loses-its-noes.md](bugs/overtaken-branch-loses-its-noes.md) | `tests/open-bugs/overtaken-branch-loses-its-noes.py` |
+| parents-block-makes-bump-stale | open | [parents-block-makes-bump-stale.md](bugs/parents-block-makes-bump-stale.md) | `tests/open-bugs/parents-block-makes-bump-stale.py` |
+| payees-address-cuts-psbt | open | [payees-address-cuts-psbt.md](bugs/payees-address-cuts-psbt.md) | `tests/open-bugs/payees-address-cuts-psbt.py` |
+| read-only-old-folder-gives-no-words | open | [read-only-old-folder-gives-no-words.md](bugs/read-only-old-folder-gives-no-words.md) | `tests/open-bugs/read-only-old-folder-gives-no-words.py` |
+| refused-purchase-reads-free | open | [refused-purchase-reads-free.md](bugs/refused-purchase-reads-free.md) | `crates/market/tests/market/trading/losers.rs::a_refused_swap_that_can_still_be_mined_shows_the_fee_that_it_would_pay` |
+| regulars-deposit-loses-last-addresses | open | [regulars-deposit-loses-last-addresses.md](bugs/regulars-deposit-loses-last-addresses.md) | `tests/open-bugs/regulars-deposit-loses-last-addresses.py` |
+| release-hides-recent-trades | open | [release-hides-recent-trades.md](bugs/release-hides-recent-trades.md) | `tests/open-bugs/release-hides-recent-trades.py` |
+| removed-coinbase-leaves-payment-open | open | [removed-coinbase-leaves-payment-open.md](bugs/removed-coinbase-leaves-payment-open.md) | `tests/open-bugs/removed-coinbase-leaves-payment-open.py` |
+| repriced-ladder-swells-wallet | open | [repriced-ladder-swells-wallet.md](bugs/repriced-ladder-swells-wallet.md) | `tests/open-bugs/repriced-ladder-swells-wallet.py` |
+| rescan-beside-rebuild-reads-whole-past | open | [rescan-beside-rebuild-reads-whole-past.md](bugs/rescan-beside-rebuild-reads-whole-past.md) | `tests/open-bugs/rescan-beside-rebuild-reads-whole-past.py` |
+| restart-calls-invalid-block-verified | open | [restart-calls-invalid-block-verified.md](bugs/restart-calls-invalid-block-verified.md) | `crates/provider/tests/together/following.rs::a_restart_calls_no_block_verified_that_has_won_no_vote` |
 | restart-ends-order | open | [restart-ends-order.md](bugs/restart-ends-order.md) | `crates/market/tests/market/trading/losers.rs::a_loser_takes_the_next_row_after_a_restart` |
+| restart-replays-newest-blocks-from-proof | open | [restart-replays-newest-blocks-from-proof.md](bugs/restart-replays-newest-blocks-from-proof.md) | `crates/worker/tests/runs/main.rs::a_restart_takes_by_proof_only_the_blocks_that_lie_deep_enough_under_logged_ones` |
+| restart-revives-outvoted-no | open | [restart-revives-outvoted-no.md](bugs/restart-revives-outvoted-no.md) | `tests/open-bugs/restart-revives-outvoted-no.py` |
+| restore-misses-coin-before-genesis | open | [restore-misses-coin-before-genesis.md](bugs/restore-misses-coin-before-genesis.md) | `tests/open-bugs/restore-misses-coin-before-genesis.py` |
+| returning-provider-holds-coin-total | open | [returning-provider-holds-coin-total.md](bugs/returning-provider-holds-coin-total.md) | `tests/open-bugs/returning-provider-holds-coin-total.py` |
+| revived-lots-read-listed | open | [revived-lots-read-listed.md](bugs/revived-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_makes_up_for_lots_that_a_fork_has_brought_back` |
+| revoked-archive-is-signed-as-correction | open | [revoked-archive-is-signed-as-correction.md](bugs/revoked-archive-is-signed-as-correction.md) | `tests/open-bugs/revoked-archive-is-signed-as-correction.py` |
+| roster-change-collapses-fleet | open | [roster-change-collapses-fleet.md](bugs/roster-change-collapses-fleet.md) | `tests/open-bugs/roster-change-collapses-fleet.py`, which is run by hand |
+| short-link-is-called-too-long | open | [short-link-is-called-too-long.md](bugs/short-link-is-called-too-long.md) | `tests/open-bugs/short-link-is-called-too-long.py` |
 | silent-liar-delays-restored-tokens | open | [silent-liar-delays-restored-tokens.md](bugs/silent-liar-delays-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers` |
+| sleep-leaves-list-half-paid | open | [sleep-leaves-list-half-paid.md](bugs/sleep-leaves-list-half-paid.md) | `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync` |
+| sleep-or-restart-forgets-dissents | open | [sleep-or-restart-forgets-dissents.md](bugs/sleep-or-restart-forgets-dissents.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::a_providers_later_word_ends_its_no_and_an_earlier_one_does_not` |
+| sleep-uses-up-providers-patience | open | [sleep-uses-up-providers-patience.md](bugs/sleep-uses-up-providers-patience.md) | `tests/open-bugs/sleep-uses-up-providers-patience.py` |
 | slow-helper-keeps-a-long-search | open | [slow-helper-keeps-a-long-search.md](bugs/slow-helper-keeps-a-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_that_dawdles_does_not_keep_a_long_search_from_a_quick_one` |
+| slow-streams-fill-memory | open | [slow-streams-fill-memory.md](bugs/slow-streams-fill-memory.md) | `tests/open-bugs/slow-streams-fill-memory.py` |
+| split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `tests/open-bugs/split-repeats-change-address.py` |
+| stalled-circuit-is-never-left | open | [stalled-circuit-is-never-left.md](bugs/stalled-circuit-is-never-left.md) | `tests/open-bugs/stalled-circuit-is-never-left.py` |
+| start-config-is-lost-at-login | open | [start-config-is-lost-at-login.md](bugs/start-config-is-lost-at-login.md) | `tests/open-bugs/start-config-is-lost-at-login.py` |
 | starved-fleet-swamps-providers | open | [starved-fleet-swamps-providers.md](bugs/starved-fleet-swamps-providers.md) | `lab/model/tests/overload.rs::a_starved_fleet_leaves_room_on_the_providers_lines` |
+| stop-after-sell-leaves-offer-unlisted | open | [stop-after-sell-leaves-offer-unlisted.md](bugs/stop-after-sell-leaves-offer-unlisted.md) | `tests/open-bugs/stop-after-sell-leaves-offer-unlisted.py` |
+| two-recoveries-name-one-entry | open | [two-recoveries-name-one-entry.md](bugs/two-recoveries-name-one-entry.md) | `tests/open-bugs/two-recoveries-name-one-entry.py` |
+| undone-put-back-opens-wrong-wallet | open | [undone-put-back-opens-wrong-wallet.md](bugs/undone-put-back-opens-wrong-wallet.md) | `tests/open-bugs/undone-put-back-opens-wrong-wallet.py` |
+| unnamed-sighash-refuses-all | open | [unnamed-sighash-refuses-all.md](bugs/unnamed-sighash-refuses-all.md) | `tests/open-bugs/unnamed-sighash-refuses-all.py` |
+| unresolved-provider-is-never-reported | open | [unresolved-provider-is-never-reported.md](bugs/unresolved-provider-is-never-reported.md) | `tests/open-bugs/unresolved-provider-is-never-reported.py` |
+| unsigned-orders-share-change-address | open | [unsigned-orders-share-change-address.md](bugs/unsigned-orders-share-change-address.md) | `tests/open-bugs/unsigned-orders-share-change-address.py` |
+| waiting-orders-bar-cancellation | open | [waiting-orders-bar-cancellation.md](bugs/waiting-orders-bar-cancellation.md) | `tests/open-bugs/waiting-orders-bar-cancellation.py` |
 | K7 | no fix possible | [K7.md](bugs/K7.md) | `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total` |
 | K8 | no fix possible | [K8.md](bugs/K8.md) | `crates/wallet/tests/trading/upgrading.rs::a_restore_finds_tokens_after_any_run_of_unused_keys` |
 | K9 | no fix possible | [K9.md](bugs/K9.md) | `crates/protocol/tests/rules/rounds.rs::a_stale_majority_does_not_end_the_round_of_a_start_or_a_wake`, `crates/protocol/tests/rules/rounds.rs::a_visit_that_was_lost_in_an_outage_does_not_let_a_stale_majority_end_the_round_after_it`, `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow` |
@@ -68,6 +164,13 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | G16 | fixed | [G16.md](bugs/G16.md) | `tests/page/secrets.js`, "restores words that have a title, with no alarm, and unlocks for a time" |
 | G17 | fixed | [G17.md](bugs/G17.md) | `crates/wallet/tests/words.rs::words_on_one_line_or_in_one_column_are_read` |
 | G18 | fixed | [G18.md](bugs/G18.md) | `crates/provider/tests/together/keys.rs::a_passphrase_that_would_go_unused_and_a_search_from_the_future_are_refused` |
+| G19 | fixed | [G19.md](bugs/G19.md) | `tests/page/shops.js::gives a receipt for all of a long list, and empties the form` |
+| G20 | fixed | [G20.md](bugs/G20.md) | `tests/page/shops.js::gives a receipt for all of a long list, and empties the form` |
+| G21 | fixed | [G21.md](bugs/G21.md) | `tests/page/watching.js::watches descriptors, and pays with a PSBT that comes back as a binary file` |
+| G22 | fixed | [G22.md](bugs/G22.md) | `tests/page/shops.js::shows no address that has been given a payer's label` |
+| G23 | fixed | [G23.md](bugs/G23.md) | `tests/page/paused-quotes.js::changes no quote for a wrong passphrase` |
+| G25 | fixed | [G25.md](bugs/G25.md) | `tests/page/limit-orders.js::shows what has moved in the receipt of a cancellation` |
+| G26 | fixed | [G26.md](bugs/G26.md) | `tests/page/paused-quotes.js::unlocks for as long as the quotes that it resumes last` |
 | K1 | fixed | [K1.md](bugs/K1.md) | `crates/wallet/tests/trading/figures/totals.rs::a_receipt_is_not_counted_as_spendable_before_the_spends_beside_it_are_searched` |
 | K2 | fixed | [K2.md](bugs/K2.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_stays_at_its_last_right_block_until_the_search_has_the_sale_that_the_node_skipped`, `crates/wallet/tests/trading/false_proofs.rs::a_history_does_not_pass_a_sale_in_a_proven_block_until_it_lists_it_and_it_then_stays_final` |
 | K3 | fixed | [K3.md](bugs/K3.md) | `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
@@ -112,16 +215,20 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | N34 | fixed | [N34.md](bugs/N34.md) | `crates/wallet/tests/trading/disk_faults.rs::the_seed_a_backup_and_the_history_need_no_write` |
 | absent-tips-vouch-after-an-outage | fixed | [absent-tips-vouch-after-an-outage.md](bugs/absent-tips-vouch-after-an-outage.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_missed_the_round_after_an_outage_make_no_majority_with_a_stale_minority` |
 | absorbed-release-is-vouched-unseen | fixed | [absorbed-release-is-vouched-unseen.md](bugs/absorbed-release-is-vouched-unseen.md) | `crates/store/tests/store/format.rs::a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
+| added-proof-revives-withdrawn-quote | fixed | [added-proof-revives-withdrawn-quote.md](bugs/added-proof-revives-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::an_added_proof_does_not_bring_back_a_sheet_whose_tokens_are_spent` |
 | adopted-offer-loses-its-price | fixed | [adopted-offer-loses-its-price.md](bugs/adopted-offer-loses-its-price.md) | `crates/wallet/tests/trading/preview_keys.rs::an_offer_keeps_its_price_when_another_copys_opening_is_mined` |
 | adopted-swap-loses-fee-in-fork | fixed | [adopted-swap-loses-fee-in-fork.md](bugs/adopted-swap-loses-fee-in-fork.md) | `crates/wallet/tests/trading/preview_keys.rs::a_purchase_keeps_its_price_when_another_copys_version_is_mined` |
 | adopted-version-adds-its-fee-to-the-price | fixed | [adopted-version-adds-its-fee-to-the-price.md](bugs/adopted-version-adds-its-fee-to-the-price.md) | `crates/wallet/tests/trading/preview_keys.rs::a_purchase_keeps_its_price_when_another_copys_version_is_mined` |
 | almost-lapsed-liar-holds-search | fixed | [almost-lapsed-liar-holds-search.md](bugs/almost-lapsed-liar-holds-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_is_always_about_to_lapse_holds_no_search` |
+| altered-amount-keeps-offer-unlisted | fixed | [altered-amount-keeps-offer-unlisted.md](bugs/altered-amount-keeps-offer-unlisted.md) | `crates/market/tests/market/trading/faults/listings.rs::a_copy_with_another_amount_does_not_keep_providers_from_listing_an_offer` |
 | archive-builds-on-false-release | fixed | [archive-builds-on-false-release.md](bugs/archive-builds-on-false-release.md) | `tests/snapshot.rs::a_node_builds_on_no_release_that_it_only_holds` |
 | archive-falls-back-on-release | fixed | [archive-falls-back-on-release.md](bugs/archive-falls-back-on-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_that_loses_its_tables_starts_from_the_genesis_again`, `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that` |
 | archive-moves-onto-undone-release | fixed | [archive-moves-onto-undone-release.md](bugs/archive-moves-onto-undone-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_does_not_move_onto_an_undone_release` |
 | archive-never-mends-its-log | fixed | [archive-never-mends-its-log.md](bugs/archive-never-mends-its-log.md) | `crates/provider/tests/together/history.rs::an_archive_gets_back_the_blocks_that_its_log_has_lost`, `crates/store/tests/store/bundle_log.rs::a_gap_that_is_mended_later_joins_the_blocks_around_it` |
 | archive-skips-to-release | fixed | [archive-skips-to-release.md](bugs/archive-skips-to-release.md) | `crates/provider/tests/together/release/archives.rs::an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given` |
+| autostart-drops-the-proxy | fixed | [autostart-drops-the-proxy.md](bugs/autostart-drops-the-proxy.md) | `tests/operator/installed.rs::the_node_that_starts_at_login_keeps_the_proxy_that_the_environment_gave` |
 | awake-node-keeps-old-fee-rate | fixed | [awake-node-keeps-old-fee-rate.md](bugs/awake-node-keeps-old-fee-rate.md) | `crates/protocol/tests/rules/annexes.rs::a_node_follows_a_fee_rate_that_changes_between_blocks` |
+| backers-in-turn-carry-a-block | fixed | [backers-in-turn-carry-a-block.md](bugs/backers-in-turn-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::backers_that_are_in_reach_one_at_a_time_do_not_outvote_a_dissenter` |
 | backers-lost-in-a-round-keep-their-votes | fixed | [backers-lost-in-a-round-keep-their-votes.md](bugs/backers-lost-in-a-round-keep-their-votes.md) | `crates/protocol/tests/rules/splits.rs::backers_that_are_lost_before_a_round_calls_do_not_outvote_the_provider_in_reach`, `crates/protocol/tests/rules/splits.rs::no_split_early_in_a_block_round_lets_lost_backers_win`, `crates/protocol/tests/rules/splits.rs::no_split_early_in_a_dissent_round_lets_lost_backers_win`, `crates/protocol/tests/rules/splits.rs::no_split_after_a_block_round_lets_lost_backers_win`, `lab/model/tests/model.rs::backers_that_are_lost_early_in_a_round_do_not_outvote_the_provider_in_reach` |
 | backup-called-unwritten-is-there | fixed | [backup-called-unwritten-is-there.md](bugs/backup-called-unwritten-is-there.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | backup-calls-cancelled-order-conflicted | fixed | [backup-calls-cancelled-order-conflicted.md](bugs/backup-calls-cancelled-order-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_backup_calls_an_order_cancelled_once_another_copys_cancellation_is_mined` |
@@ -129,13 +236,17 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | barred-majority-stays-barred | fixed | [barred-majority-stays-barred.md](bugs/barred-majority-stays-barred.md) | `crates/protocol/tests/rules/votes.rs::a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up` |
 | batch-blanks-restored-amounts | fixed | [batch-blanks-restored-amounts.md](bugs/batch-blanks-restored-amounts.md) | `crates/wallet/tests/trading/batches.rs::two_hundred_payees_are_paid_in_one_block_for_what_the_preview_said` |
 | batched-deposit-cannot-bid | fixed | [batched-deposit-cannot-bid.md](bugs/batched-deposit-cannot-bid.md) | `crates/wallet/tests/trading/changes.rs::coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment` |
+| batched-deposit-cannot-place-limit-order | fixed | [batched-deposit-cannot-place-limit-order.md](bugs/batched-deposit-cannot-place-limit-order.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::coin_from_a_batch_that_is_too_large_to_prove_can_place_a_limit_purchase` |
 | big-coinbase-stops-search | fixed | [big-coinbase-stops-search.md](bugs/big-coinbase-stops-search.md) | `crates/wallet/tests/trading/large_blocks.rs::a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookups` |
 | block-hides-best-quote | fixed | [block-hides-best-quote.md](bugs/block-hides-best-quote.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_the_sheet_of_a_maker_whose_stake_the_last_block_has_spent` |
 | book-calls-own-offer-foreign | fixed | [book-calls-own-offer-foreign.md](bugs/book-calls-own-offer-foreign.md) | `tests/market/trading.rs::no_book_calls_an_offer_of_the_wallets_other_copy_a_strangers` |
 | book-cursor-misleads | fixed | [book-cursor-misleads.md](bugs/book-cursor-misleads.md) | `crates/market/tests/market/trading/faults/listings.rs::the_books_cursor_changes_exactly_when_the_rows_do`, `tests/market/guards.rs::a_long_poll_of_the_book_ends_only_with_a_new_cursor` |
+| bot-takes-deposit-for-purchase | fixed | [bot-takes-deposit-for-purchase.md](bugs/bot-takes-deposit-for-purchase.md) | `tests/market/trading.rs::the_example_bot_quotes_both_sides_and_earns_its_margin` |
 | build-copies-a-refuted-release | fixed | [build-copies-a-refuted-release.md](bugs/build-copies-a-refuted-release.md) | `tests/snapshot.rs::build_refuses_a_ledger_whose_release_is_revoked_or_was_found_false` |
 | build-copies-false-entries-after-upgrade | fixed | [build-copies-false-entries-after-upgrade.md](bugs/build-copies-false-entries-after-upgrade.md) | `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | bump-costs-more-than-its-preview | fixed | [bump-costs-more-than-its-preview.md](bugs/bump-costs-more-than-its-preview.md) | `crates/wallet/tests/trading/fees.rs::a_bump_that_was_previewed_as_a_replacement_adds_no_child` |
+| bump-skips-lists-later-parts | fixed | [bump-skips-lists-later-parts.md](bugs/bump-skips-lists-later-parts.md) | `crates/wallet/tests/trading/batches.rs::a_bump_reaches_the_last_part_of_a_list_that_pays_the_wallet_itself` |
+| bumped-last-part-reads-unpaid | fixed | [bumped-last-part-reads-unpaid.md](bugs/bumped-last-part-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::a_last_part_whose_higher_fee_has_used_up_its_change_is_still_a_part` |
 | bumped-offer-is-not-listed-if-seller-leaves | fixed | [bumped-offer-is-not-listed-if-seller-leaves.md](bugs/bumped-offer-is-not-listed-if-seller-leaves.md) | `tests/market/providers.rs::providers_expect_an_offer_whose_opening_has_got_a_higher_fee` |
 | burst-of-orders-hides-maker | fixed | [burst-of-orders-hides-maker.md](bugs/burst-of-orders-hides-maker.md) | `crates/market/tests/market/trading/faults/silence.rs::orders_that_fail_together_hide_a_maker_no_longer_than_one_does`, `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
 | busy-keys-get-no-opening | fixed | [busy-keys-get-no-opening.md](bugs/busy-keys-get-no-opening.md) | `crates/messages/src/commitment/tests.rs::hits_before_a_lookups_first_block_do_not_keep_it_from_being_opened`, `crates/wallet/tests/trading/figures/unhelpful.rs::liars_hide_nothing_from_a_wallet_whose_keys_have_more_hits_than_an_opening_holds` |
@@ -155,14 +266,18 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | cancelled-limit-order-signs-again | fixed | [cancelled-limit-order-signs-again.md](bugs/cancelled-limit-order-signs-again.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_is_cancelled_in_mid_race_signs_for_no_other_row` |
 | cancelled-offer-sells-on-default-litecoind | fixed | [cancelled-offer-sells-on-default-litecoind.md](bugs/cancelled-offer-sells-on-default-litecoind.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_fee` |
 | cancelled-order-keeps-lots | fixed | [cancelled-order-keeps-lots.md](bugs/cancelled-order-keeps-lots.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::no_lot_of_a_cancelled_order_stays_on_offer_if_a_refused_opening_is_mined_after_all` |
+| cancelled-order-resends-refused-purchase | fixed | [cancelled-order-resends-refused-purchase.md](bugs/cancelled-order-resends-refused-purchase.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancelled_order_does_not_send_its_refused_purchase_again` |
+| cancelled-order-sells-after-fork | fixed | [cancelled-order-sells-after-fork.md](bugs/cancelled-order-sells-after-fork.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellation_holds_for_conflicted_lots_that_a_fork_brings_back` |
 | cancelled-order-signs-again | fixed | [cancelled-order-signs-again.md](bugs/cancelled-order-signs-again.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_that_is_cancelled_in_mid_swap_signs_no_other_version` |
 | cancelled-order-trades | fixed | [cancelled-order-trades.md](bugs/cancelled-order-trades.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_does_not_read_as_over_while_a_taker_has_its_promise` |
 | cancelled-payment-is-sent-again | fixed | [cancelled-payment-is-sent-again.md](bugs/cancelled-payment-is-sent-again.md) | `crates/wallet/tests/trading/ancestors.rs::a_cancellation_shuts_out_every_version_though_a_fork_has_removed_their_deposit` |
 | cancelling-a-payment-reopens-an-offer | fixed | [cancelling-a-payment-reopens-an-offer.md](bugs/cancelling-a-payment-reopens-an-offer.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_ends_whoever_wins_between_a_payment_and_its_cancellation`, `crates/wallet/tests/trading/random_payments.rs::no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_refused` |
 | cancels-key-stops-another-item | fixed | [cancels-key-stops-another-item.md](bugs/cancels-key-stops-another-item.md) | `crates/wallet/tests/trading/preview_keys.rs::the_key_of_an_amendment_leaves_another_payment_that_has_its_id_and_coin_in_a_copy` |
+| candidate-is-signed-as-release | fixed | [candidate-is-signed-as-release.md](bugs/candidate-is-signed-as-release.md) | `tests/operator/downloads.rs::a_leftover_candidate_is_not_signed_as_the_release` |
 | capped-sweep-refused-after-upgrade | fixed | [capped-sweep-refused-after-upgrade.md](bugs/capped-sweep-refused-after-upgrade.md) | `crates/wallet/tests/trading/changes.rs::sending_all_is_refused_if_that_is_less_than_its_preview_showed` |
 | catch-up-fee-freezes-coin | fixed | [catch-up-fee-freezes-coin.md](bugs/catch-up-fee-freezes-coin.md) | `crates/wallet/tests/trading/fees.rs::no_payment_is_signed_whose_fee_for_its_parents_is_more_than_full_nodes_take` |
 | change-forgets-the-least-part | fixed | [change-forgets-the-least-part.md](bugs/change-forgets-the-least-part.md) | `crates/wallet/tests/trading/changes.rs::a_change_keeps_the_least_part_and_is_always_announced` |
+| changing-splits-carry-a-block | fixed | [changing-splits-carry-a-block.md](bugs/changing-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::splits_that_leave_other_providers_each_time_carry_no_block`, `crates/protocol/tests/rules/changing_splits.rs::no_splits_sleeps_or_restarts_carry_a_branch` |
 | cheap-parent-leaves-quote-open | fixed | [cheap-parent-leaves-quote-open.md](bugs/cheap-parent-leaves-quote-open.md) | `crates/wallet/tests/trading/making.rs::a_quote_is_paused_while_its_stock_rests_on_a_payment_that_is_too_cheap_for_it`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_leaves_the_book_while_the_estimate_is_far_above_what_its_stocks_parent_pays` |
 | check-misses-forbidden-calls | fixed | [check-misses-forbidden-calls.md](bugs/check-misses-forbidden-calls.md) | `tests/launch/check.rs::each_needed_call_that_the_full_node_forbids_is_named` |
 | check-misses-relay-settings | fixed | [check-misses-relay-settings.md](bugs/check-misses-relay-settings.md) | `tests/launch/check.rs::each_setting_that_fails_wallets_is_named` |
@@ -170,6 +285,7 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | clock-set-back-prolongs-quote | fixed | [clock-set-back-prolongs-quote.md](bugs/clock-set-back-prolongs-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_clock_that_is_set_back_neither_prolongs_a_quote_nor_ends_it`, `crates/market/tests/market/trading/restarts.rs::a_share_lapses_during_a_pause_that_only_the_wall_clock_counts`, `crates/node/src/wallet/unlocking.rs::a_timed_unlocking_ends_once_either_clock_has_counted_its_time` |
 | clock-step-ends-day-quote | fixed | [clock-step-ends-day-quote.md](bugs/clock-step-ends-day-quote.md) | `crates/wallet/tests/trading/changes.rs::a_quote_for_a_day_outlasts_a_small_step_back_of_the_clock` |
 | closed-terminal-abandons-swaps | fixed | [closed-terminal-abandons-swaps.md](bugs/closed-terminal-abandons-swaps.md) | `tests/operator/terminal.rs::a_closed_terminal_stops_a_node_cleanly` |
+| coin-list-reads-as-trade | fixed | [coin-list-reads-as-trade.md](bugs/coin-list-reads-as-trade.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone` |
 | command-fails-just-after-wake | fixed | [command-fails-just-after-wake.md](bugs/command-fails-just-after-wake.md) | `tests/market/slips.rs::a_command_waits_for_a_node_that_has_just_woken_and_not_for_one_that_is_offline` |
 | command-revives-paused-quote | fixed | [command-revives-paused-quote.md](bugs/command-revives-paused-quote.md) | `tests/market/trading.rs::a_commands_unlocking_revives_no_quote` |
 | commands-lock-each-other-out | fixed | [commands-lock-each-other-out.md](bugs/commands-lock-each-other-out.md) | `tests/market/seeds.rs::a_command_ends_only_its_own_unlocking` |
@@ -200,15 +316,20 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | create-leaves-wallet-unlocked | fixed | [create-leaves-wallet-unlocked.md](bugs/create-leaves-wallet-unlocked.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | crossed-offer-has-no-warning | fixed | [crossed-offer-has-no-warning.md](bugs/crossed-offer-has-no-warning.md) | `tests/market/crossing.rs::a_listing_that_crosses_the_book_is_refused_unless_its_trader_allows_that` |
 | csv-sums-uncounted-funds | fixed | [csv-sums-uncounted-funds.md](bugs/csv-sums-uncounted-funds.md) | `crates/wallet/tests/trading/reach.rs::the_csv_sums_to_the_totals_though_the_history_lists_uncounted_funds` |
+| cut-off-node-signs-limit-sale | fixed | [cut-off-node-signs-limit-sale.md](bugs/cut-off-node-signs-limit-sale.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_while_no_provider_answers` |
 | damaged-spare-release-stalls-vote | fixed | [damaged-spare-release-stalls-vote.md](bugs/damaged-spare-release-stalls-vote.md) | `crates/provider/tests/together/release/undoing.rs::a_node_mends_a_spare_release_whose_damage_it_finds_after_a_rollback` |
 | damaged-spend-row-is-replayed | fixed | [damaged-spend-row-is-replayed.md](bugs/damaged-spend-row-is-replayed.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
+| dangling-settings-drop-the-proxy | fixed | [dangling-settings-drop-the-proxy.md](bugs/dangling-settings-drop-the-proxy.md) | `tests/operator/installed.rs::a_settings_file_that_is_a_dangling_link_stops_the_start` |
 | dead-addresses-hide-provider | fixed | [dead-addresses-hide-provider.md](bugs/dead-addresses-hide-provider.md) | `crates/node/src/net/dial/mod.rs::the_last_of_eight_addresses_is_tried_in_time_though_the_others_are_silent` |
 | dead-deposit-freezes-confirmed-tokens | fixed | [dead-deposit-freezes-confirmed-tokens.md](bugs/dead-deposit-freezes-confirmed-tokens.md) | `crates/wallet/tests/trading/ancestors.rs::confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped` |
 | dead-deposit-leaves-offer-uncancellable | fixed | [dead-deposit-leaves-offer-uncancellable.md](bugs/dead-deposit-leaves-offer-uncancellable.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost` |
 | dead-opening-leaves-purchase-open | fixed | [dead-opening-leaves-purchase-open.md](bugs/dead-opening-leaves-purchase-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer`, `crates/wallet/tests/trading/ancestors.rs::a_live_swap_ends_once_a_fork_has_replaced_the_parent_of_its_makers_tokens` |
 | dead-provider-holds-total-twice-as-long | fixed | [dead-provider-holds-total-twice-as-long.md](bugs/dead-provider-holds-total-twice-as-long.md) | `crates/protocol/tests/rules/downtime.rs::a_dead_provider_lapses_45_s_after_its_last_statement_though_it_falls_behind_meanwhile` |
 | deep-fork-announces-kept-deposit-reorged | fixed | [deep-fork-announces-kept-deposit-reorged.md](bugs/deep-fork-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
+| deep-fork-counts-order-twice | fixed | [deep-fork-counts-order-twice.md](bugs/deep-fork-counts-order-twice.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain` |
 | demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults/orders.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
+| discarded-payment-confirms-corrected-one | fixed | [discarded-payment-confirms-corrected-one.md](bugs/discarded-payment-confirms-corrected-one.md) | `crates/wallet/tests/trading/watching.rs::the_key_of_a_discarded_order_stays_bound_to_its_terms_and_its_coin` |
+| discarded-price-buys-corrected-offer | fixed | [discarded-price-buys-corrected-offer.md](bugs/discarded-price-buys-corrected-offer.md) | `crates/wallet/tests/trading/versions.rs::offers_at_two_prices_under_one_bare_key_have_two_lots` |
 | disk-fills-during-index-build | fixed | [disk-fills-during-index-build.md](bugs/disk-fills-during-index-build.md) | `crates/provider/src/index/tests.rs::a_disk_that_fills_while_old_blocks_are_indexed_makes_them_count_as_pruned` |
 | disk-image-repeats-event-numbers | fixed | [disk-image-repeats-event-numbers.md](bugs/disk-image-repeats-event-numbers.md) | `crates/wallet/tests/trading/images.rs::a_disk_image_refuses_an_event_number_from_the_state_that_it_has_lost` |
 | disputed-node-waits-for-dead-release | fixed | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
@@ -219,10 +340,12 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | draw-buys-a-short-lot | fixed | [draw-buys-a-short-lot.md](bugs/draw-buys-a-short-lot.md) | `crates/market/tests/market/shortlists.rs::the_draw_takes_no_smaller_lot_that_would_leave_the_order_short` |
 | dropped-calls-are-not-repeated | fixed | [dropped-calls-are-not-repeated.md](bugs/dropped-calls-are-not-repeated.md) | `crates/protocol/tests/rules/outages.rs::a_slow_provider_has_a_whole_round_after_the_line_drops_or_the_node_moves`, `lab/model/tests/model.rs::a_node_whose_own_line_drops_its_calls_makes_them_again` |
 | dropping-proofs-skips-release | fixed | [dropping-proofs-skips-release.md](bugs/dropping-proofs-skips-release.md) | `crates/store/tests/store/trail.rs::dropping_the_proofs_goes_back_no_further_than_a_later_release` |
+| dry-run-drops-its-key | fixed | [dry-run-drops-its-key.md](bugs/dry-run-drops-its-key.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
 | dry-run-ignored | fixed | [dry-run-ignored.md](bugs/dry-run-ignored.md) | `tests/market/guards.rs::a_dry_run_that_a_route_does_not_read_is_refused` |
 | dust-blocks-second-swap | fixed | [dust-blocks-second-swap.md](bugs/dust-blocks-second-swap.md) | `crates/wallet/tests/trading/fees.rs::tiny_deposits_do_not_make_a_payment_dearer` |
 | earlier-release-key-pays-twice | fixed | [earlier-release-key-pays-twice.md](bugs/earlier-release-key-pays-twice.md) | `crates/wallet/tests/trading/upgrading.rs::the_words_refuse_a_key_that_an_upgraded_wallet_had_from_an_earlier_release` |
 | earlier-swaps-raise-fee-past-preview | fixed | [earlier-swaps-raise-fee-past-preview.md](bugs/earlier-swaps-raise-fee-past-preview.md) | `crates/wallet/tests/trading/orders.rs::the_most_that_a_swap_can_cost_covers_the_takers_earlier_swaps_with_that_maker` |
+| empty-cell-turns-amount-into-decimals | fixed | [empty-cell-turns-amount-into-decimals.md](bugs/empty-cell-turns-amount-into-decimals.md) | `crates/wallet/tests/trading/batches.rs::an_empty_cell_never_turns_an_amount_into_decimals` |
 | empty-clearing-forgets-its-key | fixed | [empty-clearing-forgets-its-key.md](bugs/empty-clearing-forgets-its-key.md) | `crates/wallet/tests/trading/ladders.rs::the_repeat_of_a_clearing_that_found_nothing_leaves_a_later_ladder` |
 | equal-offers-fail-purchase | fixed | [equal-offers-fail-purchase.md](bugs/equal-offers-fail-purchase.md) | `crates/market/tests/market/shortlists.rs::a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds` |
 | equal-unsigned-orders-pay-once | fixed | [equal-unsigned-orders-pay-once.md](bugs/equal-unsigned-orders-pay-once.md) | `crates/wallet/tests/trading/watching.rs::two_equal_orders_are_not_both_acknowledged_by_one_payment` |
@@ -230,6 +353,8 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | events-restart-after-restore | fixed | [events-restart-after-restore.md](bugs/events-restart-after-restore.md) | `crates/provider/tests/together/keys.rs::a_stream_of_events_does_not_resume_on_a_restored_wallet` |
 | every-stop-takes-5-s | fixed | [every-stop-takes-5-s.md](bugs/every-stop-takes-5-s.md) | `crates/provider/tests/together/api.rs::a_stop_ends_the_services_tasks_before_it_waits_for_their_threads` |
 | expired-ladder-hides-fill | fixed | [expired-ladder-hides-fill.md](bugs/expired-ladder-hides-fill.md) | `crates/wallet/tests/trading/ladders.rs::a_change_hears_of_a_fill_since_its_preview_though_the_ladder_has_expired` |
+| expired-offer-is-listed-after-signer-sent | fixed | [expired-offer-is-listed-after-signer-sent.md](bugs/expired-offer-is-listed-after-signer-sent.md) | `crates/wallet/tests/trading/watching.rs::an_offer_whose_end_has_passed_is_not_listed_though_its_signer_has_sent_the_opening` |
+| export-after-sleep-omits-payments | fixed | [export-after-sleep-omits-payments.md](bugs/export-after-sleep-omits-payments.md) | `crates/provider/tests/together/contact.rs::a_node_that_is_not_synced_exports_no_history` |
 | export-on-failing-disk-omits-payments | fixed | [export-on-failing-disk-omits-payments.md](bugs/export-on-failing-disk-omits-payments.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
 | extension-replaces-wallet-in-use | fixed | [extension-replaces-wallet-in-use.md](bugs/extension-replaces-wallet-in-use.md) | `crates/provider/tests/together/keys.rs::a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty` |
 | failed-batch-names-no-payees | fixed | [failed-batch-names-no-payees.md](bugs/failed-batch-names-no-payees.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_that_saw_a_list_fail_gives_no_item_without_payees` |
@@ -240,6 +365,7 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | false-release-outlives-its-fix | fixed | [false-release-outlives-its-fix.md](bugs/false-release-outlives-its-fix.md) | `crates/store/tests/store/false_release.rs::a_ledger_that_the_corrected_release_refutes_is_discarded`, `crates/provider/tests/together/release/audits.rs::a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next` |
 | false-release-own-hash | fixed | [false-release-own-hash.md](bugs/false-release-own-hash.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed`, `tests/snapshot.rs::no_provider_signs_a_false_release_even_if_it_started_from_that` |
 | far-behind-provider-freezes-totals | fixed | [far-behind-provider-freezes-totals.md](bugs/far-behind-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
+| far-behind-provider-is-never-searched | fixed | [far-behind-provider-is-never-searched.md](bugs/far-behind-provider-is-never-searched.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_that_is_too_far_behind_to_be_placed_is_stuck` |
 | fast-clock-ignores-returning-providers | fixed | [fast-clock-ignores-returning-providers.md](bugs/fast-clock-ignores-returning-providers.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_once_most_providers_return_after_its_restart` |
 | fast-clock-invalid-block | fixed | [fast-clock-invalid-block.md](bugs/fast-clock-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::a_provider_dissents_when_it_is_asked_about_a_block_that_its_tip_lacks` |
 | fast-clock-waits-after-an-absence | fixed | [fast-clock-waits-after-an-absence.md](bugs/fast-clock-waits-after-an-absence.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_clock_is_fast_is_synced_at_a_new_tip_after_a_long_absence` |
@@ -270,17 +396,22 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | fresh-address-repeats | fixed | [fresh-address-repeats.md](bugs/fresh-address-repeats.md) | `crates/wallet/tests/trading/outputs.rs::each_fresh_address_is_new_and_is_found_by_a_restore` |
 | fresh-comes-round | fixed | [fresh-comes-round.md](bugs/fresh-comes-round.md) | `crates/wallet/tests/trading/addresses.rs::an_address_comes_again_only_once_it_is_paid_and_the_reply_says_so` |
 | frozen-provider-holds-totals-six-blocks | fixed | [frozen-provider-holds-totals-six-blocks.md](bugs/frozen-provider-holds-totals-six-blocks.md) | `crates/protocol/tests/rules/annexes.rs::a_frozen_provider_whose_dissent_is_overruled_is_stuck` |
+| frozen-rejecter-keeps-node-synced | fixed | [frozen-rejecter-keeps-node-synced.md](bugs/frozen-rejecter-keeps-node-synced.md) | `crates/protocol/tests/rules/noes.rs::a_minoritys_rejection_takes_no_node_below_what_most_of_the_roster_have_signed` |
 | full-book-quote-reads-open | fixed | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults/listings.rs::a_listing_that_only_others_books_have_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::a_quote_that_the_book_has_no_room_for_reads_paused`, `crates/market/tests/market/trading/faults/listings.rs::an_offer_that_the_book_has_no_room_for_reads_paused` |
+| full-chain-half-cancels-order | fixed | [full-chain-half-cancels-order.md](bugs/full-chain-half-cancels-order.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::unmined_orders_are_cancelled_whole_though_their_chain_has_no_room_for_a_child_of_each_lot` |
+| full-disk-forgets-withdrawal-of-release | fixed | [full-disk-forgets-withdrawal-of-release.md](bugs/full-disk-forgets-withdrawal-of-release.md) | `tests/operator/downloads.rs::a_withdrawal_counts_although_the_disk_refused_its_notice` |
 | full-disk-journal-eats-freed-room | fixed | [full-disk-journal-eats-freed-room.md](bugs/full-disk-journal-eats-freed-room.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
 | full-disk-skips-key-check | fixed | [full-disk-skips-key-check.md](bugs/full-disk-skips-key-check.md) | `crates/provider/tests/together/keys.rs::a_copy_refuses_a_used_key_at_whatever_moment_its_disk_recovers` |
 | full-disk-start-hides-node | fixed | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address`, `crates/os/src/beacon/locks.rs::another_process_reads_the_line_until_the_beacon_is_dropped` |
 | full-disk-upgrade-spins | fixed | [full-disk-upgrade-spins.md](bugs/full-disk-upgrade-spins.md) | `crates/wallet/tests/trading/upgrading.rs::an_upgrade_that_was_not_saved_hands_its_keys_to_the_next_try` |
 | full-provider-disk-freezes-totals | fixed | [full-provider-disk-freezes-totals.md](bugs/full-provider-disk-freezes-totals.md) | `crates/provider/src/index/tests.rs::on_a_full_disk_the_newest_blocks_are_served_from_memory_and_the_rest_count_as_pruned` |
 | full-rpc-queue-drops-provider | fixed | [full-rpc-queue-drops-provider.md](bugs/full-rpc-queue-drops-provider.md) | `crates/provider/tests/rpc.rs::a_call_that_a_full_queue_turned_away_is_made_again` |
+| gap-between-splits-carries-a-block | fixed | [gap-between-splits-carries-a-block.md](bugs/gap-between-splits-carries-a-block.md) | `crates/protocol/tests/rules/splits.rs::no_gap_between_two_splits_carries_a_branch` |
 | gap-tokens-wait-for-a-block | fixed | [gap-tokens-wait-for-a-block.md](bugs/gap-tokens-wait-for-a-block.md) | `crates/wallet/tests/trading/figures/pruned.rs::tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block` |
+| gather-hides-differing-signature | fixed | [gather-hides-differing-signature.md](bugs/gather-hides-differing-signature.md) | `tests/snapshot.rs::gather_drops_the_signature_of_a_provider_that_has_signed_a_rival_since` |
 | genesis-block-spend-sells-phantom-tokens | fixed | [genesis-block-spend-sells-phantom-tokens.md](bugs/genesis-block-spend-sells-phantom-tokens.md) | `crates/wallet/tests/trading/claims.rs::a_buyer_counts_no_tokens_from_a_parent_that_the_genesis_block_could_hold` |
 | hard-link-clone-corrupts-wallet | fixed | [hard-link-clone-corrupts-wallet.md](bugs/hard-link-clone-corrupts-wallet.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files`, `crates/wallet/tests/old_folders.rs::a_hard_linked_clone_opens_whole` |
-| healed-split-leaves-majority-absent | fixed | [healed-split-leaves-majority-absent.md](bugs/healed-split-leaves-majority-absent.md) | `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_makes_no_witnesses_of_lost_backers` |
+| healed-split-leaves-majority-absent | fixed | [healed-split-leaves-majority-absent.md](bugs/healed-split-leaves-majority-absent.md) | `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_gives_lost_backers_no_vote` |
 | held-history-calls-sold-offer-open | fixed | [held-history-calls-sold-offer-open.md](bugs/held-history-calls-sold-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::an_offer_that_the_ledger_lacks_is_not_open_in_a_history_that_is_held_at_the_tip` |
 | held-history-closes-open-offer | fixed | [held-history-closes-open-offer.md](bugs/held-history-closes-open-offer.md) | `crates/wallet/tests/trading/random.rs::a_copy_calls_an_offer_open_that_the_ledger_holds` |
 | held-history-lowers-state-with-no-event | fixed | [held-history-lowers-state-with-no-event.md](bugs/held-history-lowers-state-with-no-event.md) | `crates/wallet/tests/trading/random.rs::an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held` |
@@ -288,12 +419,14 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | helper-takes-back-whole-block | fixed | [helper-takes-back-whole-block.md](bugs/helper-takes-back-whole-block.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_cannot_take_back_a_whole_block_that_came_while_the_ledger_had_gone_back` |
 | hidden-batch-reads-as-receipt | fixed | [hidden-batch-reads-as-receipt.md](bugs/hidden-batch-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | hidden-coin-total-claims-to-be-right | fixed | [hidden-coin-total-claims-to-be-right.md](bugs/hidden-coin-total-claims-to-be-right.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins` |
+| hidden-deposit-total-has-no-caveat | fixed | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` |
 | hidden-sweep-reads-as-receipt | fixed | [hidden-sweep-reads-as-receipt.md](bugs/hidden-sweep-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | high-fee-has-no-warning | fixed | [high-fee-has-no-warning.md](bugs/high-fee-has-no-warning.md) | `tests/market/slips.rs::a_preview_warns_of_a_fee_that_is_a_large_part_of_the_price` |
 | highest-rate-cannot-be-replaced | fixed | [highest-rate-cannot-be-replaced.md](bugs/highest-rate-cannot-be-replaced.md) | `crates/wallet/tests/trading/fees.rs::a_payment_at_the_highest_rate_can_be_sped_up_and_cancelled_at_its_previews_rate` |
 | history-at-a-fork-calls-gone-offer-open | fixed | [history-at-a-fork-calls-gone-offer-open.md](bugs/history-at-a-fork-calls-gone-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search`, `crates/wallet/tests/trading/random.rs::an_offer_whose_opening_a_liar_hides_is_open_after_a_restart` |
 | hung-up-orders-queue | fixed | [hung-up-orders-queue.md](bugs/hung-up-orders-queue.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |
 | hung-up-unlocks-fill-memory | fixed | [hung-up-unlocks-fill-memory.md](bugs/hung-up-unlocks-fill-memory.md) | `crates/node/src/wallet/keys.rs::work_keeps_its_turn_after_its_caller_has_hung_up` |
+| imported-token-label-names-coin-address | fixed | [imported-token-label-names-coin-address.md](bugs/imported-token-label-names-coin-address.md) | `crates/wallet/tests/trading/addresses.rs::a_payees_token_address_stays_one_through_an_export_of_the_labels` |
 | init-without-snapshot-keeps-old-one | fixed | [init-without-snapshot-keeps-old-one.md](bugs/init-without-snapshot-keeps-old-one.md) | `tests/operator/init.rs::a_network_file_with_no_snapshot_beside_it_unties_a_provider_from_the_last_one` |
 | install-renames-over-a-mapped-file | fixed | [install-renames-over-a-mapped-file.md](bugs/install-renames-over-a-mapped-file.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
 | invalidated-branch-hides-dead-ancestor | fixed | [invalidated-branch-hides-dead-ancestor.md](bugs/invalidated-branch-hides-dead-ancestor.md) | `tests/launch/replies.rs::a_branch_that_an_operator_has_invalidated_is_named_and_read_like_any_abandoned_one` |
@@ -312,7 +445,10 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | killed-build-spoils-last-release | fixed | [killed-build-spoils-last-release.md](bugs/killed-build-spoils-last-release.md) | `crates/store/tests/store/release.rs::a_build_that_dies_while_it_writes_leaves_the_last_release_whole` |
 | killed-write-leaves-hidden-secret | fixed | [killed-write-leaves-hidden-secret.md](bugs/killed-write-leaves-hidden-secret.md) | `tests/market/seeds.rs::a_killed_backup_leaves_no_file`, `tests/launch/issue.rs::an_issue_that_is_killed_while_it_saves_the_words_leaves_no_file` |
 | lab-disk-hides-births | fixed | [lab-disk-hides-births.md](bugs/lab-disk-hides-births.md) | `lab/runner/src/child/disk.rs::a_journal_that_the_product_wrote_is_no_copy_on_the_labs_disk` |
+| label-route-passes-its-limit | fixed | [label-route-passes-its-limit.md](bugs/label-route-passes-its-limit.md) | `crates/wallet/tests/trading/labels.rs::an_import_past_the_limit_of_a_file_is_refused` |
+| ladder-crosses-larger-lot-unwarned | fixed | [ladder-crosses-larger-lot-unwarned.md](bugs/ladder-crosses-larger-lot-unwarned.md) | `tests/market/crossing.rs::bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken` |
 | lagging-provider-misses-false-proof | fixed | [lagging-provider-misses-false-proof.md](bugs/lagging-provider-misses-false-proof.md) | `crates/protocol/tests/rules/swarm/runs.rs::only_the_blocks_after_an_interim_run_and_the_newest_sixteen_come_as_bundles` |
+| large-mempool-hides-keyed-order | fixed | [large-mempool-hides-keyed-order.md](bugs/large-mempool-hides-keyed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_waits_for_a_provider_that_is_still_reading_its_mempool` |
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | large-parent-leaves-deposit-open | fixed | [large-parent-leaves-deposit-open.md](bugs/large-parent-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_deposit_ends_though_its_lost_ancestors_fill_more_than_one_answer`, `crates/wallet/tests/trading/ancestors.rs::liars_that_answer_first_with_confirmed_ancestors_do_not_keep_a_deposit_open`, `crates/wallet/tests/trading/ancestors.rs::a_provider_whose_call_for_ancestors_has_failed_is_asked_again_at_the_next_block` |
 | large-spend-leaves-offer-listed | fixed | [large-spend-leaves-offer-listed.md](bugs/large-spend-leaves-offer-listed.md) | `crates/market/tests/market/listing.rs::an_offer_that_a_large_transaction_has_spent_is_not_shown`, `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
@@ -328,12 +464,23 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | legs-are-quadratic | fixed | [legs-are-quadratic.md](bugs/legs-are-quadratic.md) | `crates/wallet/tests/trading/large_blocks.rs::a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole` |
 | liar-keeps-order-signing | fixed | [liar-keeps-order-signing.md](bugs/liar-keeps-order-signing.md) | `crates/market/tests/market/trading/losers.rs::one_provider_that_calls_a_winner_lost_gets_no_second_signature` |
 | library-misses-a-stop | fixed | [library-misses-a-stop.md](bugs/library-misses-a-stop.md) | `crates/provider/tests/together/following.rs::a_program_that_waits_for_the_next_view_can_learn_that_the_node_has_stopped` |
+| limit-order-dry-run-forgets-its-key | fixed | [limit-order-dry-run-forgets-its-key.md](bugs/limit-order-dry-run-forgets-its-key.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
+| limit-order-leaves-failed-key-live | fixed | [limit-order-leaves-failed-key-live.md](bugs/limit-order-leaves-failed-key-live.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_failed_purchase_and_the_limit_order_that_repeats_it_are_never_both_mined` |
+| limit-order-repeat-reads-key-reused | fixed | [limit-order-repeat-reads-key-reused.md](bugs/limit-order-repeat-reads-key-reused.md) | `tests/market/kinds.rs::a_repeat_with_a_previews_key_may_name_other_fees_or_another_limit` |
+| limit-order-rests-under-live-bid | fixed | [limit-order-rests-under-live-bid.md](bugs/limit-order-rests-under-live-bid.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_takes_what_a_quote_has_beyond_one_swap` |
+| limit-preview-misses-crossing | fixed | [limit-preview-misses-crossing.md](bugs/limit-preview-misses-crossing.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_preview_refuses_a_rest_that_crosses_or_warns_of_it_if_that_is_allowed` |
+| limit-preview-omits-fee-warning | fixed | [limit-preview-omits-fee-warning.md](bugs/limit-preview-omits-fee-warning.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_preview_weighs_the_fees_of_its_lots` |
+| limit-receipt-says-order-again | fixed | [limit-receipt-says-order-again.md](bugs/limit-receipt-says-order-again.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_reply_never_says_to_order_again_what_the_order_makes_up_for` |
 | link-reads-tokens-as-coin | fixed | [link-reads-tokens-as-coin.md](bugs/link-reads-tokens-as-coin.md) | `crates/wallet/src/link.rs::a_pasted_link_reads_like_a_clean_one` |
 | list-drops-decimal-comma | fixed | [list-drops-decimal-comma.md](bugs/list-drops-decimal-comma.md) | `crates/wallet/tests/trading/batches.rs::a_decimal_comma_is_never_taken_for_a_separator` |
+| list-ignores-unit-in-heading | fixed | [list-ignores-unit-in-heading.md](bugs/list-ignores-unit-in-heading.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused` |
 | loading-mempool-passes-for-whole | fixed | [loading-mempool-passes-for-whole.md](bugs/loading-mempool-passes-for-whole.md) | `crates/provider/tests/rpc.rs::a_mempool_that_is_still_being_loaded_is_not_listed` |
 | lock-cuts-swap-short | fixed | [lock-cuts-swap-short.md](bugs/lock-cuts-swap-short.md) | `tests/market/trading.rs::a_wallet_that_is_locked_during_a_swap_first_completes_it` |
 | locked-quote-cannot-be-repriced | fixed | [locked-quote-cannot-be-repriced.md](bugs/locked-quote-cannot-be-repriced.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_wallet_takes_only_a_change_that_gives_takers_less` |
 | locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin` |
+| lone-buyer-skips-cheapest-lots | fixed | [lone-buyer-skips-cheapest-lots.md](bugs/lone-buyer-skips-cheapest-lots.md) | `crates/market/tests/market/shortlists.rs::an_order_takes_every_one_of_the_cheapest_lots_whichever_it_draws` |
+| long-absence-lets-liar-undo-shown-past | fixed | [long-absence-lets-liar-undo-shown-past.md](bugs/long-absence-lets-liar-undo-shown-past.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_undoes_no_shown_block_after_an_absence_longer_than_the_headers_in_memory` |
+| long-branch-stops-header-sync | fixed | [long-branch-stops-header-sync.md](bugs/long-branch-stops-header-sync.md) | `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_whose_blocks_do_not_come_is_overtaken` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | long-outage-restarts-a-round-too-soon | fixed | [long-outage-restarts-a-round-too-soon.md](bugs/long-outage-restarts-a-round-too-soon.md) | `crates/protocol/tests/rules/outages.rs::an_outage_in_which_nobody_is_heard_may_last_longer_than_a_firewall_is_believed` |
 | loser-buys-nothing | fixed | [loser-buys-nothing.md](bugs/loser-buys-nothing.md) | `crates/market/tests/market/trading/losers.rs::a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that`, `crates/market/tests/market/trading/losers.rs::a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost` |
@@ -355,9 +502,11 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | mapped-files-pile-up-on-fat | fixed | [mapped-files-pile-up-on-fat.md](bugs/mapped-files-pile-up-on-fat.md) | `crates/os/src/file.rs::a_file_in_use_loses_its_name_at_once_and_its_room_at_a_later_removal` |
 | max-peers-exceeded | fixed | [max-peers-exceeded.md](bugs/max-peers-exceeded.md) | `crates/protocol/src/net/admission.rs::a_relay_keeps_to_the_cap_that_its_operator_has_set` |
 | miner-frames-honest-objector | fixed | [miner-frames-honest-objector.md](bugs/miner-frames-honest-objector.md) | `crates/protocol/tests/rules/false_dissents.rs::totals_wait_for_a_provider_whose_two_true_rejections_a_miner_has_outweighed` |
+| mismatch-outlives-its-branch | fixed | [mismatch-outlives-its-branch.md](bugs/mismatch-outlives-its-branch.md) | `crates/protocol/tests/rules/recovery.rs::a_mismatch_ends_when_a_provider_agrees_on_a_shorter_branch` |
 | missed-rival-leaves-deposit-open | fixed | [missed-rival-leaves-deposit-open.md](bugs/missed-rival-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit`, `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit` |
 | mistyped-revocation-succeeds | fixed | [mistyped-revocation-succeeds.md](bugs/mistyped-revocation-succeeds.md) | `tests/snapshot.rs::revoke_refuses_a_mistyped_pin_and_says_which_release_stays_pinned` |
 | mixed-rosters-hide-maker | fixed | [mixed-rosters-hide-maker.md](bugs/mixed-rosters-hide-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_another_roster_reaches_a_maker_through_its_provider` |
+| monitor-passes-only-one-header | fixed | [monitor-passes-only-one-header.md](bugs/monitor-passes-only-one-header.md) | `crates/protocol/tests/rules/stale_minority.rs::a_frozen_provider_passes_on_the_headers_that_its_full_node_lacks`, `crates/protocol/tests/rules/stale_minority.rs::providers_that_all_admit_to_lacking_a_block_make_no_node_synced_before_it_has_the_headers` |
 | most-providers-reported-stuck | fixed | [most-providers-reported-stuck.md](bugs/most-providers-reported-stuck.md) | `crates/protocol/tests/rules/monitors.rs::a_report_that_calls_half_of_the_roster_stuck_counts_for_nothing` |
 | moves-within-wallet-look-alike | fixed | [moves-within-wallet-look-alike.md](bugs/moves-within-wallet-look-alike.md) | `crates/wallet/tests/trading/telling.rs::splits_merges_and_children_say_what_they_are_for` |
 | network-tests-fail-by-chance | fixed | [network-tests-fail-by-chance.md](bugs/network-tests-fail-by-chance.md) | None, since the faults were in the tests. Repeat `cargo test --test routers` and the runner's `line` tests on a saturated machine |
@@ -369,6 +518,7 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | newcomer-has-the-chain-read-whole | fixed | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_long_absence_is_read_whole_though_the_silent_provider_trailed_before_it` |
 | next-release-damages-running-node | fixed | [next-release-damages-running-node.md](bugs/next-release-damages-running-node.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
 | ninth-quote-reads-open-unlisted | fixed | [ninth-quote-reads-open-unlisted.md](bugs/ninth-quote-reads-open-unlisted.md) | `crates/wallet/tests/trading/changes.rs::one_quote_too_many_reads_paused` |
+| ninth-row-strands-limit-order | fixed | [ninth-row-strands-limit-order.md](bugs/ninth-row-strands-limit-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::an_order_with_more_than_eight_rows_does_what_its_preview_shows` |
 | no-backup-from-a-failing-disk | fixed | [no-backup-from-a-failing-disk.md](bugs/no-backup-from-a-failing-disk.md) | `crates/provider/tests/together/keys.rs::a_full_disk_still_gives_the_words_a_backup_and_the_history` |
 | no-fallback-on-unexpected-change | fixed | [no-fallback-on-unexpected-change.md](bugs/no-fallback-on-unexpected-change.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_the_change_of_a_refused_transaction_that_it_has_bumped` |
 | no-prover-off-linux | fixed | [no-prover-off-linux.md](bugs/no-prover-off-linux.md) | `crates/os/tests/process.rs::a_process_can_go_to_the_background_within_the_machines_memory` |
@@ -382,17 +532,22 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | old-opening-outlives-cancellation | fixed | [old-opening-outlives-cancellation.md](bugs/old-opening-outlives-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined` |
 | old-quote-refuses-a-second-withdrawal | fixed | [old-quote-refuses-a-second-withdrawal.md](bugs/old-quote-refuses-a-second-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended` |
 | old-refusal-hides-pending-payment | fixed | [old-refusal-hides-pending-payment.md](bugs/old-refusal-hides-pending-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_payment_that_the_mempool_holds_is_pending_though_its_parent_was_once_refused` |
+| old-roster-believes-dropped-provider | fixed | [old-roster-believes-dropped-provider.md](bugs/old-roster-believes-dropped-provider.md) | `crates/protocol/tests/rules/stale_minority.rs::a_dropped_provider_is_not_believed_beside_those_that_answer_under_a_newer_roster` |
 | old-stamps-end-restored-quotes | fixed | [old-stamps-end-restored-quotes.md](bugs/old-stamps-end-restored-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
 | old-tips-vouch-after-a-wake | fixed | [old-tips-vouch-after-a-wake.md](bugs/old-tips-vouch-after-a-wake.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_owe_their_headers_make_no_majority_with_a_stale_minority`, `crates/protocol/tests/rules/stale_minority.rs::a_late_provider_that_owes_its_header_does_not_vouch_for_its_tip_from_before_the_sleep` |
 | old-verdict-blocks-upgraded-node | fixed | [old-verdict-blocks-upgraded-node.md](bugs/old-verdict-blocks-upgraded-node.md) | `crates/provider/tests/together/release/audits.rs::the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node` |
 | older-folder-erases-a-withdrawal | fixed | [older-folder-erases-a-withdrawal.md](bugs/older-folder-erases-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
+| one-block-frees-lists-payees | fixed | [one-block-frees-lists-payees.md](bugs/one-block-frees-lists-payees.md) | `crates/wallet/tests/trading/batches.rs::a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid` |
 | one-dissenter-stops-all-signing | fixed | [one-dissenter-stops-all-signing.md](bugs/one-dissenter-stops-all-signing.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back` |
 | one-failed-call-stalls-catch-up | fixed | [one-failed-call-stalls-catch-up.md](bugs/one-failed-call-stalls-catch-up.md) | `crates/provider/tests/together/following.rs::a_block_that_the_only_provider_refused_once_is_asked_for_again` |
+| one-failed-open-deletes-newer-snapshots | fixed | [one-failed-open-deletes-newer-snapshots.md](bugs/one-failed-open-deletes-newer-snapshots.md) | `crates/store/tests/store/damage.rs::a_disk_error_at_one_start_costs_no_snapshot` |
 | one-liar-hides-best-bid | fixed | [one-liar-hides-best-bid.md](bugs/one-liar-hides-best-bid.md) | `crates/market/tests/market/spreading.rs::peers_that_announce_a_listing_again_and_never_send_it_hide_it_for_one_turn_each` |
 | one-liar-sends-node-to-genesis | fixed | [one-liar-sends-node-to-genesis.md](bugs/one-liar-sends-node-to-genesis.md) | `crates/store/tests/store/trail.rs::a_long_catch_up_by_proofs_keeps_the_snapshot_before_it_until_they_are_confirmed`, `crates/store/tests/store/trail.rs::a_snapshot_in_the_midst_of_confirmed_proofs_is_verified_after_a_restart` |
 | one-odd-digest-holds-node | fixed | [one-odd-digest-holds-node.md](bugs/one-odd-digest-holds-node.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | opening-decodes-into-300-mb | fixed | [opening-decodes-into-300-mb.md](bugs/opening-decodes-into-300-mb.md) | `crates/messages/src/commitment/tests.rs::an_opening_is_refused_whose_lists_are_longer_than_any_honest_ones` |
 | operator-tests-fail-by-chance | fixed | [operator-tests-fail-by-chance.md](bugs/operator-tests-fail-by-chance.md) | None, since the faults were in the tests. Run `cargo test --test operator` eight times at once, each in a network namespace of its own |
+| order-cancel-overpays-its-preview | fixed | [order-cancel-overpays-its-preview.md](bugs/order-cancel-overpays-its-preview.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellation_pays_what_its_preview_said_and_not_for_a_cheap_payment_that_waits` |
+| order-cancel-refuses-after-paying | fixed | [order-cancel-refuses-after-paying.md](bugs/order-cancel-refuses-after-paying.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::in_a_fee_spike_each_lot_that_no_coin_can_pay_for_is_cancelled_with_its_whole_reserve` |
 | order-in-doubt-leaves-no-trace | fixed | [order-in-doubt-leaves-no-trace.md](bugs/order-in-doubt-leaves-no-trace.md) | `tests/page/consent.js` |
 | order-is-half-cancelled | fixed | [order-is-half-cancelled.md](bugs/order-is-half-cancelled.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_whose_lots_rest_on_a_replaced_swap_is_cancelled_whole` |
 | order-lists-ordered-terms | fixed | [order-lists-ordered-terms.md](bugs/order-lists-ordered-terms.md) | `tests/launch/limit_orders.rs::lots_sell_and_end_while_their_seller_is_away` |
@@ -409,6 +564,7 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | own-failures-count-as-obstruction | fixed | [own-failures-count-as-obstruction.md](bugs/own-failures-count-as-obstruction.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_minute_in_which_every_call_fails_costs_no_provider_its_say_on_tokens`, `crates/wallet/tests/trading/figures/unhelpful.rs::calls_that_failed_before_a_sleep_cost_no_provider_its_say_on_tokens` |
 | own-fee-error-hides-book | fixed | [own-fee-error-hides-book.md](bugs/own-fee-error-hides-book.md) | `crates/market/tests/market/trading/faults/orders.rs::a_fee_that_full_nodes_would_refuse_is_refused_by_the_preview_and_hides_no_seller` |
 | own-outage-reads-as-refusal | fixed | [own-outage-reads-as-refusal.md](bugs/own-outage-reads-as-refusal.md) | `crates/protocol/tests/rules/outages.rs::an_outage_is_not_taken_for_the_refusal_of_absent_providers_that_have_returned`, `crates/protocol/tests/rules/outages.rs::a_start_before_the_network_is_up_does_not_let_a_stale_majority_end_the_round`, `lab/model/tests/model.rs::a_node_whose_own_line_drops_its_calls_still_waits_for_providers_that_were_absent` |
+| padded-filters-flood-every-wallet | fixed | [padded-filters-flood-every-wallet.md](bugs/padded-filters-flood-every-wallet.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_pads_its_filters_is_asked_once` |
 | page-cannot-order-in-an-unchecked-copy | fixed | [page-cannot-order-in-an-unchecked-copy.md](bugs/page-cannot-order-in-an-unchecked-copy.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
 | page-payment-replaces-lost-order | fixed | [page-payment-replaces-lost-order.md](bugs/page-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
 | page-payment-revives-paused-quote | fixed | [page-payment-revives-paused-quote.md](bugs/page-payment-revives-paused-quote.md) | `tests/page/slips.js`, "leaves a paused quote paused after a payment, and warns if a new quote resumes it" |
@@ -416,12 +572,16 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | page-trade-replaces-lost-payment | fixed | [page-trade-replaces-lost-payment.md](bugs/page-trade-replaces-lost-payment.md) | `crates/wallet/tests/trading/standby.rs::a_trade_or_a_cancellation_spares_the_coin_of_another_copys_order` |
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | paused-guest-confirms-old-block | fixed | [paused-guest-confirms-old-block.md](bugs/paused-guest-confirms-old-block.md) | `crates/provider/tests/together/following.rs::a_paused_virtual_machine_has_slept_though_only_its_wall_clock_shows_it` |
+| paused-guest-keeps-old-block-recent | fixed | [paused-guest-keeps-old-block-recent.md](bugs/paused-guest-keeps-old-block-recent.md) | `crates/protocol/tests/rules/age.rs::a_pause_that_only_the_wall_clock_shows_does_not_keep_a_block_recent` |
 | paused-terminal-freezes-node | fixed | [paused-terminal-freezes-node.md](bugs/paused-terminal-freezes-node.md) | `tests/operator/terminal.rs::a_node_whose_log_nobody_takes_follows_the_chain_and_stops_when_told` |
+| payees-deposit-replaces-lists-part | fixed | [payees-deposit-replaces-lists-part.md](bugs/payees-deposit-replaces-lists-part.md) | `crates/wallet/tests/trading/batches.rs::a_payees_deposit_is_no_version_of_the_next_part` |
 | payment-in-gap-reads-refused | fixed | [payment-in-gap-reads-refused.md](bugs/payment-in-gap-reads-refused.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures/pruned.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused` |
 | payment-spends-falsely-freed-coin | fixed | [payment-spends-falsely-freed-coin.md](bugs/payment-spends-falsely-freed-coin.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_payment_spends_last_what_only_a_refusal_has_freed` |
 | pcp-nonce-is-lost-in-a-crash | fixed | [pcp-nonce-is-lost-in-a-crash.md](bugs/pcp-nonce-is-lost-in-a-crash.md) | `tests/routers/main.rs::mapping` |
 | pending-differs-from-items-after-fork | fixed | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
+| placed-ladder-reads-unplaced | fixed | [placed-ladder-reads-unplaced.md](bugs/placed-ladder-reads-unplaced.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
 | planted-faults-go-stale | fixed | [planted-faults-go-stale.md](bugs/planted-faults-go-stale.md) | None, since the faults were in the checks. Run `scripts/planted-faults.sh` |
+| postdated-dissents-are-never-false | fixed | [postdated-dissents-are-never-false.md](bugs/postdated-dissents-are-never-false.md) | `crates/protocol/tests/rules/false_dissents.rs::a_liar_that_postdates_the_evidence_of_its_dissents_is_discounted_all_the_same` |
 | pre-upgrade-copy-pays-twice | fixed | [pre-upgrade-copy-pays-twice.md](bugs/pre-upgrade-copy-pays-twice.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
 | preview-offers-what-the-wallet-has-taken | fixed | [preview-offers-what-the-wallet-has-taken.md](bugs/preview-offers-what-the-wallet-has-taken.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_preview_passes_over_an_offer_that_the_wallet_has_taken_though_providers_refuse_that` |
 | preview-uses-up-long-wait | fixed | [preview-uses-up-long-wait.md](bugs/preview-uses-up-long-wait.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
@@ -432,9 +592,11 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | provider-init-breaks-relative-paths | fixed | [provider-init-breaks-relative-paths.md](bugs/provider-init-breaks-relative-paths.md) | `tests/operator/init.rs::a_second_init_changes_only_what_it_is_given` |
 | provider-init-keeps-old-snapshot | fixed | [provider-init-keeps-old-snapshot.md](bugs/provider-init-keeps-old-snapshot.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | provider-keeps-proven-ledger | fixed | [provider-keeps-proven-ledger.md](bugs/provider-keeps-proven-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_provider_in_a_lite_nodes_folder_replays_the_blocks_that_came_by_proof` |
+| provider-keeps-showing-damaged-table | fixed | [provider-keeps-showing-damaged-table.md](bugs/provider-keeps-showing-damaged-table.md) | `crates/protocol/tests/rules/deep_forks.rs::a_provider_publishes_its_block_again_once_it_has_replayed_it_after_damage` |
 | provider-lists-cancelled-offer | fixed | [provider-lists-cancelled-offer.md](bugs/provider-lists-cancelled-offer.md) | `tests/market/providers.rs::an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it` |
 | provider-lists-itself-as-silent | fixed | [provider-lists-itself-as-silent.md](bugs/provider-lists-itself-as-silent.md) | `crates/protocol/tests/rules/signing.rs::a_provider_lists_itself_as_current_while_it_signs` |
 | provider-moves-onto-release | fixed | [provider-moves-onto-release.md](bugs/provider-moves-onto-release.md) | `crates/store/tests/store/false_release.rs::a_release_does_not_replace_the_nodes_own_snapshot_at_its_block` |
+| provider-on-dead-fork-is-never-searched | fixed | [provider-on-dead-fork-is-never-searched.md](bugs/provider-on-dead-fork-is-never-searched.md) | `crates/wallet/tests/trading/figures/laggards.rs::a_provider_on_a_dead_fork_is_searched_up_to_the_fork` |
 | provider-outage-leaves-spent-offer-listed | fixed | [provider-outage-leaves-spent-offer-listed.md](bugs/provider-outage-leaves-spent-offer-listed.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_early_in_a_long_run_of_new_blocks_is_not_shown` |
 | providers-command-fails-on-old-node | fixed | [providers-command-fails-on-old-node.md](bugs/providers-command-fails-on-old-node.md) | `crates/node/src/api/providers.rs::an_entry_from_a_node_of_release_5b2e521_can_be_read` |
 | pruned-backup-counts-tokens-twice | fixed | [pruned-backup-counts-tokens-twice.md](bugs/pruned-backup-counts-tokens-twice.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backups_payment_whose_tokens_have_moved_in_pruned_blocks_does_not_count_them_again` |
@@ -444,6 +606,8 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | pruned-opening-gives-other-versions-fee | fixed | [pruned-opening-gives-other-versions-fee.md](bugs/pruned-opening-gives-other-versions-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks` |
 | pruned-restore-counts-far-tokens | fixed | [pruned-restore-counts-far-tokens.md](bugs/pruned-restore-counts-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_confirms_no_tokens_that_may_be_out_of_reach` |
 | psbt-spends-removed-deposit | fixed | [psbt-spends-removed-deposit.md](bugs/psbt-spends-removed-deposit.md) | `crates/wallet/tests/trading/watching.rs::a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin` |
+| purchase-puts-tokens-on-coin-change | fixed | [purchase-puts-tokens-on-coin-change.md](bugs/purchase-puts-tokens-on-coin-change.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone` |
+| put-back-after-a-fold-is-ignored | fixed | [put-back-after-a-fold-is-ignored.md](bugs/put-back-after-a-fold-is-ignored.md) | `crates/store/tests/journal_put_back.rs::a_copy_that_went_its_own_way_opens_though_the_other_journal_was_folded` |
 | put-back-folder-fills-quote-again | fixed | [put-back-folder-fills-quote-again.md](bugs/put-back-folder-fills-quote-again.md) | `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign`, `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purchase` |
 | put-back-folder-forgets-a-key | fixed | [put-back-folder-forgets-a-key.md](bugs/put-back-folder-forgets-a-key.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_an_older_folder_is_put_back`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_whichever_version_of_its_live_swap_is_mined`, `crates/market/tests/market/trading/restarts.rs::a_taker_whose_older_folder_is_put_back_does_not_repeat_a_keyed_order`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_a_key_whose_payment_is_in_a_block_that_it_has_yet_to_search` |
 | put-back-folder-forgets-a-later-fill | fixed | [put-back-folder-forgets-a-later-fill.md](bugs/put-back-folder-forgets-a-later-fill.md) | `crates/market/tests/market/trading/restarts.rs::an_older_folder_does_not_repeat_an_order_of_which_only_the_second_swap_went_through` |
@@ -451,7 +615,8 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | put-back-folder-forgets-a-silent-withdrawal | fixed | [put-back-folder-forgets-a-silent-withdrawal.md](bugs/put-back-folder-forgets-a-silent-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
 | put-back-folder-forgets-a-withdrawal | fixed | [put-back-folder-forgets-a-withdrawal.md](bugs/put-back-folder-forgets-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since` |
 | put-back-folder-forgets-an-unmined-order | fixed | [put-back-folder-forgets-an-unmined-order.md](bugs/put-back-folder-forgets-an-unmined-order.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_spends_the_change_of_other_unmined_ones`, `crates/provider/tests/together/wallet.rs::an_older_copy_refuses_the_keys_of_orders_that_wait_in_the_mempool` |
-| put-back-folder-opens-other-wallet | fixed | [put-back-folder-opens-other-wallet.md](bugs/put-back-folder-opens-other-wallet.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_that_is_put_back_over_a_replaced_wallet_opens_unless_it_is_the_replaced_one`, `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_over_a_replaced_journal_is_noticed` |
+| put-back-folder-loses-to-new-wallet | fixed | [put-back-folder-loses-to-new-wallet.md](bugs/put-back-folder-loses-to-new-wallet.md) | `crates/store/tests/journal_put_back.rs::a_folder_that_is_put_back_over_another_wallet_opens_whatever_their_ages`, `crates/store/tests/journal_put_back.rs::whatever_is_put_back_opens_whole_in_any_order_of_copies_and_folds` |
+| put-back-folder-opens-other-wallet | fixed | [put-back-folder-opens-other-wallet.md](bugs/put-back-folder-opens-other-wallet.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_that_is_put_back_over_a_replaced_wallet_opens_and_a_mirror_opens_the_successor`, `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_over_a_replaced_journal_is_noticed` |
 | put-back-folder-skips-events | fixed | [put-back-folder-skips-events.md](bugs/put-back-folder-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_a_folder_has_no_open_quote_and_other_event_numbers_and_a_restart_keeps_both` |
 | quic-answers-too-much | fixed | [quic-answers-too-much.md](bugs/quic-answers-too-much.md) | `lab/fuzz/src/quic.rs::one_byte_more_does_not_buy_an_unproven_caller_a_whole_datagram` |
 | quic-that-only-greets-blocks-tcp | fixed | [quic-that-only-greets-blocks-tcp.md](bugs/quic-that-only-greets-blocks-tcp.md) | `crates/node/src/driver/delivery.rs::quic_fails_when_it_is_dead_or_throttled_and_tcp_works`, `tests/routers/bad_days.rs::undelivered` |
@@ -463,9 +628,11 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | reconnecting-liar-completes-book | fixed | [reconnecting-liar-completes-book.md](bugs/reconnecting-liar-completes-book.md) | `crates/market/tests/market/best.rs::a_liar_that_connects_again_and_again_counts_once` |
 | refusal-test-runs-on-real-time | fixed | [refusal-test-runs-on-real-time.md](bugs/refusal-test-runs-on-real-time.md) | None, since the fault was in a test: "keeps a refusal for long enough to read" in `tests/page/odd-replies.js` |
 | refusals-fill-the-uplink | fixed | [refusals-fill-the-uplink.md](bugs/refusals-fill-the-uplink.md) | `crates/protocol/tests/rules/crowds.rs::ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them` |
+| refused-build-replaces-snapshot | fixed | [refused-build-replaces-snapshot.md](bugs/refused-build-replaces-snapshot.md) | `tests/snapshot.rs::gather_takes_mailed_signatures_and_names_whoever_is_missing` |
 | refused-cancellation-hides-deposit | fixed | [refused-cancellation-hides-deposit.md](bugs/refused-cancellation-hides-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_stays_pending_while_a_mempool_that_holds_it_refuses_its_cancellation`, `crates/wallet/tests/trading/ancestors.rs::a_deposit_is_missing_once_the_mempool_that_refused_a_cancellation_has_dropped_it`, `crates/messages/src/submitter.rs::most_providers_choose_the_cause_though_their_words_differ` |
 | refused-dials-use-up-a-round | fixed | [refused-dials-use-up-a-round.md](bugs/refused-dials-use-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials`, `crates/protocol/tests/rules/outages.rs::a_liar_that_hangs_does_not_hide_a_firewall_that_refuses_dials`, `crates/protocol/tests/rules/outages.rs::no_short_outage_in_a_round_lets_a_minority_carry_a_block` |
 | refused-last-fill-keeps-quote-away | fixed | [refused-last-fill-keeps-quote-away.md](bugs/refused-last-fill-keeps-quote-away.md) | `crates/wallet/tests/trading/making.rs::a_quote_comes_back_when_a_fill_fails_and_no_fork_can_overfill_it` |
+| refused-lots-read-listed | fixed | [refused-lots-read-listed.md](bugs/refused-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::lots_that_providers_refuse_do_not_read_as_listed` |
 | refused-offer-cannot-be-cancelled | fixed | [refused-offer-cannot-be-cancelled.md](bugs/refused-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_opening_is_under_the_fee_floor_can_be_cancelled`, `crates/wallet/tests/trading/fees.rs::a_cancellation_that_providers_refuse_can_be_made_again` |
 | refused-order-is-sent-later | fixed | [refused-order-is-sent-later.md](bugs/refused-order-is-sent-later.md) | `crates/wallet/tests/trading/disk_faults.rs::an_order_is_saved_and_sent_exactly_if_its_reply_says_so` |
 | refused-orders-rewalk-old-branch | fixed | [refused-orders-rewalk-old-branch.md](bugs/refused-orders-rewalk-old-branch.md) | `crates/wallet/tests/trading/ancestors.rs::a_provider_reads_an_abandoned_branch_once_however_long_an_order_is_refused` |
@@ -479,15 +646,21 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | remembered-lead-passes-off-frozen-tip | fixed | [remembered-lead-passes-off-frozen-tip.md](bugs/remembered-lead-passes-off-frozen-tip.md) | `crates/protocol/tests/rules/age.rs::providers_that_set_their_clocks_back_at_a_new_block_pass_off_no_old_tip_later`, `crates/protocol/tests/rules/age.rs::a_tip_that_was_mined_after_the_corrected_time_refutes_the_correction` |
 | reminder-empties-order-form | fixed | [reminder-empties-order-form.md](bugs/reminder-empties-order-form.md) | `tests/page/odd-replies.js`, "keeps a half-typed order as reminders come and go" |
 | renewed-cancellation-has-no-fee-limit | fixed | [renewed-cancellation-has-no-fee-limit.md](bugs/renewed-cancellation-has-no-fee-limit.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_does_not_pay_for_all_that_rested_on_the_lost_one` |
+| renewed-cancellation-outcosts-its-offer | fixed | [renewed-cancellation-outcosts-its-offer.md](bugs/renewed-cancellation-outcosts-its-offer.md) | `crates/wallet/tests/trading/reserves.rs::a_lost_cancellation_is_renewed_at_a_risen_rate_only_if_that_is_a_small_share_of_the_price` |
 | reorganisation-ends-order | fixed | [reorganisation-ends-order.md](bugs/reorganisation-ends-order.md) | `crates/market/tests/market/trading/faults/blocks.rs::an_order_waits_for_a_node_that_has_fallen_behind_since_it_began_but_not_for_ever`, `crates/market/tests/market/shortlists.rs::a_buyer_that_knows_no_row_asks_again_while_providers_change_branch` |
 | reorganisation-stalls-live-swap | fixed | [reorganisation-stalls-live-swap.md](bugs/reorganisation-stalls-live-swap.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_provider_that_only_seemed_behind_is_asked_again_and_one_that_is_behind_gets_no_say` |
 | repeat-at-another-rate-hides-swaps | fixed | [repeat-at-another-rate-hides-swaps.md](bugs/repeat-at-another-rate-hides-swaps.md) | `crates/market/tests/market/trading/keys.rs::a_repeat_at_another_fee_rate_or_limit_gives_every_swap` |
 | repeat-on-full-disk-says-never-sent | fixed | [repeat-on-full-disk-says-never-sent.md](bugs/repeat-on-full-disk-says-never-sent.md) | `crates/provider/tests/together/keys.rs::a_repeated_order_gets_its_item_on_a_full_disk` |
 | repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy`, `crates/wallet/tests/trading/repeats.rs::both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled` |
+| repeated-proofs-fill-memory | fixed | [repeated-proofs-fill-memory.md](bugs/repeated-proofs-fill-memory.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_repeats_proofs_or_pages_is_asked_once` |
+| replaced-deposit-frees-unpaid-address | fixed | [replaced-deposit-frees-unpaid-address.md](bugs/replaced-deposit-frees-unpaid-address.md) | `crates/wallet/tests/trading/addresses.rs::an_address_comes_again_only_once_it_is_paid_and_the_reply_says_so` |
 | replaying-provider-freezes-totals | fixed | [replaying-provider-freezes-totals.md](bugs/replaying-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | reported-lag-hides-older-deposit | fixed | [reported-lag-hides-older-deposit.md](bugs/reported-lag-hides-older-deposit.md) | `crates/protocol/tests/rules/monitors.rs::a_provider_that_is_reported_behind_keeps_its_time_for_the_blocks_that_it_has`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
+| reproduce-ignores-the-proxy | fixed | [reproduce-ignores-the-proxy.md](bugs/reproduce-ignores-the-proxy.md) | `tests/operator/main.rs::the_replay_of_a_release_dials_only_the_proxy_that_the_settings_name` |
 | reserve-cancel-refuses-its-own-preview | fixed | [reserve-cancel-refuses-its-own-preview.md](bugs/reserve-cancel-refuses-its-own-preview.md) | `crates/wallet/tests/trading/reserves.rs::a_cancellation_from_the_reserve_is_placed_on_the_terms_of_its_preview` |
+| reserves-cannot-cancel-unmined-order | fixed | [reserves-cannot-cancel-unmined-order.md](bugs/reserves-cannot-cancel-unmined-order.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::in_a_fee_spike_each_lot_that_no_coin_can_pay_for_is_cancelled_with_its_whole_reserve` |
 | restart-in-place-forgets-a-stop | fixed | [restart-in-place-forgets-a-stop.md](bugs/restart-in-place-forgets-a-stop.md) | `tests/operator/bad_pages.rs::a_node_that_is_told_to_stop_as_it_meets_such_a_page_does_not_start_again` |
+| restart-returns-to-longer-dead-branch | fixed | [restart-returns-to-longer-dead-branch.md](bugs/restart-returns-to-longer-dead-branch.md) | `crates/store/tests/store/bundle_log.rs::a_restart_prefers_a_heavier_branch_to_a_longer_one` |
 | restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults/listings.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |
 | restore-reads-remainder-as-zero | fixed | [restore-reads-remainder-as-zero.md](bugs/restore-reads-remainder-as-zero.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_remainder_on_a_change_key_is_not_restored_as_zero` |
 | restored-bumped-merge-reads-conflicted | fixed | [restored-bumped-merge-reads-conflicted.md](bugs/restored-bumped-merge-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_merge_or_a_cancellation_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |
@@ -499,12 +672,16 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | restored-payment-cannot-be-cancelled | fixed | [restored-payment-cannot-be-cancelled.md](bugs/restored-payment-cannot-be-cancelled.md) | `crates/wallet/tests/trading/dropped.rs::a_dropped_order_of_a_lost_copy_is_not_sent_and_can_be_cancelled` |
 | restored-reattach-reads-as-offer | fixed | [restored-reattach-reads-as-offer.md](bugs/restored-reattach-reads-as-offer.md) | `crates/wallet/tests/trading/guesses.rs::a_reattached_lot_is_not_restored_as_an_open_offer` |
 | restored-seller-takes-no-key | fixed | [restored-seller-takes-no-key.md](bugs/restored-seller-takes-no-key.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_whose_only_provider_hides_something_takes_a_new_key_in_the_end`, `crates/wallet/tests/trading/repeats.rs::a_sale_to_a_quote_is_no_sign_of_a_gap` |
+| restored-sweep-reads-conflicted | fixed | [restored-sweep-reads-conflicted.md](bugs/restored-sweep-reads-conflicted.md) | `crates/wallet/tests/trading/versions.rs::a_restored_wallets_sweep_keeps_its_item_if_a_fork_mines_its_other_version` |
+| resume-reply-breaks-its-schema | fixed | [resume-reply-breaks-its-schema.md](bugs/resume-reply-breaks-its-schema.md) | `crates/provider/tests/together/api.rs`, in the test of the OpenAPI file |
+| resumed-quotes-cross-each-other | fixed | [resumed-quotes-cross-each-other.md](bugs/resumed-quotes-cross-each-other.md) | `tests/market/crossing.rs::quotes_that_are_resumed_together_are_compared_with_each_other` |
 | returned-order-is-not-withheld | fixed | [returned-order-is-not-withheld.md](bugs/returned-order-is-not-withheld.md) | `crates/wallet/tests/trading/repeats.rs::a_key_holds_though_its_order_is_not_yet_mined`, `crates/wallet/tests/trading/repeats.rs::a_copy_does_not_call_an_order_placed_that_its_own_payment_has_replaced` |
 | returned-provider-left-unasked | fixed | [returned-provider-left-unasked.md](bugs/returned-provider-left-unasked.md) | `crates/protocol/tests/rules/crowds.rs::a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbeat` |
 | returning-provider-ends-quotes | fixed | [returning-provider-ends-quotes.md](bugs/returning-provider-ends-quotes.md) | `crates/market/tests/market/trading/restarts.rs::a_restart_pauses_a_quote_until_its_owner_resumes_or_changes_it` |
 | returning-relay-forgets-restaking-sheet | fixed | [returning-relay-forgets-restaking-sheet.md](bugs/returning-relay-forgets-restaking-sheet.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_relay_that_read_the_best_rows_before_the_first_look_waits_for_a_sheet_among_them` |
 | revived-split-freezes-stock | fixed | [revived-split-freezes-stock.md](bugs/revived-split-freezes-stock.md) | `crates/wallet/tests/trading/making.rs::a_split_of_the_stock_is_sent_again_once_a_fork_has_brought_its_deposit_back` |
 | revived-swap-is-silent-beside-a-lost-rival | fixed | [revived-swap-is-silent-beside-a-lost-rival.md](bugs/revived-swap-is-silent-beside-a-lost-rival.md) | `crates/wallet/tests/trading/random.rs::a_swap_that_a_fork_has_revived_says_so_if_providers_lack_its_rival` |
+| revoked-release-stays-in-history | fixed | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount` |
 | revoked-release-wins-a-dispute | fixed | [revoked-release-wins-a-dispute.md](bugs/revoked-release-wins-a-dispute.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |
 | roster-change-leaves-one-voter | fixed | [roster-change-leaves-one-voter.md](bugs/roster-change-leaves-one-voter.md) | `crates/provider/tests/together/roster.rs::no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_roster` |
@@ -529,9 +706,15 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | second-take-previews-new-purchase | fixed | [second-take-previews-new-purchase.md](bugs/second-take-previews-new-purchase.md) | `crates/wallet/tests/trading/preview_keys.rs::a_second_take_previews_the_first_purchase_and_keeps_to_what_was_agreed`, `crates/wallet/tests/trading/preview_keys.rs::a_preview_with_a_key_shows_what_that_key_now_costs` |
 | shared-stock-shows-false-depth | fixed | [shared-stock-shows-false-depth.md](bugs/shared-stock-shows-false-depth.md) | `crates/market/tests/market/trading/faults/listings.rs::quotes_that_share_a_stock_show_it_once_and_trade_what_their_preview_showed` |
 | sheets-lose-a-withdrawal | fixed | [sheets-lose-a-withdrawal.md](bugs/sheets-lose-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
+| shorter-fork-leaves-dead-deposit-final | fixed | [shorter-fork-leaves-dead-deposit-final.md](bugs/shorter-fork-leaves-dead-deposit-final.md) | `crates/wallet/tests/trading/figures/shorter_forks.rs::a_shorter_fork_takes_its_deposit_out_of_the_history` |
+| shorter-fork-stops-every-search | fixed | [shorter-fork-stops-every-search.md](bugs/shorter-fork-stops-every-search.md) | `crates/provider/src/index/tests.rs::the_index_is_whole_after_forks_that_are_longer_or_shorter` |
 | shorter-heavier-deep-fork | fixed | [shorter-heavier-deep-fork.md](bugs/shorter-heavier-deep-fork.md) | `crates/protocol/tests/rules/deep_forks.rs::a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory` |
 | shortfall-blames-offers | fixed | [shortfall-blames-offers.md](bugs/shortfall-blames-offers.md) | `crates/wallet/tests/trading/telling.rs::a_shortfall_names_only_what_really_holds_funds` |
 | shrunken-row-stops-order | fixed | [shrunken-row-stops-order.md](bugs/shrunken-row-stops-order.md) | `crates/market/tests/market/trading/faults/listings.rs::an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_others` |
+| signed-ignores-named-order | fixed | [signed-ignores-named-order.md](bugs/signed-ignores-named-order.md) | `crates/wallet/tests/trading/watching.rs::a_placed_orders_psbts_do_not_pass_for_those_of_an_order_that_waits_no_more` |
+| signer-misstates-total-beside-own-offer | fixed | [signer-misstates-total-beside-own-offer.md](bugs/signer-misstates-total-beside-own-offer.md) | `crates/wallet/tests/trading/watching.rs::the_signer_does_not_take_the_wallets_own_offer_for_a_strangers` |
+| signer-sent-order-is-half-recorded | fixed | [signer-sent-order-is-half-recorded.md](bugs/signer-sent-order-is-half-recorded.md) | `crates/wallet/tests/trading/watching.rs::an_order_that_its_signer_has_sent_is_recorded_like_any_other` |
+| silent-dissenters-are-forgotten | fixed | [silent-dissenters-are-forgotten.md](bugs/silent-dissenters-are-forgotten.md) | `crates/protocol/tests/rules/noes.rs::no_silence_sleep_or_restart_ends_a_no`, `crates/protocol/tests/rules/noes.rs::one_no_holds_a_minoritys_block_until_two_lie_on_it` |
 | silent-liar-holds-restored-tokens | fixed | [silent-liar-holds-restored-tokens.md](bugs/silent-liar-holds-restored-tokens.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::no_provider_holds_the_tokens_of_a_wallet_with_a_long_search`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_come_right_in_the_end_beside_a_provider_that_never_answers` |
 | silent-outage-uses-up-a-round | fixed | [silent-outage-uses-up-a-round.md](bugs/silent-outage-uses-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_line_that_goes_silent_after_the_first_answers_costs_no_provider_its_say`, `crates/protocol/tests/rules/outages.rs::a_firewall_that_swallows_dials_lets_no_minority_carry_a_block` |
 | sleeping-makers-fail-purchase | fixed | [sleeping-makers-fail-purchase.md](bugs/sleeping-makers-fail-purchase.md) | `crates/market/tests/market/trading/faults/silence.rs::an_order_that_sleeping_makers_have_used_up_says_whether_rows_are_left` |
@@ -540,6 +723,8 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | slow-full-node-leaves-deposit-open | fixed | [slow-full-node-leaves-deposit-open.md](bugs/slow-full-node-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_a_slow_provider_reads_few_abandoned_blocks_for_each_call` |
 | slow-full-node-stalls-provider | fixed | [slow-full-node-stalls-provider.md](bugs/slow-full-node-stalls-provider.md) | `crates/protocol/tests/rules/signing.rs::a_provider_waits_for_its_full_nodes_headers_longer_than_for_a_strangers` |
 | slow-full-node-unsyncs-nodes | fixed | [slow-full-node-unsyncs-nodes.md](bugs/slow-full-node-unsyncs-nodes.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced`, `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
+| slow-heavier-branch-is-never-fetched | fixed | [slow-heavier-branch-is-never-fetched.md](bugs/slow-heavier-branch-is-never-fetched.md) | `crates/protocol/tests/rules/deep_forks.rs::one_provider_proves_a_branch_that_is_lighter_for_thousands_of_blocks` |
+| slow-maker-lets-rest-cross | fixed | [slow-maker-lets-rest-cross.md](bugs/slow-maker-lets-rest-cross.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_across_a_maker_that_has_missed_a_call` |
 | slow-provider-signs-short-digest | fixed | [slow-provider-signs-short-digest.md](bugs/slow-provider-signs-short-digest.md) | `crates/provider/tests/together/filters.rs::a_provider_with_a_slow_full_node_signs_the_same_digest_as_another` |
 | slow-resolver-keeps-node-unsynced | fixed | [slow-resolver-keeps-node-unsynced.md](bugs/slow-resolver-keeps-node-unsynced.md) | `crates/node/src/net/dial/resolver.rs::a_late_answer_serves_later_dials_until_a_newer_one_comes` |
 | slow-search-announces-kept-deposit-reorged | fixed | [slow-search-announces-kept-deposit-reorged.md](bugs/slow-search-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::slow_providers_cause_no_event_for_what_an_unread_fork_has_kept_beside_what_it_removed`, `crates/wallet/tests/trading/figures/forks.rs::a_quick_liar_that_the_ledger_belies_takes_no_history_off_the_old_chain`, `crates/wallet/tests/trading/figures/forks.rs::a_rescan_or_a_restored_backup_has_no_event_for_what_an_unread_fork_has_kept` |
@@ -548,6 +733,7 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | sold-offer-keeps-its-old-place | fixed | [sold-offer-keeps-its-old-place.md](bugs/sold-offer-keeps-its-old-place.md) | `crates/wallet/tests/trading/telling.rs::an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | split-replaces-listed-order | fixed | [split-replaces-listed-order.md](bugs/split-replaces-listed-order.md) | `crates/wallet/tests/trading/repeats.rs::a_split_or_a_merge_spares_the_coin_of_another_copys_order` |
+| spoilt-ending-keeps-offer-open | fixed | [spoilt-ending-keeps-offer-open.md](bugs/spoilt-ending-keeps-offer-open.md) | `crates/wallet/tests/trading/endings.rs::no_copy_of_an_ending_is_valid_that_differs_where_the_signature_does_not_reach` |
 | stale-catch-up-after-reload | fixed | [stale-catch-up-after-reload.md](bugs/stale-catch-up-after-reload.md) | `crates/provider/tests/together/release/fetching.rs::a_reload_ends_the_catch_up_that_was_under_way` |
 | stale-fee-estimate | fixed | [stale-fee-estimate.md](bugs/stale-fee-estimate.md) | `crates/wallet/tests/trading/figures/totals.rs::a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median` |
 | stale-minority-is-believed | fixed | [stale-minority-is-believed.md](bugs/stale-minority-is-believed.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_lacks_a_block_of_the_nodes_own_does_not_make_it_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_two_monitors_call_behind_does_not_make_a_node_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher_blocks` |
@@ -556,14 +742,18 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | stale-refusal-hides-bumped-payment | fixed | [stale-refusal-hides-bumped-payment.md](bugs/stale-refusal-hides-bumped-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_bumped_payment_is_pending_once_its_parcel_has_brought_its_refused_ancestors_back` |
 | stalled-order-stops | fixed | [stalled-order-stops.md](bugs/stalled-order-stops.md) | `crates/market/tests/market/trading/losers.rs::an_order_whose_maker_stalls_takes_the_next_row` |
 | start-after-a-kill-finds-the-lock-held | fixed | [start-after-a-kill-finds-the-lock-held.md](bugs/start-after-a-kill-finds-the-lock-held.md) | `a_start_waits_for_a_process_that_takes_a_second_to_end` in `crates/node/src/folder.rs` |
+| start-runs-lite-node-in-providers-folder | fixed | [start-runs-lite-node-in-providers-folder.md](bugs/start-runs-lite-node-in-providers-folder.md) | `tests/operator/installed.rs::no_lite_node_takes_a_providers_folder` |
 | stat-error-destroys-journal-segment | fixed | [stat-error-destroys-journal-segment.md](bugs/stat-error-destroys-journal-segment.md) | `crates/store/tests/journal_copies.rs::files_that_cannot_be_examined_are_not_taken_for_missing_ones` |
 | stat-error-lets-create-replace-keys | fixed | [stat-error-lets-create-replace-keys.md](bugs/stat-error-lets-create-replace-keys.md) | `crates/wallet/tests/trading/disk_faults.rs::a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_lost` |
 | stopped-item-advises-needless-cancellation | fixed | [stopped-item-advises-needless-cancellation.md](bugs/stopped-item-advises-needless-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::a_stopped_item_advises_no_cancellation_while_that_of_its_parent_is_on_its_way_back`, `crates/wallet/tests/trading/random.rs::a_revived_swap_says_so_if_providers_refuse_the_order_that_has_taken_its_coin` |
 | stopped-item-still-confirms | fixed | [stopped-item-still-confirms.md](bugs/stopped-item-still-confirms.md) | `crates/wallet/tests/trading/cancelling.rs::a_preview_does_not_say_that_it_stops_an_item_with_a_version_that_goes_on` |
+| stopped-lots-are-offered-again | fixed | [stopped-lots-are-offered-again.md](bugs/stopped-lots-are-offered-again.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_does_not_remake_the_lots_that_another_items_cancellation_has_stopped` |
 | stopped-makers-quotes-stay-listed | fixed | [stopped-makers-quotes-stay-listed.md](bugs/stopped-makers-quotes-stay-listed.md) | `crates/market/tests/market/trading/restarts.rs::a_maker_that_stops_takes_its_quotes_off_the_book_first` |
 | stopped-orders-key-pays-in-a-copy | fixed | [stopped-orders-key-pays-in-a-copy.md](bugs/stopped-orders-key-pays-in-a-copy.md) | `crates/wallet/tests/trading/preview_keys.rs::no_copy_carries_out_an_order_that_was_stopped_with_its_parent` |
 | stopped-payment-is-paid-twice | fixed | [stopped-payment-is-paid-twice.md](bugs/stopped-payment-is-paid-twice.md) | `crates/wallet/tests/trading/cancelling.rs::a_payment_that_has_read_cancelled_is_never_sent_again_and_can_be_cancelled`, `crates/wallet/tests/trading/cancelling.rs::a_purchase_that_has_read_conflicted_is_not_sent_again` |
+| stopped-purchase-reads-as-refused | fixed | [stopped-purchase-reads-as-refused.md](bugs/stopped-purchase-reads-as-refused.md) | `crates/market/tests/market/trading/restarts.rs::a_stop_waits_for_the_swap_that_an_order_has_signed_and_the_order_signs_no_other` |
 | stranded-coin-cannot-be-spent | fixed | [stranded-coin-cannot-be-spent.md](bugs/stranded-coin-cannot-be-spent.md) | `crates/wallet/tests/trading/outputs.rs::base_coin_that_was_sent_to_a_token_key_is_freed_by_a_merge` |
+| strangers-copy-makes-purchase-final | fixed | [strangers-copy-makes-purchase-final.md](bugs/strangers-copy-makes-purchase-final.md) | `crates/wallet/tests/trading/versions.rs::a_sellers_copy_of_a_purchase_is_no_version_of_it` |
 | strangers-make-backup-impossible | fixed | [strangers-make-backup-impossible.md](bugs/strangers-make-backup-impossible.md) | `tests/market/limits.rs::a_restore_takes_the_backup_of_a_swollen_wallet`, `src/trade/secret.rs::a_backup_of_any_size_is_read` |
 | stuck-provider-is-excused | fixed | [stuck-provider-is-excused.md](bugs/stuck-provider-is-excused.md) | `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_admits_to_lacking_a_block_is_stale`, `crates/protocol/tests/rules/stale_minority.rs::a_stuck_providers_dissent_does_not_excuse_a_frozen_one` |
 | survey-ends-while-offline | fixed | [survey-ends-while-offline.md](bugs/survey-ends-while-offline.md) | `crates/wallet/tests/trading/repeats.rs::a_key_does_not_count_as_unused_while_the_node_hears_nobody` |
@@ -571,14 +761,17 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | swap-after-fork-misses-dead-ancestor | fixed | [swap-after-fork-misses-dead-ancestor.md](bugs/swap-after-fork-misses-dead-ancestor.md) | `crates/wallet/tests/trading/ancestors.rs::a_swap_that_is_signed_after_a_fork_ends_if_an_ancestor_which_that_removed_is_replaced` |
 | swap-with-removed-version-is-never-sent | fixed | [swap-with-removed-version-is-never-sent.md](bugs/swap-with-removed-version-is-never-sent.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_ends_although_a_fork_has_removed_its_unsigned_version` |
 | sweeps-key-stays-undecided | fixed | [sweeps-key-stays-undecided.md](bugs/sweeps-key-stays-undecided.md) | `crates/wallet/tests/trading/preview_keys.rs::a_sweep_and_a_merge_spend_their_keys_coin_at_any_fee_rate` |
+| taken-offer-blocks-bids | fixed | [taken-offer-blocks-bids.md](bugs/taken-offer-blocks-bids.md) | `tests/market/crossing.rs::bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken` |
 | taker-behind-calls-swap-void | fixed | [taker-behind-calls-swap-void.md](bugs/taker-behind-calls-swap-void.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_taker_that_lacks_the_block_with_the_makers_tokens_waits_for_it` |
 | taker-crashes-maker | fixed | [taker-crashes-maker.md](bugs/taker-crashes-maker.md) | `crates/wallet/tests/trading/claims.rs::a_maker_refuses_a_coin_whose_claimed_value_no_full_node_would_take` |
 | taker-sets-makers-cancellation-fee | fixed | [taker-sets-makers-cancellation-fee.md](bugs/taker-sets-makers-cancellation-fee.md) | `crates/wallet/tests/trading/claims.rs::a_maker_cancels_unasked_only_at_its_own_rate_and_out_of_its_fee_budget` |
 | taker-signs-on-a-parent-that-providers-lack | fixed | [taker-signs-on-a-parent-that-providers-lack.md](bugs/taker-signs-on-a-parent-that-providers-lack.md) | `crates/market/tests/market/trading.rs::a_taker_signs_no_swap_whose_own_parent_providers_lack` |
+| third-copy-calls-paid-order-conflicted | fixed | [third-copy-calls-paid-order-conflicted.md](bugs/third-copy-calls-paid-order-conflicted.md) | `crates/wallet/tests/trading/batches.rs::a_third_copys_items_follow_a_list_through_forks_of_any_depth` |
 | three-rules-for-a-current-provider | fixed | [three-rules-for-a-current-provider.md](bugs/three-rules-for-a-current-provider.md) | `crates/protocol/tests/rules/main.rs::a_provider_that_has_just_fallen_behind_keeps_its_standing_but_its_word_does_not_count` |
 | throttled-udp-delays-sync | fixed | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | `crates/node/src/driver/delivery.rs::quic_fails_when_it_is_dead_or_throttled_and_tcp_works`, `tests/routers/bad_days.rs::undelivered` |
 | tie-draw-buys-dear-row | fixed | [tie-draw-buys-dear-row.md](bugs/tie-draw-buys-dear-row.md) | `crates/market/tests/market/shortlists.rs::the_draw_is_among_the_offers_that_suit_the_order` |
 | tied-digests-force-a-replay | fixed | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
+| tight-coin-preview-promises-all-lots | fixed | [tight-coin-preview-promises-all-lots.md](bugs/tight-coin-preview-promises-all-lots.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_sale_lists_all_the_lots_of_its_preview_or_both_are_refused` |
 | timed-unlock-never-ends | fixed | [timed-unlock-never-ends.md](bugs/timed-unlock-never-ends.md) | `crates/provider/tests/together/keys.rs::nothing_is_signed_once_an_unlocking_has_run_out_although_no_timer_has_fired` |
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
@@ -588,17 +781,20 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | true-release-clears-false-ledger | fixed | [true-release-clears-false-ledger.md](bugs/true-release-clears-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | two-copies-at-once-repeat-a-key | fixed | [two-copies-at-once-repeat-a-key.md](bugs/two-copies-at-once-repeat-a-key.md) | `crates/wallet/tests/trading/preview_keys.rs::two_copies_that_take_a_key_at_once_pay_once_and_both_show_the_payment`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone`, `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
 | two-downloads-lose-an-undo-step | fixed | [two-downloads-lose-an-undo-step.md](bugs/two-downloads-lose-an-undo-step.md) | `a_step_is_not_begun_again_while_a_download_that_was_given_up_still_writes_it` in `crates/provider/tests/together/release/undo_steps.rs` |
-| two-forks-strand-a-batch-item | fixed | [two-forks-strand-a-batch-item.md](bugs/two-forks-strand-a-batch-item.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_with_two_items_for_one_part_of_a_list_names_neither_until_one_is_final` |
+| two-forks-strand-a-batch-item | fixed | [two-forks-strand-a-batch-item.md](bugs/two-forks-strand-a-batch-item.md) | `crates/wallet/tests/trading/random_copies.rs::a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part` |
 | two-keys-share-one-payment | fixed | [two-keys-share-one-payment.md](bugs/two-keys-share-one-payment.md) | `crates/wallet/tests/trading/versions.rs::equal_orders_that_two_copies_place_with_different_keys_are_two_orders` |
 | two-splits-carry-a-block | fixed | [two-splits-carry-a-block.md](bugs/two-splits-carry-a-block.md) | `crates/protocol/tests/rules/splits.rs::two_splits_within_one_round_carry_no_block`, `crates/protocol/tests/rules/splits.rs::no_number_of_splits_carries_a_block`, `crates/protocol/tests/rules/splits.rs::a_block_that_slips_through_a_long_split_is_not_carried` |
+| txindex-shows-dead-payment-as-held | fixed | [txindex-shows-dead-payment-as-held.md](bugs/txindex-shows-dead-payment-as-held.md) | `tests/launch/shops.rs::a_provider_with_txindex_does_not_hold_a_payment_that_has_left_its_mempool` |
 | unanswered-survey-never-ends | fixed | [unanswered-survey-never-ends.md](bugs/unanswered-survey-never-ends.md) | `crates/provider/tests/together/keys.rs::a_previews_key_holds_across_running_copies_that_are_shown_no_mempool` |
+| unbumped-opening-is-never-listed | fixed | [unbumped-opening-is-never-listed.md](bugs/unbumped-opening-is-never-listed.md) | `crates/market/tests/market/trading/faults/listings.rs::providers_list_whichever_opening_is_mined_unless_the_offer_was_cancelled` |
 | unconfirmed-tip-gets-silent-votes | fixed | [unconfirmed-tip-gets-silent-votes.md](bugs/unconfirmed-tip-gets-silent-votes.md) | `crates/protocol/tests/rules/votes.rs::silent_providers_do_not_vote_for_the_block_at_which_the_ledger_stood_at_the_start` |
 | undone-sale-reads-closed-for-good | fixed | [undone-sale-reads-closed-for-good.md](bugs/undone-sale-reads-closed-for-good.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_sale_a_fork_has_removed_reads_open_and_is_listed` |
-| unheard-book-lets-listing-cross | fixed | [unheard-book-lets-listing-cross.md](bugs/unheard-book-lets-listing-cross.md) | `tests/market/crossing.rs::an_unheard_book_stops_a_quote_and_delays_an_offer` |
+| unheard-book-lets-listing-cross | fixed | [unheard-book-lets-listing-cross.md](bugs/unheard-book-lets-listing-cross.md) | `tests/market/crossing.rs::an_unheard_book_stops_a_listing_unless_it_may_cross` |
 | unheard-providers-read-current | fixed | [unheard-providers-read-current.md](bugs/unheard-providers-read-current.md) | `tests/market/providers.rs::no_provider_reads_current_while_the_node_hears_none` |
 | unhelpful-provider-holds-totals | fixed | [unhelpful-provider-holds-totals.md](bugs/unhelpful-provider-holds-totals.md) | `lab/model/tests/bad_days.rs::a_provider_that_is_heard_and_ignores_wallets_holds_no_balance_for_long`, `crates/provider/tests/together/unhelpful.rs::a_provider_that_ignores_wallets_holds_no_deposit_restore_or_export` |
 | unkeyed-order-uses-up-survey | fixed | [unkeyed-order-uses-up-survey.md](bugs/unkeyed-order-uses-up-survey.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
 | unkeyed-payment-replaces-lost-order | fixed | [unkeyed-payment-replaces-lost-order.md](bugs/unkeyed-payment-replaces-lost-order.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_spares_the_coin_of_a_lost_copys_unmined_payment` |
+| unmined-passes-old-sale-as-new | fixed | [unmined-passes-old-sale-as-new.md](bugs/unmined-passes-old-sale-as-new.md) | `crates/wallet/tests/trading/unmined.rs::the_sale_of_an_offer_is_not_taken_for_a_new_payment` |
 | unopenable-index-file-freezes-totals | fixed | [unopenable-index-file-freezes-totals.md](bugs/unopenable-index-file-freezes-totals.md) | `crates/provider/src/index/tests.rs::a_file_that_cannot_be_opened_or_removed_is_made_again` |
 | unopened-table-costs-replay | fixed | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::a_passing_fault_at_a_start_costs_no_snapshot` |
 | unpinned-release-is-confirmed | fixed | [unpinned-release-is-confirmed.md](bugs/unpinned-release-is-confirmed.md) | `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
@@ -615,8 +811,10 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | upgrade-of-program-alone-loses-ledger | fixed | [upgrade-of-program-alone-loses-ledger.md](bugs/upgrade-of-program-alone-loses-ledger.md) | `crates/provider/tests/together/release/signatures.rs::a_trader_who_upgrades_only_the_program_keeps_the_ledger_once_its_release_is_signed` |
 | upgraded-sweep-cannot-be-bumped | fixed | [upgraded-sweep-cannot-be-bumped.md](bugs/upgraded-sweep-cannot-be-bumped.md) | `crates/wallet/tests/trading/replacing.rs::only_a_sweep_pays_a_higher_fee_out_of_its_amount` |
 | upnp-laptops-trade-one-port | fixed | [upnp-laptops-trade-one-port.md](bugs/upnp-laptops-trade-one-port.md) | `crates/node/src/net/mapping/tests.rs::a_laptop_that_slept_past_its_lease_leaves_the_port_to_its_new_holder` |
+| usual-address-is-a-payers | fixed | [usual-address-is-a-payers.md](bugs/usual-address-is-a-payers.md) | `crates/wallet/tests/trading/addresses.rs::a_labelled_address_is_given_to_nobody_else_when_the_others_have_run_out` |
 | utf-16-files-are-refused | fixed | [utf-16-files-are-refused.md](bugs/utf-16-files-are-refused.md) | `src/trade/secret.rs::words_and_large_backups_are_read_as_powershell_saves_them` |
 | verdict-has-no-checksum | fixed | [verdict-has-no-checksum.md](bugs/verdict-has-no-checksum.md) | `crates/provider/tests/together/release/audits.rs::a_damaged_verdict_is_reached_anew` |
+| verify-passes-older-than-installed | fixed | [verify-passes-older-than-installed.md](bugs/verify-passes-older-than-installed.md) | `tests/operator/installed.rs::a_new_package_counts_as_installed_before_its_first_start` |
 | verify-release-ignores-newer-roster | fixed | [verify-release-ignores-newer-roster.md](bugs/verify-release-ignores-newer-roster.md) | `crates/provider/tests/together/release/audits.rs::an_audit_goes_to_the_providers_of_the_newest_roster` |
 | version-3-parent-reads-as-missing | fixed | [version-3-parent-reads-as-missing.md](bugs/version-3-parent-reads-as-missing.md) | `crates/wallet/tests/trading/ancestors.rs::a_refusal_that_shows_a_removed_deposit_to_be_in_the_mempool_does_not_make_it_missing`, `crates/wallet/tests/trading/ancestors.rs::no_swap_is_signed_on_an_unconfirmed_parent_of_version_3` |
 | void-output-passed-on-reads-as-receipt | fixed | [void-output-passed-on-reads-as-receipt.md](bugs/void-output-passed-on-reads-as-receipt.md) | `crates/wallet/tests/trading/guesses.rs::a_void_output_that_other_software_passed_on_whole_is_not_restored_as_a_receipt_of_tokens`, `crates/wallet/tests/trading/guesses.rs::a_restore_states_no_wrong_amount_after_random_void_payments_and_other_softwares_transfers` |
@@ -625,6 +823,8 @@ The index of every known bug: 11 open, 21 no fix possible, 14 not a bug, 589 fix
 | vouched-node-falls-back-on-false-release | fixed | [vouched-node-falls-back-on-false-release.md](bugs/vouched-node-falls-back-on-false-release.md) | `crates/provider/tests/together/release/corrections.rs::a_node_that_loses_its_tables_falls_back_on_no_unsigned_release` |
 | vouched-providers-ignore-a-later-archive | fixed | [vouched-providers-ignore-a-later-archive.md](bugs/vouched-providers-ignore-a-later-archive.md) | `crates/provider/tests/together/release/signatures.rs::one_honest_provider_keeps_everyone_from_a_false_release_that_the_others_have_signed` |
 | waiting-lock-cuts-command-short | fixed | [waiting-lock-cuts-command-short.md](bugs/waiting-lock-cuts-command-short.md) | `tests/market/trading.rs::a_wallet_that_is_locked_during_a_swap_first_completes_it`, `tests/market/trading.rs::a_short_unlocking_cuts_no_swap_short`, `tests/market/seeds.rs::a_command_does_not_lean_on_an_unlocking_that_is_about_to_end` |
+| waiting-order-ignores-agreed-fee | fixed | [waiting-order-ignores-agreed-fee.md](bugs/waiting-order-ignores-agreed-fee.md) | `crates/wallet/tests/trading/watching.rs::a_waiting_order_is_previewed_as_it_is_and_held_to_what_was_agreed` |
+| watch-only-previews-market-order | fixed | [watch-only-previews-market-order.md](bugs/watch-only-previews-market-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_watch_only_wallet_previews_nothing_that_it_would_refuse` |
 | whole-table-tests-fail-under-load | fixed | [whole-table-tests-fail-under-load.md](bugs/whole-table-tests-fail-under-load.md) | `crates/provider/tests/together/release/archives.rs::an_archive_whose_ledger_began_at_a_release_gets_the_blocks_below_that`, `crates/provider/tests/together/release/corrections.rs::tables_that_have_absorbed_an_unsigned_release_are_not_kept` |
 | windows-renames-are-not-durable | fixed | [windows-renames-are-not-durable.md](bugs/windows-renames-are-not-durable.md) | `crates/os/src/whole.rs::a_failed_sync_says_whether_the_file_is_there` |
 | windows-secrets-are-readable | fixed | [windows-secrets-are-readable.md](bugs/windows-secrets-are-readable.md) | `crates/os/src/windows.rs::a_private_file_inherits_nothing_from_a_folder_that_is_open_to_everyone` |

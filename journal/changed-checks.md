@@ -292,3 +292,47 @@ A model that wrote none of these changes read each against the one that it repla
 | The test router's responder | Set-up only. It logs no deletion of a pinhole that is not open, so a test that awaits one still needs a real one |
 | Seeds for property tests, the QUIC library and a lossy download | As strict in one run, since no limit or count changed. **Weaker over many runs,** which no longer try new cases. The download missed its bound with 1 seed in about 180, by being too quick |
 | `competing_miners_fork_by_themselves_…` | Stricter. Equal sets have equal counts |
+
+## Two journals, addresses and the page
+
+| Check | Verdict |
+|---|---|
+| The tests of a copy over a replaced journal, in `journal_copies.rs` and `disk_faults.rs`, now use disks with times of birth. A replaced wallet that is put back now opens | As strict on such disks. `journal_put_back.rs` has the others, and had no second reader |
+| `watching.js` loses the first reply | Stricter, but it no longer checks a first upload that succeeds |
+| Four tests in `addresses.rs` wait for a final payment | As strict. They no longer build a fork of one block |
+
+## Standing noes, the survey and restarts
+
+| Check and what changed | Verdict |
+|---|---|
+| `splits::providers_that_keep_returning_...`: a4 in place of a2 | Weaker, by the new rule. It no longer bounds the wait of a single block beside returning providers |
+| `splits::a_block_that_slips_through_a_long_split_...`: a4 and a5 | As strict about the carried block. Its set-up no longer shows that one block wins in 25 s |
+| `splits::splits_that_leave_other_providers_each_time_...`: no longer an expected failure | Stricter |
+| `splits::an_absence_from_an_overlapping_round_...`: renamed | As strict |
+| `stale_minority::one_provider_is_enough_...`: the rejected block is a minority's | A right change: the old case asserted the bug. The other cases are as strict |
+| `outages::hosts_that_refuse_every_dial_...` and `hosts_that_let_every_dial_hang_...`: the opposite result | Weaker in availability, stricter in safety. The new bound covers only a start's round, so none is left on a block's round whose tests of the line all fail. Its 48 s was fitted after 44 s failed |
+| `Bench::resume`: keeps the records and the verified block | Closer to a real restart. It clamps the verified block with its own code, so it does not check the node's. Tests that resume no longer cover a folder without `votes.json` |
+| `repeats::a_key_does_not_count_as_unused_...`: waits for one mempool | Stricter in safety. The unconditional bound on a key's wait is lost: see one-dissent-stops-bare-keys |
+| `keys::a_previews_key_holds_across_running_copies_...`: `rescanning`, then 200 | As strict for a preview's key. The bare key's success may now take repeats |
+| `annexes::a_provider_that_is_too_far_behind_...`: the exact height | Stricter |
+| `a_restart_replays_a_logged_run_unless_...`: 16 blocks less | As strict: still an exact height |
+| `woken` and `a_node_that_fetched_no_glossary_...`: apply the last blocks from the log | As strict: the same assertions, and each block must apply |
+| The rules' mock ledger keeps all ancestors | As strict: the check of each block's parent stays |
+
+## Orders
+
+These changes have had no second reader yet.
+
+| Test (crates/wallet/tests/trading) | Commit | What changed and why |
+|---|---|---|
+| `batches.rs::a_copy_does_not_call_a_batch_cancelled_while_its_first_payees_may_be_paid` | 7d1f02ab | It expected "has spent the coin" at depth 0, which was the bug. It now wants "may yet be mined" until the spender is final, and "has spent" then |
+| `random_copies.rs::a_copy_with_two_items_for_one_part_of_a_list_names_neither_until_one_is_final` | 7d1f02ab | Now `a_copy_that_has_seen_two_chains_of_a_list_has_one_item_for_each_part`. Same moves. It wants the right items at once and no spare item, in place of a refusal |
+| `watching.rs::two_equal_orders_are_not_both_acknowledged_by_one_payment` | 7d1f02ab | The two orders now have different transactions, so the second is refused as stale when submitted, and not when ordered. The count of payments is unchanged |
+| `cheating.rs::inputs_with_no_tokens_or_too_few` | 7d1f02ab | Set-up only: it removes the doubled input by outpoint, since one now has a tag |
+| `trader.rs`, `world.rs` | 7d1f02ab | Each started wallet gets a run of its own, as in a node |
+| `versions.rs::a_sellers_copy_of_a_purchase_is_no_version_of_it` | "Give the seller's copy the shape that passed for a purchase" | As first landed it passed without the fix. It now fails without the signature check |
+
+| Test | Commit | What changed and why |
+|---|---|---|
+| `tests/market/crossing.rs::an_unheard_book_stops_a_quote_and_delays_an_offer` | 7fe2e3fa | It asserted the bug's remainder: an offer is made with no book. It is now two tests. `an_unheard_book_stops_a_listing_unless_it_may_cross` also drops the providers' answers, and requires offers, quotes and limit orders to be refused unless allowed. `providers_show_the_book_that_peers_withhold` keeps the old fault, and requires `crossed` for the cheap offer and success for the dear one, with no sleep |
+| `crates/wallet/tests/trading/ladders.rs` (helper) | 7fe2e3fa | `set_ladder` lost its check argument, for which the helper passed a no-op. No assertion changed |

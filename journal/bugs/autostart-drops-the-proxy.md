@@ -9,3 +9,5 @@ The node that started at login dialled providers directly.
 **Cause.** A login has none of the shell's variables.
 
 **Fix.** `autostart on` saves every setting of the environment in the settings file. A file that `KESTREL_CONFIG` names goes into the login entry, as `kestrel start --config`.
+
+A model that tried to break this fix found [start-config-is-lost-at-login](start-config-is-lost-at-login.md).

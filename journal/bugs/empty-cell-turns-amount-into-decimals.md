@@ -7,3 +7,5 @@
 **Cause.** The rest of a line that began with a quote was taken whole as the amount.
 
 **Fix.** The `csv` crate splits the cells. A line with anything after its second cell is refused, and empty cells there are ignored.
+
+A model that tried to break this fix found [heading-units-still-paid-as-coin](heading-units-still-paid-as-coin.md).

@@ -9,3 +9,5 @@ A folder with 1,000 KST and 20 starts behind it was copied over a new wallet's. 
 **Cause.** The journal with the lower segment numbers was taken for the copy. A fold gives a used journal high numbers.
 
 **Fix.** The markers decide, and without their evidence neither journal opens. See [the design](../two-journals.md).
+
+A model that tried to break this fix found [undone-put-back-opens-wrong-wallet](undone-put-back-opens-wrong-wallet.md).

@@ -7,3 +7,5 @@
 **Cause.** The files were written before the checks.
 
 **Fix.** They are built under another name, and renamed once the checks have passed.
+
+A model that tried to break this fix found [failed-pin-replaces-snapshot](failed-pin-replaces-snapshot.md).
