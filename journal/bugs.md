@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 112 open, 21 no fix possible, 14 not a bug, 688 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -28,6 +28,7 @@ The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fi
 | corrected-clock-lets-statements-replay | open | [corrected-clock-lets-statements-replay.md](bugs/corrected-clock-lets-statements-replay.md) | `crates/protocol/tests/rules/age.rs::statements_from_a_run_with_a_fast_clock_are_not_taken_for_new_ones` |
 | cut-preview-key-pays-twice | open | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/versions.rs::no_part_of_a_previews_key_places_its_order_again` |
 | dead-providers-no-holds-node | open | [dead-providers-no-holds-node.md](bugs/dead-providers-no-holds-node.md) | `crates/protocol/tests/rules/noes.rs::one_honest_provider_is_enough_beside_one_that_lacked_a_block_and_died` |
+| deep-fork-counts-order-twice | open | [deep-fork-counts-order-twice.md](bugs/deep-fork-counts-order-twice.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain` |
 | deep-fork-strands-lists-item | open | [deep-fork-strands-lists-item.md](bugs/deep-fork-strands-lists-item.md) | `crates/wallet/tests/trading/batches.rs::a_third_copys_items_follow_a_list_through_forks_of_any_depth` |
 | descriptor-gives-sparrow-other-addresses | open | [descriptor-gives-sparrow-other-addresses.md](bugs/descriptor-gives-sparrow-other-addresses.md) | `tests/open-bugs/descriptor-gives-sparrow-other-addresses.py` |
 | disk-image-pays-bare-key-twice | open | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `tests/open-bugs/disk-image-pays-bare-key-twice.py` |
@@ -44,10 +45,11 @@ The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fi
 | fast-clock-prolongs-offer | open | [fast-clock-prolongs-offer.md](bugs/fast-clock-prolongs-offer.md) | `tests/open-bugs/fast-clock-prolongs-offer.py` |
 | finished-transactions-cannot-be-pasted | open | [finished-transactions-cannot-be-pasted.md](bugs/finished-transactions-cannot-be-pasted.md) | `tests/open-bugs/finished-transactions-cannot-be-pasted.py` |
 | fork-freezes-busy-makers-wallet | open | [fork-freezes-busy-makers-wallet.md](bugs/fork-freezes-busy-makers-wallet.md) | `tests/open-bugs/fork-freezes-busy-makers-wallet.py`, which is run by hand |
-| frozen-provider-starves-helper | open | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | `tests/open-bugs/frozen-provider-starves-helper.py` |
+| frozen-provider-starves-helper | open | [frozen-provider-starves-helper.md](bugs/frozen-provider-starves-helper.md) | none yet |
 | full-fleet-does-not-recover | open | [full-fleet-does-not-recover.md](bugs/full-fleet-does-not-recover.md) | `lab/model/tests/overload.rs::a_full_fleet_recovers_from_a_nap` |
 | heading-units-still-paid-as-coin | open | [heading-units-still-paid-as-coin.md](bugs/heading-units-still-paid-as-coin.md) | `tests/open-bugs/heading-units-still-paid-as-coin.py` |
 | heartbeats-keep-wallets-redialling | open | [heartbeats-keep-wallets-redialling.md](bugs/heartbeats-keep-wallets-redialling.md) | `tests/open-bugs/heartbeats-keep-wallets-redialling.py`, which is run by hand |
+| hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` |
 | import-drops-second-label | open | [import-drops-second-label.md](bugs/import-drops-second-label.md) | `tests/open-bugs/import-drops-second-label.py` |
 | index-rebuild-sends-wallets-for-blocks | open | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `tests/open-bugs/index-rebuild-sends-wallets-for-blocks.py` |
 | joint-restart-empties-book | open | [joint-restart-empties-book.md](bugs/joint-restart-empties-book.md) | `tests/open-bugs/joint-restart-empties-book.py` |
@@ -60,6 +62,7 @@ The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fi
 | list-past-largest-supply-panics | open | [list-past-largest-supply-panics.md](bugs/list-past-largest-supply-panics.md) | `tests/open-bugs/list-past-largest-supply-panics.py` |
 | live-rest-cannot-be-taken | open | [live-rest-cannot-be-taken.md](bugs/live-rest-cannot-be-taken.md) | `tests/open-bugs/live-rest-cannot-be-taken.py` |
 | locked-restore-sells-cancelled-offer | open | [locked-restore-sells-cancelled-offer.md](bugs/locked-restore-sells-cancelled-offer.md) | `tests/open-bugs/locked-restore-sells-cancelled-offer.py` |
+| long-branch-stops-header-sync | open | [long-branch-stops-header-sync.md](bugs/long-branch-stops-header-sync.md) | `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_whose_blocks_do_not_come_is_overtaken` |
 | long-label-stops-import | open | [long-label-stops-import.md](bugs/long-label-stops-import.md) | `tests/open-bugs/long-label-stops-import.py` |
 | made-up-tags-stop-merges | open | [made-up-tags-stop-merges.md](bugs/made-up-tags-stop-merges.md) | `tests/open-bugs/made-up-tags-stop-merges.py` |
 | migration-refuses-its-previews-key | open | [migration-refuses-its-previews-key.md](bugs/migration-refuses-its-previews-key.md) | `tests/open-bugs/migration-refuses-its-previews-key.py` |
@@ -77,7 +80,9 @@ The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fi
 | overtaken-branch-loses-its-noes | open | [overtaken-branch-loses-its-noes.md](bugs/overtaken-branch-loses-its-noes.md) | `tests/open-bugs/overtaken-branch-loses-its-noes.py` |
 | parents-block-makes-bump-stale | open | [parents-block-makes-bump-stale.md](bugs/parents-block-makes-bump-stale.md) | `tests/open-bugs/parents-block-makes-bump-stale.py` |
 | payees-address-cuts-psbt | open | [payees-address-cuts-psbt.md](bugs/payees-address-cuts-psbt.md) | `tests/open-bugs/payees-address-cuts-psbt.py` |
+| provider-on-dead-fork-is-never-searched | open | [provider-on-dead-fork-is-never-searched.md](bugs/provider-on-dead-fork-is-never-searched.md) | `crates/wallet/tests/trading/figures/laggards.rs::a_provider_on_a_dead_fork_is_searched_up_to_the_fork` |
 | read-only-old-folder-gives-no-words | open | [read-only-old-folder-gives-no-words.md](bugs/read-only-old-folder-gives-no-words.md) | `tests/open-bugs/read-only-old-folder-gives-no-words.py` |
+| refused-lots-read-listed | open | [refused-lots-read-listed.md](bugs/refused-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::lots_that_providers_refuse_do_not_read_as_listed` |
 | refused-purchase-reads-free | open | [refused-purchase-reads-free.md](bugs/refused-purchase-reads-free.md) | `crates/market/tests/market/trading/losers.rs::a_refused_swap_that_can_still_be_mined_shows_the_fee_that_it_would_pay` |
 | regulars-deposit-loses-last-addresses | open | [regulars-deposit-loses-last-addresses.md](bugs/regulars-deposit-loses-last-addresses.md) | `tests/open-bugs/regulars-deposit-loses-last-addresses.py` |
 | release-hides-recent-trades | open | [release-hides-recent-trades.md](bugs/release-hides-recent-trades.md) | `tests/open-bugs/release-hides-recent-trades.py` |
@@ -326,7 +331,6 @@ The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fi
 | dead-opening-leaves-purchase-open | fixed | [dead-opening-leaves-purchase-open.md](bugs/dead-opening-leaves-purchase-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer`, `crates/wallet/tests/trading/ancestors.rs::a_live_swap_ends_once_a_fork_has_replaced_the_parent_of_its_makers_tokens` |
 | dead-provider-holds-total-twice-as-long | fixed | [dead-provider-holds-total-twice-as-long.md](bugs/dead-provider-holds-total-twice-as-long.md) | `crates/protocol/tests/rules/downtime.rs::a_dead_provider_lapses_45_s_after_its_last_statement_though_it_falls_behind_meanwhile` |
 | deep-fork-announces-kept-deposit-reorged | fixed | [deep-fork-announces-kept-deposit-reorged.md](bugs/deep-fork-announces-kept-deposit-reorged.md) | `crates/wallet/tests/trading/figures/forks.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
-| deep-fork-counts-order-twice | fixed | [deep-fork-counts-order-twice.md](bugs/deep-fork-counts-order-twice.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain` |
 | demo-sale-finds-no-bid | fixed | [demo-sale-finds-no-bid.md](bugs/demo-sale-finds-no-bid.md) | `crates/market/tests/market/trading/faults/orders.rs::a_maker_whose_best_quote_has_just_gone_is_still_in_the_next_preview` |
 | discarded-payment-confirms-corrected-one | fixed | [discarded-payment-confirms-corrected-one.md](bugs/discarded-payment-confirms-corrected-one.md) | `crates/wallet/tests/trading/watching.rs::the_key_of_a_discarded_order_stays_bound_to_its_terms_and_its_coin` |
 | discarded-price-buys-corrected-offer | fixed | [discarded-price-buys-corrected-offer.md](bugs/discarded-price-buys-corrected-offer.md) | `crates/wallet/tests/trading/versions.rs::offers_at_two_prices_under_one_bare_key_have_two_lots` |
@@ -419,7 +423,6 @@ The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fi
 | helper-takes-back-whole-block | fixed | [helper-takes-back-whole-block.md](bugs/helper-takes-back-whole-block.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_cannot_take_back_a_whole_block_that_came_while_the_ledger_had_gone_back` |
 | hidden-batch-reads-as-receipt | fixed | [hidden-batch-reads-as-receipt.md](bugs/hidden-batch-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | hidden-coin-total-claims-to-be-right | fixed | [hidden-coin-total-claims-to-be-right.md](bugs/hidden-coin-total-claims-to-be-right.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins` |
-| hidden-deposit-total-has-no-caveat | fixed | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` |
 | hidden-sweep-reads-as-receipt | fixed | [hidden-sweep-reads-as-receipt.md](bugs/hidden-sweep-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | high-fee-has-no-warning | fixed | [high-fee-has-no-warning.md](bugs/high-fee-has-no-warning.md) | `tests/market/slips.rs::a_preview_warns_of_a_fee_that_is_a_large_part_of_the_price` |
 | highest-rate-cannot-be-replaced | fixed | [highest-rate-cannot-be-replaced.md](bugs/highest-rate-cannot-be-replaced.md) | `crates/wallet/tests/trading/fees.rs::a_payment_at_the_highest_rate_can_be_sped_up_and_cancelled_at_its_previews_rate` |
@@ -480,7 +483,6 @@ The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fi
 | locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`, `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_if_the_fee_is_lost_and_another_version_of_a_payment_wins`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_with_coin_that_was_waiting_when_it_was_cancelled`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_second_cancellation_found_no_spendable_coin` |
 | lone-buyer-skips-cheapest-lots | fixed | [lone-buyer-skips-cheapest-lots.md](bugs/lone-buyer-skips-cheapest-lots.md) | `crates/market/tests/market/shortlists.rs::an_order_takes_every_one_of_the_cheapest_lots_whichever_it_draws` |
 | long-absence-lets-liar-undo-shown-past | fixed | [long-absence-lets-liar-undo-shown-past.md](bugs/long-absence-lets-liar-undo-shown-past.md) | `crates/protocol/tests/rules/disputes.rs::one_liar_undoes_no_shown_block_after_an_absence_longer_than_the_headers_in_memory` |
-| long-branch-stops-header-sync | fixed | [long-branch-stops-header-sync.md](bugs/long-branch-stops-header-sync.md) | `crates/protocol/tests/rules/deep_forks.rs::a_long_branch_whose_blocks_do_not_come_is_overtaken` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | long-outage-restarts-a-round-too-soon | fixed | [long-outage-restarts-a-round-too-soon.md](bugs/long-outage-restarts-a-round-too-soon.md) | `crates/protocol/tests/rules/outages.rs::an_outage_in_which_nobody_is_heard_may_last_longer_than_a_firewall_is_believed` |
 | loser-buys-nothing | fixed | [loser-buys-nothing.md](bugs/loser-buys-nothing.md) | `crates/market/tests/market/trading/losers.rs::a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that`, `crates/market/tests/market/trading/losers.rs::a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost` |
@@ -596,7 +598,6 @@ The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fi
 | provider-lists-cancelled-offer | fixed | [provider-lists-cancelled-offer.md](bugs/provider-lists-cancelled-offer.md) | `tests/market/providers.rs::an_offer_that_was_stopped_with_its_parent_is_not_listed_if_a_fork_mines_it` |
 | provider-lists-itself-as-silent | fixed | [provider-lists-itself-as-silent.md](bugs/provider-lists-itself-as-silent.md) | `crates/protocol/tests/rules/signing.rs::a_provider_lists_itself_as_current_while_it_signs` |
 | provider-moves-onto-release | fixed | [provider-moves-onto-release.md](bugs/provider-moves-onto-release.md) | `crates/store/tests/store/false_release.rs::a_release_does_not_replace_the_nodes_own_snapshot_at_its_block` |
-| provider-on-dead-fork-is-never-searched | fixed | [provider-on-dead-fork-is-never-searched.md](bugs/provider-on-dead-fork-is-never-searched.md) | `crates/wallet/tests/trading/figures/laggards.rs::a_provider_on_a_dead_fork_is_searched_up_to_the_fork` |
 | provider-outage-leaves-spent-offer-listed | fixed | [provider-outage-leaves-spent-offer-listed.md](bugs/provider-outage-leaves-spent-offer-listed.md) | `crates/provider/tests/together/offers.rs::an_offer_whose_output_was_spent_early_in_a_long_run_of_new_blocks_is_not_shown` |
 | providers-command-fails-on-old-node | fixed | [providers-command-fails-on-old-node.md](bugs/providers-command-fails-on-old-node.md) | `crates/node/src/api/providers.rs::an_entry_from_a_node_of_release_5b2e521_can_be_read` |
 | pruned-backup-counts-tokens-twice | fixed | [pruned-backup-counts-tokens-twice.md](bugs/pruned-backup-counts-tokens-twice.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_backups_payment_whose_tokens_have_moved_in_pruned_blocks_does_not_count_them_again` |
@@ -632,7 +633,6 @@ The index of every known bug: 107 open, 21 no fix possible, 14 not a bug, 693 fi
 | refused-cancellation-hides-deposit | fixed | [refused-cancellation-hides-deposit.md](bugs/refused-cancellation-hides-deposit.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_stays_pending_while_a_mempool_that_holds_it_refuses_its_cancellation`, `crates/wallet/tests/trading/ancestors.rs::a_deposit_is_missing_once_the_mempool_that_refused_a_cancellation_has_dropped_it`, `crates/messages/src/submitter.rs::most_providers_choose_the_cause_though_their_words_differ` |
 | refused-dials-use-up-a-round | fixed | [refused-dials-use-up-a-round.md](bugs/refused-dials-use-up-a-round.md) | `crates/protocol/tests/rules/outages.rs::a_round_does_not_count_the_time_in_which_the_nodes_own_firewall_refuses_dials`, `crates/protocol/tests/rules/outages.rs::a_liar_that_hangs_does_not_hide_a_firewall_that_refuses_dials`, `crates/protocol/tests/rules/outages.rs::no_short_outage_in_a_round_lets_a_minority_carry_a_block` |
 | refused-last-fill-keeps-quote-away | fixed | [refused-last-fill-keeps-quote-away.md](bugs/refused-last-fill-keeps-quote-away.md) | `crates/wallet/tests/trading/making.rs::a_quote_comes_back_when_a_fill_fails_and_no_fork_can_overfill_it` |
-| refused-lots-read-listed | fixed | [refused-lots-read-listed.md](bugs/refused-lots-read-listed.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::lots_that_providers_refuse_do_not_read_as_listed` |
 | refused-offer-cannot-be-cancelled | fixed | [refused-offer-cannot-be-cancelled.md](bugs/refused-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_whose_opening_is_under_the_fee_floor_can_be_cancelled`, `crates/wallet/tests/trading/fees.rs::a_cancellation_that_providers_refuse_can_be_made_again` |
 | refused-order-is-sent-later | fixed | [refused-order-is-sent-later.md](bugs/refused-order-is-sent-later.md) | `crates/wallet/tests/trading/disk_faults.rs::an_order_is_saved_and_sent_exactly_if_its_reply_says_so` |
 | refused-orders-rewalk-old-branch | fixed | [refused-orders-rewalk-old-branch.md](bugs/refused-orders-rewalk-old-branch.md) | `crates/wallet/tests/trading/ancestors.rs::a_provider_reads_an_abandoned_branch_once_however_long_an_order_is_refused` |

@@ -11,4 +11,3 @@ No fix has been tried.
 - **Got:** exit 1, but the signed snapshot is replaced and no longer matches the pin (2 of 2; control passes).
 - **Cause:** src/snapshot/build.rs: `draft.publish` precedes `network.write`.
 
-Found by b-lead on 9cb61aa0, while testing the lead's fixes.

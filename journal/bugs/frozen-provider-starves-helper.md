@@ -1,10 +1,10 @@
 # frozen-provider-starves-helper: A frozen provider keeps the helper from answering for a silent one
 
 - **State:** open
-- **Test:** `tests/open-bugs/frozen-provider-starves-helper.py`
+- **Test:** none yet
 - **Found by:** a model that tested the core
 
-No fix has been tried.
+The finder's script now passes, probably since stuck providers are searched up to the fork. The bug stays open until that is traced and has a test.
 
 - **Promise:** W41, N2. docs/search.md: a helper is asked once a provider has trailed for a second.
 - **Steps:** One of five providers has long been frozen, and three monitors say so. Another is current and has signed the common commitment, but answers no lookup, since its full node hangs in `estimatesmartfee`. Start four nodes that missed 61 blocks.

@@ -12,4 +12,3 @@ No fix has been tried.
 - **Cause:** crates/wallet/src/payees.rs: `read_heading` matches listed whole words, takes spaces for no columns, and each later heading line overwrites `unit`.
 - **Also:** the titles `Payroll (JAN)` and `Payouts for Sat` are refused. `ADDR;"",25` (or tab or space for `;`) previews 0.25, and `ADDR,"2"5` previews 25.
 
-Found by b-lead on 9cb61aa0, while testing the lead's fixes.

@@ -1,6 +1,6 @@
 # provider-on-dead-fork-is-never-searched: a provider that froze on a losing block is never searched, and the total is wrong
 
-- **State:** fixed
+- **State:** open
 - **Test:** `crates/wallet/tests/trading/figures/laggards.rs::a_provider_on_a_dead_fork_is_searched_up_to_the_fork`
 - **Found by:** a model that tested the core
 
@@ -12,3 +12,5 @@ A provider that had lapsed was also not awaited at all, so a restore could give 
 **Fix.** Lookups and filters end at the last block that a stuck provider shares with the node. Figures wait for its blocks from when the wallet needs them. [Stuck providers](../stuck-providers.md) has the options.
 
 **Cost.** A stuck provider that is heard, signs filters and answers no wallet now holds a restore for 45 s, once in a run.
+
+**What remains.** A stuck honest provider that needs over 45 s for a lookup can still lose to the liars' total. No expected failure shows that yet.

@@ -1,6 +1,6 @@
 # refused-lots-read-listed: a limit order says "listed" while full nodes refuse all of its lots
 
-- **State:** fixed
+- **State:** open
 - **Test:** `crates/market/tests/market/trading/limit_orders/resting.rs::lots_that_providers_refuse_do_not_read_as_listed`
 - **Found by:** a model that tested the market
 
@@ -9,3 +9,5 @@ An order read "listed 400 KST" with no pause, though no lot was in a mempool or 
 **Cause.** A refused opening counted as resting, and the order passed on no part's refusal.
 
 **Fix.** A lot counts as unplaced while providers refuse its opening or an ancestor, and the order's `paused` gives their reason.
+
+**What remains.** The order's item does not say whether providers hold its lots' endings. No expected failure shows that yet.

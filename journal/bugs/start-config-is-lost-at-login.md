@@ -11,4 +11,3 @@ No fix has been tried.
 - **Got:** the node syncs directly, with no warning (2 of 2; control passes).
 - **Cause:** src/autostart.rs reads only the environment, and nothing records the new flag.
 
-Found by b-lead on 9cb61aa0, while testing the lead's fixes.

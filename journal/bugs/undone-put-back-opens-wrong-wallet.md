@@ -11,4 +11,3 @@ No fix has been tried.
 - **Got:** 0 KST, and the funded journal becomes `.orphan` (2 of 2; control passes). Another put-back after that start mends it.
 - **Cause (read):** crates/store/src/journal/choice.rs: cp keeps the birth of a's marker, so only b's counts as a copy.
 
-Found by b-lead on 9cb61aa0, while testing the lead's fixes.
