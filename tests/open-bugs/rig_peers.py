@@ -1,4 +1,4 @@
-"""A mock provider for the scripted network of rig_check. It holds one roster key, which the rig itself made, and speaks wire 6 over TCP on loopback.
+"""A mock provider for the scripted network of rig_check. It holds one roster key, which the rig itself made, and speaks wire 7 over TCP on loopback.
 It passes each caller on to one of the rig's real providers, and a case changes what it likes on the way. Needs the `cryptography` package."""
 
 import tomllib
@@ -328,7 +328,7 @@ class Mock(Server):
             real.close()
 
     def sign(s, c):
-        """A claim is a dict of block, ledger, time, dissents, nonce and annex."""
+        """A claim is a dict of block, ledger, time, boot, dissents, nonce and annex."""
         grounds, a = [var(g) for _, g in c["dissents"]], c["annex"]
         b = (
             bytes([s.place])
@@ -339,12 +339,8 @@ class Mock(Server):
             + option(c["nonce"])
         )
         short = option(a and a[0] + option(None if a[1] is None else var(a[1])))
-        if a and a[2]:
-            b += short + many(grounds) + b"\1" + var(a[2][0]) + var(a[2][1]) + a[2][2]
-        elif b"\1" in grounds:
-            b += short + many(grounds)
-        elif a:
-            b += short
+        index = option(a and a[2] and var(a[2][0]) + var(a[2][1]) + a[2][2])
+        b += short + many(grounds) + index + var(c["boot"])
         return s.key.sign(b"kestrel statement 1\0" + s.network + b)
 
     def item(s, c):
@@ -355,6 +351,7 @@ class Mock(Server):
             + annex_of(c["annex"])
             + bytes([s.place])
             + var(c["time"])
+            + var(c["boot"])
             + many([d + var(g) for d, g in c["dissents"]])
             + option(c["nonce"])
             + s.sign(c)
@@ -366,6 +363,7 @@ class Mock(Server):
             + c["block"]
             + c["ledger"]
             + var(c["time"])
+            + var(c["boot"])
             + many([d + var(g) for d, g in c["dissents"]])
             + option(c["nonce"])
             + annex_of(c["annex"])
@@ -386,6 +384,7 @@ class Mock(Server):
             block=r.block(),
             ledger=r.take(32),
             time=r.var(),
+            boot=r.var(),
             dissents=r.dissents(),
             nonce=r.option(lambda: r.take(16)),
             annex=r.annex(),
@@ -406,9 +405,8 @@ def claims_in(m):
     r, state, out = R(m[1:]), None, []
     for _ in range(r.var()):
         state = r.option(lambda: dict(block=r.block(), ledger=r.take(32), annex=r.annex())) or state
-        out.append(
-            (r.take(1)[0], state | dict(time=r.var(), dissents=r.dissents(), nonce=r.option(lambda: r.take(16))))
-        )
+        provider, own = r.take(1)[0], dict(time=r.var(), boot=r.var(), dissents=r.dissents())
+        out.append((provider, state | own | dict(nonce=r.option(lambda: r.take(16)))))
         r.take(64)
     return out
 
@@ -619,7 +617,7 @@ def launch_on_litecoin(r, count, seconds_away=0):
 def ask(host, network, service, body):
     """One visit with one call."""
     link = dial(host)
-    link.send(b"\0\6" + network + b"\1" + bytes(8), b"\x16\1" + var(service) + blob(body))
+    link.send(b"\0\7" + network + b"\1" + bytes(8), b"\x16\1" + var(service) + blob(body))
     while (m := link.next())[0] != 23:
         pass
     link.close()

@@ -1,6 +1,6 @@
 """What the review's cases share: a mock trading partner that speaks Kestrel's wire (docs/wire.md,
 docs/market-wire.md) to the rig's own processes on loopback, and raw base-chain transactions.
-The mocks speak wire 6, and fall back to 4 or 5 so that a case can be seen to fail on an earlier release. Standard library only."""
+The mocks speak wire 7, and fall back to 4, 5 or 6 so that a case can be seen to fail on an earlier release. Standard library only."""
 
 import hashlib
 import hmac

@@ -173,7 +173,7 @@ impl Machine {
             published: None,
             replay: Replay::new(tip, held_from),
             signer: match role {
-                Role::Provider { id, key } => Some(Box::new(Signer::new(id, key, &out))),
+                Role::Provider { id, key } => Some(Box::new(Signer::new(id, key, &mut out))),
                 Role::Leaf | Role::Metered | Role::Listener { .. } | Role::Monitor { .. } => None,
             },
             nonces: HeldNonces::default(),

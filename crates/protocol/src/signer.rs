@@ -10,6 +10,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::LedgerHash;
+use rand::Rng;
 
 use crate::check::CrossCheck;
 use crate::limits::{
@@ -65,6 +66,7 @@ pub(crate) struct Signer {
     pub source_tip: Option<Chain>,
     /// Its clock is the wall clock at this elapsed time, and elapsed time from then on.
     started: (Duration, Duration),
+    boot: u32,
     last_time_ms: u64,
     /// What it would sign now.
     word: Option<Word>,
@@ -85,7 +87,7 @@ pub(crate) struct Signer {
 }
 
 impl Signer {
-    pub fn new(id: ProviderId, key: Box<SigningKey>, out: &Outbox) -> Self {
+    pub fn new(id: ProviderId, key: Box<SigningKey>, out: &mut Outbox) -> Self {
         Self {
             id,
             key,
@@ -94,6 +96,7 @@ impl Signer {
             woke: false,
             source_tip: None,
             started: (out.now, out.unix),
+            boot: out.rng.random_range(1..=u32::MAX),
             last_time_ms: 0,
             word: None,
             unsent: None,
@@ -272,8 +275,8 @@ impl Signer {
         // Answers to nonces may share an instant, or a storm of them would push the clock ahead.
         self.last_time_ms = clock.max(self.last_time_ms + u64::from(nonce.is_none()));
         let (provider, time_ms, dissents) = (self.id, self.last_time_ms, self.dissents.clone());
-        let annex = self.annex.of(block);
-        let claim = Claim { provider, block, ledger, time_ms, dissents, nonce, annex };
+        let (boot, annex) = (self.boot, self.annex.of(block));
+        let claim = Claim { provider, block, ledger, time_ms, boot, dissents, nonce, annex };
         Some(claim.sign(&cx.network, &self.key))
     }
 

@@ -26,6 +26,10 @@ pub struct Claim {
     /// Its own clock, in Unix milliseconds. It never goes back while it runs, and only answers to
     /// nonces share an instant.
     pub time_ms: u64,
+    /// Drawn anew each time that the provider starts. Its clock may be set between two boots, so only
+    /// times of one boot can be compared. It is zero in the evidence that earlier releases have kept.
+    #[serde(default)]
+    pub boot: u32,
     pub dissents: Vec<Dissent>,
     pub nonce: Option<Nonce>,
     #[serde(default)]
@@ -75,10 +79,10 @@ pub struct Annex {
 }
 
 impl Claim {
-    /// The bytes that the signature covers. The annex, the grounds and the index come last, and only if there
-    /// are any, so the evidence that nodes have kept from before those still verifies.
+    /// The bytes that the signature covers. The annex, the grounds, the index and the boot come last, and only if
+    /// there are any, so the evidence that nodes have kept from before those still verifies.
     pub fn signed_bytes(&self, network: &NetworkId) -> Vec<u8> {
-        let Self { provider, block, ledger, time_ms, dissents, nonce, annex } = self;
+        let Self { provider, block, ledger, time_ms, boot, dissents, nonce, annex } = self;
         let blocks: Vec<_> = dissents.iter().map(|dissent| dissent.block()).collect();
         let grounds: Vec<_> = dissents.iter().map(|dissent| dissent.ground).collect();
         let fields = (provider, block, ledger.unwrap_or_default(), time_ms, blocks, nonce);
@@ -86,6 +90,7 @@ impl Claim {
         let index = annex.and_then(|annex| annex.index);
         let annex = annex.map(|annex| (annex.digest, annex.fee_rate));
         let bytes = match (annex, grounds.contains(&Ground::Rejected)) {
+            _ if *boot != 0 => postcard::to_extend(&(fields, annex, grounds, index, boot), prefix),
             _ if index.is_some() => postcard::to_extend(&(fields, annex, grounds, index), prefix),
             (None, false) => postcard::to_extend(&fields, prefix),
             (Some(_), false) => postcard::to_extend(&(fields, annex), prefix),
@@ -151,6 +156,7 @@ pub(crate) mod runs {
         state: Option<State>,
         provider: ProviderId,
         time_ms: u64,
+        boot: u32,
         dissents: Vec<Dissent>,
         nonce: Option<Nonce>,
         signature: [[u8; 32]; 2],
@@ -159,11 +165,11 @@ pub(crate) mod runs {
     pub fn serialize<S: Serializer>(list: &[Arc<Statement>], to: S) -> Result<S::Ok, S::Error> {
         let mut last = None;
         to.collect_seq(list.iter().map(|statement| {
-            let Claim { provider, block, ledger, time_ms, dissents, nonce, annex } =
+            let Claim { provider, block, ledger, time_ms, boot, dissents, nonce, annex } =
                 statement.claim.clone();
             let state = Some(State(block, ledger, annex));
             let state = state.filter(|_| std::mem::replace(&mut last, state) != state);
-            Item { state, provider, time_ms, dissents, nonce, signature: statement.signature }
+            Item { state, provider, time_ms, boot, dissents, nonce, signature: statement.signature }
         }))
     }
 
@@ -176,11 +182,11 @@ pub(crate) mod runs {
         }
         let mut last = None;
         let statements = items.into_iter().map(|item| {
-            let Item { state, provider, time_ms, dissents, nonce, signature } = item;
+            let Item { state, provider, time_ms, boot, dissents, nonce, signature } = item;
             last = state.or(last);
             let State(block, ledger, annex) =
                 last.ok_or_else(|| D::Error::missing_field("state"))?;
-            let claim = Claim { provider, block, ledger, time_ms, dissents, nonce, annex };
+            let claim = Claim { provider, block, ledger, time_ms, boot, dissents, nonce, annex };
             Ok(Arc::new(Statement { claim, signature }))
         });
         statements.collect()

@@ -25,10 +25,16 @@ fn claim(provider: u8) -> Claim {
         block: block(),
         ledger,
         time_ms,
+        boot: 5,
         dissents: Vec::new(),
         nonce: None,
         annex: None,
     }
+}
+
+/// A claim as earlier releases have kept it for evidence.
+fn kept_claim() -> Claim {
+    Claim { boot: 0, ..claim(3) }
 }
 
 fn statements() -> Message {
@@ -67,9 +73,10 @@ fn a_missing_ledger_hash_is_written_as_zeros() {
 #[test]
 fn grounds_are_signed_last_and_only_with_a_rejection() {
     let signed = |ground| {
-        Claim { dissents: vec![Dissent::new(block(), ground)], ..claim(3) }.signed_bytes(&NETWORK)
+        Claim { dissents: vec![Dissent::new(block(), ground)], ..kept_claim() }
+            .signed_bytes(&NETWORK)
     };
-    let bare = claim(3).signed_bytes(&NETWORK);
+    let bare = kept_claim().signed_bytes(&NETWORK);
     let lacking = [&bare[..bare.len() - 2], &[1, 0xe8, 7, 32], &[0x22; 32], &[0]].concat();
     assert_eq!(signed(Ground::Lacking), lacking);
     assert_eq!(signed(Ground::Rejected), [lacking, vec![0, 1, 1]].concat());
@@ -79,7 +86,7 @@ fn grounds_are_signed_last_and_only_with_a_rejection() {
 fn the_signature_covers_an_annexs_index() {
     let annex = |index| Some(Annex { digest: [0x55; 16], fee_rate: Some(9), index });
     let signed = |index| {
-        Claim { annex: annex(index), dissents: Vec::new(), ..claim(3) }.signed_bytes(&NETWORK)
+        Claim { annex: annex(index), dissents: Vec::new(), ..kept_claim() }.signed_bytes(&NETWORK)
     };
     assert_eq!(
         signed(Some((2, 7, [0x66; 16]))),
@@ -90,8 +97,18 @@ fn the_signature_covers_an_annexs_index() {
 #[test]
 fn an_annex_is_signed_after_the_bytes_that_a_claim_has_without_one() {
     let annex = Some(Annex { digest: [0x55; 16], fee_rate: Some(9), index: None });
-    let expected = [&claim(3).signed_bytes(&NETWORK)[..], &[1], &[0x55; 16], &[1, 9]].concat();
-    assert_eq!(Claim { annex, ..claim(3) }.signed_bytes(&NETWORK), expected);
+    let expected = [&kept_claim().signed_bytes(&NETWORK)[..], &[1], &[0x55; 16], &[1, 9]].concat();
+    assert_eq!(Claim { annex, ..kept_claim() }.signed_bytes(&NETWORK), expected);
+}
+
+#[test]
+fn the_signature_covers_the_boot_and_everything_before_it() {
+    let expected = [&kept_claim().signed_bytes(&NETWORK)[..], &[0, 0, 0, 5]].concat();
+    assert_eq!(claim(3).signed_bytes(&NETWORK), expected);
+    let annex = Some(Annex { digest: [0x55; 16], fee_rate: Some(9), index: Some((2, 7, [6; 16])) });
+    let full = Claim { annex, dissents: vec![Dissent::new(block(), Ground::Rejected)], ..claim(3) };
+    let expected = [Claim { boot: 0, ..full.clone() }.signed_bytes(&NETWORK), vec![5]].concat();
+    assert_eq!(full.signed_bytes(&NETWORK), expected);
 }
 
 #[test]

@@ -21,7 +21,8 @@ impl Honest {
             (self.tip.chain.id(), Some(self.tip.hash), self.now.unix.as_millis() as u64);
         let annex =
             Some(Annex { digest: [1; 16], fee_rate: Some(2_000), index: Some((1, 7, [2; 16])) });
-        let claim = Claim { provider, block, ledger, time_ms, dissents: Vec::new(), nonce, annex };
+        let claim =
+            Claim { provider, block, ledger, time_ms, boot: 1, dissents: Vec::new(), nonce, annex };
         Statement { claim, signature: Default::default() }
     }
 

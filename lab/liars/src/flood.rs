@@ -36,6 +36,7 @@ pub fn message(plot: &Plot, tip: BlockId, count: u64, unix_ms: u64) -> Message {
                 block: unknown,
                 ledger: Some(LedgerHash(noise)),
                 time_ms: unix_ms,
+                boot: 1,
                 dissents: Vec::new(),
                 nonce: None,
                 annex: None,

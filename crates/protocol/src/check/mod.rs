@@ -271,7 +271,7 @@ impl CrossCheck {
     ) {
         let provider = answer.claim.provider;
         self.rounds.open_mut().for_each(|round| round.on_answer(provider, dialled_at, asked_at));
-        if self.roster[provider].anchor(now, asked_at, answer.claim.time_ms) {
+        if self.roster[provider].anchor(now, asked_at, &answer.claim) {
             // The answers to visits that began together are of one instant, in whatever order they come.
             self.accept(now, dialled_at, Arc::new(answer));
         }

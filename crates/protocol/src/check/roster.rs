@@ -140,7 +140,7 @@ impl Roster {
         let (provider, time_ms) = (statement.claim.provider, statement.claim.time_ms);
         // The others' clocks keep a relay from passing old statements off as a return.
         let seems_back = self[provider].is_absent()
-            && self[provider].clock(now).is_none()
+            && !self[provider].can_date(&statement.claim)
             && Duration::from_millis(time_ms).abs_diff(self.median_clock(now)) < SILENCE;
         if seems_back {
             self[provider].await_again();

@@ -15,11 +15,12 @@ use super::noes::Noes;
 use super::roll_call::DialTime;
 use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HEARTBEAT, MAX_LAG, SILENCE};
 use crate::timing::Alarm;
-use crate::{Blame, Dissent, Ground, Standing, Statement, Symptom};
+use crate::{Blame, Claim, Dissent, Ground, Standing, Statement, Symptom};
 
-/// Ties a provider's clock to this node's: it read `time_ms` no earlier than `asked_at`.
+/// Ties a provider's clock to this node's: in this `boot`, it read `time_ms` no earlier than `asked_at`.
 #[derive(Clone, Copy)]
 struct Anchor {
+    boot: u32,
     time_ms: u64,
     asked_at: Duration,
 }
@@ -40,7 +41,8 @@ pub(crate) struct Watch {
     pub(super) named_at: Duration,
     pub(super) noes: Option<Box<Noes>>,
     anchor: Option<Anchor>,
-    /// When `latest` was signed, at the earliest. `None` until it has answered a nonce.
+    /// When its newest statement of the anchored boot was signed, at the earliest. `None` until it has
+    /// answered a nonce.
     pub heard: Option<Duration>,
     /// Since when it has signed blocks with no known header.
     pub unresolved_since: Option<Duration>,
@@ -256,35 +258,48 @@ impl Watch {
         signed_at.is_some_and(|at| at > now + CLOCK_SLACK)
     }
 
-    /// Whether a statement of this time would be news. One that runs ahead of the anchored clock
-    /// is from another run of the provider; it is ignored, and the silence brings a new nonce.
-    pub fn is_news(&self, now: Duration, time_ms: u64) -> bool {
-        let latest = self.latest.as_ref().map(|latest| latest.claim.time_ms);
-        Some(time_ms) > latest.or(self.noes.as_ref().map(|noes| noes.time_ms))
-            && !self.runs_ahead(now, time_ms)
+    /// Whether the anchor tells this claim's age. One of another boot may have been kept for any time.
+    pub(super) fn can_date(&self, claim: &Claim) -> bool {
+        self.anchor.is_some_and(|anchor| anchor.boot == claim.boot)
+    }
+
+    fn signed_at(&self, claim: &Claim) -> Option<Duration> {
+        self.anchor.filter(|_| self.can_date(claim))?.signed_at(claim.time_ms)
+    }
+
+    /// Whether a statement would be news. One that runs ahead of the anchored clock is ignored, and
+    /// the silence brings a new nonce.
+    pub fn is_news(&self, now: Duration, claim: &Claim) -> bool {
+        let is_later = match self.latest.as_ref().map(|latest| &latest.claim) {
+            Some(held) if self.can_date(claim) && !self.can_date(held) => {
+                self.signed_at(claim).is_some_and(|at| Some(at.min(now)) > self.heard)
+            }
+            Some(held) => claim.time_ms > held.time_ms,
+            None => Some(claim.time_ms) > self.noes.as_ref().map(|noes| noes.time_ms),
+        };
+        is_later && !self.runs_ahead(now, claim.time_ms)
     }
 
     /// Anchors its clock on the answer to a nonce. Returns whether that answer is the latest word.
-    pub(super) fn anchor(&mut self, now: Duration, asked_at: Duration, time_ms: u64) -> bool {
-        self.anchor = Some(Anchor { time_ms, asked_at });
-        let held = self.latest.as_ref().map(|latest| latest.claim.time_ms);
-        match held.filter(|&held| held > time_ms && !self.runs_ahead(now, held)) {
-            Some(held) => self.hear(now, held),
-            None => return true,
-        }
-        false
+    pub(super) fn anchor(&mut self, now: Duration, asked_at: Duration, answer: &Claim) -> bool {
+        self.anchor = Some(Anchor { boot: answer.boot, time_ms: answer.time_ms, asked_at });
+        let later = self.latest.clone().filter(|held| {
+            self.can_date(&held.claim)
+                && held.claim.time_ms > answer.time_ms
+                && !self.runs_ahead(now, held.claim.time_ms)
+        });
+        later.inspect(|held| self.hear(now, &held.claim)).is_none()
     }
 
-    fn hear(&mut self, now: Duration, time_ms: u64) {
-        let signed_at = self.anchor.and_then(|anchor| anchor.signed_at(time_ms));
-        self.heard = signed_at.map(|at| at.min(now));
+    fn hear(&mut self, now: Duration, claim: &Claim) {
+        self.heard = self.signed_at(claim).map(|at| at.min(now)).or(self.heard);
     }
 
     pub(super) fn accept(&mut self, now: Duration, named_at: Duration, statement: Arc<Statement>) {
         if self.latest.as_ref().is_none_or(|latest| latest.claim.block != statement.claim.block) {
             self.named_at = named_at;
         }
-        self.hear(now, statement.claim.time_ms);
+        self.hear(now, &statement.claim);
         self.news_at = now;
         if statement.claim.ledger.is_none() {
             self.replaying_at = Some(now);

@@ -15,7 +15,7 @@ impl Machine {
                 return self.refuse_statement(from);
             }
             let is_own = self.signer.as_ref().is_some_and(|signer| signer.id == claim.provider);
-            if is_own || !self.check.roster[claim.provider].is_news(self.out.now, claim.time_ms) {
+            if is_own || !self.check.roster[claim.provider].is_news(self.out.now, claim) {
                 continue;
             }
             let Some(peer) = self.peers.get(&from) else { return };

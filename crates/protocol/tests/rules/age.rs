@@ -344,9 +344,7 @@ fn a_pause_that_only_the_wall_clock_shows_does_not_keep_a_block_recent() {
     }
 }
 
-/// `journal/bugs/corrected-clock-lets-statements-replay.md` says what a fix needs.
 #[test]
-#[should_panic(expected = "open bug corrected-clock-lets-statements-replay")]
 fn statements_from_a_run_with_a_fast_clock_are_not_taken_for_new_ones() {
     let mut bench = Bench::new(1);
     let kept = [10, 20, 30, 40].map(|ahead_s| {
@@ -354,6 +352,7 @@ fn statements_from_a_run_with_a_fast_clock_are_not_taken_for_new_ones() {
         bench.sign(0, None)
     });
     set_providers_clocks(&mut bench, 0);
+    bench.providers[0].restarts += 1;
     let peer = bench.meet_relay();
     assert_eq!(bench.shows(), Ok("a1"));
     bench.providers[0].mute = true;
@@ -361,5 +360,16 @@ fn statements_from_a_run_with_a_fast_clock_are_not_taken_for_new_ones() {
         bench.wait(10);
         bench.give(Input::Received { peer, message: Message::Statements(vec![statement.into()]) });
     }
-    assert_ne!(bench.shows(), Ok("a1"), "open bug corrected-clock-lets-statements-replay");
+    assert_eq!(bench.shows(), Err(Reason::NoProvider));
+}
+
+#[test]
+fn a_node_stays_synced_while_its_only_provider_restarts() {
+    let mut bench = Bench::synced(1);
+    bench.providers[0].restarts += 1;
+    bench.reach(0..1, "a2");
+    for _ in 0..60 {
+        bench.wait(1);
+        assert_eq!(bench.shows(), Ok("a2"));
+    }
 }

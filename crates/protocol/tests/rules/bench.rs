@@ -61,6 +61,7 @@ pub struct Script {
     /// It spends that time waiting for its full node, and signs only then.
     pub holds_nonces: bool,
     pub clock_error_s: i64,
+    pub restarts: u32,
     /// It has the next roster, in which its place is one lower.
     pub has_newer_roster: bool,
 }
@@ -319,11 +320,11 @@ impl Bench {
         let dissents = Vec::from_iter(named.into_iter().filter_map(|(name, ground)| {
             Some(Dissent::new(self.blocks[name.as_ref()?].id(), ground))
         }));
-        let annex = script.annex;
+        let (annex, boot) = (script.annex, 1 + script.restarts);
         self.signed = (at(self.now).unix.as_millis() as u64).max(self.signed + 1);
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
         let place = provider - u8::from(script.has_newer_roster);
-        let claim = Claim { provider: place, block, ledger, time_ms, dissents, nonce, annex };
+        let claim = Claim { provider: place, block, ledger, time_ms, boot, dissents, nonce, annex };
         claim.sign(&NETWORK, &key(provider))
     }
 

@@ -141,8 +141,16 @@ impl Fleet {
         let block = self.tips[usize::from(provider)].id();
         self.signed_ms = (at(self.now).unix.as_millis() as u64).max(self.signed_ms + 1);
         let (ledger, time_ms) = (Some(true_ledger(block)), self.signed_ms);
-        let claim =
-            Claim { provider, block, ledger, time_ms, dissents: Vec::new(), nonce, annex: None };
+        let claim = Claim {
+            provider,
+            block,
+            ledger,
+            time_ms,
+            boot: 1,
+            dissents: Vec::new(),
+            nonce,
+            annex: None,
+        };
         claim.sign(&NETWORK, &key(provider))
     }
 

@@ -120,6 +120,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                         block,
                         ledger,
                         time_ms,
+                        boot: 5,
                         dissents: Vec::new(),
                         nonce: hello.nonce,
                         annex: None,

@@ -322,6 +322,7 @@ impl Composer<'_> {
             block,
             ledger: self.pick(&[right, right, right, right.or(wrong), None, wrong]),
             time_ms: self.pick(&[now, now, now, odd_time]),
+            boot: if odd_time == 0 { 0 } else { 1 },
             dissents: self.several(most_dissents.min(1), most_dissents, |it| {
                 Dissent::new(it.block(), it.pick(&[Ground::Lacking, Ground::Rejected]))
             }),

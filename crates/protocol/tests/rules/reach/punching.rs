@@ -451,6 +451,7 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
             block,
             ledger,
             time_ms,
+            boot: 5,
             dissents: vec![],
             nonce: asked.nonce,
             annex: None,
