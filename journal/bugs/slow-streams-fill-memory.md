@@ -1,18 +1,13 @@
 # slow-streams-fill-memory: Slow event streams take a gigabyte within the API's limits
 
-- **State:** open
-- **Test:** `tests/open-bugs/slow-streams-fill-memory.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/work.rs::a_stream_that_is_far_behind_gets_every_event_a_few_at_a_time`
 - **Found by:** a model that ran stress tests
 
-No fix has been tried.
+500 streams resumed 9,600 events back and read slowly. The node went from 43 MB to 1,087 MB, and a balance call waited 25 s.
 
-**Promise.** A5 (512 connections) and A19 (a stream resumes among the last 10,000 events), with W10 (`balance` waits at most 1.5 s).
+**Cause.** Each stream built its whole backlog as one list under the wallet's lock, and had built it once before only to check its cursor.
 
-**Steps.** Make 9,600 events by re-pricing a ladder of 64 quotes 150 times. Open 500 streams with the token, each from the cursor before those events, and read slowly. The control resumes at the newest event.
+**Fix.** A stream takes 64 events at a time, and takes more only when its client has read those. Checking a cursor builds none. Streams also queue among themselves, so any other call waits for at most one of them.
 
-**Got.** The node goes from 43 MB to 1,087 MB, and keeps that until the clients read or leave. A balance call waits about 25 s. The control takes 52 MB and no time.
-Only holders of the token can cause it.
-
-**How often.** Every run.
-
-**Cause.** Each stream builds its whole backlog as one list, about 2 MB, under the wallet's lock (`crates/node/src/wallet/events.rs:69`, `crates/wallet/src/events.rs:126`). It has already built that list once, only to check the cursor (`crates/node/src/wallet/events.rs:62`).
+**Cost.** A client that falls 10,000 events behind while it reads a backlog now loses its stream, as it would at any other time.

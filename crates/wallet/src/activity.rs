@@ -12,6 +12,7 @@ use crate::graph::Known;
 use crate::postings::Quoted;
 use crate::record::Record;
 use crate::reserve::Presigned;
+use crate::steps::step;
 use crate::{Error, Offer, Terms, Wallet};
 
 /// What a transaction is to its item. Fee bumps give an item several of one role.
@@ -112,6 +113,7 @@ impl Activities {
     }
 
     pub fn get(&self, id: u64) -> Result<&Activity, Error> {
+        step();
         self.items.get((id as usize).wrapping_sub(1)).ok_or(Error::NotFound(id))
     }
 
@@ -250,7 +252,7 @@ impl Wallet {
     /// Announces the changes of every item that is still under way.
     pub(crate) fn restate_unsettled(&mut self) {
         self.graph.bury();
-        self.view.take();
+        self.memo.clear();
         self.unsettle_open();
         self.restate();
     }

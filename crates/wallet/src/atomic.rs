@@ -64,7 +64,7 @@ impl Checkpoint {
         wallet.verdicts = self.verdicts;
         wallet.outbox = self.outbox;
         wallet.unsaved.truncate(self.unsaved_records);
-        wallet.view.take();
+        wallet.memo.clear();
     }
 }
 

@@ -18,7 +18,7 @@ use crate::keys::Branch;
 use crate::limits::RENEWAL_FEE_FACTOR;
 use crate::lineage::Lineage;
 use crate::order::Item;
-use crate::pending::ancestry;
+use crate::pending::{ancestry, progeny};
 use crate::plan::Plan;
 use crate::view::Threat;
 use crate::{Error, Ledger, Wallet};
@@ -322,15 +322,21 @@ impl Wallet {
         own.collect()
     }
 
-    /// None if the output is another's, or has the tokens of a removed recovery, which may come back
+    /// False if the output is another's, or has the tokens of a removed recovery, which may come back
     /// without them.
+    fn can_take_back(&self, from: &OutPoint) -> bool {
+        let parent = self.graph.txs.get(&from.txid).filter(|_| self.own_key(from).is_some());
+        parent.is_some_and(|parent| {
+            let recovers = parent.moved.as_ref().is_some_and(|moved| moved.is_recovery)
+                && parent.created(from.vout) != Some(Tokens::ZERO);
+            !recovers || parent.block.is_some()
+        })
+    }
+
     fn basis(&self, from: &OutPoint) -> Option<Basis> {
-        let parent = self.graph.txs.get(&from.txid).filter(|_| self.own_key(from).is_some())?;
-        let recovers = parent.moved.as_ref().is_some_and(|moved| moved.is_recovery)
-            && parent.created(from.vout) != Some(Tokens::ZERO);
         let is_foreign = |txid: &Txid| self.graph.txs[txid].made.is_none();
         match () {
-            _ if recovers && parent.block.is_none() => None,
+            _ if !self.can_take_back(from) => None,
             _ if self.may_be_spent_in_gap(from) => Some(Basis::Doubtful),
             _ if !self.view().is_sound(from.txid) => Some(Basis::Doubtful),
             _ if ancestry(&self.graph, [from.txid]).iter().any(is_foreign) => Some(Basis::Removed),
@@ -394,12 +400,16 @@ impl Wallet {
         // The inputs of another copy's order count as free, though the draft has them already.
         let used = ancestors.transactions().flat_map(|(_, tx)| spends(tx)).chain(draft.spends());
         let used = BTreeSet::from_iter(used);
+        let is_new_doubt =
+            |txid: &Txid| self.view().doubt(*txid).is_some() && !doubts.contains(txid);
+        let unfit = self.graph.open.iter().copied().filter(is_new_doubt);
+        let unfit = BTreeSet::from_iter(progeny(&self.graph, unfit.chain(evicted.iter().copied())));
         let may_join = |from: OutPoint| {
-            let lineage = Lineage::of(&self.graph, draft.spends().chain([from]), &[]);
+            let lineage = || Lineage::of(&self.graph, draft.spends().chain([from]), &[]);
             !used.contains(&from)
-                && self.view().doubts([from.txid]).is_subset(&doubts)
-                && !lineage.conflicts(&draft.unfunded())
-                && lineage.transactions().all(|(txid, _)| !evicted.contains(&txid))
+                && !unfit.contains(&from.txid)
+                && !ancestors.transactions().any(|(txid, _)| evicted.contains(&txid))
+                && !lineage().conflicts(&draft.unfunded())
         };
         let from = |mut coins: Vec<Spendable>| {
             coins.retain(|coin| {
@@ -455,11 +465,11 @@ impl Wallet {
     }
 
     /// The base coin that waits only for a block, or for transactions that are withdrawn or `evicted`.
-    fn tied_coins(&self, draft: &Draft, evicted: &[Txid]) -> Vec<(OutPoint, TxOut)> {
+    fn tied_coins(&self, draft: &Draft, evicted: &BTreeSet<Txid>) -> Vec<(OutPoint, TxOut)> {
         let pending = self.graph.pending();
         let touched = pending.iter().flat_map(|(txid, it)| it.spends().chain(it.outpoints(*txid)));
         let is_tied = |from: &OutPoint| {
-            self.basis(from).is_some()
+            self.can_take_back(from)
                 && !self.may_hold_tokens(from)
                 && !self.graph.txs[&from.txid].dead
                 && draft.spends().all(|drafted| drafted != *from)

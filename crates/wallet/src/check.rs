@@ -255,8 +255,7 @@ impl Wallet {
 
     /// Refuses one more descendant, or one more in a cluster, than full nodes would take.
     fn check_kin(&self, tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
-        let rivals = spends(tx).flat_map(|from| self.graph.spenders(&from)).map(|(txid, _)| txid);
-        let evicted = progeny(&self.graph, rivals);
+        let evicted = self.graph.evicted_by(spends(tx));
         let staying = |mut kin: Vec<Txid>| {
             kin.retain(|txid| !evicted.contains(txid) && !self.view().is_outranked(*txid));
             kin

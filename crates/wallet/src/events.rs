@@ -9,7 +9,7 @@ use kestrel_chain::BlockId;
 use serde::Serialize;
 
 use crate::api::{Change, Cursor, Event, Summary};
-use crate::limits::MAX_EVENTS;
+use crate::limits::{EVENTS_AT_ONCE, MAX_EVENTS};
 use crate::record::Record;
 use crate::{Error, Wallet};
 
@@ -114,21 +114,29 @@ impl Wallet {
         Ok(self.activities.events.cursor_after(self.activities.events.count_to(number)?))
     }
 
-    /// The events after `cursor`, if that is a place in this history.
+    /// Refuses a cursor that is no place in this history.
+    pub fn check_cursor(&self, cursor: Cursor) -> Result<(), Error> {
+        (self.cursor_at(cursor.number)? == cursor).then_some(()).ok_or(Error::EventsExpired)
+    }
+
+    /// The next few events after `cursor`. A reader that is far behind asks again, and so neither
+    /// holds the wallet for long nor keeps its backlog in memory.
     pub fn events_after(&self, cursor: Cursor) -> Result<Vec<Event>, Error> {
-        match self.cursor_at(cursor.number)? == cursor {
-            true => self.events(cursor.number),
-            false => Err(Error::EventsExpired),
-        }
+        self.check_cursor(cursor)?;
+        self.read_events(cursor.number, EVENTS_AT_ONCE)
     }
 
     /// The events after number `after`, or all of them after 0.
     pub fn events(&self, after: u64) -> Result<Vec<Event>, Error> {
+        self.read_events(after, MAX_EVENTS)
+    }
+
+    fn read_events(&self, after: u64, most: usize) -> Result<Vec<Event>, Error> {
         let (log, mut summaries) = (&self.activities.events, BTreeMap::new());
-        let events = (log.count_to(after)?..log.kept.len()).map(|at| {
+        let events = (log.count_to(after)?..log.kept.len()).take(most).map(|at| {
             let (mut change, cursor) = (log.kept[at].0.clone(), log.cursor_after(at + 1));
             if let Change::Activity { id, item, .. } = &mut change {
-                let summary = || self.activity(*id).ok().map(Summary::from);
+                let summary = || self.figures(*id).ok().map(Summary::from);
                 *item = *summaries.entry(*id).or_insert_with(summary);
             }
             Event { number: cursor.number, cursor, change }

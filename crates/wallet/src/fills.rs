@@ -4,6 +4,7 @@
 //! undo a conflict, so that amount is traded only by swaps that can't be on one chain with the
 //! failed one. No chain then holds more fills than the quote allowed, however deep it forks.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
@@ -11,14 +12,14 @@ use kestrel_ledger::Tokens;
 
 use crate::activity::{Negotiation, Role};
 use crate::api::State;
-use crate::graph::Known;
+use crate::graph::{Graph, Known};
 use crate::keys::Branch;
 use crate::limits::FINAL_DEPTH;
 use crate::order::Item;
-use crate::pending::ancestry;
 use crate::postings::{Part, Posted, Quota};
 use crate::record::Record;
-use crate::{Terms, Wallet};
+use crate::steps::step;
+use crate::{Table, Terms, Wallet};
 
 /// The state of one quota.
 pub(crate) struct Tally {
@@ -35,33 +36,77 @@ pub(crate) struct Tally {
 /// How much of a quota one more swap may trade.
 pub(crate) struct Room {
     left: i128,
-    doubts: Vec<Doubt>,
-}
-
-/// A failed fill, which some fork may yet hold.
-struct Doubt {
-    /// The part of its amount that no swap which excludes it has traded yet.
-    tokens: u64,
-    spends: Spends,
-    /// The transactions that can't be on one chain with it.
-    excluded: BTreeSet<Txid>,
+    /// The failed fills, which some fork may yet hold. Each has the part of its amount that no swap
+    /// which excludes it has traded yet.
+    doubts: BTreeMap<Txid, u64>,
+    roots: Roots,
+    /// The descendants of each rival of those roots, with the roots that they can't be on one chain with.
+    excluded: Vec<(BTreeSet<Txid>, Vec<Txid>)>,
 }
 
 impl Room {
     /// The most that a swap which spends `inputs` may trade.
     pub fn with(&self, inputs: &[OutPoint]) -> Tokens {
-        let is_possible = |it: &&Doubt| {
-            !inputs
-                .iter()
-                .any(|from| it.spends.contains_key(from) || it.excluded.contains(&from.txid))
-        };
-        let possible = self.doubts.iter().filter(is_possible);
-        clamped(self.left - possible.map(|it| i128::from(it.tokens)).sum::<i128>())
+        let spenders = inputs.iter().filter_map(|from| self.roots.spenders.get(from));
+        let is_input = |rivals: &BTreeSet<Txid>| inputs.iter().any(|it| rivals.contains(&it.txid));
+        let losers = self.excluded.iter().filter(|(rivals, _)| is_input(rivals));
+        let shut_out = self.roots.with_descendants(
+            spenders.flatten().map(|it| it.0).chain(losers.flat_map(|it| it.1.iter().copied())),
+        );
+        let possible = self.doubts.iter().filter(|(txid, _)| !shut_out.contains(*txid));
+        clamped(self.left - possible.map(|(_, &tokens)| i128::from(tokens)).sum::<i128>())
     }
 }
 
-/// The outputs that some transactions spend, each with its spender.
-type Spends = BTreeMap<OutPoint, Txid>;
+/// Some failed fills and their unmined ancestors. They are kept once for all, since one fill may be
+/// the ancestor of thousands.
+#[derive(Default)]
+struct Roots {
+    /// The outputs that they need, each with the transaction that needs it and the one that spends it
+    /// for that. Those differ for the other side's ancestors.
+    spenders: Table<OutPoint, Vec<(Txid, Txid)>>,
+    children: Table<Txid, Vec<Txid>>,
+}
+
+impl Roots {
+    fn of(graph: &Graph, fills: impl DoubleEndedIterator<Item = Txid>) -> Self {
+        let (mut roots, mut seen) = (Self::default(), BTreeSet::new());
+        let mut next = Vec::from_iter(fills.rev());
+        while let Some(txid) = next.pop() {
+            let known = graph.txs.get(&txid).filter(|it| it.block.is_none() && seen.insert(txid));
+            for (from, by) in known.into_iter().flat_map(|known| known.needs(txid)) {
+                roots.spenders.entry(from).or_default().push((txid, by));
+                roots.children.entry(from.txid).or_default().push(txid);
+                next.push(from.txid);
+            }
+        }
+        roots
+    }
+
+    fn with_descendants(&self, txids: impl IntoIterator<Item = Txid>) -> BTreeSet<Txid> {
+        let (mut found, mut next) = (BTreeSet::new(), Vec::from_iter(txids));
+        while let Some(txid) = next.pop() {
+            step();
+            if found.insert(txid) {
+                next.extend(self.children.get(&txid).into_iter().flatten());
+            }
+        }
+        found
+    }
+
+    /// Every other transaction that spends what one of these needs, with those that it shuts out.
+    fn rivals(&self, graph: &Graph) -> Table<Txid, Vec<Txid>> {
+        let mut rivals = Table::<Txid, Vec<Txid>>::default();
+        for (from, needers) in &self.spenders {
+            for (rival, _) in graph.spenders(from) {
+                for (loser, _) in needers.iter().filter(|(_, by)| *by != rival) {
+                    rivals.entry(rival).or_default().push(*loser);
+                }
+            }
+        }
+        rivals
+    }
+}
 
 impl Tally {
     pub fn left(&self) -> Tokens {
@@ -90,12 +135,11 @@ impl Wallet {
         for fill in fills.filter_map(|&id| self.activities.get(id).ok()) {
             let tokens = fill.negotiation.as_ref().map_or(Tokens::ZERO, |it| it.terms.tokens);
             let swap = fill.txs.iter().filter(|(_, role)| *role == Role::Deal).map(|it| it.0);
-            let is_refused = |txid| self.verdicts.refusal(txid).is_some();
             let has_failed = match fill.state {
                 Some(State::Conflicted | State::Cancelling | State::Cancelled) => true,
                 Some(State::Pending | State::Reorged) => {
-                    let is_refused =
-                        ancestry(&self.graph, swap.clone()).into_iter().any(is_refused);
+                    let mut open = swap.clone().filter_map(|txid| self.view().get(txid));
+                    let is_refused = open.any(|open| open.rests_on_refusal);
                     tally.refused += if is_refused { tokens.0.into() } else { 0 };
                     is_refused
                 }
@@ -113,42 +157,35 @@ impl Wallet {
     pub(crate) fn room(&self, posted: &Posted, quota: Quota) -> Room {
         let Tally { left, standing, failed, .. } = self.tally(posted, quota);
         let mut spare = BTreeMap::from_iter(standing.into_iter().filter(|_| !failed.is_empty()));
-        let doubt = |&(swap, mut tokens): &(Txid, u64)| {
-            let spends = self.unmined_spends(swap);
-            let rivals = spends.iter().flat_map(|(from, by)| {
-                self.graph.spenders(from).map(|(txid, _)| txid).filter(move |txid| txid != by)
-            });
-            let (mut next, mut excluded) = (VecDeque::from_iter(rivals), BTreeSet::new());
-            while let Some(txid) = next.pop_front().filter(|_| tokens > 0) {
-                if excluded.insert(txid) {
-                    if let Some(spare) = spare.get_mut(&txid) {
-                        let used = tokens.min(*spare);
-                        (tokens, *spare) = (tokens - used, *spare - used);
-                    }
-                    next.extend(self.graph.children(txid));
+        let roots = Roots::of(&self.graph, failed.iter().map(|(swap, _)| *swap));
+        let (mut doubts, mut excluded) = (BTreeMap::from_iter(failed), Vec::new());
+        for (rival, losers) in roots.rivals(&self.graph) {
+            let mut owed = Vec::from_iter(roots.with_descendants(losers.iter().copied()));
+            owed.retain(|txid| doubts.contains_key(txid));
+            owed.sort_by_cached_key(|txid| Reverse(self.graph.txs[txid].order));
+            let (mut next, mut winners) = (VecDeque::from([rival]), BTreeSet::new());
+            while let Some(txid) = next.pop_front().filter(|_| !owed.is_empty()) {
+                if !winners.insert(txid) {
+                    continue;
                 }
+                while let Some((fill, spare @ 1..)) = owed.last().zip(spare.get_mut(&txid)) {
+                    let tokens = doubts.get_mut(fill).expect("only doubts are owed");
+                    let used = (*tokens).min(*spare);
+                    (*tokens, *spare) = (*tokens - used, *spare - used);
+                    if *tokens == 0 {
+                        doubts.remove(fill);
+                        owed.pop();
+                    }
+                }
+                next.extend(self.graph.children(txid));
             }
-            (tokens > 0).then_some(Doubt { tokens, spends, excluded })
-        };
-        Room { left, doubts: failed.iter().filter_map(doubt).collect() }
+            excluded.extend((!owed.is_empty()).then_some((winners, losers)));
+        }
+        Room { left, doubts, roots, excluded }
     }
 
     pub(crate) fn is_final(&self, known: &Known) -> bool {
         known.block.is_some_and(|block| self.depth(block) >= FINAL_DEPTH)
-    }
-
-    /// What a transaction and its unmined ancestors spend.
-    fn unmined_spends(&self, txid: Txid) -> Spends {
-        let (mut spends, mut seen, mut next) = (Spends::new(), BTreeSet::new(), vec![txid]);
-        while let Some(txid) = next.pop() {
-            let known =
-                self.graph.txs.get(&txid).filter(|it| it.block.is_none() && seen.insert(txid));
-            for (from, by) in known.into_iter().flat_map(|known| known.needs(txid)) {
-                spends.insert(from, by);
-                next.push(from.txid);
-            }
-        }
-        spends
     }
 
     /// The terms for `left` of a quote. None if that is too little to pay for.
@@ -176,14 +213,18 @@ impl Wallet {
         self.graph.txs[posted.known_txs..].values().filter(|known| known.made.is_none())
     }
 
-    /// Whether another copy of the wallet has signed something since a quote was posted. This file
-    /// may then be an old one that was put back, and the quote long filled or withdrawn.
-    fn is_outdated(&self, posted: &Posted) -> bool {
-        self.signed_elsewhere_since(posted).any(|known| {
-            let sales = self.sales_in(known);
-            let mut inputs = known.spends().enumerate();
-            inputs.any(|(at, from)| self.own_key(&from).is_some() && !sales.contains(&at))
-        })
+    /// The place of the last transaction that another copy of the wallet has signed since the oldest
+    /// running quote was posted. This file may then be an old one that was put back, and every quote
+    /// before that transaction long filled or withdrawn.
+    fn last_signed_by_other_copy(&self) -> Option<usize> {
+        let running = self.postings.running().map(|(_, posted)| posted);
+        let own =
+            self.signed_elsewhere_since(running.min_by_key(|it| it.known_txs)?).filter(|known| {
+                let sales = self.sales_in(known);
+                let mut inputs = known.spends().enumerate();
+                inputs.any(|(at, from)| self.own_key(&from).is_some() && !sales.contains(&at))
+            });
+        own.map(|known| known.order).max()
     }
 
     /// Whether the search may yet show that. Another copy's purchase reaches the ledger before the
@@ -201,10 +242,10 @@ impl Wallet {
     /// after its last fill took over its item, gets a new item. A refusal is enough for that only
     /// once a block has gone by without the fill, since a liar's may come before the honest answers.
     pub(crate) fn review_quotes(&mut self) {
-        let outdated = self
-            .postings
-            .running()
-            .filter(|(_, posted)| self.is_outdated(posted) || self.has_lost_line(posted.item));
+        let elsewhere = self.last_signed_by_other_copy();
+        let outdated = self.postings.running().filter(|(_, posted)| {
+            elsewhere >= Some(posted.known_txs) || self.has_lost_line(posted.item)
+        });
         for quote in outdated.map(|(quote, _)| quote).collect::<Vec<_>>() {
             self.close_quote(quote);
         }

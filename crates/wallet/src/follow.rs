@@ -302,7 +302,7 @@ impl Wallet {
         }
         self.graph.reconsider_above(fork);
         self.search.forget_matches_above(0);
-        self.view.take();
+        self.memo.clear();
         for txid in self.graph.revive() {
             self.unsettle(txid);
         }

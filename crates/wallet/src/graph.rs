@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use crate::Table;
 use crate::keys::{Extent, KeyId, Keychain};
 use crate::pending::ancestry;
+use crate::steps::step;
 
 /// What the wallet knows of a transaction because it signed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +80,7 @@ fn recovered_by(transaction: &Transaction) -> Option<(OutPoint, u32)> {
 }
 
 pub(crate) fn spends(transaction: &Transaction) -> impl Iterator<Item = OutPoint> {
+    step();
     transaction.input.iter().map(|input| input.previous_output)
 }
 
@@ -462,6 +464,7 @@ impl Graph {
     }
 
     pub fn spenders(&self, outpoint: &OutPoint) -> impl Iterator<Item = (Txid, &Known)> + use<'_> {
+        step();
         let places = self.spenders.get(outpoint).into_iter().flatten();
         places.filter_map(|&place| self.txs.get_index(place)).map(|(txid, known)| (*txid, known))
     }

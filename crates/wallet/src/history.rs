@@ -10,6 +10,7 @@ use crate::graph::is_recovery;
 use crate::keys::Branch;
 use crate::labels::Labelled;
 use crate::legs::Legs;
+use crate::quote::SharedStock;
 use crate::{Error, Offer, Side, Wallet};
 
 /// Which items a page of the history has, and in what order.
@@ -47,8 +48,8 @@ impl Wallet {
 
     /// `order` has each item's place and its id.
     fn page(&self, mut order: impl Iterator<Item = (u64, u64)>, limit: usize) -> History {
-        let items: Vec<_> =
-            order.by_ref().take(limit).filter_map(|(_, id)| self.activity(id).ok()).collect();
+        let items = self.items(order.by_ref().take(limit).map(|(_, id)| id));
+        let items = items.expect("a selection has only items");
         let next = order.next().map(|(place, _)| place + 1);
         let (incomplete_from, incomplete) = self.incomplete().unzip();
         let why_unknown = || {
@@ -90,6 +91,40 @@ impl Wallet {
     }
 
     pub fn activity(&self, id: u64) -> Result<api::Activity, Error> {
+        self.with_pause(id, &SharedStock::default())
+    }
+
+    /// Several items, for less work than each would take alone.
+    pub fn items(&self, ids: impl IntoIterator<Item = u64>) -> Result<Vec<api::Activity>, Error> {
+        let stock = SharedStock::default();
+        ids.into_iter().map(|id| self.with_pause(id, &stock)).collect()
+    }
+
+    fn with_pause(&self, id: u64, stock: &SharedStock) -> Result<api::Activity, Error> {
+        let (activity, item) = (self.activities.get(id)?, self.figures(id)?);
+        let is_current = self.old_outcome(activity).is_none();
+        let own = || {
+            let txid = self.refusal_of(activity, self.state_of(activity).1).0?;
+            match () {
+                _ if self.may_lie_in_gap(txid) => {
+                    Some("it may have been mined in blocks that the providers have pruned")
+                }
+                _ if self.verdicts.is_unanswered(txid) && item.block.is_none() => {
+                    Some("no provider has answered for it yet; the node keeps sending it")
+                }
+                _ => self.waits_its_turn(txid),
+            }
+        };
+        let paused = (self.pause_of(id, stock).or_else(|| self.pause_of_cancellation(activity)))
+            .or_else(own)
+            .filter(|_| is_current)
+            .map(String::from)
+            .or_else(|| self.pause_of_order(id, stock));
+        Ok(api::Activity { paused, order: self.limit_order(id).map(Box::new), ..item })
+    }
+
+    /// An item without its `paused` and its `order`, which depend on many others.
+    pub(crate) fn figures(&self, id: u64) -> Result<api::Activity, Error> {
         let activity = self.activities.get(id)?;
         let (state, txid) = self.state_of(activity);
         let block = txid.and_then(|txid| self.listed_block(state, txid));
@@ -127,12 +162,6 @@ impl Wallet {
         let is_open_offer = listing.is_some() && state == State::Signed;
         let is_sold = listing.is_some() && matches!(state, State::Confirmed | State::Final);
         let sold_at = block.filter(|_| is_sold).map(|block| self.graph.blocks[&block].time);
-        let in_gap = txid.filter(|&txid| self.may_lie_in_gap(txid));
-        let in_gap =
-            in_gap.map(|_| "it may have been mined in blocks that the providers have pruned");
-        let unsent = txid.filter(|&txid| self.verdicts.is_unanswered(txid) && block.is_none());
-        let unsent =
-            unsent.map(|_| "no provider has answered for it yet; the node keeps sending it");
         let ending = listing.and_then(|(lot, _)| self.endings.status(lot));
         let kind =
             activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send);
@@ -169,20 +198,13 @@ impl Wallet {
                 .filter(|txid| is_current && self.graph.open.contains(txid))
                 .and_then(|txid| Some(self.verdicts.refusal(txid)?.reason.clone())),
             refusal,
-            paused: self
-                .pause_of(id)
-                .or(self.pause_of_cancellation(activity))
-                .or(in_gap)
-                .or(unsent)
-                .filter(|_| is_current)
-                .map(String::from)
-                .or_else(|| self.pause_of_order(id)),
+            paused: None,
             quote: activity.quote,
             live: self.live_quote(id),
             purpose: activity.purpose.or(activity.is_restock.then_some(Purpose::Split)),
             raises: activity.raises,
             raised_by: activity.raised_by.clone(),
-            order: self.limit_order(id).map(Box::new),
+            order: None,
             part_of: self.limit_orders.order_of(id),
         })
     }

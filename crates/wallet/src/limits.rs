@@ -90,6 +90,8 @@ pub const UNSAVED_BUNDLE_BYTES: usize = 16_000_000;
 
 /// Events kept for clients that resume a stream.
 pub(crate) const MAX_EVENTS: usize = 10_000;
+/// How many of them a stream takes in one turn at the wallet.
+pub const EVENTS_AT_ONCE: usize = 64;
 pub(crate) const MAX_KEY_BYTES: usize = 200;
 /// For how long new keys go by the same lists of providers' mempools, so that a burst of orders
 /// calls each provider once.

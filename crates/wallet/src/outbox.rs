@@ -1,6 +1,6 @@
 //! Transactions on their way to the providers, and the providers' verdicts on them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_messages::Verdict;
@@ -9,7 +9,7 @@ use crate::Wallet;
 use crate::activity::{Activity, Role};
 use crate::api::{Refused, RefusedPart};
 use crate::graph::{Graph, Known, is_complete};
-use crate::limits::MAX_PARCEL_TRANSACTIONS;
+use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_RELAYED_CLUSTER};
 use crate::lineage::Lineage;
 use crate::pending::{ancestry, progeny, txid_of};
 use crate::query::Query;
@@ -31,19 +31,36 @@ impl Parcel {
 
 /// The transactions to send, oldest first. Each leaves only if the view still wants it sent then.
 #[derive(Clone, Default)]
-pub(crate) struct Outbox(VecDeque<Txid>);
+pub(crate) struct Outbox {
+    queue: VecDeque<Txid>,
+    queued: BTreeSet<Txid>,
+    /// Those with a longer [backlog](crate::view::Prospect::backlog) than a parcel holds, which no full
+    /// node could take yet. A fork may undo thousands of swaps that rest on each other.
+    held: Vec<Txid>,
+}
 
 impl Outbox {
     pub fn push(&mut self, txid: Txid) {
-        if !self.0.contains(&txid) {
-            self.0.push_back(txid);
+        if self.queued.insert(txid) {
+            self.queue.push_back(txid);
         }
+    }
+
+    fn release_held(&mut self) {
+        std::mem::take(&mut self.held).into_iter().for_each(|txid| self.push(txid));
     }
 
     fn pop(&mut self, graph: &Graph, view: &View) -> Option<Parcel> {
         let is_sent = |txid: &Txid| view.get(*txid).is_some_and(|open| !open.is_withdrawn);
-        let mut queued = std::iter::from_fn(|| self.0.pop_front());
-        let txid = queued.find(|txid| is_sent(txid) && graph.txs[txid].is_complete())?;
+        let txid = loop {
+            let txid = self.queue.pop_front()?;
+            self.queued.remove(&txid);
+            match view.get(txid).filter(|_| is_sent(&txid) && graph.txs[&txid].is_complete()) {
+                Some(open) if open.backlog >= MAX_PARCEL_TRANSACTIONS => self.held.push(txid),
+                Some(_) => break txid,
+                None => {}
+            }
+        };
         let heads = evictors(graph, txid).filter(is_sent).chain([txid]);
         let lineage = Lineage::of(graph, heads.map(|head| OutPoint::new(head, 0)), &[]);
         let ancestors = lineage.transactions().filter(|&(ancestor, tx)| {
@@ -51,10 +68,9 @@ impl Outbox {
                 && is_complete(tx)
                 && view.get(ancestor).is_none_or(|open| !open.has_ended)
         });
-        let mut transactions =
-            Vec::from_iter(ancestors.map(|(_, tx)| tx).chain([&graph.txs[&txid].tx]).cloned());
-        transactions.drain(..transactions.len().saturating_sub(MAX_PARCEL_TRANSACTIONS));
-        Some(Parcel { txid, transactions })
+        let all = Vec::from_iter(ancestors.map(|(_, tx)| tx).chain([&graph.txs[&txid].tx]));
+        let last = &all[all.len().saturating_sub(MAX_PARCEL_TRANSACTIONS)..];
+        Some(Parcel { txid, transactions: last.iter().copied().cloned().collect() })
     }
 }
 
@@ -70,7 +86,7 @@ impl Wallet {
     /// The next parcel for every provider. There is none while anything is unsaved, so no crash
     /// can leave a transaction in the world that the wallet does not know.
     pub fn poll_send(&mut self) -> Option<Parcel> {
-        if !self.unsaved.is_empty() || self.outbox.0.is_empty() {
+        if !self.unsaved.is_empty() || self.outbox.queue.is_empty() {
             return None;
         }
         let mut outbox = std::mem::take(&mut self.outbox);
@@ -88,44 +104,67 @@ impl Wallet {
 
     /// Queues every pending transaction again. Opening the wallet and each new block do this.
     pub fn resend(&mut self) {
-        self.outbox.0 = self.graph.pending().into_iter().map(|(txid, _)| txid).collect();
+        self.outbox = Outbox::default();
+        self.graph.pending().into_iter().for_each(|(txid, _)| self.outbox.push(txid));
         self.verdicts.retain(|txid| self.graph.open.contains(txid));
     }
 
     /// Notes what has come of a parcel.
     pub fn submitted(&mut self, txid: Txid, verdict: impl Into<Verdict>) {
-        let verdict = match verdict.into() {
-            _ if !self.graph.open.contains(&txid) => return,
-            Verdict::Refused(_) if self.may_lie_in_gap(txid) => Verdict::Accepted,
-            verdict => verdict,
-        };
-        let (graph, is_news) = (&self.graph, self.verdicts.note(txid, verdict.clone()));
-        let again = match verdict {
-            Verdict::Unanswered => vec![txid],
-            // The parcel has brought its ancestors too, so refusals of those are out of date.
-            Verdict::Accepted => {
-                let ancestors = ancestry(graph, [txid]).into_iter();
-                ancestors.filter(|&ancestor| self.verdicts.is_refused(ancestor)).collect()
+        self.take_verdicts([(txid, verdict.into())]);
+    }
+
+    /// The same for several parcels, whose items are then read anew only once.
+    pub fn take_verdicts(&mut self, verdicts: impl IntoIterator<Item = (Txid, Verdict)>) {
+        let (mut accepted, mut displaced, mut has_news) = (Vec::new(), Vec::new(), false);
+        for (txid, verdict) in verdicts {
+            let verdict = match verdict {
+                _ if !self.graph.open.contains(&txid) => continue,
+                Verdict::Refused(_) if self.may_lie_in_gap(txid) => Verdict::Accepted,
+                verdict => verdict,
+            };
+            let is_news = self.verdicts.note(txid, verdict.clone());
+            has_news |= is_news;
+            match verdict {
+                Verdict::Unanswered => self.outbox.push(txid),
+                Verdict::Accepted => accepted.push(txid),
+                Verdict::Refused(_) if is_news => displaced.extend(self.displaced_by(txid)),
+                Verdict::Refused(_) => {}
             }
-            // What it was to replace may be wanted again.
-            Verdict::Refused(_) if is_news => {
-                let known = &graph.txs[&txid];
-                // A swap that has lost another row has not been refused for this one's sake.
-                let has_lost = |rival: &Known| {
-                    Self::is_swap(known)
-                        && rival.activity == known.activity
-                        && rival.spends().next() != known.spends().next()
-                };
-                let older =
-                    graph.rivals(known).filter(|it| it.order < known.order && !has_lost(it));
-                progeny(graph, older.map(|rival| txid_of(graph, rival)))
-            }
-            Verdict::Refused(_) => Vec::new(),
-        };
-        again.into_iter().for_each(|txid| self.outbox.push(txid));
-        if is_news {
+        }
+        // A parcel has brought its ancestors too, so refusals of those are out of date.
+        let brought = ancestry(&self.graph, accepted).into_iter();
+        let outdated = brought.filter(|&ancestor| self.verdicts.is_refused(ancestor));
+        // What a refused transaction was to replace may be wanted again.
+        outdated.chain(progeny(&self.graph, displaced)).for_each(|txid| self.outbox.push(txid));
+        if has_news {
+            self.outbox.release_held();
             self.restate_unsettled();
         }
+    }
+
+    /// The earlier transactions that this one was to replace.
+    fn displaced_by(&self, txid: Txid) -> impl Iterator<Item = Txid> {
+        let (graph, known) = (&self.graph, &self.graph.txs[&txid]);
+        // A swap that has lost another row has not been refused for this one's sake.
+        let has_lost = move |rival: &Known| {
+            Self::is_swap(known)
+                && rival.activity == known.activity
+                && rival.spends().next() != known.spends().next()
+        };
+        let older = graph.rivals(known).filter(move |it| it.order < known.order && !has_lost(it));
+        older.map(|rival| txid_of(graph, rival))
+    }
+
+    /// Says so if a transaction is out of the mempools only because too many others come before it.
+    pub(crate) fn waits_its_turn(&self, txid: Txid) -> Option<&'static str> {
+        let open = self.view().get(txid).filter(|open| !open.is_withdrawn)?;
+        let is_backlogged = open.backlog >= MAX_PARCEL_TRANSACTIONS
+            || open.cluster > MAX_RELAYED_CLUSTER && open.rests_on_refusal && open.backlog > 0;
+        is_backlogged.then_some(
+            "it rests on more unmined transactions than full nodes take at once, and the node sends \
+             it again as those are mined",
+        )
     }
 
     /// What providers refuse of an item whose state `decisive` decides, and the transaction to show

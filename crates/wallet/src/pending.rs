@@ -72,8 +72,8 @@ impl Graph {
     }
 
     /// Those, and their descendants.
-    pub fn evicted_by(&self, inputs: impl Iterator<Item = OutPoint>) -> Vec<Txid> {
-        progeny(self, self.conflicts_with(inputs))
+    pub fn evicted_by(&self, inputs: impl Iterator<Item = OutPoint>) -> BTreeSet<Txid> {
+        progeny(self, self.conflicts_with(inputs)).into_iter().collect()
     }
 
     /// The fee rate of some transactions together.

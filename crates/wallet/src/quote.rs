@@ -13,6 +13,7 @@ use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
 pub use self::ladder::LadderPlan;
+pub(crate) use self::pauses::SharedStock;
 pub use self::relisting::Relisting;
 use crate::api::{Advice, LiveQuote, Preview, Requote, Units};
 use crate::check::Net;
@@ -362,8 +363,10 @@ impl Wallet {
     pub fn open_quotes(&mut self, time: u64) -> Vec<Quote> {
         let expired =
             self.postings.running().filter(|(_, it)| seconds_left(&it.settings, time) == 0);
-        for quote in expired.map(|(quote, _)| quote).collect::<Vec<_>>() {
-            self.end_quote(quote);
+        let expired = Vec::from_iter(expired.map(|(quote, _)| quote));
+        if !expired.is_empty() {
+            expired.into_iter().for_each(|quote| self.close_quote(quote));
+            self.restate();
         }
         let mut open: Vec<_> = self.quotes(time).collect();
         if open.is_empty() {
@@ -408,7 +411,8 @@ impl Wallet {
 
     /// Whether [`Wallet::quotes`] leaves out an open quote's item as one too many.
     fn is_beyond_limit(&self, id: u64) -> bool {
-        self.negotiating().skip(MAX_QUOTES).any(|(_, posted)| posted.item == id)
+        self.postings.running().nth(MAX_QUOTES).is_some()
+            && self.negotiating().skip(MAX_QUOTES).any(|(_, posted)| posted.item == id)
     }
 
     /// The quote for which an item stands, if that is open.
@@ -455,7 +459,8 @@ impl Wallet {
     /// Ends every quote in one write, and gives the items of those that were open.
     pub fn withdraw_all(&mut self) -> Vec<u64> {
         let items = self.quote_items();
-        self.running_quotes().into_iter().for_each(|quote| self.end_quote(quote));
+        self.running_quotes().into_iter().for_each(|quote| self.close_quote(quote));
+        self.restate();
         items
     }
 

@@ -197,6 +197,7 @@ impl Wallet {
                 && (!view.is_outranked(txid) || view.doubt(*member).is_some())
         };
         let evicted = progeny(&self.graph, family.iter().copied().filter(is_replaced));
+        let evicted = BTreeSet::from_iter(evicted);
         family.retain(|it| !evicted.contains(it));
         family
     }

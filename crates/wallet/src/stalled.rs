@@ -45,7 +45,7 @@ impl Wallet {
             let known = &self.graph.txs[txid];
             // A payment that providers refuse is sent again, and a cancellation would fare no better.
             let is_sent =
-                view.get(*txid).is_some_and(|open| open.inherited.is_empty() && !open.is_withdrawn);
+                view.get(*txid).is_some_and(|open| !open.inherits_doubt && !open.is_withdrawn);
             known.made.is_some()
                 && known.activity != Some(id)
                 && (view.is_sound(*txid) || is_sent && self.is_all_own(known))
@@ -75,7 +75,11 @@ impl Wallet {
          or sell these tokens again",
     );
         }
-        let (swap, _) = self.stall_of(id).and(self.read(activity).version(Role::Deal))?;
+        let (swap, _) = self.read(activity).version(Role::Deal)?;
+        if let Some(why) = self.waits_its_turn(swap) {
+            return Some(why);
+        }
+        self.stall_of(id)?;
         matches!(self.plan_cheap_cancel(id, swap), Err(Error::Changed(_))).then_some(
             "the quote's fee budget can't pay to cancel it, so its taker can complete it until you \
              cancel it or spend its coins",
@@ -132,7 +136,11 @@ impl Wallet {
                 "another copy of this wallet signed it, and a reorganisation has removed it; this \
                  copy does not send it, and only a cancellation keeps others from completing it"
             }
-            _ if self.view().doubts(threats.iter().map(|it| it.txid)).iter().any(is_missing) => {
+            _ if threats
+                .iter()
+                .filter_map(|it| view.get(it.txid))
+                .any(|it| it.rests_on_missing) =>
+            {
                 "it rests on a deposit that a reorganisation removed, and that providers lack; if it \
                  holds other coins, a cancellation frees them"
             }
@@ -208,7 +216,7 @@ impl Wallet {
         let deals = item.versions(&self.graph, Role::Deal);
         let fees = deals.filter_map(|(_, known)| Some(known.made.as_ref()?.fee));
         let agreed = fees.fold(self.dearest_cancellation(item), u64::max);
-        let price = self.activity(id)?.coin.map_or(0, |coin| coin.0.unsigned_abs() as u64);
+        let price = self.figures(id)?.coin.map_or(0, |coin| coin.0.unsigned_abs() as u64);
         let reserve = from_reserve.as_ref().map_or(0, |plan| plan.funded.fee);
         let most = (RENEWAL_FEE_FACTOR * agreed).max(price / BUDGET_SHARE);
         if usual.funded.fee <= most.max(reserve) {

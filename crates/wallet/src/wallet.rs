@@ -17,7 +17,7 @@ use crate::graph::Graph;
 use crate::idempotency::Requests;
 use crate::keys::{DerivedKeys, KeyId, Keychain};
 use crate::labels::Labels;
-use crate::limit_order::LimitOrders;
+use crate::limit_order::{LimitOrders, Tips};
 use crate::outbox::Outbox;
 use crate::outside::Waiting;
 use crate::postings::{Part, Postings};
@@ -67,8 +67,7 @@ pub struct Wallet {
     pub(crate) racing: Vec<u64>,
     /// See [`Wallet::note_full_chain`]. It is not saved.
     pub(crate) on_full_chains: std::collections::BTreeSet<bitcoin::OutPoint>,
-    /// Worked out when it is first read, and dropped whenever a fact or an intent changes.
-    pub(crate) view: OnceLock<View>,
+    pub(crate) memo: Memo,
     pub(crate) search: Search,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
     pub(crate) reviewed: Option<(u64, Option<u32>)>,
@@ -76,6 +75,19 @@ pub struct Wallet {
     pub(crate) is_ringed: bool,
     pub(crate) fee_rates: BTreeMap<ProviderKey, u64>,
     pub(crate) unsaved: Vec<Record>,
+}
+
+/// What is worked out when it is first read, and dropped whenever a fact or an intent changes.
+#[derive(Default)]
+pub(crate) struct Memo {
+    view: OnceLock<View>,
+    pub tips: OnceLock<Tips>,
+}
+
+impl Memo {
+    pub fn clear(&mut self) {
+        *self = Self::default();
+    }
 }
 
 impl Wallet {
@@ -204,7 +216,7 @@ impl Wallet {
             limit_orders: LimitOrders::default(),
             endings: Endings::default(),
             search: Search::default(),
-            view: OnceLock::new(),
+            memo: Memo::default(),
             reviewed: None,
             is_ringed: false,
             requests: Requests::default(),
@@ -255,7 +267,9 @@ impl Wallet {
 
     /// It leaves the coins uncounted. None if the record refers to something that no earlier one made.
     fn apply(&mut self, record: Record) -> Option<()> {
-        self.view.take();
+        if !self.is_only_of_quotes(&record) {
+            self.memo.clear();
+        }
         match record {
             Record::Born(_) | Record::Watched { .. } => return None,
             Record::WordsBackedUp => self.custody.mark_words_backed_up(),
@@ -387,8 +401,21 @@ impl Wallet {
         Some(())
     }
 
+    /// Whether a record bears on no transaction. One call may make such records for every quote and
+    /// every limit order, and must not have the view made anew for each.
+    fn is_only_of_quotes(&self, record: &Record) -> bool {
+        match *record {
+            Record::Changed { id, .. } | Record::Abandoned { id } | Record::Agreed { id, .. } => {
+                self.activities.get(id).is_ok_and(|item| item.txs.is_empty())
+            }
+            Record::Posted { .. } | Record::Withdrawn { .. } | Record::Stopped { .. } => true,
+            _ => false,
+        }
+    }
+
     pub(crate) fn view(&self) -> &View {
-        self.view
+        self.memo
+            .view
             .get_or_init(|| View::of(&self.graph, &self.verdicts, &self.activities, &self.keys))
     }
 

@@ -38,7 +38,7 @@ async fn open_quotes(State(market): State<Market>) -> Reply<OpenQuotes> {
 }
 
 fn items(ids: Vec<u64>, wallet: &Wallet) -> Result<Vec<Activity>, Error> {
-    ids.into_iter().map(|id| wallet.activity(id)).collect()
+    wallet.items(ids)
 }
 
 /// Posts a live quote, as an item of the history that is `negotiating`.

@@ -6,9 +6,9 @@ use axum::http::HeaderMap;
 use axum::response::sse::{self, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use kestrel_wallet::Error;
 use kestrel_wallet::api::{Cursor, Event};
 use kestrel_wallet::limits::IDLE_SEARCH;
+use kestrel_wallet::{Error, Wallet};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -23,6 +23,14 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
 }
 
 impl Purse {
+    async fn serve_stream<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Wallet) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let _turn = self.0.streaming.lock().await;
+        self.serve(|wallet, _| read(wallet)).await
+    }
+
     /// Call this before a reply gives out an event's number.
     pub(super) fn note_told(&self, number: u64) {
         self.0.told.send_modify(|told| *told = Some(number).max(*told));
@@ -51,7 +59,7 @@ async fn events(
         headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into());
     let after = header.or(resume.map_err(bad_request)?.0.after);
     let told = purse.0.told.subscribe();
-    let start = purse.serve(move |wallet, _| {
+    let start = purse.serve_stream(move |wallet| {
         let Some(after) = after.as_deref().map(str::trim) else { return Ok(wallet.cursor()) };
         let cursor: Cursor = match after.parse() {
             // Nobody has read this event, so the number is from a history that the disk has lost.
@@ -59,14 +67,14 @@ async fn events(
             Ok(number) => wallet.cursor_at(number)?,
             Err(_) => after.parse()?,
         };
-        wallet.events_after(cursor).map(|_| cursor)
+        wallet.check_cursor(cursor).map(|()| cursor)
     });
     // If a client falls too far behind, the stream ends, and its next try is told why.
     let batches = stream::unfold((start.await?, purse), async |(after, purse)| {
         let mut progress = purse.progress();
         let newer = progress.wait_for(|last| *last > Some(after.number));
         let _ = tokio::time::timeout(IDLE_SEARCH / 2, newer).await.is_ok();
-        let events = purse.serve(move |wallet, _| wallet.events_after(after)).await.ok()?;
+        let events = purse.serve_stream(move |wallet| wallet.events_after(after)).await.ok()?;
         let last = events.last().map_or(after, |event| event.cursor);
         purse.note_told(last.number);
         Some((stream::iter(events), (last, purse)))

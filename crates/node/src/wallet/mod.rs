@@ -74,6 +74,8 @@ struct Shared {
     scanned: watch::Sender<u32>,
     /// The highest event number that a client can have got from this history. None until the file is read.
     told: watch::Sender<Option<u64>>,
+    /// Lets one event stream at a time wait for the wallet, so that no other call waits for hundreds.
+    streaming: tokio::sync::Mutex<()>,
     /// When a client last asked about the wallet, in seconds of elapsed time.
     attended: AtomicU64,
     /// It changes only under the file's lock, together with the keys.
@@ -124,6 +126,7 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
         scanned: watch::Sender::new(0),
         unlocking: watch::Sender::default(),
         stretching: Default::default(),
+        streaming: Default::default(),
     }));
     setup.private_routes(
         routes::routes()

@@ -27,9 +27,7 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
             let (purse, verdicts) = (purse.clone(), submitter.take_verdicts());
             telling.spawn(async move {
                 let told = purse.with(|wallet, _| {
-                    verdicts
-                        .into_iter()
-                        .for_each(|(txid, verdict)| wallet.submitted(txid, verdict));
+                    wallet.take_verdicts(verdicts);
                     Ok(())
                 });
                 // A wallet that could not save is opened again, and then sends everything anew.

@@ -5,6 +5,8 @@
 //! line. A chain holds only one path of the line, so it is enough that no path trades too much. The
 //! wallet follows a path only through transactions that it has signed, and so can count them all.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_ledger::Tokens;
 
@@ -24,6 +26,16 @@ pub(crate) struct Link {
     pub left: Tokens,
 }
 
+/// The end of some orders' lines. None for a line that has ended.
+pub(crate) type Tips = BTreeMap<u64, Option<Link>>;
+
+/// What a transaction on a line does to it.
+struct Step {
+    /// The order that it is a part of, and how much of that it uses. None if that is not known.
+    part_of: Option<(u64, Option<Tokens>)>,
+    coin: OutPoint,
+}
+
 impl Wallet {
     /// The best of `coins` for a new line to begin at. An unconfirmed one may never exist, and orders
     /// that share a coin wait for each other.
@@ -41,32 +53,65 @@ impl Wallet {
         Some(Link { coin: saved.root, left: saved.mandate.terms.tokens })
     }
 
-    /// None if the line ends at this spender of `link`.
-    fn next_link(&self, order: u64, link: Link, (txid, known): (Txid, &Known)) -> Option<Link> {
+    /// None if every line ends at this transaction.
+    fn step_of(&self, (txid, known): (Txid, &Known)) -> Option<Step> {
         known.made.as_ref()?;
         let (item, role) = self.activities.purpose(txid, known)?;
-        let used = match role {
-            _ if self.limit_orders.order_of(item) != Some(order) => 0,
-            Role::Deal => known.moved.as_ref()?.net().unsigned_abs().try_into().ok()?,
-            Role::Split => known.created(0)?.0,
-            Role::Cancel => 0,
+        let used = || match role {
+            Role::Deal => known.moved.as_ref()?.net().unsigned_abs().try_into().ok().map(Tokens),
+            Role::Split => known.created(0),
+            Role::Cancel => Some(Tokens::ZERO),
         };
         let coin = known.outpoints(txid).filter(|output| self.is_base_coin(output)).last()?;
-        Some(Link { coin, left: link.left.checked_sub(Tokens(used))? })
+        Some(Step { part_of: self.limit_orders.order_of(item).map(|order| (order, used())), coin })
+    }
+
+    /// None if the line ends at this spender of `link`.
+    fn next_link(&self, order: u64, link: Link, spender: (Txid, &Known)) -> Option<Link> {
+        let Step { part_of, coin } = self.step_of(spender)?;
+        let own = part_of.filter(|(its, _)| *its == order);
+        let left = own.map_or(Some(link.left), |(_, used)| link.left.checked_sub(used?))?;
+        Some(Link { coin, left })
     }
 
     /// The end of the path that is mined or expected to be. None if that path has no coin to go on with.
     pub(super) fn tip_of(&self, order: u64) -> Option<Link> {
-        let mut link = self.root_of(order).filter(|root| !self.graph.txs[&root.coin.txid].dead)?;
-        loop {
-            let leads = |(txid, _): &(Txid, &Known)| self.view().is_leading(*txid);
-            let coin = link.coin;
-            let mined = self.graph.mined_spender(&coin);
-            match mined.or_else(|| self.graph.spenders(&coin).find(leads)) {
-                Some(spender) => link = self.next_link(order, link, spender)?,
-                None => return Some(link),
+        let of_live_orders = self.memo.tips.get_or_init(|| {
+            let quotes = self.postings.running().map(|(quote, _)| quote);
+            let quoting = quotes.filter_map(|quote| self.limit_orders.order_of(quote));
+            self.tips_of(quoting.chain(self.limit_orders.working.iter().copied()))
+        });
+        of_live_orders.get(&order).copied().unwrap_or_else(|| self.tips_of([order])[&order])
+    }
+
+    /// Orders may share a line, and lines may join. The oldest coin moves on first, so the orders on
+    /// one line meet and walk it once.
+    fn tips_of(&self, orders: impl IntoIterator<Item = u64>) -> Tips {
+        let mut tips = Tips::from_iter(orders.into_iter().map(|order| (order, None)));
+        let place = |coin: OutPoint| (self.graph.txs[&coin.txid].order, coin);
+        let mut walking = BTreeMap::<_, BTreeMap<u64, Tokens>>::new();
+        for &order in tips.keys() {
+            let root = self.root_of(order).filter(|root| !self.graph.txs[&root.coin.txid].dead);
+            if let Some(Link { coin, left }) = root {
+                walking.entry(place(coin)).or_default().insert(order, left);
             }
         }
+        while let Some(((_, coin), mut orders)) = walking.pop_first() {
+            let leads = |(txid, _): &(Txid, &Known)| self.view().is_leading(*txid);
+            let mined = self.graph.mined_spender(&coin);
+            let Some(spender) = mined.or_else(|| self.graph.spenders(&coin).find(leads)) else {
+                tips.extend(orders.into_iter().map(|(it, left)| (it, Some(Link { coin, left }))));
+                continue;
+            };
+            let Some(Step { part_of, coin }) = self.step_of(spender) else { continue };
+            if let Some((order, used)) = part_of
+                && let Some(left) = orders.remove(&order).and_then(|left| left.checked_sub(used?))
+            {
+                orders.insert(order, left);
+            }
+            walking.entry(place(coin)).or_default().append(&mut orders);
+        }
+        tips
     }
 
     /// The coin that the order's next swap or lot must spend.

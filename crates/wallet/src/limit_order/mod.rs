@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::line::Tips;
 pub use self::rest::RestCost;
 pub use self::status::Unplaced;
 use crate::api::Kind;

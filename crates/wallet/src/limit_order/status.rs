@@ -8,6 +8,7 @@ use crate::activity::{Activity, Role, is_on_offer};
 use crate::api::{LimitOrder, State, Units};
 use crate::limits::WORKING_SECONDS;
 use crate::pending::ancestry;
+use crate::quote::SharedStock;
 use crate::record::Record;
 use crate::{Terms, Wallet};
 
@@ -61,7 +62,7 @@ impl Wallet {
             matches!(self.old_outcome(part), Some((State::Confirmed | State::Final, _)))
                 && !part.txs.iter().any(is_on_line)
         });
-        let tokens = undone.filter_map(|(id, _)| self.activity(id).ok()?.tokens);
+        let tokens = undone.filter_map(|(id, _)| self.figures(id).ok()?.tokens);
         tokens.map(|tokens| tokens.0.unsigned_abs() as u64).sum()
     }
 
@@ -133,7 +134,7 @@ impl Wallet {
         let Mandate { terms, lots, ends, .. } = saved.mandate;
         let (mut traded, mut confirmed, mut resting, mut price) = (0, 0, 0, Some(0));
         let mut unplaced = i128::from(self.unplaced_tokens(order).unwrap_or_default().0);
-        for item in saved.parts.iter().filter_map(|&part| self.activity(part).ok()) {
+        for item in saved.parts.iter().filter_map(|&part| self.figures(part).ok()) {
             let tokens = item.tokens.map_or(0, |tokens| tokens.0.abs());
             let is_mined = matches!(item.state, State::Confirmed | State::Final);
             // Of two swaps that exclude each other, only the likelier counts.
@@ -174,12 +175,13 @@ impl Wallet {
     }
 
     /// Why some of an order is not in the book.
-    pub(crate) fn pause_of_order(&self, order: u64) -> Option<String> {
+    pub(crate) fn pause_of_order(&self, order: u64, stock: &SharedStock) -> Option<String> {
         let saved = self.limit_orders.get(order).ok()?;
         let locked = || self.check_unlocked().err().map(|error| error.to_string());
         let own = self.unplaced_tokens(order).and_then(|_| locked().or(saved.obstacle.clone()));
         let mut open = saved.parts.iter().filter(|part| self.activities.unsettled.contains(part));
-        let pause = |&part| self.why_unlisted(part).or_else(|| Some(self.pause_of(part)?.into()));
+        let pause =
+            |&part| self.why_unlisted(part).or_else(|| Some(self.pause_of(part, stock)?.into()));
         own.or_else(|| open.find_map(pause))
     }
 

@@ -33,7 +33,7 @@ impl Prepared {
 impl Wallet {
     pub(super) fn footing(&self, tx: &Transaction) -> Footing {
         Footing {
-            evicted: self.graph.evicted_by(spends(tx)).into_iter().collect(),
+            evicted: self.graph.evicted_by(spends(tx)),
             doubts: self.view().doubts(spends(tx).map(|from| from.txid)),
         }
     }

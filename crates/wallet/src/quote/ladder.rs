@@ -171,8 +171,8 @@ impl Wallet {
                 None => self.remember_without_item(key, &ladder.identity()),
             }
         }
-        let items = self.rungs(time).into_iter().map(|(_, posted)| self.activity(posted.item));
-        Ok(Rungs { items: items.collect::<Result<_, _>>()? })
+        let items = self.rungs(time).into_iter().map(|(_, posted)| posted.item);
+        Ok(Rungs { items: self.items(items)? })
     }
 
     /// Gives one of the quotes that it has changed.

@@ -1,8 +1,10 @@
 //! Why a quote or an offer is not on the book, in words for its owner.
 
-use std::collections::BTreeSet;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
+use kestrel_ledger::Tokens;
 
 use super::NO_STAKE;
 use crate::Wallet;
@@ -18,9 +20,17 @@ const SHARED_STOCK: &str = "your quotes that takers would choose first need all 
 const CHEAP_PARENT: &str =
     "what it trades comes from a transaction with a low fee, which has to be mined first";
 
+/// The stock and each quote's share of it, worked out once for all the items of a reply.
+#[derive(Default)]
+pub(crate) struct SharedStock {
+    has_stake: OnceCell<bool>,
+    funds: OnceCell<Funds>,
+    allotted: OnceCell<BTreeMap<u64, Tokens>>,
+}
+
 impl Wallet {
     /// Why takers can't trade with an open quote or find an offer, or a refused fill is not cancelled.
-    pub(crate) fn pause_of(&self, id: u64) -> Option<&'static str> {
+    pub(crate) fn pause_of(&self, id: u64, shared: &SharedStock) -> Option<&'static str> {
         let Some(posted) = self.open_quote(id) else {
             return self.pause_of_fill(id).or_else(|| self.pause_of_offer(id));
         };
@@ -37,16 +47,16 @@ impl Wallet {
             Some("a failed swap has brought back an older quote, and only 64 can be listed")
         } else if self.postings.obstacle.is_some() {
             self.postings.obstacle
-        } else if self.stake(None).is_none() {
+        } else if !shared.has_stake.get_or_init(|| self.stake(None).is_some()) {
             Some(NO_STAKE)
         } else {
             let least = least.min(self.tally(posted, quota).left());
             let is_short = |stock: &Funds| self.tradable(posted, stock) < least;
-            let stock = self.likely_stock();
-            self.shortage(&posted.settings, &stock, is_short).or_else(|| {
+            let stock = shared.funds.get_or_init(|| self.likely_stock());
+            self.shortage(&posted.settings, stock, is_short).or_else(|| {
                 let open = self.negotiating().take(MAX_QUOTES).map(|(quote, _)| quote);
-                let allotted = *self.allot(open, &stock).get(&self.postings.of_item(id)?)?;
-                (allotted < least).then_some(SHARED_STOCK)
+                let allotted = shared.allotted.get_or_init(|| self.allot(open, stock));
+                (*allotted.get(&self.postings.of_item(id)?)? < least).then_some(SHARED_STOCK)
             })
         }
     }

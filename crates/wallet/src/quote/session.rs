@@ -49,6 +49,7 @@ impl Wallet {
     ///
     /// A step forward is not undone, since it may be a sleep that the elapsed time has missed.
     pub fn time_quotes(&mut self, elapsed: Duration, unix: Duration) {
+        let mut has_stepped = false;
         for quote in self.running_quotes() {
             let Some(&Posted { mut settings, .. }) = self.postings.get(quote) else { continue };
             let end = elapsed + Duration::from_secs(settings.quoted.expires).saturating_sub(unix);
@@ -58,8 +59,11 @@ impl Wallet {
             if step > 0 && end > elapsed {
                 settings.quoted.expires = settings.quoted.expires.saturating_sub(step);
                 self.record(Record::Posted { quote, settings });
-                self.restate();
+                has_stepped = true;
             }
+        }
+        if has_stepped {
+            self.restate();
         }
     }
 }

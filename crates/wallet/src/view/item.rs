@@ -78,7 +78,7 @@ impl<'a> ItemView<'a> {
         let all = self.item.versions(self.graph, role);
         let open = all.filter_map(|(txid, known)| Some((txid, known, self.view.get(txid)?)));
         let best = open.max_by_key(|(txid, _, open)| {
-            (self.view.is_leading(*txid), open.inherited.is_empty(), &open.rank)
+            (self.view.is_leading(*txid), !open.inherits_doubt, &open.rank)
         });
         best.map(|(txid, known, _)| (txid, known))
     }
@@ -90,7 +90,7 @@ impl<'a> ItemView<'a> {
         let Self { graph, view, .. } = *self;
         let mut threats = self.item.threats(graph);
         threats.retain(|threat| {
-            let (order, doubts) = (&graph.txs[&threat.txid], view.doubts([threat.txid]));
+            let order = &graph.txs[&threat.txid];
             let spent = threat.lot.map_or_else(|| order.spends().collect(), |lot| vec![lot]);
             !spent.iter().flat_map(|from| graph.spenders(from)).any(|(txid, rival)| {
                 let Some(open) = view.get(txid) else { return false };
@@ -102,7 +102,7 @@ impl<'a> ItemView<'a> {
                     matches!(self.items.purpose(txid, rival), Some((_, Role::Cancel)));
                 (is_cancellation || rival.activity != order.activity && !open.has_ended)
                     && open.doubt != Some(Doubt::Replaced)
-                    && open.inherited.is_subset(&doubts)
+                    && view.inherits_only_doubts_of(txid, threat.txid)
             })
         });
         threats

@@ -18,6 +18,7 @@ use self::settle::Rank;
 use crate::Table;
 use crate::activity::Activities;
 use crate::graph::Graph;
+use crate::steps::step;
 
 /// How an open transaction has fared against those that conflict with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,8 +63,14 @@ pub(crate) enum Doubt {
 pub(crate) struct Prospect {
     pub standing: Standing,
     pub doubt: Option<Doubt>,
-    /// Its open ancestors that have a doubt. Nothing that has to be mined may rest on one.
-    pub inherited: BTreeSet<Txid>,
+    /// Whether an open ancestor has a doubt. Nothing that has to be mined may rest on one.
+    pub inherits_doubt: bool,
+    /// Whether it or an ancestor is [missing](Doubt::Missing).
+    pub rests_on_missing: bool,
+    /// Whether providers refuse it or an ancestor.
+    pub rests_on_refusal: bool,
+    /// The longest line of its ancestors that the wallet sends, and that providers have not accepted.
+    pub backlog: usize,
     /// Its item was reported as ended. The owner may have ordered anew, so it is never sent again.
     pub has_ended: bool,
     /// Whether the owner has replaced it or an ancestor, or has asked to cancel one of those.
@@ -74,8 +81,11 @@ pub(crate) struct Prospect {
     pub is_withdrawn: bool,
     /// Whether new orders must leave its inputs alone.
     pub holds_inputs: bool,
-    /// How many unconfirmed transactions are joined to it by spending, itself included.
+    /// How many unconfirmed transactions are joined to it by spending, itself included. Past what any
+    /// full node takes, it leaves out the other parties' ancestors.
     pub cluster: usize,
+    /// The places of its open parents.
+    parents: Vec<usize>,
     rank: Rank,
 }
 
@@ -114,16 +124,30 @@ impl View {
 
     /// Whether neither a transaction nor any ancestor has a doubt.
     pub fn is_sound(&self, txid: Txid) -> bool {
-        self.get(txid).is_none_or(|open| open.doubt.is_none() && open.inherited.is_empty())
+        self.get(txid).is_none_or(|open| open.doubt.is_none() && !open.inherits_doubt)
     }
 
     /// Those of `txids` and their ancestors that have a doubt.
     pub fn doubts(&self, txids: impl IntoIterator<Item = Txid>) -> BTreeSet<Txid> {
-        let open = txids.into_iter().filter_map(|txid| Some((txid, self.get(txid)?)));
-        open.flat_map(|(txid, open)| {
-            open.inherited.iter().copied().chain(open.doubt.and(Some(txid)))
-        })
-        .collect()
+        let places = txids.into_iter().filter_map(|txid| self.0.get_index_of(&txid));
+        let (mut next, mut seen, mut found) =
+            (Vec::from_iter(places), BTreeSet::new(), BTreeSet::new());
+        while let Some(at) = next.pop() {
+            step();
+            let (txid, open) = self.0.get_index(at).expect("a place in the view");
+            found.extend(open.doubt.and(Some(*txid)));
+            if open.inherits_doubt && seen.insert(at) {
+                next.extend(&open.parents);
+            }
+        }
+        found
+    }
+
+    /// Whether every doubtful ancestor of `txid` is also one of `other`, or is `other` itself.
+    pub fn inherits_only_doubts_of(&self, txid: Txid, other: Txid) -> bool {
+        let Some(open) = self.get(txid).filter(|open| open.inherits_doubt) else { return true };
+        let txid_at = |&at: &usize| *self.0.get_index(at).expect("a place in the view").0;
+        self.doubts(open.parents.iter().map(txid_at)).is_subset(&self.doubts([other]))
     }
 
     /// These hold by construction, whatever a peer or a file has put among the facts.

@@ -10,6 +10,7 @@ use crate::Table;
 use crate::activity::{Activities, Activity, Role};
 use crate::graph::{Graph, Known, spends};
 use crate::keys::Keychain;
+use crate::limits::MAX_RELAYED_CLUSTER;
 use crate::pending::{cluster, progeny};
 use crate::verdicts::Verdicts;
 
@@ -89,7 +90,9 @@ impl View {
         places.clone().for_each(|at| pass.find_footing(at));
         places.rev().for_each(|at| pass.drop_unneeded(at));
         pass.measure_clusters();
-        let view = Self(pass.nodes.into_iter().map(|(txid, node)| (txid, node.found)).collect());
+        let prospect = |Node { parents, found, .. }| Prospect { parents, ..found };
+        let view =
+            Self(pass.nodes.into_iter().map(|(txid, node)| (txid, prospect(node))).collect());
         view.assert_invariants(graph, items);
         view
     }
@@ -256,22 +259,36 @@ impl<'a> Pass<'a> {
             false if is_unsigned => Spread::Unsigned,
             false => Spread::Relayed,
         };
-        let (mut rank, mut inherited) =
-            (Rank { is_viable: !is_lost, spread, words: Vec::new() }, BTreeSet::new());
-        for Node { txid, found, .. } in self.at(&node.parents) {
-            inherited.extend(found.inherited.iter().chain(found.doubt.and(Some(txid))));
+        let (mut rank, mut words) =
+            (Rank { is_viable: !is_lost, spread, words: Vec::new() }, BTreeSet::<u64>::new());
+        let (mut inherits_doubt, mut backlog) = (false, 0);
+        let (mut rests_on_missing, mut rests_on_refusal) =
+            (doubt == Some(Doubt::Missing), self.is_refused(node));
+        for parent @ Node { found, .. } in self.at(&node.parents) {
+            inherits_doubt |= found.inherits_doubt || found.doubt.is_some();
+            rests_on_missing |= found.rests_on_missing;
+            rests_on_refusal |= found.rests_on_refusal;
+            backlog =
+                backlog.max(if self.awaits_acceptance(parent) { found.backlog + 1 } else { 0 });
             rank.is_viable &= found.rank.is_viable;
             rank.spread = rank.spread.min(found.rank.spread);
+            let own_word = usize::from(!parent.is_overruled);
+            words.extend(&found.rank.words[..found.rank.words.len() - own_word]);
         }
-        let overruled = inherited
-            .iter()
-            .map(|txid: &Txid| &self.nodes[txid])
-            .filter(|above| above.is_overruled);
-        rank.words.extend(overruled.map(|above| above.known.stamp));
-        rank.words.sort_unstable();
-        rank.words.push(node.known.stamp);
+        rank.words.extend(words.into_iter().chain([node.known.stamp]));
+        let is_accepted = self.verdicts.is_accepted(node.txid);
         let found = &mut self.nodes[at].found;
-        (found.doubt, found.inherited, found.rank) = (doubt, inherited, rank);
+        (found.doubt, found.inherits_doubt, found.rank) = (doubt, inherits_doubt, rank);
+        (found.rests_on_missing, found.rests_on_refusal) = (rests_on_missing, rests_on_refusal);
+        // An acceptance may date from before a fork, and only sending the transaction again renews it.
+        found.backlog = if is_accepted { 0 } else { backlog };
+    }
+
+    fn awaits_acceptance(&self, node: &Node) -> bool {
+        node.known.made.is_some()
+            && node.known.is_complete()
+            && !node.found.is_withdrawn
+            && !self.verdicts.is_accepted(node.txid)
     }
 
     /// From the highest rank down, each transaction takes the outputs that it and its ancestors spend,
@@ -283,6 +300,9 @@ impl<'a> Pass<'a> {
         let mut taken = BTreeMap::<OutPoint, (Txid, Txid)>::new();
         let mut has_won = vec![false; places.len()];
         'candidates: for at in places.into_iter().rev() {
+            if self.nodes[at].found.standing != Standing::Unlikely {
+                continue;
+            }
             let (mut family, mut wanted, mut next) = (BTreeSet::new(), BTreeMap::new(), vec![at]);
             while let Some(member) = next.pop() {
                 if has_won[member] || !family.insert(member) {
@@ -293,7 +313,7 @@ impl<'a> Pass<'a> {
                 for (from, spender) in known.needs(txid) {
                     if let Some(&(_, by)) = taken.get(&from).filter(|(other, _)| *other != spender)
                     {
-                        self.nodes[at].found.standing = Standing::Outranked { by };
+                        self.outrank(member, by);
                         continue 'candidates;
                     }
                     if wanted.entry(from).or_insert((spender, txid)).0 != spender {
@@ -308,13 +328,25 @@ impl<'a> Pass<'a> {
         }
     }
 
+    /// A loser's descendants lose with it, and need no walk of their own to find that out.
+    fn outrank(&mut self, loser: usize, by: Txid) {
+        let mut next = vec![loser];
+        while let Some(at) = next.pop() {
+            let node = &mut self.nodes[at];
+            if node.found.standing == Standing::Unlikely {
+                node.found.standing = Standing::Outranked { by };
+                next.extend(&node.children);
+            }
+        }
+    }
+
     /// Whether this is a cancellation that may never be possible, or never be needed.
     fn is_standby(&self, node: &Node) -> bool {
         node.item_as(Role::Cancel).is_some_and(|item| {
             let is_void = |threat: &super::Threat| {
                 self.nodes.get(&threat.txid).is_some_and(|swap| self.is_refused_swap(swap))
             };
-            !node.found.inherited.is_empty()
+            node.found.inherits_doubt
                 || self.is_refused(node) && item.threats(self.graph).iter().all(is_void)
         })
     }
@@ -359,10 +391,7 @@ impl<'a> Pass<'a> {
         // whatever else is ordered, unless that could hold coin for good.
         let guards_offer = |item: &Activity| {
             item.threats(self.graph).iter().any(|threat| threat.lot.is_some())
-                && found
-                    .inherited
-                    .iter()
-                    .all(|txid| self.nodes[txid].found.doubt != Some(Doubt::Missing))
+                && !self.at(&node.parents).any(|parent| parent.found.rests_on_missing)
         };
         let holds_inputs = !self.is_refused_swap(node)
             && !node.is_abandoned_swap()
@@ -396,8 +425,9 @@ impl<'a> Pass<'a> {
                 continue;
             }
             let members = cluster(graph, [*txid]);
-            let swaps =
-                members.iter().copied().filter(|member| !graph.txs[member].foreign.is_empty());
+            let is_relayed = members.len() <= MAX_RELAYED_CLUSTER;
+            let has_foreign = |member: &Txid| is_relayed && !graph.txs[member].foreign.is_empty();
+            let swaps = members.iter().copied().filter(has_foreign);
             let (shared, apart): (Vec<_>, Vec<_>) = swaps.partition(hangs_on_cluster);
             let below =
                 Vec::from_iter(apart.into_iter().map(|swap| (swap, progeny(graph, [swap]))));

@@ -58,4 +58,5 @@ mod unmined;
 mod upgrading;
 mod versions;
 mod watching;
+mod work;
 mod world;

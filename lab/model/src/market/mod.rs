@@ -407,9 +407,7 @@ impl Marketplace {
             if !std::mem::replace(was_synced, ledger.is_synced()) && ledger.is_synced() {
                 wallet.resend();
             }
-            for (txid, verdict) in verdicts {
-                wallet.submitted(txid, verdict);
-            }
+            wallet.take_verdicts(verdicts);
             client.act(Desk { wallet, ledger, gossip, trading, inquiries, now }, context);
             trading.turn(wallet, ledger, gossip, situation);
             has_written = wallet.last_event() > before;
