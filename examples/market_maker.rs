@@ -6,9 +6,10 @@
 //!
 //! It keeps one live quote on each side of a price, and leans against its own position: after it has
 //! bought it lowers both, and after it has sold it raises them. It changes each quote with one call,
-//! and the node keeps its stock in enough outputs. Its quotes expire if it dies.
+//! and the node keeps its stock in enough outputs. Its quotes expire if it dies. It labels them, and
+//! leaves its owner's other quotes alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -21,6 +22,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 const QUOTE_SECONDS: u32 = 120;
+const LABEL: &str = "market_maker";
 
 #[derive(Parser)]
 struct Bot {
@@ -28,9 +30,19 @@ struct Bot {
     folder: PathBuf,
     /// Tokens in each quote
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(
+        required = false,
+        required_unless_present = "stop",
+        default_value_if("stop", "true", "1")
+    )]
     tokens: u64,
     /// What that many tokens are worth, in base units
-    #[arg(long)]
+    #[arg(
+        long,
+        required = false,
+        required_unless_present = "stop",
+        default_value_if("stop", "true", "1")
+    )]
     price: u64,
     /// How far each quote is from that, in hundredths of a percent
     #[arg(long, default_value_t = 100)]
@@ -61,9 +73,10 @@ fn main() -> Result<()> {
     }
 }
 
-/// What quotes have traded since the bot started. The balance would not tell, as deposits move it too.
+/// What its quotes have traded since the bot started. The balance would not tell, as deposits move it too.
 #[derive(Default)]
 struct Position {
+    quotes: BTreeSet<u64>,
     /// The tokens of each swap, by its item.
     swaps: BTreeMap<u64, i128>,
     /// Their sum at the first turn.
@@ -74,7 +87,9 @@ impl Position {
     fn update(&mut self, bot: &Bot) -> Result<i128> {
         let History { items, .. } =
             bot.call("/v1/wallet/history?by_trade=true&limit=1000", None)?;
-        for item in items.iter().filter(|item| item.quote.is_some()) {
+        for item in
+            items.iter().filter(|item| item.quote.is_some_and(|it| self.quotes.contains(&it)))
+        {
             let has_traded =
                 !matches!(item.state, State::Negotiating | State::Cancelled | State::Conflicted);
             let tokens = item.tokens.filter(|_| has_traded).map_or(0, |tokens| tokens.0);
@@ -88,8 +103,11 @@ impl Position {
 
 impl Bot {
     fn turn(&self, position: &mut Position) -> Result<()> {
+        let mut open: History = self.call("/v1/wallet/history?open=true&limit=1000", None)?;
+        open.items.retain(|item| item.label.as_deref() == Some(LABEL));
+        let new = open.items.iter().map(|item| item.quote.unwrap_or(item.id));
+        position.quotes.extend(new);
         let lots = position.update(self)? as f64 / self.tokens as f64;
-        let open: History = self.call("/v1/wallet/history?open=true&limit=1000", None)?;
         let [bid, ask] = [(Side::Buy, Kind::Buy, -1.0), (Side::Sell, Kind::Sell, 1.0)].map(
             |(side, kind, away)| {
                 let price =
@@ -140,7 +158,10 @@ impl Bot {
                 // Should the reply be lost, the preview's key gives the same quote and no second one.
                 let post =
                     || self.call("/v1/market/quotes", Some((key.map(String::from), json!(quote))));
-                post().or_else(|_| post())?
+                let item: Activity = post().or_else(|_| post())?;
+                let label = json!({ "item": item.id, "label": LABEL });
+                self.call::<Value>("/v1/wallet/labels", Some((None, label)))?;
+                item
             }
         };
         let Outputs { outputs, .. } = self.call("/v1/wallet/outputs", None)?;

@@ -13,7 +13,7 @@ Copying one data folder over another overwrites the segments that share a number
 
 A chain is no candidate if a chain in higher segments replaced it or starts with all its records. Of the rest, the one whose marker is a copy opens, provided that the folder also has an original marker.
 Otherwise the node refuses, and names the files of both. That covers a folder moved in with `mv`, two copies over each other, and file systems with no times of birth.
-It does not cover [a put-back that is undone before a start](bugs/undone-put-back-opens-wrong-wallet.md).
+It also refuses [a put-back that is undone before a start](bugs/undone-put-back-opens-wrong-wallet.md), if the original marker has been written over.
 
 The first draft marked the new segment before it set the loser aside. A power cut between the two would have left two original markers. The orphans now go first.
 

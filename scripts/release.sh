@@ -150,6 +150,8 @@ if [ -n "$network" ]; then
   cp "$network" "$work/common/network.toml"
   # With this version, a new snapshot is an upgrade even if the program is the same.
   package_version=$("$binary" release version --network "$network")
+  # No package that holds a revoked snapshot may pass for its correction.
+  [[ $package_version != *+correction* ]] || number=$package_version
 fi
 if [ -n "$snapshot" ]; then
   "$binary" snapshot verify --network "$network" "$snapshot" >&2

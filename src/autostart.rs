@@ -2,7 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context as _;
+use anyhow::{Context as _, bail};
+use kestrel_node::api::StatusReply;
+use kestrel_node::folder::is_in_use;
 use kestrel_os::login;
 use serde_json::json;
 
@@ -23,22 +25,33 @@ enum Switch {
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let home = directories::BaseDirs::new().context("this user has no home folder")?;
     let config = home.config_dir();
-    match args.switch {
-        Some(Switch::On) => {
+    let given = std::path::absolute(context.folder()?)?;
+    let folder = PathBuf::from_iter(given.components());
+    let spellings = [unicode(&given)?, unicode(&folder)?].map(login::written);
+    let is_own = |command: &String| spellings.iter().any(|folder| command.contains(folder));
+    let command = || login::command(config).context("cannot read what starts at login");
+    match (args.switch, command()?.filter(|command| !is_own(command))) {
+        (Some(Switch::On), Some(other)) => bail!(
+            "another data folder starts at login, by the command {other}; run `kestrel autostart off` with that --data-dir first"
+        ),
+        (Some(Switch::On), None) => {
             let program = std::env::current_exe().context("cannot find this program's file")?;
-            let folder = std::path::absolute(context.folder()?)?;
-            let named_file = keep_environment(context)?;
+            let named_file = keep_settings(context)?;
             let mut arguments = vec!["start", "--data-dir", unicode(&folder)?];
             if let Some(file) = &named_file {
                 arguments.extend(["--config", unicode(file)?]);
             }
             login::enable(config, unicode(&program)?, &arguments)
         }
-        Some(Switch::Off) => login::disable(config),
-        None => Ok(()),
+        (Some(Switch::Off), None) => login::disable(config),
+        (_, Some(other)) => {
+            eprintln!("Another data folder starts at login, by the command {other}");
+            Ok(())
+        }
+        (None, None) => Ok(()),
     }
     .context("cannot change what starts at login")?;
-    let is_enabled = login::is_enabled(config).context("cannot read what starts at login")?;
+    let is_enabled = command()?.as_ref().is_some_and(is_own);
     context.show(&json!({ "autostart": is_enabled }), |_| {
         match is_enabled {
             true => "The node starts when you log in. `kestrel autostart off` changes that.",
@@ -50,18 +63,27 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     })
 }
 
-/// A login has none of the shell's variables, so their settings go into the settings file. Gives that
-/// file if a variable names it.
-fn keep_environment(context: &Context) -> anyhow::Result<Option<PathBuf>> {
+/// A login has neither the shell's variables nor the flags of the node that is running, so the variables'
+/// settings and that node's proxy go into the settings file. Gives that file if a variable names it.
+fn keep_settings(context: &Context) -> anyhow::Result<Option<PathBuf>> {
     // The data folder keeps its own network file and snapshot.
-    let given = Settings { network: None, snapshot: None, ..Settings::from_environment()? };
+    let mut given = Settings { network: None, snapshot: None, ..Settings::from_environment()? };
+    if is_in_use(&context.folder()?) {
+        let StatusReply { proxy, metered, .. } = context.client()?.get("/v1/status", &[])?;
+        let at_login = given.clone().complete(context)?;
+        given.proxy = given.proxy.or(proxy.filter(|_| at_login.proxy.is_none()));
+        given.metered = given.metered.or((metered && at_login.metered.is_none()).then_some(true));
+    }
     let file = std::path::absolute(given.file(context)?)?;
     let named_file = given.config.as_ref().map(|_| file.clone());
     if toml::to_string(&given)? != toml::to_string(&Settings::default())? {
         given.clone().complete(context)?;
         kestrel_store::Folder::open(context.folder()?)?;
         given.save_in(&file)?;
-        eprintln!("The settings of your KESTREL_ variables are now saved in {}.", file.display());
+        eprintln!(
+            "What your KESTREL_ variables set, and any proxy of the running node, is now saved in {}.",
+            file.display()
+        );
     }
     Ok(named_file)
 }

@@ -288,7 +288,8 @@ fn gather_drops_the_signature_of_a_provider_that_has_signed_a_rival_since() {
     node(&root.join("a"), 420, Limits::default(), None).write(&file).unwrap();
     let built = snapshot(root, "build --data-dir a --pin-in network.toml").unwrap();
     let ledger_hash = serde_json::from_value(built["ledger_hash"].clone()).unwrap();
-    snapshot(root, &format!("revoke --network network.toml --pin {}", Pin([2; 32]))).unwrap();
+    snapshot(root, &format!("revoke --network network.toml --pin {} --unlisted", Pin([2; 32])))
+        .unwrap();
     let network = Network::read(&file).unwrap();
     let pinned = network.release.unwrap();
     let sign = |name, block, pin| {
@@ -314,7 +315,8 @@ fn revoke_refuses_a_mistyped_pin_and_says_which_release_stays_pinned() {
     let mut network = node(&path("a"), 0, Limits::default(), None);
     let pinned = forge(&mut network, &path("forged"), true);
     network.write(&path("network.toml")).unwrap();
-    let revoke = |pin: Pin| snapshot(root, &format!("revoke --network network.toml --pin {pin}"));
+    let revoke =
+        |pin: Pin| snapshot(root, &format!("revoke --network network.toml --pin {pin} --unlisted"));
 
     let mut mistyped = pinned;
     mistyped.0[7] ^= 1;
@@ -322,6 +324,42 @@ fn revoke_refuses_a_mistyped_pin_and_says_which_release_stays_pinned() {
     assert_eq!(Network::read(&path("network.toml")).unwrap(), network);
     assert_eq!(revoke(Pin([1; 32])).unwrap()["still_pinned"], pinned.to_string());
     assert_eq!(revoke(pinned).unwrap()["still_pinned"], Value::Null);
+}
+
+#[test]
+fn revoke_takes_an_earlier_pin_only_as_it_was_pinned() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, file) = (root.path(), root.path().join("network.toml"));
+    node(&root.join("a"), 520, Limits::default(), None).write(&file).unwrap();
+    let build = |height| {
+        let line = format!("build --data-dir a --pin-in network.toml --height {height}");
+        snapshot(root, &line).unwrap()["pin"].as_str().unwrap().parse::<Pin>().unwrap()
+    };
+    let [earlier, _] = [300, 400].map(build);
+    let revoke = |pin: Pin| snapshot(root, &format!("revoke --network network.toml --pin {pin}"));
+    let mut mistyped = earlier;
+    mistyped.0[31] ^= 1;
+    for pin in [mistyped, Pin([1; 32])] {
+        assert!(revoke(pin).unwrap_err().contains("nothing was revoked"));
+    }
+    revoke(earlier).unwrap();
+    assert_eq!(Network::read(&file).unwrap().revoked, [kestrel_network::Revoked(earlier.0)]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_build_that_cannot_write_its_pin_leaves_the_earlier_snapshot() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, file) = (root.path(), root.path().join("network.toml"));
+    node(&root.join("a"), 520, Limits::default(), None).write(&file).unwrap();
+    snapshot(root, "build --data-dir a --pin-in network.toml --height 300").unwrap();
+    // Anyone can read the file by this name, and nobody can make a file beside it.
+    let open = std::fs::File::open(&file).unwrap();
+    let name =
+        format!("/proc/{}/fd/{}", std::process::id(), std::os::fd::AsRawFd::as_raw_fd(&open));
+    let line = format!("build --data-dir a --pin-in {name} --height 400");
+    assert!(snapshot(root, &line).unwrap_err().contains("cannot write"));
+    snapshot(root, "verify release.snapshot --network network.toml").unwrap();
 }
 
 #[test]

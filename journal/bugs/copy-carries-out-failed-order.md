@@ -1,13 +1,11 @@
 # copy-carries-out-failed-order: A restored copy carries out a failed purchase after its replacement
 
-- **State:** open
-- **Test:** `tests/open-bugs/copy-carries-out-failed-order.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/preview_keys.rs::so_does_one_that_is_placed_anew_with_a_bare_key_or_none`
 - **Found by:** a model that followed up leads
 
-No fix has been tried.
+A purchase was outbid, and its owner bought anew with no key. A restored copy that was given the old key bought again.
 
-- **Promise:** K8, M4. failed-orders-key-outlives-it states the limit.
-- **Steps:** Buy 100 KST with a preview's key. A rival outbids the swap, and deposits come. Once that is final, buy anew with no key. Eight blocks later, restore the words and repeat the old key.
-- **Got:** The copy buys again, so the wallet has 200 KST.
-- **How often:** 3 of 3. If the replacement uses a preview's key, the old one gets `key_expired`.
-- **Cause:** `crates/wallet/src/key_coin.rs:210` takes a key for as long as its coin is free, and an order with no key need not spend that coin.
+**Cause.** Only a preview's key and a limit order took the failed order's coin.
+
+**Fix.** Every order that pays takes it. A failed order that nobody replaces can [still be carried out once](failed-orders-key-outlives-it.md).

@@ -8,4 +8,4 @@ An order fails by an input other than its key's coin, as when another buyer take
 
 **Cause.** The failure leaves nothing on the chain that has to do with the key.
 
-**Why it is a limit.** Only a spend of the coin can end the key, and that costs a fee. The next preview in a copy that saw the failure names that coin, so ordering anew with its key is safe. An order with a bare key or none may choose another coin.
+**Why it is a limit.** Only a spend of the coin can end the key, and that costs a fee. The next order in a copy that saw the failure spends that coin, so ordering anew is safe.

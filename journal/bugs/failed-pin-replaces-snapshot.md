@@ -1,13 +1,9 @@
-# failed-pin-replaces-snapshot: failed-pin-replaces-snapshot
+# failed-pin-replaces-snapshot: a `snapshot build` that could not write its pin replaced the signed snapshot
 
-- **State:** open
-- **Test:** `tests/open-bugs/failed-pin-replaces-snapshot.py`
+- **State:** fixed
+- **Test:** `tests/snapshot.rs::a_build_that_cannot_write_its_pin_leaves_the_earlier_snapshot`
 - **Found by:** a model that tried to break a fix
 
-No fix has been tried.
+**Cause.** The snapshot was renamed into place before the network file was written.
 
-- **Promise:** the fix of refused-build-replaces-snapshot.
-- **Steps:** `snapshot build --out SIGNED --pin-in FILE`, with FILE on a full disk.
-- **Got:** exit 1, but the signed snapshot is replaced and no longer matches the pin (2 of 2; control passes).
-- **Cause:** src/snapshot/build.rs: `draft.publish` precedes `network.write`.
-
+**Fix.** The writes go first. If a rename then fails, the earlier network file is written back.

@@ -1,13 +1,9 @@
 # mistyped-earlier-pin-reads-revoked: `snapshot revoke` reports success for a mistyped earlier pin
 
-- **State:** open
-- **Test:** `tests/open-bugs/mistyped-earlier-pin-reads-revoked.py`
+- **State:** fixed
+- **Test:** `tests/snapshot.rs::revoke_takes_an_earlier_pin_only_as_it_was_pinned`
 - **Found by:** a model that tested the operators' tools
 
-No fix has been tried.
+**Cause.** `revoke` compared a pin only with the present one. The network file lists no earlier ones, and a pin has no checksum.
 
-- **Promise:** O35. The journal knows it as mistyped-revocation-succeeds, which had only been read.
-- **Steps:** Release blocks 600 and 700. Revoke the first with its pin's last digit wrong.
-- **Got:** "Revoked ..." and exit 0. The release is not revoked.
-- **How often:** 2 of 2. The right pin works.
-- **Cause:** src/snapshot/mod.rs, `revoke`, compares only with the present pin. The file lists no earlier ones, and pins have no checksum.
+**Fix.** `snapshot build` lists each pin in `FILE.pins`, and `revoke` refuses any other. `--unlisted` takes a pin from before that list, unless it is nearly a listed one. A list in the network file would have needed a new version of it, which every node reads.

@@ -1,13 +1,11 @@
-# start-config-is-lost-at-login: start-config-is-lost-at-login
+# start-config-is-lost-at-login: the node that starts at login lacked the proxy of `start --config`
 
-- **State:** open
-- **Test:** `tests/open-bugs/start-config-is-lost-at-login.py`
+- **State:** fixed
+- **Test:** `tests/operator/installed.rs::the_node_that_starts_at_login_keeps_the_proxy_of_the_one_that_runs`
 - **Found by:** a model that tried to break a fix
 
-No fix has been tried.
+`kestrel start --config tor.toml` and `autostart on` gave a node that synced directly after the next login.
 
-- **Promise:** U7, U5.
-- **Steps:** `kestrel start --config tor.toml` (with a proxy), `autostart on`, stop, run the login entry.
-- **Got:** the node syncs directly, with no warning (2 of 2; control passes).
-- **Cause:** src/autostart.rs reads only the environment, and nothing records the new flag.
+**Cause.** `autostart` read only the environment.
 
+**Fix.** The status gives the node's proxy, and `autostart on` saves that and the node's metering in the settings file. That also covers `kestrel node --proxy`.

@@ -1,13 +1,9 @@
 # two-recoveries-name-one-entry: Two `reattach` orders that go to the signer together recover one entry, and both read final
 
-- **State:** open
-- **Test:** `tests/open-bugs/two-recoveries-name-one-entry.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/watching.rs::recoveries_that_wait_for_the_signer_never_name_one_entry_twice`
 - **Found by:** a model that tested the operators' tools
 
-No fix has been tried.
+**Cause.** A recovery passed over only the entries of sent recoveries, and a signed one was not checked against them.
 
-- **Promise:** X6 (the node checks the transaction again), X4, W22.
-- **Steps:** Detach deposits of 700 and 500 KST, and mine 101 blocks. In a watch-only wallet order `reattach` twice, sign both, and submit both.
-- **Got:** Both are sent, pay their fee, and read `reattach ... final`. Only 700 KST are recovered; 500 stay detached.
-- **How often:** 2 of 2. If the first is submitted before the second is ordered, all 1,200 come back.
-- **Cause:** `plan_reattach` in crates/wallet/src skips only entries with a pending recovery, not those of waiting orders. outside/stale.rs, `check_again`, does not look for a pending recovery of the same entry.
+**Fix.** An entry whose recovery awaits its signer goes last. A waiting recovery is stale once another has taken its entry.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use kestrel_node::api::Condition;
-use kestrel_node::folder::{read_address, read_token};
+use kestrel_node::folder::{is_in_use, read_address, read_token};
 use kestrel_protocol::Reason;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -83,7 +83,17 @@ impl Client {
             .max_redirects(0)
             .http_status_as_error(false)
             .timeout_global(Some(CALL_TIMEOUT));
-        Ok(Self { agent: config.build().into(), address, token: read_token(folder) })
+        let mut client = Self { agent: config.build().into(), address, token: read_token(folder) };
+        if client.token.is_none() && is_in_use(folder) {
+            // An unknown token has the node make its file anew, if the owner has deleted that.
+            let _ = client
+                .agent
+                .get(client.url("/v1/session"))
+                .header("authorization", "Bearer none")
+                .call();
+            client.token = read_token(folder);
+        }
+        Ok(client)
     }
 
     pub fn get<T: DeserializeOwned>(

@@ -86,9 +86,13 @@ fn packages(folder: &Path, version: &Version) -> anyhow::Result<Vec<Package>> {
     Ok(packages)
 }
 
-/// Of the names that scripts/release.sh gives, only Debian's has the release's whole number.
+/// Of the names that scripts/release.sh gives, Debian's has the release's whole number. So have all those
+/// of a correction, since an earlier package of the same program may hold the revoked snapshot.
 fn is_named_for(name: &str, release: &Version) -> bool {
-    let program = Version { build: Default::default(), ..release.clone() };
+    let mut program = release.clone();
+    if !release.build.starts_with("correction") {
+        program.build = Default::default();
+    }
     // Anything else after the version may be a pre-release's name.
     let is_platform = |rest: &str| PLATFORMS.iter().any(|platform| rest.starts_with(platform));
     (name.strip_prefix(&format!("kestrel-{program}-")).is_some_and(is_platform)

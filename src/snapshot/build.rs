@@ -6,6 +6,7 @@ use anyhow::{Context as _, ensure};
 use kestrel_network::{Network, Revoked, SigningKey};
 use kestrel_store::{Disk, Folder, Release, map_file};
 
+use super::pins::PinLog;
 use super::workshop::Workshop;
 use crate::cli::Context;
 use crate::provider::PROVIDER;
@@ -51,15 +52,24 @@ pub fn build(args: &Args, context: &Context) -> anyhow::Result<(Release, Option<
     }
     // Nothing takes the place of an earlier release's files until every check has passed.
     let folder = Folder::open(std::path::absolute(out)?.parent().unwrap_or(Path::new("/")))?;
-    let draft = Draft { folder: &folder, name: format!("{name}.new") };
+    let draft = Draft { folder: &folder, name: format!("{name}.draft") };
     let release = workshop.build(height, &heights, None, (&folder, &draft.name))?;
     // Such a ledger is good enough to propose a first release, but only `attest` may sign for it.
     let key =
         || anyhow::Ok(PROVIDER.stored_key(context)?.filter(|_| !workshop.has_unknown_origin()));
     let pinned = pin_in.as_deref().map(|path| pin(&release, path, key()?)).transpose()?;
-    draft.publish(name, !heights.is_empty())?;
-    if let Some((network, path)) = pinned.as_ref().zip(pin_in.as_ref()) {
+    // A write can fail for lack of room, so it goes before the renames.
+    if let (Some(path), Some(earlier), Some(network)) = (pin_in, &next, &pinned) {
+        let mut log = PinLog::read(earlier, path)?;
+        log.add(release.pin());
+        log.write()?;
         network.write(path)?;
+    }
+    if let Err(error) = draft.publish(name, !heights.is_empty()) {
+        if let Some((earlier, path)) = next.as_ref().zip(pin_in.as_ref()) {
+            earlier.write(path).with_context(|| format!("{error:#}, and the new pin stays"))?;
+        }
+        return Err(error);
     }
     Ok((release, pinned))
 }

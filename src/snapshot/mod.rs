@@ -3,6 +3,7 @@
 mod attest;
 mod build;
 mod gather;
+mod pins;
 mod verify;
 mod workshop;
 
@@ -45,6 +46,9 @@ pub enum Command {
         /// The release's pin [default: the network file's]
         #[arg(long, value_name = "HEX")]
         pin: Option<Pin>,
+        /// Take a pin that FILE.pins, beside the network file, does not list. Check it letter by letter first
+        #[arg(long, requires = "pin")]
+        unlisted: bool,
     },
 }
 
@@ -93,22 +97,23 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let verdict = format!("{} matches its pin{undo}{also}", file.display());
             show(&release, reproduce, &verdict, context)
         }
-        Command::Revoke { network, pin } => revoke(&network, pin, context),
+        Command::Revoke { network, pin, unlisted } => revoke(&network, pin, unlisted, context),
     }
 }
 
-fn revoke(path: &Path, pin: Option<Pin>, context: &Context) -> anyhow::Result<()> {
+fn revoke(path: &Path, pin: Option<Pin>, unlisted: bool, context: &Context) -> anyhow::Result<()> {
     let mut network = Network::read(path)?;
     let pinned = network.release.map(|release| Pin(release.hash));
     let pin = pin.or(pinned).context("the network file pins no snapshot; give a pin with --pin")?;
     let still_pinned = pinned.filter(|pinned| *pinned != pin);
-    if let Some(pinned) = still_pinned {
-        // No two hashes share half of their bytes by chance.
-        let shared = pin.0.iter().zip(pinned.0).filter(|(one, other)| *one == other).count();
-        ensure!(
-            shared < pin.0.len() / 2,
-            "nothing was revoked: that pin is a mistyped copy of the pinned one, {pinned}; leave out --pin to revoke it"
-        );
+    match pins::PinLog::read(&network, path)?.nearest(pin) {
+        Some(listed) => {
+            ensure!(listed == pin, "nothing was revoked: that pin is a mistyped copy of {listed}")
+        }
+        None => ensure!(
+            unlisted,
+            "nothing was revoked: this network file is not known to have had that pin. Copy it from the network file that shipped with the release, and add --unlisted"
+        ),
     }
     network.revoke(pin.0);
     network.write(path)?;

@@ -51,7 +51,8 @@ pub struct Many {
 }
 
 pub fn many(Many { file, consent }: Many, context: &Context) -> anyhow::Result<()> {
-    let list = secret::read_text(&file)?;
+    // Addresses and amounts are ASCII, so a spreadsheet's code page can spoil only headings and notes.
+    let list = kestrel_os::text::decode_lossy(&secret::read_bytes(&file)?).into_owned();
     consent.place(context, "/v1/wallet/send-many", |Options { fee_rate, dry_run, agreed }| {
         SendMany { payees: None, list: Some(list.to_string()), fee_rate, dry_run, agreed }
     })

@@ -10,7 +10,7 @@ use crate::floor::Floor;
 
 fn far_script(descriptor: &str) -> ScriptBuf {
     let (secp, far) = (Secp256k1::new(), ChildNumber::Normal { index: 9_000 });
-    let branch: Xpub = descriptor.rsplit([']', '/']).nth(1).unwrap().parse().unwrap();
+    let branch: Xpub = kestrel_reference::chain_key(descriptor).unwrap();
     ScriptBuf::new_p2tr(&secp, branch.ckd_pub(&secp, far).unwrap().to_x_only_pub(), None)
 }
 

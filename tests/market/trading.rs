@@ -260,6 +260,23 @@ fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
 }
 
 #[test]
+fn the_example_bot_leaves_its_owners_quote_alone() {
+    let floor = Floor::new();
+    let [maker, taker] = floor.traders(["maker", "taker"]);
+    let own = json!({"side": "sell", "tokens": "50", "price": "500000", "seconds": 3_600});
+    maker.post::<Activity>("/v1/market/quotes", own);
+    let program =
+        Path::new(env!("CARGO_BIN_EXE_kestrel")).with_file_name("examples").join("market_maker");
+    let mut bot = Command::new(&program);
+    bot.arg(maker.folder()).args(["--tokens", "100", "--price", "100000", "--margin", "500"]);
+    let bot = Running(bot.stdout(Stdio::null()).spawn().unwrap());
+    taker.expect_book(&[(100, 105_000), (50, 500_000)], &[(100, 95_000)]);
+    drop(bot);
+    assert!(Command::new(&program).arg(maker.folder()).arg("--stop").status().unwrap().success());
+    taker.expect_book(&[], &[]);
+}
+
+#[test]
 fn the_example_bot_quotes_both_sides_and_earns_its_margin() {
     let floor = Floor::new();
     let [mut maker, taker] = floor.traders(["maker", "taker"]);

@@ -623,6 +623,10 @@ def derive(descriptor: str, index: int) -> bytes:
         82
     )
     code, key = raw[13:45], raw[45:78]
+    for chain in re.findall(r"pub\w+/(\d+)/", descriptor):
+        mac = hmac.digest(code, key + int(chain).to_bytes(4), "sha512")
+        x, y = _tweak(_lift(int.from_bytes(key[1:]), key[0] & 1), mac[:32])
+        code, key = mac[32:], bytes([2 + y % 2]) + x.to_bytes(32)
     step = hmac.digest(code, key + index.to_bytes(4), "sha512")[:32]
     x, _ = _tweak(_lift(int.from_bytes(key[1:]), key[0] & 1), step)
     tag = hashlib.sha256(b"TapTweak").digest()

@@ -14,7 +14,7 @@ def case(r):
         a.caught_up()
         a.post("/v1/wallet/receive", fresh=True)
     stop(a.proc)
-    sh(r, "cp -a a saved; " + ("" if CONTROL else "cp -a b/. a; ") + "cp -a saved/. a")
+    sh(r, "cp -a a saved; " + ("" if CONTROL else "cp -a b/. a; ") + "cp -a --update=none saved/. a || cp -an saved/. a")
     a.start()
     a.synced()
     if "two journals" in (attempt(a.balance)[1] or ""):

@@ -209,3 +209,16 @@ fn a_leftover_candidate_is_not_signed_as_the_release() {
         fs::remove_file(leftover).unwrap();
     }
 }
+
+#[test]
+fn a_package_from_before_a_revocation_is_not_signed_as_the_correction() {
+    let site = Site::new();
+    let revoked = vec![kestrel_network::Revoked([2; 32])];
+    let corrected = kestrel_network::Network { revoked, ..site.network.clone() };
+    corrected.write(&site.path("corrected.toml")).unwrap();
+    let mut signing = site.signing("9.1.0", "corrected.toml");
+    refuses(&mut signing, "is not named as a package");
+    let named = site.path("9.1.0/kestrel-9.1.0+correction.1-setup.exe");
+    fs::rename(site.path(PACKAGE), named).unwrap();
+    text(signing.output().unwrap()).unwrap();
+}

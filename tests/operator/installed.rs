@@ -223,3 +223,43 @@ fn no_lite_node_takes_a_providers_folder() {
         refuses(&mut laptop.command(line), "`kestrel provider run`");
     }
 }
+
+#[test]
+fn the_node_that_starts_at_login_keeps_the_proxy_of_the_one_that_runs() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::write(laptop.path("tor.toml"), "proxy = '127.0.0.1:1'").unwrap();
+    let mut start = laptop.command("start --config tor.toml");
+    json(start.current_dir(laptop.path("")).output().unwrap()).unwrap();
+    laptop.json("autostart on");
+    laptop.json("stop");
+    fs::remove_file(laptop.data("node.log")).unwrap();
+    laptop.log_in();
+    assert!(fs::read_to_string(laptop.data("node.log")).unwrap().contains("through the proxy"));
+}
+
+#[test]
+fn autostart_for_one_data_folder_leaves_anothers_alone() {
+    let laptop = Laptop::new(&Site::new().network);
+    laptop.json("autostart on");
+    assert_eq!(laptop.json("autostart --data-dir practice")["autostart"], false);
+    refuses(&mut laptop.command("autostart on --data-dir practice"), ".local/share/kestrel");
+    laptop.json("autostart off --data-dir practice");
+    assert_eq!(laptop.json("autostart")["autostart"], true);
+}
+
+#[test]
+fn deleting_the_tokens_file_changes_the_token_and_locks_no_command_out() {
+    let laptop = Laptop::new(&Site::new().network);
+    laptop.json("start");
+    let read = |name| fs::read_to_string(laptop.data(name)).unwrap().trim().to_owned();
+    let old = read("api.token");
+    fs::remove_file(laptop.data("api.token")).unwrap();
+    let created = json(laptop.command("wallet create --no-passphrase").output().unwrap());
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let stop = agent.post(format!("http://{}/v1/stop", read("api.address")));
+    let reply =
+        stop.header("authorization", format!("Bearer {old}")).send_json(serde_json::json!({}));
+    assert!(matches!(reply, Err(ureq::Error::StatusCode(401))), "{reply:?}");
+    created.unwrap();
+    assert_eq!(laptop.json("stop")["stopped"], true);
+}

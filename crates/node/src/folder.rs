@@ -63,31 +63,17 @@ impl LockedFolder {
         Ok(())
     }
 
-    /// The secret that the wallet's routes ask for. It lasts until its file is removed.
-    pub(crate) fn token(&self) -> Result<String, Error> {
-        let kept = read_token(self.folder.path());
-        if let Some(token) = kept.filter(|token| token.len() == 2 * TOKEN_BYTES) {
-            return Ok(token);
-        }
-        let token = hex::encode(crate::platform::random::<TOKEN_BYTES>()?);
-        self.write(TOKEN_FILE, &token).unwrap_or_else(|error| report(TOKEN_FILE, error));
-        Ok(token)
+    pub(crate) fn token_file(&self) -> TokenFile {
+        TokenFile(self.folder.clone())
     }
 
     pub(crate) fn announce(&mut self, api: SocketAddr) {
-        if let Err(error) = self.write(ADDRESS_FILE, &api.to_string()) {
+        if let Err(error) = write_line(&self.folder, ADDRESS_FILE, &api.to_string()) {
             self.beacon = beacon::light(self.folder.path(), TOKEN_FILE, api.to_string()).ok();
             if self.beacon.is_none() {
                 report(ADDRESS_FILE, error);
             }
         }
-    }
-
-    /// For files that the next start makes again, and that therefore need not survive a power cut.
-    fn write(&self, name: &str, line: &str) -> io::Result<()> {
-        let draft = format!("{name}.draft");
-        self.folder.create(&draft)?.append(format!("{line}\n").as_bytes())?;
-        self.folder.rename(&draft, name)
     }
 
     fn withdraw_address(&self) {
@@ -99,6 +85,45 @@ impl Drop for LockedFolder {
     fn drop(&mut self) {
         self.withdraw_address();
     }
+}
+
+/// Holds the secret that the wallet's routes ask for. That lasts until the file is removed or replaced.
+#[derive(Clone)]
+pub(crate) struct TokenFile(Folder);
+
+impl TokenFile {
+    pub fn token(&self) -> Result<String, Error> {
+        if let Some(token) = self.read() {
+            return Ok(token);
+        }
+        let token = new_token()?;
+        write_line(&self.0, TOKEN_FILE, &token).unwrap_or_else(|error| report(TOKEN_FILE, error));
+        Ok(token)
+    }
+
+    /// The same for a node that is running, which makes a new token only if the file is gone. None if it
+    /// must keep the one that it has.
+    pub fn renewed(&self) -> Option<String> {
+        if self.0.path().join(TOKEN_FILE).try_exists().ok()? {
+            return self.read();
+        }
+        new_token().ok().filter(|token| write_line(&self.0, TOKEN_FILE, token).is_ok())
+    }
+
+    fn read(&self) -> Option<String> {
+        read_token(self.0.path()).filter(|token| token.len() == 2 * TOKEN_BYTES)
+    }
+}
+
+fn new_token() -> Result<String, Error> {
+    crate::platform::random::<TOKEN_BYTES>().map(hex::encode)
+}
+
+/// For files that the next start makes again, and that therefore need not survive a power cut.
+fn write_line(folder: &Folder, name: &str, line: &str) -> io::Result<()> {
+    let draft = format!("{name}.draft");
+    folder.create(&draft)?.append(format!("{line}\n").as_bytes())?;
+    folder.rename(&draft, name)
 }
 
 /// A full disk must not keep the node from following the chain.

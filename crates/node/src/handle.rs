@@ -36,6 +36,7 @@ pub(crate) struct Shared {
     pub run: String,
     /// Set once the ledger is open, which is after the services attach and before they run.
     pub board: OnceLock<Board>,
+    pub proxy: OnceLock<std::net::SocketAddr>,
     pub reader: ArcSwapOption<Reader>,
     /// The newest that the node has heard of. The machine changes to it a little later.
     pub roster: watch::Sender<Arc<Roster>>,
@@ -111,6 +112,7 @@ impl Handle {
             clock,
             run: hex::encode(run),
             board: OnceLock::new(),
+            proxy: OnceLock::new(),
             reader: ArcSwapOption::empty(),
             peers: watch::Sender::default(),
             relaying: AtomicBool::new(false),

@@ -67,7 +67,7 @@ impl Node {
             (api.as_ref().map(|it| it.address), listener.as_ref().map(|it| it.address));
         let (mapper, mapping) = match (hooks.transport.gateway(), listen) {
             (Gateway::System, Some(listen)) if config.wants_mapping(listen) => {
-                Mapper::new(listen, udp.as_ref(), &folder.token()?).unzip()
+                Mapper::new(listen, udp.as_ref(), &folder.token_file().token()?).unzip()
             }
             (Gateway::Forwards(port), Some(_)) => (None, Some(Mapping::fixed(port))),
             _ => (None, None),
@@ -76,17 +76,21 @@ impl Node {
         let traffic = TrafficMeter::open(disk.clone(), hooks.clock.clone());
         let transport = Arc::new(CountedTransport::new(hooks.transport, traffic.clone()));
         let (handle, requests) = Handle::new(config, hooks.clock, traffic.clone());
-        let mut setup = Setup::new(handle.clone(), disk.clone());
+        if let Some(proxy) = crate::Transport::proxy(&*transport) {
+            handle.0.proxy.get_or_init(|| proxy.address());
+        }
+        let mut setup = Setup::new(handle.clone(), disk);
         setup.spawn(traffic.keep_saved());
         services::attach(&mut setup, transport.clone())?;
         attach(&mut setup)?;
-        let market = setup.market();
+        let (market, disk) = (setup.market(), setup.ledger_disk.clone());
         let Setup { routes, mut tasks, network_tasks, observers, mailboxes, source, .. } = setup;
 
         let ledger = Ledger::open(&handle, &disk, Observers(observers))?;
         handle.0.board.get_or_init(|| Board::new(ledger.view()));
         if let Some(socket) = api {
-            tasks.push(Box::pin(api::serve(socket, routes, handle.clone(), folder.token()?)));
+            let token = (folder.token_file().token()?, folder.token_file());
+            tasks.push(Box::pin(api::serve(socket, routes, handle.clone(), token)));
         }
         let tap = hooks.tap;
         let driver = Driver { handle: handle.clone(), disk, transport, mailboxes, source };

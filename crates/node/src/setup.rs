@@ -22,6 +22,8 @@ pub(crate) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 pub struct Setup {
     handle: Handle,
     disk: Arc<dyn Disk>,
+    /// The same disk, unless its ledger may not be opened.
+    pub(crate) ledger_disk: Arc<dyn Disk>,
     pub(crate) routes: Sections,
     pub(crate) tasks: Vec<Task>,
     pub(crate) network_tasks: Vec<Task>,
@@ -36,6 +38,7 @@ impl Setup {
         let (routes, tasks, network_tasks, observers, mailboxes, source) = Default::default();
         Self {
             handle,
+            ledger_disk: disk.clone(),
             disk,
             routes,
             tasks,
@@ -73,7 +76,7 @@ impl Setup {
 
     /// The whole API as it stands, for a caller that serves it without a socket.
     pub fn take_router(&mut self, token: &str) -> axum::Router {
-        crate::api::router(std::mem::take(&mut self.routes), self.handle(), token, None)
+        crate::api::router(std::mem::take(&mut self.routes), self.handle(), (token, None), None)
     }
 
     /// Runs a task on the API's thread, so anything slow in it belongs in `spawn_blocking`. If it panics, the

@@ -17,7 +17,7 @@ pub fn decode(bytes: &[u8]) -> io::Result<Cow<'_, str>> {
     }
 }
 
-/// The same for the start of a text, which may end in the middle of a character.
+/// The same, with U+FFFD for each byte that it can't decode.
 pub fn decode_lossy(bytes: &[u8]) -> Cow<'_, str> {
     UTF_8.decode(bytes).0
 }

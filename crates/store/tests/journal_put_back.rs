@@ -147,3 +147,28 @@ fn whatever_is_put_back_opens_whole_in_any_order_of_copies_and_folds() {
         }
     }
 }
+
+#[cfg(unix)]
+#[test]
+fn a_put_back_that_is_undone_before_a_start_opens_neither_journal() {
+    let root = tempfile::tempdir().unwrap();
+    let open = |name: &str| {
+        let folder = kestrel_store::Folder::open(root.path().join(name)).unwrap();
+        Journal::open_choosing(Arc::new(folder), "wallet", |_| Ok(false))
+    };
+    let copy = |from: &str, to: &str| {
+        // File systems read a coarse clock.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        let mut cp = std::process::Command::new("cp");
+        assert!(cp.args(["-pR", from, to]).current_dir(root.path()).status().unwrap().success());
+    };
+    for (name, starts) in [("funded", 20), ("empty", 1)] {
+        (0..starts).for_each(|_| open(name).unwrap().0.append(name.as_bytes()).unwrap());
+    }
+    copy("funded", "saved");
+    copy("empty/.", "funded");
+    assert_eq!(open("funded").unwrap().1, [b"empty"]);
+    copy("saved/.", "funded");
+    let refusal = open("funded").map(drop).unwrap_err();
+    assert!(matches!(refusal, kestrel_store::Error::TwoJournals { .. }), "{refusal}");
+}

@@ -100,6 +100,15 @@ impl Wallet {
         }
     }
 
+    pub(crate) fn note_handed_out(&mut self, key: KeyId) -> Option<()> {
+        self.keys.hand_out(key)?;
+        if let Some(tip) = self.search.tip().filter(|_| self.keys.ring(key.branch).has_come_round())
+        {
+            self.labels.pass_on(self.keys.script(key), tip.height);
+        }
+        Some(())
+    }
+
     fn is_newest_labelled(&self, kind: AddressKind) -> bool {
         let branch = kind.branch();
         self.is_labelled(KeyId { branch, index: self.keys.ring(branch).newest() })

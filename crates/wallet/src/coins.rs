@@ -263,6 +263,10 @@ impl Coins {
         &self.outputs
     }
 
+    pub fn uncounted(&self) -> &[Spendable] {
+        &self.uncounted
+    }
+
     pub fn tokens(&self) -> &Sums {
         &self.tokens
     }
@@ -276,10 +280,10 @@ impl Coins {
         self.funds(&[Line::Spendable])
     }
 
-    /// The same with the outputs that no balance counts.
-    pub fn for_migration(mut self) -> Funds {
+    /// Makes the outputs that no balance counts spendable.
+    pub fn with_uncounted(mut self) -> Self {
         self.outputs.extend(self.uncounted.iter().map(|&output| (output, Line::Spendable)));
-        self.for_payment()
+        self
     }
 
     /// What an order may spend if it fails whole with its parent.

@@ -12,18 +12,31 @@ const CHECKSUM_CHARS: usize = 8;
 const MAX_DESCRIPTORS: usize = 50;
 const MAX_KEY_CHARS: usize = 250;
 
-/// The descriptors of the five branches.
-pub(crate) fn write(
-    public: &[Xpub; 5],
-    master: Option<Fingerprint>,
-    coin_type: u32,
-) -> Vec<String> {
-    let origin = |branch: Branch| master.map(|master| (master, branch.path(coin_type)));
-    Branch::ALL.map(|branch| taproot(origin(branch), &public[branch as usize])).into()
+/// What a wallet's descriptors say.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct PublicKeys {
+    pub branches: [Xpub; 5],
+    /// Those of the base coin and of the tokens.
+    pub accounts: Option<[Xpub; 2]>,
+    pub master: Option<Fingerprint>,
+}
+
+/// The descriptors of the five branches. Some wallets put `/0/*` under whatever key they are given, so
+/// that is the account's where it is known.
+pub(crate) fn write(keys: PublicKeys, coin_type: u32) -> Vec<String> {
+    let write = |branch: Branch| {
+        let path = branch.path(coin_type);
+        let origin = |depth| keys.master.map(|master| (master, path[..depth].into()));
+        match keys.accounts.map(|accounts| accounts[usize::from(!branch.is_coin())]) {
+            Some(account) => taproot(origin(3), &format!("{account}/{}", path[3])),
+            None => taproot(origin(4), &keys.branches[branch as usize].to_string()),
+        }
+    };
+    Branch::ALL.map(write).into()
 }
 
 /// The taproot keys under `branch`. A signer finds its private key by the `origin`.
-fn taproot(origin: Option<KeySource>, branch: &Xpub) -> String {
+fn taproot(origin: Option<KeySource>, branch: &str) -> String {
     let origin = origin.map_or_else(String::new, |(master, path)| {
         // Hardened steps end in `h`, which needs no quoting in a shell.
         let steps: String = path.into_iter().map(|step| format!("/{step:#}")).collect();
@@ -39,12 +52,12 @@ fn checksum(text: &str) -> Option<String> {
     engine.input(text).ok().map(|()| engine.checksum())
 }
 
-/// One chain of keys, and where its descriptor says that it comes from.
-type Chain = (Xpub, Option<KeySource>);
+/// One chain of keys, where its descriptor says that it comes from, and the key that this gives.
+type Chain = (Xpub, Option<KeySource>, Xpub);
 
 /// The five branches in a text, in any order and among any notes, and their master key if they name it.
 /// Fewer would give a wrong balance, so they are refused.
-pub(crate) fn read(text: &str, coin_type: u32) -> Result<([Xpub; 5], Option<Fingerprint>), String> {
+pub(crate) fn read(text: &str, coin_type: u32) -> Result<PublicKeys, String> {
     // Editors curl apostrophes, and some JSON writers escape slashes.
     let text = unwrapped(text).replace('’', "'").replace("\\/", "/");
     let mut chains = Vec::new();
@@ -61,9 +74,9 @@ pub(crate) fn read(text: &str, coin_type: u32) -> Result<([Xpub; 5], Option<Fing
     }
     // Only the tokens' account has a third chain, which tells the accounts apart where no origin does.
     let offers =
-        chains.iter().find(|(key, _)| key.child_number == Branch::Offer.path(coin_type)[3]);
+        chains.iter().find(|(key, ..)| key.child_number == Branch::Offer.path(coin_type)[3]);
     let mut found = [None; 5];
-    for (key, origin) in &chains {
+    for (key, origin, _) in &chains {
         let fits = |branch: &Branch| match origin {
             Some((_, path)) => *path == branch.path(coin_type),
             None => {
@@ -86,7 +99,7 @@ pub(crate) fn read(text: &str, coin_type: u32) -> Result<([Xpub; 5], Option<Fing
     else {
         return Err(format!("an exact balance takes all five, and these are missing: {missing}"));
     };
-    let mut masters = chains.iter().filter_map(|(_, origin)| Some(origin.as_ref()?.0));
+    let mut masters = chains.iter().filter_map(|(_, origin, _)| Some(origin.as_ref()?.0));
     let master = masters.next();
     let siblings = [(coin, coin_change), (token, token_change), (token, offer)];
     if masters.any(|other| Some(other) != master)
@@ -94,7 +107,10 @@ pub(crate) fn read(text: &str, coin_type: u32) -> Result<([Xpub; 5], Option<Fing
     {
         return Err(MIXED.into());
     }
-    Ok(([coin, coin_change, token, token_change, offer], master))
+    let account =
+        |branch| chains.iter().find(|it| it.0 == branch && it.2.depth == 3).map(|it| it.2);
+    let accounts = account(coin).zip(account(token)).map(Into::into);
+    Ok(PublicKeys { branches: [coin, coin_change, token, token_change, offer], accounts, master })
 }
 
 const MIXED: &str = "they are of more than one wallet";
@@ -117,7 +133,7 @@ fn chains_in(text: &str) -> Result<Vec<Chain>, &'static str> {
             let steps = key.derivation_path;
             let origin = key.origin.map(|(master, path)| (master, path.extend(&steps)));
             (usize::from(key.xkey.depth) + steps.len() == 4).then_some(())?;
-            Some((key.xkey.derive_pub(&SECP, &steps).ok()?, origin))
+            Some((key.xkey.derive_pub(&SECP, &steps).ok()?, origin, key.xkey))
         }
         _ => None,
     };
@@ -134,13 +150,12 @@ mod tests {
     use super::*;
     use crate::{Seed, Signer};
 
-    fn wallet(number: u8) -> ([Xpub; 5], Option<Fingerprint>) {
-        let signer = Signer::new(&Seed::from_entropy([number; 16]), 1);
-        (signer.public(), Some(signer.fingerprint))
+    fn wallet(number: u8) -> PublicKeys {
+        Signer::new(&Seed::from_entropy([number; 16]), 1).public_keys()
     }
 
     fn lines(number: u8) -> Vec<String> {
-        write(&wallet(number).0, wallet(number).1, 1)
+        write(wallet(number), 1)
     }
 
     fn account(number: u32) -> Xpriv {
@@ -156,12 +171,12 @@ mod tests {
 
     #[test]
     fn descriptors_are_read_as_people_keep_them() {
-        let (lines, (public, master)) = (lines(1), wallet(1));
+        let (lines, keys) = (lines(1), wallet(1));
         let letters = Vec::from_iter(lines.join(" ").chars());
         let mailed = letters.chunks(70).map(|line| format!("> {}\r\n", String::from_iter(line)));
         let by_account = [(0, "<0;1>"), (4_936_532, "<0;1;2>")].map(|(number, chains)| {
             let key = Xpub::from_priv(&SECP, &account(number));
-            format!("tr([{}/86’/1'/{number}']{key}/{chains}/*)", master.unwrap())
+            format!("tr([{}/86’/1'/{number}']{key}/{chains}/*)", keys.master.unwrap())
         });
         for text in [
             serde_json::json!({ "descriptors": lines }).to_string().replace('/', "\\/"),
@@ -170,10 +185,12 @@ mod tests {
             mailed.collect(),
             by_account.join("\n"),
         ] {
-            assert_eq!(read(&text, 1), Ok((public, master)), "{text}");
+            assert_eq!(read(&text, 1), Ok(keys), "{text}");
         }
-        let without_origins = String::from_iter(write(&public, None, 1).into_iter().rev());
-        assert_eq!(read(&without_origins, 1), Ok((public, None)));
+        for (accounts, master) in [(None, keys.master), (keys.accounts, None), (None, None)] {
+            let keys = PublicKeys { accounts, master, ..keys };
+            assert_eq!(read(&String::from_iter(write(keys, 1).into_iter().rev()), 1), Ok(keys));
+        }
     }
 
     #[test]
@@ -184,7 +201,7 @@ mod tests {
             (own[..2].concat() + &other[2..].concat(), 1, "more than one wallet"),
             (own.concat() + &other[0], 1, "more than one wallet"),
             (own.concat(), 2, "another base chain"),
-            (own.concat().replacen("/0h/1]", "/0h/0]", 1), 1, "descriptor 2 does not match"),
+            (own.concat().replacen("/1/*", "/0/*", 1), 1, "descriptor 2 does not match"),
             (own[0][..60].into(), 1, "cut short"),
             (format!("tr({}/0/*)", account(0)), 1, "private key"),
             (own.concat().repeat(11), 1, "over 50"),

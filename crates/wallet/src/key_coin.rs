@@ -197,7 +197,8 @@ impl Wallet {
         }
         let coins = Coins::of(self);
         let free = coins.outputs().iter().filter(|(_, line)| *line <= Line::Contested);
-        let free = BTreeSet::from_iter(free.map(|(output, _)| output.outpoint));
+        let free = free.map(|(output, _)| output).chain(coins.uncounted());
+        let free = BTreeSet::from_iter(free.map(|output| output.outpoint));
         let line = self.line(&self.tagger(key), named);
         match line.iter().find(|coin| free.contains(coin)) {
             Some(&coin) => Ok(Some(coin)),

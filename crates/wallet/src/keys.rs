@@ -98,6 +98,8 @@ pub(crate) struct Keychain {
     public: [Xpub; 5],
     /// Of the master key. A converted wallet lacks it until it is unlocked.
     pub fingerprint: Option<Fingerprint>,
+    /// So does a wallet of release 0.5.0 or earlier with these.
+    pub accounts: Option<[Xpub; 2]>,
     branches: [Keys; 5],
     owners: Arc<Table<OutputKey, KeyId>>,
     /// How many far keys each branch has, if it has any. They are looked for in the ledger and in
@@ -118,6 +120,7 @@ impl Keychain {
         Self {
             public,
             fingerprint: None,
+            accounts: None,
             branches: Branch::ALL.map(keys),
             owners: Arc::default(),
             far,
@@ -350,7 +353,11 @@ impl Keychain {
 
     /// Output descriptors for the branches, with which other software can watch the wallet.
     pub fn descriptors(&self, coin_type: u32) -> Vec<String> {
-        crate::descriptor::write(&self.public, self.fingerprint, coin_type)
+        let (branches, accounts, master) = (self.public, self.accounts, self.fingerprint);
+        crate::descriptor::write(
+            crate::descriptor::PublicKeys { branches, accounts, master },
+            coin_type,
+        )
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Script, ScriptBuf, Txid};
+use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{ImportedLabels, Label};
@@ -25,19 +26,54 @@ pub(crate) struct Text {
     token_address: Option<String>,
 }
 
+/// The payer who had an address until it was handed out again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EarlierPayer {
+    /// The last block whose deposits are that payer's.
+    until: u32,
+    label: Option<String>,
+}
+
 #[derive(Default)]
-pub(crate) struct Labels(BTreeMap<Labelled, Text>);
+pub(crate) struct Labels {
+    texts: BTreeMap<Labelled, Text>,
+    /// The label that each address had last. Its owner removes that to free the address.
+    removed: BTreeMap<ScriptBuf, String>,
+    /// Oldest first.
+    earlier: BTreeMap<ScriptBuf, Vec<EarlierPayer>>,
+}
 
 impl Labels {
     pub fn set(&mut self, subject: Labelled, text: Text) {
-        match text.label.is_empty() {
-            true => self.0.remove(&subject),
-            false => self.0.insert(subject, text),
-        };
+        if !text.label.is_empty() {
+            self.texts.insert(subject, text);
+        } else if let (Some(old), Labelled::Script(script)) = (self.texts.remove(&subject), subject)
+        {
+            self.removed.insert(script, old.label);
+        }
+    }
+
+    /// Notes that an address goes to another payer after the block at height `until`.
+    pub fn pass_on(&mut self, script: ScriptBuf, until: u32) {
+        let (label, payers) =
+            (self.removed.remove(&script), self.earlier.entry(script).or_default());
+        payers.pop_if(|last| last.label == label);
+        payers.push(EarlierPayer { until, label });
+    }
+
+    pub fn set_earlier(&mut self, script: ScriptBuf, payers: Vec<EarlierPayer>) {
+        self.earlier.insert(script, payers);
     }
 
     pub fn get(&self, subject: &Labelled) -> Option<String> {
-        self.0.get(subject).map(|text| text.label.clone())
+        self.texts.get(subject).map(|text| text.label.clone())
+    }
+
+    /// The label of whoever had an address at the `block` of a deposit.
+    pub fn of_deposit(&self, script: &Script, block: Option<BlockId>) -> Option<String> {
+        let mut payers = self.earlier.get(script).into_iter().flatten();
+        let earlier = block.and_then(|block| payers.find(|payer| block.height <= payer.until));
+        earlier.map_or_else(|| self.of_script(script), |payer| payer.label.clone())
     }
 
     pub fn of_script(&self, script: &Script) -> Option<String> {
@@ -56,6 +92,9 @@ struct Bip329 {
     /// Kestrel's own field: the token address by which the owner knows `reference`.
     #[serde(skip_serializing_if = "Option::is_none")]
     token_address: Option<String>,
+    /// Kestrel's own field too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_payers: Vec<EarlierPayer>,
 }
 
 /// A text as one line that can neither command a terminal nor reorder what stands beside it.
@@ -106,7 +145,7 @@ impl Wallet {
 
     /// Those of addresses come first.
     pub fn labels(&self) -> Vec<Label> {
-        self.labels.0.iter().map(|(subject, text)| self.describe_label(subject, text)).collect()
+        self.labels.texts.iter().map(|(subject, text)| self.describe_label(subject, text)).collect()
     }
 
     fn describe_label(&self, subject: &Labelled, text: &Text) -> Label {
@@ -125,15 +164,27 @@ impl Wallet {
     /// The labels as BIP329. Other wallets can't read a token address, so each is written as the base
     /// chain's address of the same script. The format has no name for an item without a transaction.
     pub fn export_labels(&self) -> String {
-        let records = self.labels.0.iter().filter_map(|(subject, text)| {
+        let records = self.labels.texts.iter().filter_map(|(subject, text)| {
             let (kind, reference) = match subject {
                 Labelled::Script(script) => ("addr", self.network.address_of(script)?),
                 Labelled::Item(id) => ("tx", self.own_txid(*id)?.to_string()),
             };
             let Text { label, token_address } = text.clone();
-            Some(Bip329 { kind: kind.into(), reference, label: Some(label), token_address })
+            let (kind, label) = (kind.into(), Some(label));
+            Some(Bip329 { kind, reference, label, token_address, earlier_payers: Vec::new() })
         });
-        records.map(|it| serde_json::to_string(&it).expect("strings encode") + "\n").collect()
+        let reused = self.labels.earlier.iter().filter_map(|(script, payers)| {
+            let has_label = payers.iter().any(|it| it.label.is_some())
+                || self.labels.of_script(script).is_some();
+            let reference = self.network.address_of(script).filter(|_| has_label)?;
+            let (kind, earlier_payers) = ("addr".into(), payers.clone());
+            Some(Bip329 { kind, reference, label: None, token_address: None, earlier_payers })
+        });
+        // A reader that keeps only an address's last line gets its label.
+        reused
+            .chain(records)
+            .map(|it| serde_json::to_string(&it).expect("strings encode") + "\n")
+            .collect()
     }
 
     /// The transaction that stands for an item alone. For an offer that is its opening, since one
@@ -157,9 +208,18 @@ impl Wallet {
         });
         let mut counts = ImportedLabels::default();
         for record in records.collect::<Result<Vec<_>, _>>()? {
-            let Some((subject, text)) = record else {
-                counts.skipped += 1;
-                continue;
+            let (subject, text) = match record {
+                Some(Record::Labelled { subject, text }) => (subject, text),
+                Some(Record::EarlierPayers { script, payers }) => {
+                    if !self.labels.earlier.contains_key(&script) {
+                        self.record(Record::EarlierPayers { script, payers });
+                    }
+                    continue;
+                }
+                _ => {
+                    counts.skipped += 1;
+                    continue;
+                }
             };
             match self.labels.get(&subject) {
                 Some(own) if own != text.label => counts.conflicting += 1,
@@ -174,10 +234,11 @@ impl Wallet {
     }
 
     /// None for a record that is sound, and of no use to this wallet.
-    fn read_record(&self, line: &str) -> Result<Option<(Labelled, Text)>, String> {
-        let Bip329 { kind, reference, label, token_address } = serde_json::from_str(line).map_err(
-            |_| "BIP329 has one JSON object on each line, with `type`, `ref` and `label`",
-        )?;
+    fn read_record(&self, line: &str) -> Result<Option<Record>, String> {
+        let Bip329 { kind, reference, label, token_address, earlier_payers } =
+            serde_json::from_str(line).map_err(
+                |_| "BIP329 has one JSON object on each line, with `type`, `ref` and `label`",
+            )?;
         let item = || self.graph.txs.get(&reference.parse::<Txid>().ok()?)?.activity;
         let named = match kind.as_str() {
             "addr" => self.labelled_address(&reference).ok().map(|plain| {
@@ -187,8 +248,18 @@ impl Wallet {
             "tx" => item().map(|id| (Labelled::Item(id), None)),
             _ => None,
         };
+        if let (Some((Labelled::Script(script), _)), None, [_, ..]) =
+            (&named, &label, &earlier_payers[..])
+        {
+            let read = |EarlierPayer { until, label }| {
+                Ok(EarlierPayer { until, label: label.as_deref().map(read_label).transpose()? })
+            };
+            let payers = earlier_payers.into_iter().map(read).collect::<Result<_, String>>()?;
+            return Ok(Some(Record::EarlierPayers { script: script.clone(), payers }));
+        }
         let Some(((subject, token_address), label)) = named.zip(label) else { return Ok(None) };
         let label = read_label(&label)?;
-        Ok((!label.is_empty()).then_some((subject, Text { label, token_address })))
+        Ok((!label.is_empty())
+            .then_some(Record::Labelled { subject, text: Text { label, token_address } }))
     }
 }

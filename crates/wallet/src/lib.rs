@@ -65,6 +65,7 @@ mod quote;
 mod reach;
 mod reading;
 mod record;
+mod recovery;
 mod rehearsal;
 mod replace;
 mod reserve;

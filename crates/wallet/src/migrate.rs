@@ -2,7 +2,7 @@
 
 use bitcoin::OutPoint;
 
-use crate::coins::{Coins, Spendable};
+use crate::coins::{Coins, Funds, Line, Spendable};
 use crate::draft::{Fee, INPUT_VBYTES};
 use crate::limits::{MAX_INPUTS, MAX_MORE_KEYS};
 use crate::plan::Plan;
@@ -29,7 +29,7 @@ impl Wallet {
         let coins = self.graph.coins.iter().take_while(move |_| has_left);
         let cost = Fee::at(self.fee_estimate()).of(INPUT_VBYTES);
         let coins = coins.filter(move |(outpoint, coin)| {
-            coin.key.branch.is_coin()
+            (coin.key.branch.is_coin() || self.is_plain_payment(outpoint))
                 && coin.value > cost
                 && self.search.covers(coin.height)
                 && !self.entries.contains_key(outpoint)
@@ -38,9 +38,18 @@ impl Wallet {
         held.filter(|held| self.own_key(held).is_some_and(|key| !self.keys.is_in_ring(key)))
     }
 
+    /// What a payment may spend, with the outputs that no balance counts and the coin on token keys.
+    pub(crate) fn funds_to_migrate(&self) -> Funds {
+        let coins = Coins::of(self).with_uncounted();
+        let free = coins.outputs().iter().filter(|(_, line)| *line == Line::Spendable);
+        let mut funds = coins.for_payment();
+        funds.coin.extend(free.map(|(output, _)| output).filter(|output| self.can_free(output)));
+        funds
+    }
+
     /// A payment to the wallet itself, from as many such outputs as fit in one transaction.
     pub(crate) fn plan_migrate(&self, fee: Fee) -> Result<Plan, Error> {
-        let funds = Coins::of(self).for_migration();
+        let funds = self.funds_to_migrate();
         let is_outside = |output: &Spendable| !self.keys.is_in_ring(output.key);
         let mut tokens: Vec<_> = funds.tokens.into_iter().filter(is_outside).collect();
         let mut coins: Vec<_> = funds.coin.into_iter().filter(is_outside).collect();

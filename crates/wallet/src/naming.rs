@@ -68,7 +68,20 @@ impl Wallet {
         named.into_iter().rev().take(REMEMBERED_PREVIEWS).map(|(.., coin)| coin).collect()
     }
 
-    /// The first of those that a limit order on `side` can spend. Its key names no coin, so its line begins there.
+    /// Funds an order whose key names no coin, or that has no key. It spends one of those coins if it can.
+    pub(crate) fn fund_anew<T>(
+        &self,
+        subject: &impl Serialize,
+        fund: impl Fn(&Self, Option<OutPoint>) -> Result<Funding<T>, Error>,
+    ) -> Result<Funding<T>, Error> {
+        let with = |coin| fund(self, Some(coin)).ok().filter(|other| other.coin == Some(coin));
+        self.coins_of_ended_orders(subject)
+            .into_iter()
+            .find_map(with)
+            .map_or_else(|| fund(self, None), Ok)
+    }
+
+    /// The first of those that a swap on `side` can spend. An order whose key names no coin begins there.
     pub fn coin_of_ended_order(&self, side: Side, subject: &impl Serialize) -> Option<OutPoint> {
         let suits = |coin: &OutPoint| {
             self.can_swap(coin) && (side == Side::Sell || self.is_base_coin(coin))

@@ -257,11 +257,11 @@ impl Wallet {
                 let fund = |wallet: &Self, wanted| {
                     wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
                 };
-                let names_new_coin = order.dry_run
-                    && !order.action.is_amendment()
-                    && PreviewKey::binding_of(key).is_none();
-                let Funding { order: plan, coin, .. } = match names_new_coin {
-                    true => self.fund_for_new_key(&order.action.tidied(), fund)?,
+                let is_unbound =
+                    !order.action.is_amendment() && PreviewKey::binding_of(key).is_none();
+                let Funding { order: plan, coin, .. } = match is_unbound {
+                    true if order.dry_run => self.fund_for_new_key(&order.action.tidied(), fund)?,
+                    true => self.fund_anew(&order.action.tidied(), fund)?,
                     false => fund(self, None)?,
                 };
                 let checked = self.check_plan(ledger, &plan)?;

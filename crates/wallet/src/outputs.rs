@@ -20,10 +20,11 @@ impl Wallet {
         self.ready(ledger)?;
         let (coins, (block, incomplete)) = (Coins::of(self), self.last_whole_block(ledger)?);
         let is_mined = |at| self.graph.coins.get(&at).is_some_and(|it| it.height <= block.height);
+        let block_of = |at: OutPoint| self.graph.txs.get(&at.txid)?.block;
         let describe = |&(output, line): &(Spendable, Line)| Output {
             outpoint: output.outpoint,
             address: self.address_of(output.key),
-            label: self.labels.of_script(&self.keys.script(output.key)),
+            label: self.labels.of_deposit(&self.keys.script(output.key), block_of(output.outpoint)),
             tokens: output.tokens.into(),
             coin: output.value.into(),
             confirmed: is_mined(output.outpoint),
@@ -148,10 +149,15 @@ impl Wallet {
     fn stranded(&self) -> Vec<Spendable> {
         let coins = Coins::of(self);
         let free = coins.outputs().iter().filter(|(_, line)| *line == Line::Spendable);
-        let is_plain = |it: &Spendable| {
-            Payload::from_transaction(&self.graph.txs[&it.outpoint.txid].tx).is_err()
-        };
-        free.map(|it| it.0).filter(|it| it.is_stranded() && it.confirmed && is_plain(it)).collect()
+        free.map(|it| it.0).filter(|it| self.can_free(it)).collect()
+    }
+
+    pub(crate) fn can_free(&self, output: &Spendable) -> bool {
+        output.is_stranded() && output.confirmed && self.is_plain_payment(&output.outpoint)
+    }
+
+    pub(crate) fn is_plain_payment(&self, output: &OutPoint) -> bool {
+        Payload::from_transaction(&self.graph.txs[&output.txid].tx).is_err()
     }
 
     /// The `named` outputs, or all that a payment would choose first and the stranded coin.

@@ -1,7 +1,7 @@
 //! The transaction that each new order needs, with its coins chosen.
 
 use bitcoin::{OutPoint, ScriptBuf, TxOut};
-use kestrel_ledger::{Payload, RECOVERY_BLOCKS, SpendProof, Tokens};
+use kestrel_ledger::Tokens;
 
 use crate::activity::Role;
 use crate::api::{Kind, Units};
@@ -11,7 +11,7 @@ use crate::coins::{Coins, Funds};
 use crate::draft::{Draft, Fee, Funded, INPUT_VBYTES, output};
 use crate::error::coin;
 use crate::keys::Branch;
-use crate::limits::{MAX_COIN, MAX_INPUTS, MAX_RELAYED_PROOF_BYTES};
+use crate::limits::{MAX_COIN, MAX_INPUTS};
 use crate::order::{Item, amount};
 use crate::{Action, Destination, Error, Ledger, Offer, Wallet, end_after};
 
@@ -177,54 +177,5 @@ impl Wallet {
         };
         draft.pay_tokens(self.carrier(Branch::TokenChange), offer.tokens.0);
         Ok(draft)
-    }
-
-    fn plan_reattach(&self, ledger: &dyn Ledger, fee: Fee) -> Result<Plan, Error> {
-        let recovering: Vec<_> = self
-            .graph
-            .pending()
-            .iter()
-            .filter(|(txid, _)| !self.view().is_withdrawn(*txid))
-            .filter_map(|(_, known)| match Payload::from_transaction(&known.tx) {
-                Ok(Payload::Recovery { input, proof, .. }) => Some((input, proof.spender)),
-                _ => None,
-            })
-            .collect();
-        let detached = self.entries.iter().filter_map(|(outpoint, entry)| {
-            let (txid, spender) = self.graph.mined_spender(outpoint)?;
-            let proof = self.graph.detachment(spender.block?, txid)?;
-            let input = spender.input_of(outpoint)? as u32;
-            let begun =
-                recovering.iter().any(|(at, spender)| (*at, spender) == (input, &proof.spender));
-            let wait = (proof.height + RECOVERY_BLOCKS).saturating_sub(ledger.block().height + 1);
-            (!begun).then_some((wait, entry, input, proof))
-        });
-        let proof_bytes = |proof: &SpendProof| {
-            Payload::Recovery { vout: 0, input: 0, proof: proof.clone() }.script(0).len()
-        };
-        // One whose proof no full node relays must not keep the others waiting.
-        let next = detached.min_by_key(|(wait, entry, _, proof)| {
-            (proof_bytes(proof) > MAX_RELAYED_PROOF_BYTES, *wait, std::cmp::Reverse(entry.amount))
-        });
-        let (wait, entry, input, proof) =
-            next.ok_or_else(|| Error::WrongState("no detached tokens wait for a recovery".into()))?;
-        if proof_bytes(proof) > MAX_RELAYED_PROOF_BYTES {
-            return Err(Error::WrongState(format!(
-                "the proof for the {} detached KST takes {} bytes, which full nodes do not relay",
-                entry.amount.0,
-                proof_bytes(proof)
-            )));
-        }
-        if wait > 0 {
-            return Err(Error::WrongState(format!(
-                "the detached tokens can be recovered in {wait} blocks"
-            )));
-        }
-        let draft = Draft {
-            outputs: vec![output(self.network.dust, entry.owner.script().into())],
-            recovery: Some(Payload::Recovery { vout: 0, input, proof: proof.clone() }),
-            ..Draft::default()
-        };
-        Ok(Plan::new(Kind::Reattach, None, self.fund(draft, self.funds().coin, fee)?, 0, 0))
     }
 }

@@ -237,6 +237,13 @@ pub(crate) enum Record {
     CalledOff {
         id: u64,
     },
+    /// Who had an address before, as an imported file of labels says.
+    EarlierPayers {
+        script: bitcoin::ScriptBuf,
+        payers: Vec<crate::labels::EarlierPayer>,
+    },
+    /// The keys of the base coin's account and of the tokens'.
+    Accounts(Box<[Xpub; 2]>),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

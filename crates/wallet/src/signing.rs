@@ -57,6 +57,7 @@ impl Sign for Blank {
 /// The private keys of the branches. It exists only while the wallet is unlocked.
 pub struct Signer {
     branches: [Xpriv; 5],
+    accounts: [Xpub; 2],
     /// Of the master key.
     pub(crate) fingerprint: Fingerprint,
     pub(crate) has_extension: bool,
@@ -69,8 +70,13 @@ impl Signer {
         let branches = Branch::ALL.map(|branch| {
             master.derive_priv(&SECP, &branch.path(coin_type)).expect("odds of 2^-127")
         });
+        let accounts = [Branch::Coin, Branch::Token].map(|branch| {
+            let account = master.derive_priv(&SECP, &&branch.path(coin_type)[..3]);
+            Xpub::from_priv(&SECP, &account.expect("odds of 2^-127"))
+        });
         Self {
             branches,
+            accounts,
             fingerprint: master.fingerprint(&SECP),
             has_extension: seed.has_extension(),
         }
@@ -78,6 +84,11 @@ impl Signer {
 
     pub(crate) fn public(&self) -> [Xpub; 5] {
         self.branches.each_ref().map(|branch| Xpub::from_priv(&SECP, branch))
+    }
+
+    pub(crate) fn public_keys(&self) -> crate::descriptor::PublicKeys {
+        let (accounts, master) = (Some(self.accounts), Some(self.fingerprint));
+        crate::descriptor::PublicKeys { branches: self.public(), accounts, master }
     }
 
     pub(crate) fn script(&self, key: KeyId) -> ScriptBuf {

@@ -27,7 +27,7 @@ pub struct Ties {
     pub follows: Option<Txid>,
     /// The limit order whose line it must continue. That takes the place of `follows`.
     pub order: Option<u64>,
-    /// The coin at which a new limit order's line begins, if that is still free.
+    /// The coin at which an order begins, if that is still free and its key names none.
     pub root: Option<OutPoint>,
 }
 

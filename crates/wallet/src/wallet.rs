@@ -102,11 +102,12 @@ impl Wallet {
 
     /// A watch-only wallet that is yet to be saved, from any text that holds its five descriptors.
     pub fn watch(network: Network, descriptors: &str) -> Result<Self, Error> {
-        let (public, master) =
+        let descriptor::PublicKeys { branches: public, accounts, master } =
             descriptor::read(descriptors, network.coin_type).map_err(Error::BadDescriptors)?;
         let mut wallet = Self::born(network, None, public);
         wallet.unsaved.push(Record::Watched { network: network.id, public: public.into() });
         master.into_iter().for_each(|master| wallet.record(Record::Fingerprint(master)));
+        accounts.into_iter().for_each(|keys| wallet.record(Record::Accounts(keys.into())));
         Ok(wallet.begun_at(Origin::Restored))
     }
 
@@ -276,7 +277,9 @@ impl Wallet {
             Record::Extended => self.custody.note_extension(),
             Record::Renumbered { base } => self.activities.events.renumber(base)?,
             Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
-            Record::HandedOut(key) => self.keys.hand_out(key)?,
+            Record::HandedOut(key) => self.note_handed_out(key)?,
+            Record::EarlierPayers { script, payers } => self.labels.set_earlier(script, payers),
+            Record::Accounts(accounts) => self.keys.accounts = Some(*accounts),
             Record::LookedFurther => self.keys.has_looked_further = true,
             Record::RingSearched => self.keys.is_ring_unsearched = false,
             Record::Issued(key) => self.keys.mark_issued(key)?,
@@ -456,6 +459,9 @@ impl Wallet {
         }
         if self.keys.fingerprint.is_none() {
             self.record(Record::Fingerprint(signer.fingerprint));
+        }
+        if let (None, Some(accounts)) = (self.keys.accounts, signer.public_keys().accounts) {
+            self.record(Record::Accounts(accounts.into()));
         }
         if signer.has_extension && !self.custody.has_extension() {
             self.record(Record::Extended);

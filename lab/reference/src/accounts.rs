@@ -42,13 +42,22 @@ pub struct Accounts {
     outputs: HashMap<OutPoint, (u32, i64)>,
 }
 
+/// The key whose children a descriptor `tr([ORIGIN]XPUB/STEPS/*)` names. It may have no steps.
+pub fn chain_key(descriptor: &str) -> Result<Xpub, Error> {
+    let read = || {
+        let (key, _) = descriptor.strip_prefix("tr(")?.split_once("/*)")?;
+        let mut parts = key.rsplit(']').next()?.split('/');
+        let (secp, root) = (Secp256k1::verification_only(), parts.next()?.parse().ok()?);
+        parts.try_fold(root, |key: Xpub, step| key.ckd_pub(&secp, step.parse().ok()?).ok())
+    };
+    read().ok_or_else(|| Error::Descriptor(descriptor.into()))
+}
+
 impl Accounts {
-    /// Adds a wallet by its `tr([ORIGIN]XPUB/*)` descriptors, before any block pays it.
+    /// Adds a wallet by its descriptors, before any block pays it.
     pub fn enrol(&mut self, wallet: u32, descriptors: &[String]) -> Result<(), Error> {
         for descriptor in descriptors {
-            let key = descriptor.strip_prefix("tr(").and_then(|rest| rest.split_once("/*)"));
-            let key = key.and_then(|(key, _)| key.rsplit(']').next()?.parse().ok());
-            let key = key.ok_or_else(|| Error::Descriptor(descriptor.clone()))?;
+            let key = chain_key(descriptor)?;
             self.chains.push(KeyChain { wallet, key, derived: 0, used: 0 });
         }
         Ok(())

@@ -13,7 +13,7 @@ mod payload;
 mod rules;
 mod validator;
 
-pub use accounts::{Accounts, Movement};
+pub use accounts::{Accounts, Movement, chain_key};
 pub use block::Block;
 pub use ledger::{Entry, Ledger};
 pub use owner::owner_of;

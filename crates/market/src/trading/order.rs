@@ -279,9 +279,9 @@ impl Entry {
                 }
                 if let Some(rest) = ticket.order.rest {
                     ticket.mandate = Some(limit::admit(turn, ticket, rest, max_fee)?);
-                    let root = turn.wallet.coin_of_ended_order(ticket.side, &ticket.subject());
-                    ticket.root = root;
                 }
+                let root = turn.wallet.coin_of_ended_order(ticket.side, &ticket.subject());
+                ticket.root = root;
                 self.filling.insert(Filling::new(turn, ticket, done, max_fee)?)
             }
         };

@@ -84,8 +84,9 @@ pub async fn identify(
 ) -> Response {
     let offered = request.headers().get(header::AUTHORIZATION);
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
-    if offered
-        .is_some_and(|(scheme, it)| scheme.eq_ignore_ascii_case("bearer") && tokens.accept(it))
+    let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    if let Some(offered) = offered.map(|(_, token)| token.to_owned())
+        && tokens.accept(&offered).await
     {
         request.extensions().get().into_iter().for_each(Caller::trust);
         request.extensions_mut().insert(HasToken);

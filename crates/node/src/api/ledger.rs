@@ -98,6 +98,7 @@ async fn status(
         reach,
         reach_reason: reach.to_string(),
         metered: handle.config().metered,
+        proxy: handle.0.proxy.get().map(ToString::to_string),
         traffic: handle.traffic(),
         release: handle.release_standing().code().to_owned(),
         release_warning: handle.release_standing().warning(),

@@ -39,8 +39,13 @@ pub(crate) struct Sections {
     pub private: Vec<Routes>,
 }
 
-pub(crate) async fn serve(socket: Bound, sections: Sections, handle: Handle, token: String) {
-    let router = router(sections, handle, &token, Some(socket.address));
+pub(crate) async fn serve(
+    socket: Bound,
+    sections: Sections,
+    handle: Handle,
+    (token, file): (String, crate::folder::TokenFile),
+) {
+    let router = router(sections, handle, (&token, Some(file)), Some(socket.address));
     let listener = socket.listen().expect("the runtime takes a listening socket");
     server::serve(listener, router).await;
 }
@@ -48,10 +53,10 @@ pub(crate) async fn serve(socket: Bound, sections: Sections, handle: Handle, tok
 pub(crate) fn router(
     sections: Sections,
     handle: Handle,
-    token: &str,
+    (token, file): (&str, Option<crate::folder::TokenFile>),
     address: Option<SocketAddr>,
 ) -> Router {
-    let tokens = Arc::new(Tokens::new(token, handle.0.run.clone(), address));
+    let tokens = Arc::new(Tokens::new(token, file, handle.0.run.clone(), address));
     let guarded = |routes: Routes| {
         routes
             .route_layer(middleware::from_fn(guard::no_query))

@@ -4,16 +4,20 @@
 //! So it never sends the lasting token, but one derived from it that holds for a single run.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use axum::Json;
 use axum::extract::State;
 use bitcoin::hashes::{Hash, HashEngine, Hmac, HmacEngine, sha256};
 use serde::Serialize;
+use tokio::sync::Mutex;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Routes;
+use crate::folder::TokenFile;
 
 #[derive(Clone, Serialize, ToSchema)]
 struct Session {
@@ -23,23 +27,49 @@ struct Session {
     address: String,
 }
 
+impl Session {
+    fn accepted(&self, lasting: &str) -> Arc<Accepted> {
+        let mut engine = HmacEngine::<sha256::Hash>::new(lasting.as_bytes());
+        engine.input(format!("{} {}", self.run, self.address).as_bytes());
+        let derived = hex::encode(Hmac::from_engine(engine).to_byte_array());
+        Arc::new([hash(lasting), hash(&derived)])
+    }
+}
+
+/// Hashes, which compare in constant time.
+type Accepted = [blake3::Hash; 2];
+
 pub(super) struct Tokens {
     session: Session,
-    /// Hashes, which compare in constant time.
-    accepted: [blake3::Hash; 2],
+    accepted: ArcSwap<Accepted>,
+    /// Callers take turns, so that they make only one new token and hold only one thread.
+    file: Option<Arc<Mutex<TokenFile>>>,
 }
 
 impl Tokens {
-    pub fn new(lasting: &str, run: String, address: Option<SocketAddr>) -> Self {
-        let address = address.map_or(String::new(), |address| address.to_string());
-        let mut engine = HmacEngine::<sha256::Hash>::new(lasting.as_bytes());
-        engine.input(format!("{run} {address}").as_bytes());
-        let derived = hex::encode(Hmac::from_engine(engine).to_byte_array());
-        Self { session: Session { run, address }, accepted: [hash(lasting), hash(&derived)] }
+    pub fn new(
+        lasting: &str,
+        file: Option<TokenFile>,
+        run: String,
+        address: Option<SocketAddr>,
+    ) -> Self {
+        let session = Session { run, address: address.map_or(String::new(), |it| it.to_string()) };
+        Self {
+            accepted: session.accepted(lasting).into(),
+            session,
+            file: file.map(|it| Arc::new(it.into())),
+        }
     }
 
-    pub fn accept(&self, offered: &str) -> bool {
-        self.accepted.contains(&hash(offered))
+    /// A token that is not known may be one that the owner has since put in the file.
+    pub async fn accept(&self, offered: &str) -> bool {
+        let is_known = || self.accepted.load().contains(&hash(offered));
+        if let Some(file) = self.file.clone().filter(|_| !is_known()) {
+            let file = file.lock_owned().await;
+            let (renewed, _turn) = crate::blocking(move || (file.renewed(), file)).await;
+            renewed.inspect(|lasting| self.accepted.store(self.session.accepted(lasting)));
+        }
+        is_known()
     }
 
     pub fn routes(&self) -> Routes {

@@ -105,6 +105,8 @@ pub struct StatusReply {
     /// Whether it has the setting for metered lines.
     #[serde(default)]
     pub metered: bool,
+    /// The SOCKS5 proxy through which it makes every connection, if it has one.
+    pub proxy: Option<String>,
     #[serde(default)]
     pub traffic: Traffic,
     /// The release snapshot that the network file pins: `none`, `signed`, `unsigned` or `revoked`. The node uses only a signed one.

@@ -37,6 +37,10 @@ impl Proxy {
         Self { address, passwords: Arc::default(), is_failing: Arc::default(), meters: Vec::new() }
     }
 
+    pub(crate) fn address(&self) -> SocketAddr {
+        self.address
+    }
+
     pub(crate) fn counted_by(mut self, meter: Arc<TrafficMeter>) -> Self {
         self.meters.push(meter);
         self

@@ -26,20 +26,30 @@ pub fn disable(config: &Path) -> io::Result<()> {
     }
 }
 
-/// False also if the user has turned the entry off in the system's own settings.
-pub fn is_enabled(config: &Path) -> io::Result<bool> {
+/// The command, [as it is written](written). None also if the user has turned it off in the system's own settings.
+pub fn command(config: &Path) -> io::Result<Option<String>> {
     const OFF: [&str; 2] = ["Hidden=true", "X-GNOME-Autostart-enabled=false"];
-    match fs::read_to_string(entry_file(config)?) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        entry => Ok(!entry?.lines().any(|line| OFF.contains(&line))),
-    }
+    let entry = match fs::read_to_string(entry_file(config)?) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        entry => entry?,
+    };
+    let command = entry.lines().find_map(|line| line.strip_prefix("Exec="));
+    Ok(command.filter(|_| !entry.lines().any(|line| OFF.contains(&line))).map(String::from))
+}
+
+/// One word of a command, with its quotation marks and escapes.
+pub fn written(word: &str) -> String {
+    escape(&quote(word))
+}
+
+fn escape(value: &str) -> String {
+    value.replace('\\', r"\\").replace('\n', r"\n")
 }
 
 /// With `TryExec`, a desktop passes over the entry once the program has been removed.
 fn entry(program: &str, arguments: &[&str]) -> String {
-    let words = Vec::from_iter([program].iter().chain(arguments).map(|word| quote(word)));
-    let [program, command] =
-        [program, &words.join(" ")].map(|value| value.replace('\\', r"\\").replace('\n', r"\n"));
+    let words = Vec::from_iter([program].iter().chain(arguments).map(|word| written(word)));
+    let (program, command) = (escape(program), words.join(" "));
     format!("[Desktop Entry]\nType=Application\nName=Kestrel\nTryExec={program}\nExec={command}\n")
 }
 

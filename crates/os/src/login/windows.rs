@@ -13,7 +13,7 @@ const LONGEST_COMMAND: usize = 260;
 
 pub fn enable(_config: &Path, program: &str, arguments: &[&str]) -> io::Result<()> {
     let command =
-        Vec::from_iter([program].iter().chain(arguments).map(|word| quote(word))).join(" ");
+        Vec::from_iter([program].iter().chain(arguments).map(|word| written(word))).join(" ");
     if command.encode_utf16().count() > LONGEST_COMMAND {
         return Err(io::Error::other(format!(
             "Windows runs no command of over {LONGEST_COMMAND} characters at login: {command}"
@@ -27,9 +27,10 @@ pub fn disable(_config: &Path) -> io::Result<()> {
     remove_from(RUN)
 }
 
-pub fn is_enabled(_config: &Path) -> io::Result<bool> {
+pub fn command(_config: &Path) -> io::Result<Option<String>> {
     let approval = value(APPROVED).and_then(|bytes| bytes.first().copied());
-    Ok(value(RUN).is_some() && approval.is_none_or(|flags| flags & 1 == 0))
+    let command = value(RUN).filter(|_| approval.is_none_or(|flags| flags & 1 == 0));
+    Ok(command.map(String::try_from).transpose()?)
 }
 
 fn value(key: &str) -> Option<windows_registry::Value> {
@@ -44,6 +45,6 @@ fn remove_from(key: &str) -> io::Result<()> {
 }
 
 /// No path holds a quotation mark, but backslashes at its end would escape the closing one.
-fn quote(word: &str) -> String {
+pub fn written(word: &str) -> String {
     format!("\"{word}{}\"", &word[word.trim_end_matches('\\').len()..])
 }

@@ -45,7 +45,14 @@ pub(super) fn choose(
     // In a folder that was copied as a whole, every marker is a copy and none stands out.
     let was_used_here = markers.iter().any(|it| it.is_original(disk, name));
     let came_in = |marker: &Marker| was_used_here && marker.is_copy(disk, name);
-    let was_put_back = |candidate: &Candidate| candidate.markers.iter().any(came_in);
+    let copies =
+        Vec::from_iter(candidates.iter().flat_map(|it| &it.markers).copied().filter(came_in));
+    // `cp` keeps the birth of a file that it overwrites, so an original may have come back since.
+    let came_back = |marker: &Marker| {
+        !copies.is_empty() && copies.iter().all(|&copy| marker.has_changed_since(copy, disk, name))
+    };
+    let was_put_back =
+        |candidate: &Candidate| candidate.markers.iter().any(|it| came_in(it) || came_back(it));
     let any_was_put_back = candidates.iter().any(was_put_back);
 
     let mut wanted = (candidates.iter().enumerate())

@@ -54,6 +54,12 @@ impl Marker {
         self.birth.is_some() && !self.is_copy(disk, journal)
     }
 
+    /// Whether this file has been touched since the `other` one was, as when its own copy is written over it.
+    pub fn has_changed_since(self, other: Self, disk: &dyn Disk, journal: &str) -> bool {
+        let [own, other] = [self, other].map(|it| disk.origin(&it.file_name(journal)).last_change);
+        own.zip(other).is_some_and(|(own, other)| own > other)
+    }
+
     /// When this copy was made, in Unix nanoseconds. One that has kept its original's time of birth
     /// counts as made now, since two copies of one folder must not give the same time.
     pub fn copied_at(self, disk: &dyn Disk, journal: &str) -> Option<u128> {
@@ -101,7 +107,7 @@ mod tests {
 
     impl Disk for WithId {
         fn origin(&self, _: &str) -> FileOrigin {
-            FileOrigin { birth: Some(3), last_write: None, id: Some(self.1) }
+            FileOrigin { birth: Some(3), id: Some(self.1), ..FileOrigin::default() }
         }
         fn list(&self) -> io::Result<Vec<FileInfo>> {
             self.0.list()

@@ -115,7 +115,10 @@ impl Wallet {
         may_cross: bool,
     ) -> Result<Prepared, Error> {
         let (key, rate) = (order.key.as_deref(), order.fee_rate.map(fee_rate).transpose()?);
-        let plan = self.plan_for_key(ledger, (time, &order.action), rate, key, None)?.order;
+        let fund = |wallet: &Self, wanted| {
+            wallet.plan_for_key(ledger, (time, &order.action), rate, key, wanted)
+        };
+        let plan = self.fund_anew(&order.action.tidied(), fund)?.order;
         let preview = self.preview(ledger, &order.action, &plan, &self.check_plan(ledger, &plan)?);
         let tx = &plan.funded.psbt.unsigned_tx;
         // The next key is that of the opening's change.

@@ -101,7 +101,7 @@ impl Prepared {
         }
     }
 
-    pub(super) fn transaction(&self) -> &Transaction {
+    pub(crate) fn transaction(&self) -> &Transaction {
         &self.psbt.0.unsigned_tx
     }
 

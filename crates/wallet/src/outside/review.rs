@@ -68,7 +68,7 @@ struct Inputs {
 
 impl Signer {
     pub fn descriptors(&self, network: &Network) -> Vec<String> {
-        crate::descriptor::write(&self.public(), Some(self.fingerprint), network.coin_type)
+        crate::descriptor::write(self.public_keys(), network.coin_type)
     }
 
     pub fn review(&self, network: &Network, psbt: &Psbt) -> Result<Review, Error> {

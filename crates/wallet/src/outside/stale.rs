@@ -11,6 +11,7 @@ use crate::check::Checked;
 use crate::coins::{Coins, Line};
 use crate::graph::spends;
 use crate::order::fee_rate;
+use crate::recovery::recovered_by;
 use crate::{Action, Error, Ledger, Wallet, utc};
 
 /// What a transaction was meant to replace, and the doubtful ones that it was meant to rest on.
@@ -81,6 +82,13 @@ impl Wallet {
         if spends(tx).any(is_dead) || !now.doubts.is_subset(&then.doubts) {
             return Err("it spends from a transaction that has been replaced or refused".into());
         }
+        if let (Action::Reattach, Some(entry)) = (action, recovered_by(tx))
+            && !self
+                .unrecovered()
+                .any(|(_, input, proof)| (input, &proof.spender) == (entry.0, &entry.1))
+        {
+            return Err("another transaction recovers those tokens".into());
+        }
         let worst = match action {
             Action::Cancel(_) | Action::Bump(_) => return Ok(()),
             Action::Sell { .. } | Action::Take(_) => Line::Contested,
@@ -90,7 +98,7 @@ impl Wallet {
         let usable = coins.outputs().iter().filter(|(_, line)| *line <= worst);
         let mut free = BTreeSet::from_iter(usable.map(|(coin, _)| coin.outpoint));
         if let Action::Migrate = action {
-            let funds = coins.for_migration();
+            let funds = self.funds_to_migrate();
             free.extend(funds.coin.iter().chain(&funds.tokens).map(|coin| coin.outpoint));
         }
         match spends(tx).all(|from| free.contains(&from) || self.own_key(&from).is_none()) {

@@ -124,3 +124,42 @@ fn a_payees_token_address_stays_one_through_an_export_of_the_labels() {
     restored.wallet.import_labels(&shop.wallet.export_labels()).unwrap();
     assert_eq!(restored.wallet.labels()[0].address, shop.wallet.labels()[0].address);
 }
+
+#[test]
+fn an_earlier_payers_deposit_keeps_that_payers_label_when_the_address_goes_to_the_next() {
+    let (mut world, mut shop, given) = exhausted();
+    let address = Some(given[7].token_address.clone());
+    for (payer, tokens) in [("Ann", 40), ("Bob", 5)] {
+        let label = |text: &str| Label { address: address.clone(), item: None, label: text.into() };
+        shop.wallet.set_label(label(payer)).unwrap();
+        world.pay(&given[7].token_script, 546, tokens);
+        world.mine(FINAL_DEPTH + 1);
+        shop.sync(&mut world);
+        if payer == "Ann" {
+            shop.wallet.set_label(label("")).unwrap();
+            assert_eq!(
+                Some(fresh(&mut shop, Some(AddressKind::Token)).unwrap().token_address),
+                address
+            );
+        }
+    }
+    shop.restart(&world);
+    let mut restored = shop.restored(&mut world, 0);
+    restored.wallet.import_labels(&shop.wallet.export_labels()).unwrap();
+    restored.save();
+    restored.restart(&world);
+    for mut copy in [shop, restored] {
+        copy.sync(&mut world);
+        let deposits = copy.items().into_iter().flat_map(|item| item.received);
+        let outputs = copy.wallet.outputs(&world.shown()).unwrap().outputs;
+        let expected = BTreeSet::from([(40, Some("Ann".into())), (5, Some("Bob".into()))]);
+        assert_eq!(
+            BTreeSet::from_iter(deposits.map(|it| (it.tokens.unwrap().0, it.label))),
+            expected
+        );
+        assert_eq!(
+            BTreeSet::from_iter(outputs.into_iter().map(|it| (it.tokens.0, it.label))),
+            expected
+        );
+    }
+}

@@ -413,6 +413,15 @@ fn a_heading_that_names_another_unit_is_refused() {
         ("Amount [µBTC]", coin),
         ("Amount (NOK)", coin),
         ("Amount in €", token),
+        ("AmountSats", coin),
+        ("amountUSD", coin),
+        ("Amount CAD", coin),
+        ("AUD", coin),
+        ("Amount (milliLTC)", coin),
+        ("Amount (millicoins)", coin),
+        ("Amount (\u{fffd}LTC)", coin),
+        ("Amount (KST)\nStaff", coin),
+        ("Amount\n,Krone", coin),
         ("KST", coin),
         ("Amount (LTC)", token),
     ] {
@@ -421,5 +430,44 @@ fn a_heading_that_names_another_unit_is_refused() {
     for (unit, to) in [("Amount (LTC)", coin), ("KST", token), ("KST or coin", coin)] {
         read(unit, to).unwrap();
     }
-    world.network.read_payees(&format!("KST Market payouts\n{coin},15")).unwrap();
+    for title in ["KST Market payouts", "Payouts for Sat", "Payouts, March\nto,amountLTC"] {
+        world.network.read_payees(&format!("{title}\n{coin},15")).unwrap();
+    }
+    for title in ["Address KST", "All in millicoins\nto,amount", "Payroll (NOK)"] {
+        world.network.read_payees(&format!("{title}\n{coin} 15")).unwrap_err();
+    }
+}
+
+#[test]
+fn stray_quotation_marks_change_no_amount() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false).coin_address;
+    for rest in [r#";"",25"#, "\t\"\",25", r#" "",25"#, r#","2"5"#, ";'',25", ";“”,25"] {
+        world.network.read_payees(&format!("{to}{rest}")).expect_err(rest);
+    }
+}
+
+#[test]
+fn a_list_may_have_notes_and_small_amounts_with_exponents() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false).coin_address;
+    let read = |heading, cells| world.network.read_payees(&format!("{heading}\n{to}{cells}"));
+    for (heading, cells) in [
+        ("address,amount,name", ",0.00005,Ann"),
+        ("address,amount,Name,Invoice no.", r#",0.00005,"Lee, Ann",17"#),
+        ("address,amount", ",5.00E-05"),
+        ("Empf\u{fffd}nger;Betrag", ";5,00e-5"),
+    ] {
+        assert_eq!(read(heading, cells).unwrap()[0].amount, Units(5_000), "{cells}");
+    }
+    for (heading, cells, cause) in [
+        ("address,amount,currency", ",25,USD", "nothing more"),
+        ("", ",25,mLTC", "nothing more"),
+        ("address,amount,note", ",1,5", "two ways"),
+        ("address,amount,note", ",1,500,Ann", "nothing more"),
+        ("address,amount", ",1.23E+03", "rounded"),
+    ] {
+        let refusal = read(heading, cells).unwrap_err().to_string();
+        assert!(refusal.contains(cause), "{cells}: {refusal}");
+    }
 }

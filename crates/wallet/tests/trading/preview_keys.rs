@@ -232,6 +232,21 @@ fn an_order_that_is_placed_anew_ends_the_key_of_the_one_that_failed() {
 }
 
 #[test]
+fn so_does_one_that_is_placed_anew_with_a_bare_key_or_none() {
+    for key in [None, Some("anew".to_owned())] {
+        let (mut world, mut payer, mut payee) = market();
+        let to = payee.wallet.receive(false).token_address;
+        let failed = conflicted_payment(&mut world, &mut payer, &to);
+        deposit(&mut world, &mut payer, COIN / 4);
+        payer.wallet.declare_only_copy(&world.shown()).unwrap();
+        payer.place(&mut world, Order { key, ..send(&to, 50).into() });
+        wait(&mut world, &mut payer, 7);
+        let repeat = payer.restored(&mut world, 0).order(&mut world, failed);
+        assert_eq!(repeat, Err(Error::KeyExpired));
+    }
+}
+
+#[test]
 #[should_panic(expected = "the failed order was placed")]
 fn a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free() {
     let (mut world, mut payer, mut payee) = market();

@@ -118,12 +118,13 @@ fn descriptors_name_the_master_key_their_paths_and_their_range() {
     let (world, trader, _) = market();
     let (secp, info) = (Secp256k1::new(), trader.wallet.info());
     let master = Xpriv::new_master(bitcoin::NetworkKind::Test, &*trader.seed().bytes()).unwrap();
-    let paths = ["0h/0", "0h/1", "4936532h/0", "4936532h/1", "4936532h/2"];
-    for (descriptor, path) in info.descriptors.iter().zip(paths) {
-        let path = format!("86h/1h/{path}");
-        let branch = master.derive_priv(&secp, &path.parse::<DerivationPath>().unwrap()).unwrap();
-        let (origin, key) = (master.fingerprint(&secp), Xpub::from_priv(&secp, &branch));
-        assert!(descriptor.starts_with(&format!("tr([{origin}/{path}]{key}/*)#")), "{descriptor}");
+    let chains = [("0h", 0), ("0h", 1), ("4936532h", 0), ("4936532h", 1), ("4936532h", 2)];
+    for (descriptor, (account, chain)) in info.descriptors.iter().zip(chains) {
+        let path = format!("86h/1h/{account}");
+        let account = master.derive_priv(&secp, &path.parse::<DerivationPath>().unwrap()).unwrap();
+        let (origin, key) = (master.fingerprint(&secp), Xpub::from_priv(&secp, &account));
+        let expected = format!("tr([{origin}/{path}]{key}/{chain}/*)#");
+        assert!(descriptor.starts_with(&expected), "{descriptor}");
     }
     assert_eq!(info.descriptor_range, [0, world.network.ring_keys - 1]);
 }
@@ -150,6 +151,29 @@ fn what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in() {
     world.mine(1);
     let moved = (tokens + 1_234, coin + 70_546 - fee);
     assert_eq!([agreed(&mut made, &old, &mut world), totals(&mut found, &mut world)], [moved; 2]);
+}
+
+#[test]
+fn a_migration_takes_its_previews_key_and_plain_coin_on_any_chain() {
+    for chain in [COIN_CHAIN, TOKEN_CHAIN] {
+        let (mut world, mut owner, payer) = market();
+        let (payer, far) =
+            (Cheat::new(&payer), script_at(&owner, chain, world.network.ring_keys + 45));
+        let payment = build(&[payer.coin(&world)], vec![output(70_000, &far)]);
+        world.mine_only(vec![payer.sign(&world, payment)]);
+        world.mine(20);
+        owner.wallet.look_further(100).unwrap();
+        owner.wallet.rescan(0);
+        owner.sync(&mut world);
+        let before = owner.balance(&world);
+        assert_eq!(before.uncounted.coin, Units(70_000));
+        let order = crate::preview_keys::with_key(&world, &mut owner, Action::Migrate);
+        let fee = owner.place(&mut world, order).fee.unwrap().0;
+        world.mine(1);
+        owner.sync(&mut world);
+        let after = owner.balance(&world).coin.spendable.0;
+        assert_eq!(after, before.coin.spendable.0 + 70_000 - fee);
+    }
 }
 
 #[test]

@@ -495,12 +495,14 @@ impl Trader {
     fn derive_scripts(&self) -> BTreeSet<ScriptBuf> {
         let secp = Secp256k1::verification_only();
         let branch = |descriptor: String| {
-            let xpub: Xpub = descriptor.rsplit(['(', ']', '/']).nth(1).unwrap().parse().unwrap();
-            let key = move |secp: &Secp256k1<_>, index| {
-                xpub.ckd_pub(secp, ChildNumber::Normal { index }).unwrap()
-            };
+            let (_, keys) = descriptor.split_once(']').unwrap_or(("", &descriptor[3..]));
+            let mut parts = keys.split_once("/*").unwrap().0.split('/');
+            let child =
+                |key: Xpub, index| key.ckd_pub(&secp, ChildNumber::Normal { index }).unwrap();
+            let root = parts.next().unwrap().parse().unwrap();
+            let xpub = parts.fold(root, |key, step| child(key, step.parse().unwrap()));
             (0..100)
-                .map(|index| ScriptBuf::new_p2tr(&secp, key(&secp, index).to_x_only_pub(), None))
+                .map(|index| ScriptBuf::new_p2tr(&secp, child(xpub, index).to_x_only_pub(), None))
                 .collect::<Vec<_>>()
         };
         self.wallet.info().descriptors.into_iter().flat_map(branch).collect()

@@ -597,3 +597,26 @@ fn an_offer_whose_end_has_passed_is_not_listed_though_its_signer_has_sent_the_op
     assert_refused(watcher.submit(&mut world, &psbts), "stale_psbt", "was to end");
     assert_eq!(watcher.wallet.open_offers(), []);
 }
+
+#[test]
+fn recoveries_that_wait_for_the_signer_never_name_one_entry_twice() {
+    for entries in [2, 1] {
+        let (mut world, mut owner, _) = market();
+        let cheat = crate::cheat::Cheat::new(&owner);
+        for tokens in 1..=entries {
+            let entry = world.pay(&owner.wallet.receive(true).token_script, 546, tokens);
+            world.mine(1);
+            let coin = cheat.coin(&world);
+            cheat.spend_plainly(&mut world, entry, coin);
+            world.mine(1);
+        }
+        deposit(&mut world, &mut owner, COIN / 2);
+        world.mine(101);
+        let mut watcher = owner.watched(&mut world);
+        let signed = [(); 2].map(|()| watcher.signed(&world, Action::Reattach));
+        let placed = signed.map(|psbts| watcher.submit(&mut world, &psbts).is_ok());
+        assert_eq!(placed, [true, entries == 2]);
+        wait(&mut world, &mut watcher, 1);
+        assert_eq!(watcher.balance(&world).tokens.detached, Units(0));
+    }
+}

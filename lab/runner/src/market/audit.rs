@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
-use bitcoin::bip32::{ChildNumber, Xpub};
+use anyhow::{Result, anyhow};
+use bitcoin::bip32::ChildNumber;
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Secp256k1, VerifyOnly};
 use bitcoin::{Block, OutPoint, ScriptBuf};
@@ -149,7 +149,7 @@ fn taproot_coin(client: &Client, tip: BlockId, first: u32) -> Result<HashMap<Scr
     Ok(coin)
 }
 
-/// What the keys of these `tr(XPUB/*)` descriptors hold. They are derived here without the wallet's help.
+/// What the keys of these descriptors hold. They are derived here without the wallet's help.
 fn holdings(
     secp: &Secp256k1<VerifyOnly>,
     descriptors: &[String],
@@ -158,9 +158,7 @@ fn holdings(
 ) -> Result<Holdings> {
     let mut holdings = Holdings::default();
     for descriptor in descriptors {
-        let xpub = descriptor.strip_prefix("tr(").and_then(|rest| rest.split_once("/*)"));
-        let xpub = xpub.and_then(|(key, _)| key.rsplit(']').next());
-        let xpub: Xpub = xpub.context("a descriptor of another kind")?.parse()?;
+        let xpub = kestrel_reference::chain_key(descriptor)?;
         let (mut index, mut end) = (0, GAP);
         while index < end {
             let key = xpub.ckd_pub(secp, ChildNumber::Normal { index })?.to_x_only_pub();

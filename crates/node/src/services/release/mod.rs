@@ -9,6 +9,7 @@ mod trust;
 mod undo;
 mod verdict;
 mod verify;
+mod withheld;
 
 use std::sync::Arc;
 
@@ -32,11 +33,19 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<Releas
     let standing = Standing::of(&trust);
     standing.warning().inspect(|warning| tracing::warn!("{warning}"));
     handle.0.release_standing.send_replace(standing);
-    if trust.enforce(disk.clone())? {
-        tracing::warn!(
+    match trust.enforce(disk.clone()) {
+        Ok(false) => {}
+        Ok(true) => tracing::warn!(
             "the ledger may descend from a release that is unsigned, revoked or false, so the node goes on without it; the wallet is kept"
-        );
+        ),
+        // The owner of a failing disk still needs the wallet's words.
+        Err(Error::Store(error @ kestrel_store::Error::Disk { .. })) => {
+            tracing::error!(%error, "cannot check or clear away the folder's ledger, so the node goes on without it");
+            setup.ledger_disk = Arc::new(withheld::Withheld);
+        }
+        Err(error) => return Err(error),
     }
+    let disk = setup.ledger_disk.clone();
     if let Err(error) = trust.save(&*disk) {
         tracing::warn!(%error, "cannot note which releases are signed or revoked");
     }

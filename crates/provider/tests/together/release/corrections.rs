@@ -1,13 +1,14 @@
 //! Ledgers that meet another release, or find none pinned.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use kestrel_basechain::Order;
 use kestrel_chain::OutPoint;
 use kestrel_ledger::Entry;
-use kestrel_node::{Config, Node, store_options};
-use kestrel_store::{Folder, Pin, Store};
+use kestrel_node::{Config, Hooks, Node, store_options};
+use kestrel_store::{Appender, Disk, FileInfo, FileOrigin, Folder, Pin, Store};
 use kestrel_traffic::World;
 
 use super::forgery::Hashes;
@@ -77,6 +78,53 @@ fn a_ledger_from_an_unsigned_or_revoked_release_is_rebuilt_from_the_genesis() {
         }
         drop(node);
         assert_eq!(resumed_at(&bench.node("trader")), 100, "it is rebuilt only once");
+    }
+}
+
+#[test]
+fn a_node_whose_disk_cannot_drop_such_a_ledger_starts_without_it() {
+    for cause in [Cause::NeverSigned, Cause::Revoked] {
+        let (bench, _) = misled(Hashes::BOTH[0], cause);
+        let disk = ReadOnly(Folder::open(bench.config("trader").folder).unwrap());
+        let hooks = Hooks { disk: Some(Arc::new(disk)), ..bench.hooks() };
+        let node = Node::start(bench.config("trader"), hooks).unwrap();
+        assert_eq!(node.handle().view().block(), bench.network.genesis.block);
+    }
+}
+
+struct ReadOnly(Folder);
+
+impl Disk for ReadOnly {
+    fn list(&self) -> io::Result<Vec<FileInfo>> {
+        self.0.list()
+    }
+
+    fn map(&self, name: &str) -> io::Result<bytes::Bytes> {
+        self.0.map(name)
+    }
+
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(name, offset, buffer)
+    }
+
+    fn origin(&self, name: &str) -> FileOrigin {
+        self.0.origin(name)
+    }
+
+    fn create(&self, _: &str) -> io::Result<Box<dyn Appender>> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn rename(&self, from: &str, _: &str) -> io::Result<()> {
+        self.remove(from)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.create(name).map(drop)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -1,0 +1,105 @@
+//! A list of payees, as a spreadsheet saves or copies it.
+
+mod heading;
+
+use kestrel_ledger::trim_paste;
+
+use self::heading::Heading;
+use crate::api::{Payee, Units};
+use crate::typed::refusal;
+use crate::{Asset, Error, Network};
+
+const SEPARATORS: [char; 4] = [',', ';', '\t', ' '];
+/// No address is shorter.
+const LEAST_ADDRESS_CHARS: usize = 25;
+
+impl Network {
+    /// Reads lines of an address and an amount in whole tokens or coins. Leading lines with no digit are headings.
+    pub fn read_payees(&self, list: &str) -> Result<Vec<Payee>, Error> {
+        let list = list.replace("\r\n", "\n");
+        let lines = list.split(['\r', '\n']).zip(1..);
+        let lines = Vec::from_iter(lines.filter(|(line, _)| line.contains(char::is_alphanumeric)));
+        let has_digit = |(line, _): &(&str, _)| line.contains(|c: char| c.is_ascii_digit());
+        let (top, rows) = lines.split_at(lines.iter().position(has_digit).unwrap_or(lines.len()));
+        let Some(&(first, first_number)) = rows.first() else { return Ok(Vec::new()) };
+        if first.split(SEPARATORS).all(|word| word.len() < LEAST_ADDRESS_CHARS) {
+            let cause = "it has no whole address; if it is a title, remove it or its digits";
+            return Err(on_line(first_number, Error::BadRequest(cause.into())));
+        }
+        let indent = first.chars().take_while(|c| SEPARATORS.contains(c)).filter(|&c| c != ' ');
+        let heading = Heading::read(top, indent.count())?;
+        let read = |&(line, number): &(&str, _)| {
+            let line = trim_paste(line.trim_matches(SEPARATORS));
+            self.read_payee(line, &heading).map_err(|cause| on_line(number, cause))
+        };
+        rows.iter().map(read).collect()
+    }
+
+    fn read_payee(&self, line: &str, heading: &Heading) -> Result<Payee, Error> {
+        let bad = || {
+            Error::BadRequest("write an address and an amount, and nothing more but in columns with a heading such as `name` or `note`".into())
+        };
+        let (to, rest) = line.split_at(line.find(SEPARATORS).ok_or_else(bad)?);
+        let asset = self.destination(to)?.asset();
+        heading.require_unit(asset)?;
+        let unpadded = rest.trim_start_matches(' ');
+        let separator = unpadded.chars().next().filter(|c| SEPARATORS.contains(c)).unwrap_or(' ');
+        let text = unpadded.strip_prefix(separator).unwrap_or(unpadded).trim_start_matches(' ');
+        let cells = split(text, separator);
+        let (amount, others) = cells.split_first().ok_or_else(bad)?;
+        let mut others = others.iter().enumerate().filter(|(_, cell)| !cell.is_empty()).peekable();
+        let may_go_on = matches!(separator, ',' | ' ')
+            && text.starts_with(amount.as_str())
+            && !amount.contains('.')
+            && others
+                .peek()
+                .is_some_and(|(at, cell)| *at == 0 && cell.starts_with(char::is_numeric));
+        if amount.trim().is_empty() || !others.all(|(at, _)| heading.is_note(at)) {
+            return Err(bad());
+        }
+        // In `ADDRESS ,5` the comma may part columns or begin decimals.
+        let may_be_decimals = asset == Asset::COIN
+            && (separator, rest.starts_with(' ')) == (',', true)
+            && text.bytes().all(|byte| byte.is_ascii_digit());
+        if may_go_on || may_be_decimals || has_stray_quotes(text, amount) {
+            return Err(refusal(text, "can be read two ways; write the amount like 1234.5"));
+        }
+        Ok(Payee { to: trim_paste(to).into(), amount: read_amount(amount, asset)? })
+    }
+}
+
+fn on_line(number: usize, cause: Error) -> Error {
+    cause.within(&format!("line {number}"))
+}
+
+fn split(line: &str, separator: char) -> Vec<String> {
+    let mut reader = csv::ReaderBuilder::new();
+    let mut reader =
+        reader.has_headers(false).delimiter(separator as u8).from_reader(line.as_bytes());
+    let record = reader.records().flatten().next().unwrap_or_default();
+    record.iter().map(String::from).collect()
+}
+
+/// Whether quotation marks stand within the first `cell` of `text`. Dropping those of `"",25` gives 0.25.
+fn has_stray_quotes(text: &str, cell: &str) -> bool {
+    let inner = trim_paste(cell);
+    !text.strip_prefix('"').unwrap_or(text).starts_with(cell)
+        || inner.starts_with([',', '.']) && !cell.trim_start().starts_with(inner)
+}
+
+/// Spreadsheets write small numbers as `5.00E-05`.
+fn read_amount(cell: &str, asset: Asset) -> Result<Units, Error> {
+    let scientific = trim_paste(cell).split_once(['e', 'E']).and_then(|(digits, exponent)| {
+        let (first, rest) = digits.split_once(['.', ',']).unwrap_or((digits, ""));
+        let is_digits = first.len() == 1 && format!("{first}{rest}").parse::<u128>().is_ok();
+        Some((format!("{first}{rest}"), exponent.parse::<i8>().ok().filter(|_| is_digits)?))
+    });
+    match scientific {
+        None => Units::parse(cell, asset),
+        Some((_, 0..)) => Err(refusal(cell, "has been rounded by a spreadsheet; write it in full")),
+        Some((digits, exponent)) => {
+            let zeros = "0".repeat(usize::from(exponent.unsigned_abs()) - 1);
+            Units::from_digits(cell, ("0", &(zeros + &digits)), asset)
+        }
+    }
+}
