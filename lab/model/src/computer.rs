@@ -34,6 +34,8 @@ pub enum Event {
         packet: Packet,
         began: Nanos,
     },
+    /// A full line has dropped it, and has now let it through.
+    Repeated(Packet),
     Work {
         run: u32,
         work: Work,
@@ -391,7 +393,15 @@ impl engine::Host for Computer {
 
     fn on_event(&mut self, event: Event, context: &mut Context) {
         match event {
-            Event::Packet { packet, began } => self.on_packet(packet, began, context),
+            Event::Packet { packet, began } => {
+                if let Some(packet) = self.hardware.sockets.wire.screen(packet, context) {
+                    self.on_packet(packet, began, context);
+                }
+            }
+            Event::Repeated(packet) => {
+                self.hardware.sockets.wire.on_repeated(context.now, &packet);
+                self.on_packet(packet, context.now, context);
+            }
             Event::Work { run, work } if run == self.hardware.sockets.run() => {
                 self.on_work(work, context)
             }

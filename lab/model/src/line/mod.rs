@@ -1,6 +1,7 @@
 //! A host's line to the internet: a queue in each direction, and what framing adds to a message.
 
 mod downlink;
+mod overflow;
 #[cfg(test)]
 mod spike;
 mod uplink;
@@ -8,6 +9,7 @@ mod uplink;
 use kestrel_scenario::flow::{SEGMENT_BYTES, SEGMENT_OVERHEAD_BYTES};
 
 pub use self::downlink::{Arrival, Downlink};
+pub use self::overflow::{FALLBACK_DELAY, Overflow};
 pub use self::uplink::{Progress, Uplink};
 use crate::engine::Nanos;
 use crate::load::Carried;
@@ -46,6 +48,10 @@ impl Pipe {
     /// What it has carried since the last call.
     pub fn take_carried(&mut self) -> Carried {
         std::mem::take(&mut self.carried)
+    }
+
+    pub fn speed(&self) -> u64 {
+        self.bits_per_s
     }
 
     pub fn set_speed(&mut self, bits_per_s: u64) {

@@ -21,14 +21,12 @@ use self::router::{Gateway, outside_address};
 use self::wire::{Outgoing, Wire};
 use crate::computer::{Context, Event};
 use crate::engine::{HostId, Nanos, prefetch};
-use crate::line::sealed;
+use crate::line::{FALLBACK_DELAY, sealed};
 use crate::process::Work;
 use crate::world::{MS, PORT, World, address_of};
 
 /// The length in front of each message.
 const FRAME_BYTES: u64 = 4;
-/// How long after QUIC the driver tries TCP.
-const FALLBACK_DELAY: Nanos = 250 * MS;
 /// How long a router takes to grant a port.
 const MAPPING_TIME: Nanos = 100 * MS;
 /// As many as a relay usually has.
@@ -142,7 +140,8 @@ impl Sockets {
             && let Some((delay, transport)) = self.race(to, target, sparing, context)
         {
             let from = self.end(peer, transport, context);
-            self.wire.transmit(to, delay, Packet::Open { from, is_punched }, context);
+            let is_raced = transport == Transport::Quic && tries(target, Transport::Tcp);
+            self.wire.transmit(to, delay, Packet::Open { from, is_punched, is_raced }, context);
         }
     }
 
@@ -244,7 +243,7 @@ impl Sockets {
     /// What the kernel does with a packet when no process is there for it.
     pub fn refuse(&mut self, packet: Packet, silently: bool, context: &mut Context) {
         let (from, is_unheard) = match packet {
-            Packet::Open { from, is_punched } => (from, is_punched),
+            Packet::Open { from, is_punched, .. } => (from, is_punched),
             Packet::Opened { from, .. } => (from, false),
             _ => return,
         };

@@ -36,6 +36,8 @@ pub enum Packet {
         from: End,
         /// Whether the caller tries QUIC alone, and so gets no reset where no process runs.
         is_punched: bool,
+        /// Whether it tries QUIC and then TCP.
+        is_raced: bool,
     },
     Opened {
         to: End,

@@ -1,6 +1,6 @@
 //! Carries packets over a host's line.
 
-use kestrel_protocol::{Input, PeerId};
+use kestrel_protocol::{Input, PeerId, Transport};
 use kestrel_scenario::Line;
 use kestrel_scenario::flow::Flow;
 use rand::{SeedableRng, rngs::SmallRng};
@@ -8,7 +8,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 use super::{End, Packet, reaches};
 use crate::computer::{Context, Event};
 use crate::engine::{HostId, NEVER, Nanos};
-use crate::line::{Arrival, Downlink, Pipe, Progress, Uplink, on_the_wire};
+use crate::line::{Arrival, Downlink, Overflow, Pipe, Progress, Uplink, on_the_wire};
 use crate::load::Load;
 use crate::process::Work;
 use crate::world::World;
@@ -31,6 +31,8 @@ pub struct Wire {
     downlink: Pipe,
     /// `None` in the standard world, where each packet goes straight into the line's queue.
     shares: Option<Box<Shares>>,
+    /// Only a provider among homes has one, since no other host is called by the whole fleet so often.
+    overflow: Option<Box<Overflow>>,
 }
 
 fn bits_per_s(mbit: f64) -> u64 {
@@ -48,6 +50,9 @@ impl Wire {
             uplink: Pipe::new(bits_per_s(line.up_mbit)),
             downlink: Pipe::new(bits_per_s(line.down_mbit)),
             shares: world.tcp.map(shares),
+            overflow: (world.tcp.is_some() && world.is_provider(id)).then(|| {
+                Box::new(Overflow::new(SmallRng::from_seed(world.draw("overflow", id, 0))))
+            }),
         }
     }
 
@@ -142,6 +147,31 @@ impl Wire {
             Progress::Whole { peer, message, .. } => cut.push((peer, message)),
         });
         cut
+    }
+
+    /// Returns the packet unless a full line drops it. It then comes again later, if its sender is patient enough.
+    pub fn screen(&mut self, mut packet: Packet, context: &mut Context) -> Option<Packet> {
+        let Some(overflow) = &mut self.overflow else { return Some(packet) };
+        let (now, speed) = (context.now, self.downlink.speed());
+        let delay = match &mut packet {
+            Packet::Open { from, is_raced, .. } => {
+                let tried = [from.transport, Transport::Tcp];
+                let (delay, winner) =
+                    overflow.dial(now, speed, &tried[..=usize::from(*is_raced)])?;
+                from.transport = winner;
+                Some(delay).filter(|delay| *delay > 0)
+            }
+            other => overflow.message(now, speed, other.peer()?, on_the_wire(other.bytes())),
+        };
+        let Some(delay) = delay else { return Some(packet) };
+        context.schedule(now + delay, Event::Repeated(packet));
+        None
+    }
+
+    pub fn on_repeated(&mut self, now: Nanos, packet: &Packet) {
+        if let Some((overflow, peer)) = self.overflow.as_mut().zip(packet.peer()) {
+            overflow.on_repeated(now, peer);
+        }
     }
 
     /// Returns a packet that reaches the line now, and when it is whole, unless it must wait its turn.
