@@ -32,6 +32,21 @@ pub struct Proxy {
     meters: Vec<Arc<TrafficMeter>>,
 }
 
+/// A call under way. The next one takes another circuit if this one fails, or is given up because it hangs.
+struct Attempt<'a> {
+    proxy: &'a Proxy,
+    circuit: Circuit,
+    is_sound: bool,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        if !self.is_sound {
+            self.proxy.passwords().remove(&self.circuit);
+        }
+    }
+}
+
 impl Proxy {
     pub fn new(address: SocketAddr) -> Self {
         Self { address, passwords: Arc::default(), is_failing: Arc::default(), meters: Vec::new() }
@@ -54,15 +69,13 @@ impl Proxy {
             // Only the proxy learns it.
             Endpoint::Name(_, port) => (Ipv4Addr::UNSPECIFIED, *port).into(),
         };
+        let mut attempt = Attempt { proxy: self, circuit: keys.pin, is_sound: false };
         let secured =
             async { tls::connect(self.connect(endpoint, keys.pin).await?, address, keys).await };
-        secured.await.map_err(|error| {
-            // The next call to this provider takes another circuit.
-            if keys.pin.is_some() {
-                self.passwords().remove(&keys.pin);
-            }
-            io::Error::other(format!("{endpoint}, through the proxy: {error}"))
-        })
+        let secured = secured.await;
+        // Many relays have left, and a circuit that says so works.
+        attempt.is_sound = secured.is_ok() || keys.pin.is_none();
+        secured.map_err(|error| io::Error::other(format!("{endpoint}, through the proxy: {error}")))
     }
 
     async fn connect(&self, endpoint: &Endpoint, circuit: Circuit) -> io::Result<Stream> {
@@ -141,9 +154,8 @@ mod tests {
         String::from_utf8(bytes).unwrap()
     }
 
-    /// Gives one caller this reply code, and returns its password.
-    async fn serve(listener: &TcpListener, code: u8) -> String {
-        let caller = &mut listener.accept().await.unwrap().0;
+    /// Reads one caller's request, and returns its password.
+    async fn hear(caller: &mut TcpStream) -> String {
         field(caller, 1).await;
         caller.write_all(&[5, 2]).await.unwrap();
         field(caller, 1).await;
@@ -151,8 +163,36 @@ mod tests {
         caller.write_all(&[1, 0]).await.unwrap();
         assert_eq!(field(caller, 4).await, "p.onion");
         caller.read_u16().await.unwrap();
+        password
+    }
+
+    /// Gives one caller this reply code, and returns its password.
+    async fn serve(listener: &TcpListener, code: u8) -> String {
+        let caller = &mut listener.accept().await.unwrap().0;
+        let password = hear(caller).await;
         caller.write_all(&[5, code, 0, 1, 0, 0, 0, 0, 0, 0]).await.unwrap();
         password
+    }
+
+    #[tokio::test]
+    async fn a_call_that_is_given_up_leaves_its_circuit() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (proxy, onion) =
+            (Proxy::new(listener.local_addr().unwrap()), "p.onion:1".parse().unwrap());
+        for pin in [Some([1; 32]), None] {
+            let (keys, mut callers) = (Keys { pin, own: None }, Vec::new());
+            let mut stalled_password = async || {
+                let stall = async {
+                    callers.push(listener.accept().await.unwrap().0);
+                    hear(callers.last_mut().unwrap()).await
+                };
+                tokio::select! {
+                    _ = proxy.call(&onion, &keys) => panic!("the proxy has not replied"),
+                    password = stall => password,
+                }
+            };
+            assert_ne!(stalled_password().await, stalled_password().await);
+        }
     }
 
     #[tokio::test]
