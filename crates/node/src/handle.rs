@@ -73,6 +73,7 @@ pub(crate) enum Request {
     Report(oneshot::Sender<Report>),
     Errand(Errand),
     Reload,
+    ChangeRoster,
 }
 
 /// A lasting connection to another node.
@@ -339,9 +340,14 @@ impl Handle {
             .try_send(Request::Errand(Box::new(|worker, observer| worker.repair(observer))));
     }
 
-    /// Reopens the ledger and starts the protocol afresh, as a new roster needs. The services run on.
+    /// Reopens the ledger and starts the protocol afresh. The services run on.
     pub async fn reload(&self) {
         let _ = self.0.requests.send(Request::Reload).await;
+    }
+
+    /// Puts the newest roster in force.
+    pub(crate) async fn change_roster(&self) {
+        let _ = self.0.requests.send(Request::ChangeRoster).await;
     }
 
     /// Asks the node to stop. [`Node::wait`](crate::Node::wait) returns once it has.

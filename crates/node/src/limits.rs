@@ -11,6 +11,8 @@ pub const ALARM_STEP: Duration = Duration::from_millis(1);
 /// A node looks this often at its route while it has none, and for so long after a sleep.
 pub const ROUTE_POLL: Duration = Duration::from_millis(50);
 pub const NETWORK_SETTLES: Duration = Duration::from_secs(15);
+/// A gap is a stall, and no sleep, if every clock gives it the same length within this.
+pub const CLOCKS_AGREE_WITHIN: Duration = Duration::from_millis(50);
 /// A view confirms nothing this long after the driver last ran. A longer gap counts as sleep.
 pub const LEASE: Duration = Duration::from_secs(3);
 
@@ -31,6 +33,12 @@ pub const QUIC_HEAD_START: Duration = Duration::from_millis(250);
 /// A sparing dial that TCP has yet to settle looks this often for a reply to its knock.
 pub const KNOCK_POLL: Duration = Duration::from_millis(500);
 pub const KNOCKED_ADDRESSES: usize = 128;
+/// A provider replies to this many knocks at once, and then to one for each so many bytes that its line can carry.
+/// The dials that those draw then take a twentieth of it at most.
+pub const KNOCK_REPLY_BURST: u32 = 8;
+pub const LINE_BYTES_PER_KNOCK_REPLY: u64 = 240_000;
+/// The bytes a second of that line, if the provider has no upload cap.
+pub const PROVIDERS_LINE: u64 = 12_500_000;
 /// How many addresses are remembered at which TCP won.
 pub const TCP_ONLY_ADDRESSES: usize = 64;
 /// Where QUIC has connected and then not delivered, TCP gets this head start, for so long.

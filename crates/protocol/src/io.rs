@@ -147,6 +147,8 @@ pub enum Input {
     Command(Command),
     /// The process was asleep or stopped. Give this before any other input after the gap.
     Woke,
+    /// In place of that, if a clock that stops in sleep has counted the whole gap too.
+    Stalled,
     /// The computer has joined another network, so every connection is dead.
     Moved,
     /// The router now forwards this outside port to the node, for TCP and UDP, or no longer any.

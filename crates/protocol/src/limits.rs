@@ -268,10 +268,23 @@ pub(crate) const LONGEST_RETRY: Duration = secs(30);
 /// The same from then on, while most of the others are heard. With a round's 10 s for the answer, it must
 /// stay within the 55 s in which a provider that returns is promised its say, whatever relays do.
 pub(crate) const DOWN_RETRY: std::ops::Range<Duration> = secs(36)..secs(40);
-/// A node that has heard nobody for this long takes its own line for down, and then dials one provider
-/// at least this often.
+/// A node may make this many dials to one provider that all fail. Each further one waits for its price, which
+/// is this long for each provider in the roster, and never more than the highest.
+pub const DIAL_BURST: u32 = 8;
+pub const DIAL_PRICE_PER_PROVIDER: Duration = secs(1);
+pub const HIGHEST_DIAL_PRICE: Duration = secs(14);
+/// Each block that adds to the most work seen pays for this many, which is what its round needs.
+pub const DIALS_PER_BLOCK: u32 = 2;
+/// So many sparing dials that are refused have the price of one that fails, and so have so many that are served.
+pub const REFUSED_PER_DIAL: u32 = 4;
+pub const SERVED_PER_DIAL: u32 = 32;
+/// How long dials are sparing after one has failed or been slow, and after a stall.
+pub const SPARING_FOR: Duration = secs(300);
+/// A node that has heard nobody for this long takes its own line for down. It then dials one provider
+/// after another, as often as their budgets allow for good.
 pub(crate) const OUTAGE_AFTER: Duration = ms(1_500);
-pub(crate) const OUTAGE_DIAL_INTERVAL: Duration = ms(1_200);
+pub(crate) const OUTAGE_DIAL_INTERVAL: std::ops::Range<Duration> =
+    DIAL_PRICE_PER_PROVIDER..ms(1_200);
 pub const CALL_TIMEOUT: Duration = secs(20);
 /// Calls that one peer may have open with this node.
 pub const OPEN_CALLS: u32 = 16;

@@ -159,7 +159,7 @@ impl Machine {
             Role::Metered => (METERED_RELAYS, METERED_FEEDS),
             _ => (OUTBOUND_RELAYS, FEEDS),
         };
-        let (tip, held_from) = (resume.tip.clone(), resume.held_from);
+        let (tip, held_from, work) = (resume.tip.clone(), resume.held_from, resume.tip.work());
         Self {
             verifier,
             alarms: Alarms::default(),
@@ -187,7 +187,7 @@ impl Machine {
             effort: Effort::default(),
             reach,
             introducer: Introducer::new(rules.private_addresses),
-            dialler: Dialler::new(&mut out.rng, rules.roster.len(), rules.private_addresses),
+            dialler: Dialler::new(&mut out.rng, rules.roster.len(), rules.private_addresses, work),
             directory,
             balancer: Balancer::default(),
             gossip: Gossip::new(rules.roster.len()),
@@ -211,7 +211,7 @@ impl Machine {
     pub fn handle(&mut self, now: Now, input: Input) {
         let gap = now.gap_since(self.out.time());
         (self.out.now, self.out.unix) = (self.out.now.max(now.elapsed), now.unix);
-        self.out.lateness.on_input(self.out.now, matches!(input, Input::Woke));
+        self.out.lateness.on_input(self.out.now, matches!(input, Input::Woke | Input::Stalled));
         if let Some(peer) = self.queries.concerned_by(&input) {
             return self.on_query_input(peer, input);
         }
@@ -225,7 +225,8 @@ impl Machine {
             Input::Flushed { peer } => self.uploads.on_flushed(peer),
             Input::Done(done) => self.on_done(done),
             Input::Command(command) => self.on_command(command),
-            Input::Woke => self.on_wake(gap),
+            Input::Woke => self.on_wake(gap, false),
+            Input::Stalled => self.on_wake(gap, true),
             Input::Moved => self.on_moved(),
             Input::Mapped { port } => self.reach.on_mapped(self.out.now, port),
             Input::Tick => {}
@@ -426,6 +427,7 @@ impl Machine {
             Message::NoRun { run } => self.fetch(|it, view, out| it.on_no_run(view, out, id, run)),
             Message::CancelRun { run, parts } => self.uploads.cancel_run(id, run, parts),
             Message::Monitor(message) => self.on_monitor_message(id, &message),
+            Message::Roster(number) => self.on_roster_number(id, number),
             Message::Unknown => {}
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)
@@ -505,11 +507,14 @@ impl Machine {
         }
     }
 
-    fn on_wake(&mut self, slept: Duration) {
+    fn on_wake(&mut self, slept: Duration, is_stall: bool) {
         self.signer.iter_mut().for_each(|signer| signer.on_wake());
         self.drop_silent_source();
         self.reconnect(slept >= LONG_SLEEP);
-        self.check.on_wake(self.out.now);
+        if is_stall {
+            self.dialler.gate.on_stall(self.out.now);
+        }
+        self.check.on_wake(self.out.now, is_stall);
         self.progress.on_wake(self.out.now);
         self.feeds.on_peers_changed();
         self.alarms = Alarms::default();

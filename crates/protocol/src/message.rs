@@ -210,6 +210,8 @@ pub enum Message {
     /// The reply, if the sender has any.
     FalseDissents(#[serde(with = "crate::statement::runs")] Vec<Arc<Statement>>),
     Monitor(MonitorMessage),
+    /// The sender has changed to the roster of this number, whose places its statements name from here on.
+    Roster(u32),
 
     /// A message of a later release, which is skipped. New messages go just above this one.
     #[serde(other)]

@@ -129,6 +129,11 @@ impl Signer {
         (self.source_heard_at, self.woke) = (Some(now), false);
     }
 
+    /// It signs at once under that place. Its clock runs on, so the nodes' anchors hold.
+    pub fn move_to(&mut self, id: ProviderId) {
+        (self.id, self.last, self.unsent) = (id, None, None);
+    }
+
     pub fn on_wake(&mut self) {
         self.woke = true;
     }

@@ -355,7 +355,9 @@ impl Computer {
     fn thaw(&mut self, context: &mut Context) {
         let frozen = self.frozen.take();
         let (Some(frozen), Some(process)) = (frozen, &mut self.process) else { return };
-        process.wake(context.now - frozen.since >= NOTICED_PAUSE, &mut self.hardware, context);
+        let input = if frozen.asleep { Input::Woke } else { Input::Stalled };
+        let noticed = (context.now - frozen.since >= NOTICED_PAUSE).then_some(input);
+        process.wake(noticed, &mut self.hardware, context);
         for work in frozen.backlog {
             process.work(work, &mut self.hardware, context);
         }

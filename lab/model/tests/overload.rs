@@ -126,7 +126,7 @@ const NAP: &str = "
 
 /// Among 300 nodes, each has as much of these lines as one of 200,000 has of 100 Mbit/s.
 /// The measured block comes 200 s after the nap.
-fn on_scaled_lines(nodes: u32, disturbance: &str) -> Report {
+fn on_scaled_lines(providers: u32, nodes: u32, disturbance: &str) -> Report {
     let scenario = "
         [run]
         give_up_s = 60
@@ -137,9 +137,6 @@ fn on_scaled_lines(nodes: u32, disturbance: &str) -> Report {
         snapshot_age_blocks = 2
         mean_transfers = 1
         other_transactions = 1
-        [providers]
-        count = 3
-        line = { down_mbit = 0.15, up_mbit = 0.15, round_trip_ms = 80 }
         [[fleet]]
         start = { away = { blocks = 1 } }
         [[step]]
@@ -155,7 +152,9 @@ fn on_scaled_lines(nodes: u32, disturbance: &str) -> Report {
         at_s = 555
         do = 'mine'
         event = 'main'";
-    let report = report(&format!("{scenario}{disturbance}"), nodes);
+    let line = "line = { down_mbit = 0.15, up_mbit = 0.15, round_trip_ms = 80 }";
+    let scenario = format!("{scenario}{disturbance}\n[providers]\ncount = {providers}\n{line}");
+    let report = report(&scenario, nodes);
     assert_eq!(report.wrong_balances, 0, "{report}");
     report
 }
@@ -163,14 +162,46 @@ fn on_scaled_lines(nodes: u32, disturbance: &str) -> Report {
 #[test]
 fn scaled_lines_carry_a_calm_full_fleet_and_a_tenth_that_naps() {
     for (nodes, disturbance) in [(300, ""), (30, NAP)] {
-        let report = on_scaled_lines(nodes, disturbance);
+        let report = on_scaled_lines(3, nodes, disturbance);
         assert!(report.waits["main"].max_s < 10.0, "{report}");
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug full-fleet-does-not-recover")]
 fn a_full_fleet_recovers_from_a_nap() {
-    let report = on_scaled_lines(300, NAP);
-    assert!(report.waits["main"].max_s < 10.0, "open bug full-fleet-does-not-recover\n{report}");
+    let report = on_scaled_lines(3, 300, NAP);
+    assert!(report.waits["main"].max_s < 10.0, "{report}");
+}
+
+/// One provider is dead and one hangs.
+fn recovers_on_a_bad_day(how: &str, seconds: u32) {
+    let disturbance = format!(
+        "
+        [[step]]
+        at_s = 0
+        do = 'kill'
+        providers = [3]
+        [[step]]
+        at_s = 0
+        do = 'pause'
+        providers = [6]
+        [[step]]
+        at_s = 350
+        do = '{how}'
+        nodes = 'all'
+        for_s = {seconds}
+        event = 'back'"
+    );
+    let report = on_scaled_lines(14, 300, &disturbance);
+    assert!(report.waits["back"].max_s < 120.0 && report.waits["main"].max_s < 10.0, "{report}");
+}
+
+#[test]
+fn a_full_fleet_recovers_from_a_stall_on_a_bad_day() {
+    recovers_on_a_bad_day("pause", 5);
+}
+
+#[test]
+fn a_full_fleet_recovers_from_a_long_sleep_on_a_bad_day() {
+    recovers_on_a_bad_day("sleep", 70);
 }

@@ -6,13 +6,15 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::task::Waker;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kestrel_network::Roster;
-use kestrel_protocol::{Input, Machine, NoTap, Now, Output, Presence, ProviderSet, Tap};
+use kestrel_protocol::{
+    Input, Machine, NoTap, Now, Output, Presence, ProviderSet, Records, Rules, Tap,
+};
 
 use crate::clock::now;
-use crate::limits::LEASE;
+use crate::limits::{CLOCKS_AGREE_WITHIN, LEASE};
 use crate::{Handle, Report};
 
 pub struct Engine {
@@ -20,6 +22,8 @@ pub struct Engine {
     machine: RefCell<(Machine, Box<dyn Tap>)>,
     /// The latest time that the machine may have been told.
     now: Cell<Now>,
+    /// The same by a clock that stops in sleep.
+    awake: Cell<Instant>,
     /// `None` from an input until the last output that it led to has been taken.
     deadline: Cell<Option<Duration>>,
     woke: Cell<bool>,
@@ -33,6 +37,7 @@ impl Engine {
             handle,
             machine,
             now: Cell::new(now),
+            awake: Cell::new(Instant::now()),
             deadline: Cell::new(None),
             woke: Cell::new(false),
             stir,
@@ -62,16 +67,25 @@ impl Engine {
     fn read_clock(&self) {
         let before = self.now.replace(now(self.handle.clock()));
         let gap = self.now.get().gap_since(before);
+        let awake_before = self.awake.replace(Instant::now());
         if gap >= LEASE {
             tracing::info!(seconds = gap.as_secs(), "woke from sleep or a pause");
             self.woke.set(true);
-            self.give(Input::Woke);
+            let elapsed = self.elapsed().saturating_sub(before.elapsed);
+            let counted = elapsed.min(self.awake.get() - awake_before);
+            let is_stall = gap <= counted + CLOCKS_AGREE_WITHIN;
+            self.give(if is_stall { Input::Stalled } else { Input::Woke });
         }
     }
 
     fn give(&self, input: Input) {
         let (machine, tap) = &mut *self.machine.borrow_mut();
         tap.handle(machine, self.now.get(), input);
+        self.deadline.set(None);
+    }
+
+    pub fn change_roster(&self, rules: Rules, records: Records) {
+        self.machine.borrow_mut().0.change_roster(Arc::new(rules), records);
         self.deadline.set(None);
     }
 

@@ -51,7 +51,7 @@ pub struct Links {
     engine: Rc<Engine>,
     bells: Rc<Bells<Cause>>,
     /// The roster that the machine's provider ids refer to.
-    roster: Arc<Roster>,
+    roster: RefCell<Arc<Roster>>,
     /// A socket that the machine has closed stays until it has finished, but nothing more is heard from it.
     all: RefCell<BTreeMap<PeerId, Link>>,
     /// Sockets that have been given something to send in this turn.
@@ -87,7 +87,7 @@ impl Links {
             ports,
             engine,
             bells,
-            roster,
+            roster: RefCell::new(roster),
             all: RefCell::default(),
             unflushed: RefCell::default(),
             next_stall_check: Cell::new(Instant::now()),
@@ -98,6 +98,10 @@ impl Links {
             uncounted: RefCell::default(),
             callers_bell,
         })
+    }
+
+    pub fn change_roster(&self, roster: Arc<Roster>) {
+        self.roster.replace(roster);
     }
 
     /// It leaves at the next [`Links::flush`].
@@ -360,13 +364,13 @@ impl Links {
             Target::Punched { address, key } => (address, Some(key.0), Over::Quic),
             Target::Provider(id) => {
                 let over = if sparing { Over::TcpFirst } else { Over::Either };
-                return Some(Route { over, ..self.route_to(self.roster.get(id)?) });
+                return Some(Route { over, ..self.route_to(self.roster.borrow().get(id)?) });
             }
             Target::Monitor(id) => {
-                return Some(self.route_to(self.roster.monitors.get(usize::from(id))?));
+                return Some(self.route_to(self.roster.borrow().monitors.get(usize::from(id))?));
             }
             Target::Sounding { provider, transport, turn } => {
-                let mut route = self.route_to(self.roster.get(provider)?);
+                let mut route = self.route_to(self.roster.borrow().get(provider)?);
                 let first = usize::from(turn) % route.endpoints.len();
                 route.endpoints.rotate_left(first);
                 let over = if transport == Transport::Quic { Over::Quic } else { Over::Tcp };

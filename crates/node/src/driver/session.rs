@@ -10,9 +10,10 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use kestrel_network::Roster;
 use kestrel_protocol::{
-    Command, Config, DirectVerifier, Event, Input, Machine, Origin, Output, PeerId, Reach, Role,
-    RollbackCause, Service, Tap,
+    Command, Config, DirectVerifier, Event, Input, Machine, Origin, Output, PeerId, Reach, Records,
+    Role, RollbackCause, Rules, Service, Tap,
 };
+use kestrel_store::Disk;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -68,10 +69,8 @@ impl Session {
         handle.0.reach.send_replace(if is_provider { Reach::Direct } else { Reach::Unknown });
         handle.0.catch_up.send_replace(None);
 
-        let mut rules = config.network.rules(&roster);
-        rules.monitors.retain(|_| config.asks_monitors || is_provider);
         let config = Config {
-            rules: Arc::new(rules),
+            rules: Arc::new(rules(config, &roster, is_provider)),
             role,
             upload_rate: config.upload_rate,
             max_inbound: config.max_inbound,
@@ -84,13 +83,7 @@ impl Session {
                 genesis_height: config.network.genesis.block.height,
                 ..config.history
             },
-            records: kestrel_protocol::Records {
-                recent: recent_block::load(&*driver.disk),
-                votes: votes::load(&*driver.disk, &roster)
-                    .filter(|_| !is_provider)
-                    .unwrap_or_default(),
-                ..blame::load(&*driver.disk, &roster)
-            },
+            records: records(&*driver.disk, &roster, is_provider),
         };
         let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;
         let now = clock::now(handle.clock());
@@ -261,7 +254,34 @@ impl Session {
             Request::Report(reply) => _ = reply.send(self.engine.report(self.roster.clone())),
             Request::Errand(errand) => self.jobs.errand(errand),
             Request::Reload => return Some(End::Reload),
+            Request::ChangeRoster => return self.change_roster(),
         }
+        None
+    }
+
+    /// Puts the newest roster in force. Only a new role needs a new machine, and a monitor's table a new start.
+    fn change_roster(&mut self) -> Option<End> {
+        let handle = self.driver.handle.clone();
+        let (config, roster) = (handle.config(), handle.newest_roster());
+        let is_listed_in = |roster: &Roster| {
+            config.provider_key.as_ref().is_some_and(|key| roster.id_of(&key.into()).is_some())
+        };
+        let is_provider = is_listed_in(&roster);
+        if is_provider != is_listed_in(&self.roster) || config.monitor_key.is_some() {
+            return Some(End::Reload);
+        }
+        if roster.number == self.roster.number {
+            return None;
+        }
+        self.finish_turn();
+        self.votes.flush();
+        handle.board().withdraw();
+        handle.0.machines_roster.send_replace(roster.clone());
+        let records = records(&*self.driver.disk, &roster, is_provider);
+        self.engine.change_roster(rules(config, &roster, is_provider), records);
+        self.links.change_roster(roster.clone());
+        (self.votes, self.roster) = (VoteFile::new(self.driver.disk.clone(), &roster), roster);
+        self.finish_turn();
         None
     }
 
@@ -349,6 +369,20 @@ impl Session {
         spawn_local(async move {
             engine.input(Input::Command(Command::Answer { peer, call, body: answer.await.ok() }));
         });
+    }
+}
+
+fn rules(config: &crate::Config, roster: &Roster, is_provider: bool) -> Rules {
+    let mut rules = config.network.rules(roster);
+    rules.monitors.retain(|_| config.asks_monitors || is_provider);
+    rules
+}
+
+fn records(disk: &dyn Disk, roster: &Roster, is_provider: bool) -> Records {
+    Records {
+        recent: recent_block::load(disk),
+        votes: votes::load(disk, roster).filter(|_| !is_provider).unwrap_or_default(),
+        ..blame::load(disk, roster)
     }
 }
 

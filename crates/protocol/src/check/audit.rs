@@ -43,6 +43,12 @@ impl Audit {
         audit
     }
 
+    /// Keeps only the node's own hashes.
+    pub fn forget_providers(&mut self) {
+        (self.waiting, self.lies, self.comparisons) = Default::default();
+        self.replayed.iter_mut().for_each(|it| (it.agreed_by, it.differing) = Default::default());
+    }
+
     /// The ledger's tip and its hash.
     pub fn tip(&self) -> (BlockId, LedgerHash) {
         let tip = self.replayed.back().expect("the tip is always kept");

@@ -16,6 +16,7 @@ mod dissent;
 mod downtime;
 mod false_dissents;
 mod growth;
+mod hold;
 mod inquiry;
 mod last_test;
 mod minority;
@@ -40,6 +41,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::{LedgerHash, Proven};
+use kestrel_poll::ProviderSet;
 
 pub use self::age::RecentBlock;
 use self::age::TipAge;
@@ -246,6 +248,15 @@ impl CrossCheck {
     /// The node has dialled some provider, to send it a nonce.
     pub fn on_visit_began(&mut self, now: Duration) {
         self.rounds.open_mut().filter_map(Round::roll_call).for_each(|call| call.on_dial(now));
+    }
+
+    /// The gate has yet to let out the nonces that were asked for these providers.
+    pub fn on_questions_held(&mut self, now: Duration, held: ProviderSet) {
+        for round in self.rounds.open_mut() {
+            if round.on_questions_held(now, held) {
+                self.alarm.ring();
+            }
+        }
     }
 
     /// Such a dial has made its connection.
@@ -461,11 +472,33 @@ impl CrossCheck {
     }
 
     /// Nothing said before a sleep is current after it.
-    pub fn on_wake(&mut self, now: Duration) {
-        self.roster.on_wake();
+    pub fn on_wake(&mut self, now: Duration, keeps_anchors: bool) {
+        self.roster.on_wake(keeps_anchors);
         self.showing.age.on_wake();
         self.proofs.on_absence();
         self.rounds = Rounds::starting(now, &self.roster);
+        self.alarm.ring();
+    }
+
+    /// Begins again as after a restart, but with the anchors. `former` has each provider's last place.
+    pub fn change_roster(
+        &mut self,
+        now: Now,
+        former: &[Option<ProviderId>],
+        records: Records,
+        applied: &Chain,
+    ) {
+        let roster = Roster::new(now, former.len(), records, applied.clone());
+        let last = std::mem::replace(&mut self.roster, roster);
+        for (provider, place) in (0..).zip(former) {
+            place.iter().for_each(|it| self.roster[provider].take_anchor_of(&last[*it]));
+        }
+        self.rounds = Rounds::listening(now.elapsed, &self.roster);
+        self.audit.forget_providers();
+        self.proofs.forget_providers();
+        self.showing.unconfirm();
+        (self.contact, self.reports, self.mismatch, self.record) = Default::default();
+        (self.minority_dissents, self.events) = Default::default();
         self.alarm.ring();
     }
 

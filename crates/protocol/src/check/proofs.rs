@@ -122,6 +122,10 @@ impl ProofGuard {
         Self { proven, parties, hearing_since, ceiling, verified, false_proof, confirmed }
     }
 
+    pub(super) fn forget_providers(&mut self) {
+        (self.parties, self.hearing_since) = Default::default();
+    }
+
     pub fn proven(&self) -> Option<Proven> {
         self.proven
     }

@@ -220,8 +220,8 @@ impl Roster {
         }
     }
 
-    pub(super) fn on_wake(&mut self) {
-        self.watches.iter_mut().for_each(Watch::on_wake);
+    pub(super) fn on_wake(&mut self, keeps_anchors: bool) {
+        self.watches.iter_mut().for_each(|watch| watch.on_wake(keeps_anchors));
     }
 
     /// Zero if no provider's clock is anchored.

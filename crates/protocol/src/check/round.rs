@@ -13,6 +13,7 @@ use std::time::Duration;
 use kestrel_poll::{Poll, ProviderSet, Rule, Timer};
 
 use super::blockage::{Blockage, Step};
+use super::hold::Hold;
 use super::last_test::{self, LastTest};
 use super::roll_call::RollCall;
 use crate::limits::{ANSWER_TAKES, LATE_AFTER, ROUND_DEADLINE, SLOW_DIAL};
@@ -46,6 +47,7 @@ pub(super) struct Round {
     everyone: ProviderSet,
     /// `None` until one is made, and after a failure of the line.
     roll_call: Option<RollCall>,
+    hold: Hold,
 }
 
 /// A second call to the providers whose visits failed, with a test of the node's own line beside it.
@@ -131,13 +133,26 @@ impl Round {
             last_test: LastTest::default(),
             everyone: missing,
             roll_call: None,
+            hold: Hold::default(),
         }
     }
 
     /// A round whose nonces are just being sent.
     pub fn asked(now: Duration, missing: ProviderSet) -> Self {
         let roll_call = Some(RollCall::of(missing));
-        Self { stage: Stage::Calling, roll_call, ..Self::listening(now, missing) }
+        let mut round = Self { stage: Stage::Calling, roll_call, ..Self::listening(now, missing) };
+        round.hold.on_asked(missing);
+        round
+    }
+
+    /// Nonces to these providers have yet to leave. Returns whether that stops or starts the clock.
+    pub fn on_questions_held(&mut self, now: Duration, held: ProviderSet) -> bool {
+        self.hold.follow(now, held.without(held.without(self.poll.awaited())))
+    }
+
+    /// `None` while the silence may be the node's own, or a question has yet to leave.
+    fn deadline(&self) -> Option<Duration> {
+        Some(self.timer().deadline()? + self.hold.lasted()?)
     }
 
     pub fn roll_call(&mut self) -> Option<&mut RollCall> {
@@ -280,14 +295,13 @@ impl Round {
 
     /// When the last test next needs attention. There is none unless its failure would stop the clock.
     fn last_test_due(&self, now: Duration, tally: Tally) -> Option<Duration> {
-        let is_needed =
-            tally.dials && self.timer().deadline().is_some() && self.blockage.may_begin(now);
-        self.last_test.deadline(self.timer().began()).filter(|_| is_needed)
+        let is_needed = tally.dials && self.deadline().is_some() && self.blockage.may_begin(now);
+        self.last_test.deadline(self.timer().began() + self.hold.lasted()?).filter(|_| is_needed)
     }
 
     fn advance_last_test(&mut self, now: Duration, tally: Tally) -> Option<LineTest> {
         self.last_test_due(now, tally)?;
-        match self.last_test.step(now, self.timer().began())? {
+        match self.last_test.step(now, self.timer().began() + self.hold.lasted()?)? {
             last_test::Step::Dial { is_first } => {
                 let test = self.line_test();
                 Some(LineTest { tries_relays: test.tries_relays && is_first, ..test })
@@ -311,7 +325,7 @@ impl Round {
 
     /// This is late enough for an outage to have ended, and early enough for an answer to count.
     fn last_call_at(&self) -> Duration {
-        self.timer().deadline().map_or(Duration::MAX, |deadline| deadline - ANSWER_TAKES)
+        self.deadline().map_or(Duration::MAX, |deadline| deadline - ANSWER_TAKES)
     }
 
     /// Until when the roll call may yet bring an answer that the block needs.
@@ -323,7 +337,7 @@ impl Round {
     }
 
     fn stage_ends(&self, tally: Tally) -> Duration {
-        match (self.stage, self.timer().deadline()) {
+        match (self.stage, self.deadline()) {
             (Stage::Listening, _) => self.timer().began() + LATE_AFTER,
             (_, None) => Duration::MAX,
             (Stage::Calling, _) => self.last_call_at(),
@@ -362,7 +376,7 @@ impl Round {
                 call = self.call(now, tally);
             }
         } else if proven_at.is_some_and(|at| self.poll.timer.on_heard(now, at)) {
-            (self.timed_out, self.roll_call) = Default::default();
+            (self.timed_out, self.roll_call, self.hold) = Default::default();
             call = self.call(now, tally);
         } else if self.stage == Stage::Calling && is_due {
             (self.stage, call.ask) = (Stage::LastCall, missing);
@@ -375,6 +389,7 @@ impl Round {
         let stage_ends = self.stage_ends(tally);
         let in_reach = if tally.most_agree { self.awaited() } else { missing };
         let needed = match (tally.most_agree, trusts_silence) {
+            (true, true) if self.hold.has_delayed() => in_reach,
             (true, true) => in_reach.without(tally.overdue),
             (true, false) => missing.without(self.refused()),
             (false, _) => missing,
@@ -391,6 +406,7 @@ impl Round {
             let retest = (blockage == Some(Step::TestLine)).then_some(self.line_test());
             let line_test = retest.or(last_test).or(calls.line_test);
             let calls = Calls { ask: call.ask.with(calls.ask), line_test, ..call };
+            self.hold.on_asked(calls.ask.with(calls.ask_anew));
             let stage_ends =
                 Some(stage_ends).filter(|end| *end > now || trusts_silence && !has_run_out);
             let times = [

@@ -183,6 +183,14 @@ impl Rounds {
         }
     }
 
+    /// Under a new roster the anchors still hold, so relays get the first chance.
+    pub fn listening(now: Duration, roster: &Roster) -> Self {
+        let mut rounds = Self::starting(now, roster);
+        rounds.open[0].round = Round::listening(now, roster.ids().collect());
+        rounds.open[0].since = now.saturating_sub(HEARTBEAT);
+        rounds
+    }
+
     pub fn knows_tip(&self) -> bool {
         self.knows_tip
     }

@@ -103,11 +103,17 @@ impl Watch {
     }
 
     /// Nothing said before a sleep is current after it.
-    pub(super) fn on_wake(&mut self) {
-        (self.anchor, self.heard, self.far_since, self.lacking) = (None, None, None, None);
+    pub(super) fn on_wake(&mut self, keeps_anchor: bool) {
+        self.anchor.take_if(|_| !keeps_anchor);
+        (self.heard, self.far_since, self.lacking) = (None, None, None);
         (self.unresolved_since, self.failed_to_prove) = (None, false);
         (self.absence, self.inquiry) = (None, Inquiry::default());
         self.replaying_since = None;
+    }
+
+    /// `former` is the same provider under the last roster.
+    pub(super) fn take_anchor_of(&mut self, former: &Self) {
+        (self.anchor, self.dial_time) = (former.anchor, former.dial_time);
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {

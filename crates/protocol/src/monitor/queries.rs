@@ -65,7 +65,7 @@ impl Machine {
     }
 
     /// An answer that waited out a sleep would pass for a new one.
-    pub(super) fn end_queries(&mut self) {
+    pub(crate) fn end_queries(&mut self) {
         let ended = std::mem::take(&mut self.queries.0);
         self.out.queue.extend(ended.into_keys().map(|peer| Output::Close { peer }));
     }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::dialler::{self, Priority};
 use super::peer::{Errand, Phase};
 use super::peers::Peers;
 use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS, SLOWEST_LINE};
 use crate::outbox::Outbox;
-use crate::{Callee, Event, Machine, Message, PeerId, Service, Target};
+use crate::{Callee, Event, Machine, Message, PeerId, ProviderId, Service, Target};
 
 /// The longest body, leaving room for the fields round it.
 const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES - 64;
@@ -25,56 +26,68 @@ struct Call {
     held_until: Option<Duration>,
 }
 
+/// A call to a provider that the gate has yet to let the node dial. Its time has not begun.
+struct HeldCall {
+    call: u64,
+    provider: ProviderId,
+    service: Service,
+    body: Bytes,
+}
+
 #[derive(Default)]
-pub(crate) struct Calls(BTreeMap<u64, Call>);
+pub(crate) struct Calls {
+    open: BTreeMap<u64, Call>,
+    /// Oldest first.
+    held: Vec<HeldCall>,
+}
 
 impl Calls {
     pub fn is_calling(&self, peer: PeerId) -> bool {
-        self.0.values().any(|call| call.peer == peer)
+        self.open.values().any(|call| call.peer == peer)
     }
 
     fn open(&mut self, now: Duration, call: u64, peer: PeerId, question: Message) {
         let (deadline, unsent) = (now + CALL_TIMEOUT, Some(question));
-        self.0.insert(call, Call { peer, deadline, unsent, held_until: None });
+        self.open.insert(call, Call { peer, deadline, unsent, held_until: None });
     }
 
     /// Holds a question back, so that those which are held together fill no uplink. A wallet sends its
     /// lookup to every provider at once, and requests for blocks would queue behind all the copies.
     fn pace(&mut self, now: Duration, call: u64, bytes: usize) {
-        let after = self.0.values().filter_map(|call| call.held_until).max().unwrap_or(now);
+        let after = self.open.values().filter_map(|call| call.held_until).max().unwrap_or(now);
         let takes = Duration::from_micros(bytes as u64 * 1_000_000 / SLOWEST_LINE);
-        self.0.entry(call).and_modify(|call| call.held_until = Some(after + takes));
+        self.open.entry(call).and_modify(|call| call.held_until = Some(after + takes));
     }
 
     /// Questions follow the `Hello` without waiting for the `Welcome`, which saves a round trip. Those
     /// that the peer would refuse as too many wait until it has answered an earlier one.
     pub fn send(&mut self, out: &mut Outbox, peer: PeerId) {
-        let sent = self.0.values().filter(|call| call.peer == peer && call.unsent.is_none());
+        let sent = self.open.values().filter(|call| call.peer == peer && call.unsent.is_none());
         let room = (OPEN_CALLS as usize).saturating_sub(sent.count());
-        let calls = self.0.values_mut().filter(|call| call.peer == peer);
+        let calls = self.open.values_mut().filter(|call| call.peer == peer);
         let calls = calls.take_while(|call| call.held_until.is_none());
         calls.filter_map(|call| call.unsent.take()).take(room).for_each(|it| out.send(peer, it));
     }
 
     /// Ends the call, and returns whether this peer owed it.
     fn end(&mut self, peer: PeerId, call: u64) -> bool {
-        self.0.extract_if(call..=call, |_, open| open.peer == peer).count() > 0
+        self.open.extract_if(call..=call, |_, open| open.peer == peer).count() > 0
     }
 
     /// An answer shows that a round trip has passed, and with it the first requests for blocks.
     fn release(&mut self, now: Duration) {
-        self.0.values_mut().flat_map(|call| &mut call.held_until).for_each(|until| *until = now);
+        self.open.values_mut().flat_map(|call| &mut call.held_until).for_each(|until| *until = now);
     }
 
     /// Its calls fail in this turn.
     pub fn on_closed(&mut self, peer: PeerId) {
-        let lost = self.0.values_mut().filter(|call| call.peer == peer);
+        let lost = self.open.values_mut().filter(|call| call.peer == peer);
         lost.for_each(|call| call.deadline = Duration::ZERO);
     }
 
     /// When to call [`Calls::run`].
     pub fn deadline(&self) -> Duration {
-        self.0
+        self.open
             .values()
             .flat_map(|call| call.held_until.into_iter().chain([call.deadline]))
             .min()
@@ -85,11 +98,11 @@ impl Calls {
     pub fn run(&mut self, out: &mut Outbox, peers: &Peers) {
         let now = out.now;
         let mut freed = Vec::new();
-        for (call, open) in self.0.extract_if(.., |_, open| open.deadline <= now) {
+        for (call, open) in self.open.extract_if(.., |_, open| open.deadline <= now) {
             out.event(Event::Answered { call, body: None });
             freed.extend(open.unsent.is_none().then_some(open.peer));
         }
-        for open in self.0.values_mut() {
+        for open in self.open.values_mut() {
             freed.extend(open.held_until.take_if(|until| *until <= now).map(|_| open.peer));
         }
         freed.retain(|peer| peers.get(peer).is_some_and(|peer| peer.phase != Phase::Dialling));
@@ -102,9 +115,17 @@ impl Machine {
         let peer = match to {
             _ if body.len() > MAX_BODY_BYTES => None,
             Callee::Peer(peer) => Some(peer).filter(|peer| self.peers.contains(peer)),
-            Callee::Provider(provider) => self.connection_to(Target::Provider(provider)),
+            Callee::Provider(provider) if self.check.roster.ids().contains(&provider) => {
+                self.calls.held.push(HeldCall { call, provider, service, body });
+                return self.connect_calls();
+            }
+            Callee::Provider(_) => None,
             Callee::Relay(address) => self.connection_to(Target::Relay(address)),
         };
+        self.begin_call(call, peer, service, body);
+    }
+
+    fn begin_call(&mut self, call: u64, peer: Option<PeerId>, service: Service, body: Bytes) {
         let Some(peer) = peer else { return self.out.event(Event::Answered { call, body: None }) };
         let bytes = body.len();
         self.calls.open(self.out.now, call, peer, Message::Ask { call, service, body });
@@ -116,16 +137,56 @@ impl Machine {
         }
     }
 
+    /// Begins the calls to providers that have a connection or may be dialled. A provider that is heard
+    /// must not seem to ignore a question that it never got, so a call to that one waits for the gate.
+    pub(super) fn connect_calls(&mut self) {
+        for held in std::mem::take(&mut self.calls.held) {
+            match self.connection_to(Target::Provider(held.provider)) {
+                None if self.check.roster[held.provider].is_heard(self.out.now) => {
+                    self.calls.held.push(held)
+                }
+                peer => self.begin_call(held.call, peer, held.service, held.body),
+            }
+        }
+    }
+
+    /// Calls that wait for a roll call ride on its dials.
+    pub(super) fn held_calls_deadline(&self) -> Duration {
+        let providers = self.calls.held.iter().map(|held| held.provider);
+        let free = providers.filter(|it| !self.dialler.held_roll_call().contains(*it));
+        let opens = free.map(|it| self.dialler.gate.opens_at(it, self.priority_of_calls(it)));
+        opens.min().unwrap_or(Duration::MAX)
+    }
+
+    /// The places that the callers named mean nothing under a new roster.
+    pub(super) fn fail_calls_to_providers(&mut self) {
+        let providers = self.peers.chosen().filter(|(_, peer)| peer.provider().is_some());
+        providers.for_each(|(id, _)| self.calls.on_closed(id));
+        for HeldCall { call, .. } in self.calls.held.drain(..) {
+            self.out.event(Event::Answered { call, body: None });
+        }
+    }
+
+    fn priority_of_calls(&self, provider: ProviderId) -> Priority {
+        let is_heard = dialler::is_heard(&self.check.roster, self.out.now, provider);
+        if is_heard { Priority::Routine } else { Priority::Spare }
+    }
+
     /// A connection for calls: one that exists, or a new visit.
     pub(super) fn connection_to(&mut self, target: Target) -> Option<PeerId> {
-        let allowed = match target {
-            Target::Provider(provider) => self.check.roster.ids().contains(&provider),
-            Target::Relay(address) => self.dialler.book.may_dial(address),
-            _ => false,
-        };
         let open = self.peers.chosen().filter(|(_, peer)| peer.dialled == Some(target));
+        let open = open.filter(|(_, peer)| peer.errand != Errand::LineTest);
         let open = open.max_by_key(|(_, peer)| peer.is_member()).map(|(id, _)| id);
-        allowed.then(|| open.unwrap_or_else(|| self.visit(target, Errand::Call)))
+        open.or_else(|| match target {
+            Target::Provider(provider) if self.check.roster.ids().contains(&provider) => {
+                let ticket = self.pass_gate(provider, self.priority_of_calls(provider))?;
+                Some(self.visit_provider(ticket, Errand::Call))
+            }
+            Target::Relay(address) if self.dialler.book.may_dial(address) => {
+                Some(self.visit(target, Errand::Call))
+            }
+            _ => None,
+        })
     }
 
     pub(crate) fn on_answer(&mut self, peer: PeerId, call: u64, body: Option<Bytes>) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::address::canonical;
 use super::admission::Seat;
-use super::dialler::{self, Needs, Progress, View};
+use super::dialler::{self, Needs, Outcome, Priority, Progress, Ticket, View};
 use super::directory::{Action, Probe};
 use super::door::Reception;
 use super::peer::{Errand, Kind, Peer, Phase};
@@ -28,7 +28,10 @@ impl Machine {
         } else {
             self.tend_reach();
         }
+        self.dialler.gate.follow_work(self.target.work());
         self.serve_dialler();
+        self.check.on_questions_held(self.out.now, self.dialler.held_questions());
+        self.connect_calls();
         self.tend_uplink();
     }
 
@@ -39,6 +42,7 @@ impl Machine {
             None => self.reach.deadline(),
         };
         let by_role = by_role.min(self.out.uplink.deadline());
+        let by_role = by_role.min(self.held_calls_deadline());
         by_role.min(self.peers.deadline()).min(self.dialler.deadline())
     }
 
@@ -79,6 +83,9 @@ impl Machine {
                     self.signer.iter_mut().for_each(|signer| signer.source = Some(source));
                 }
                 Some(dialler::Action::Dial(target, errand)) => _ = self.visit(target, errand),
+                Some(dialler::Action::Visit(ticket, errand)) => {
+                    self.visit_provider(ticket, errand);
+                }
                 Some(dialler::Action::DialPunched(target, lineage)) => {
                     let id = self.visit(target, Errand::Join);
                     self.peers.update(id, |peer| peer.lineage = Some(lineage));
@@ -128,6 +135,32 @@ impl Machine {
         self.dial(target, errand, Some(hello))
     }
 
+    pub(crate) fn visit_provider(&mut self, ticket: Ticket, errand: Errand) -> PeerId {
+        let (provider, target) = (ticket.provider, Target::Provider(ticket.provider));
+        let hello = (errand != Errand::LineTest).then(|| self.hello(target, errand));
+        if errand.joins() && self.dialler.held_roll_call().is_empty() {
+            self.check.on_visit_began(self.out.now);
+        }
+        let sparing =
+            ticket.is_sparing || dialler::seems_down(&self.check.roster, self.out.now, provider);
+        let id = self.open(target, errand, hello, sparing);
+        self.peers.update(id, |peer| peer.ticket = Some(ticket));
+        id
+    }
+
+    /// A ticket for a dial that the dialler has not planned.
+    pub(super) fn pass_gate(&mut self, provider: ProviderId, priority: Priority) -> Option<Ticket> {
+        let is_free = !self.dialler.held_roll_call().contains(provider);
+        is_free.then(|| self.dialler.gate.pass(self.out.now, provider, priority))?
+    }
+
+    /// Does nothing unless the connection is a dial to a provider, and its outcome is news.
+    pub(super) fn settle_dial(&mut self, id: PeerId, outcome: Outcome) {
+        if let Some(ticket) = self.peers.get_mut(&id).and_then(|peer| peer.ticket.take()) {
+            self.dialler.gate.settle(self.out.now, ticket, outcome);
+        }
+    }
+
     /// After a wake. Answers to earlier nonces may be as old as the sleep, so those visits end.
     pub(crate) fn reconnect(&mut self, all_dead: bool) {
         self.close_where(|peer| all_dead || peer.nonce.is_some());
@@ -150,8 +183,19 @@ impl Machine {
         self.dialler.book.learn(&relays);
     }
 
-    /// Dials, and says `hello` once connected.
+    /// Dials any host but a provider, and says `hello` once connected.
     pub(crate) fn dial(&mut self, target: Target, errand: Errand, hello: Option<Hello>) -> PeerId {
+        assert!(!matches!(target, Target::Provider(_)), "a dial to a provider needs a ticket");
+        self.open(target, errand, hello, false)
+    }
+
+    fn open(
+        &mut self,
+        target: Target,
+        errand: Errand,
+        hello: Option<Hello>,
+        sparing: bool,
+    ) -> PeerId {
         let id = self.peers.next_dial();
         let (kind, address) = match target {
             Target::Provider(_) | Target::Sounding { .. } => (Kind::Provider, None),
@@ -164,9 +208,6 @@ impl Machine {
         let mut peer = Peer::new(self.out.now, kind, address, Origin::own(id.0));
         (peer.dialled, peer.errand, peer.phase) = (Some(target), errand, Phase::Dialling);
         peer.nonce = hello.as_ref().and_then(|hello| Some((hello.nonce?, self.out.now)));
-        if peer.nonce.is_some() {
-            self.check.on_visit_began(self.out.now);
-        }
         peer.inquiry = hello.as_ref().and_then(|hello| hello.inquiry);
         peer.reach = match target {
             Target::Punched { .. } => Reach::Punched,
@@ -176,8 +217,6 @@ impl Machine {
         peer.hello = hello.map(Box::new);
         peer.kept_until = self.out.now + DIAL_TIMEOUT;
         self.peers.insert(id, peer);
-        let sparing = matches!(target, Target::Provider(provider)
-            if dialler::seems_down(&self.check.roster, self.out.now, provider));
         self.out.queue.push_back(Output::Dial { peer: id, target, sparing });
         id
     }
@@ -205,6 +244,7 @@ impl Machine {
             return self.enlist(id);
         };
         (peer.phase, peer.kept_until) = (Phase::Greeting, peer.since + GREETING_TIMEOUT);
+        hello.roster_number = self.rules.roster_number;
         if peer.errand == Errand::Probe {
             self.door.on_called_back();
         }
@@ -351,6 +391,12 @@ impl Machine {
 
     pub(crate) fn forget_peer(&mut self, id: PeerId, reason: CloseReason) {
         self.door.forget(id);
+        let outcome = match reason {
+            CloseReason::Refused => Outcome::Refused,
+            CloseReason::TimedOut | CloseReason::Reset => Outcome::Failed,
+            CloseReason::Local => Outcome::Lost,
+        };
+        self.settle_dial(id, outcome);
         let Some(peer) = self.peers.remove(&id) else { return };
         self.host.iter_mut().for_each(|members| members.forget(id));
         if peer.is_source() {

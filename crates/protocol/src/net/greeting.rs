@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 
 use super::address::canonical;
 use super::admission::{Applicant, Members, Seat};
+use super::dialler::Outcome;
 use super::peer::{Errand, Kind, Phase};
 use super::reach::{Report, Reporter};
 use super::upload::Uploader;
@@ -34,7 +35,6 @@ impl Machine {
             inquiry,
             version: VERSION,
             network: self.rules.network,
-            roster_number: self.rules.roster_number,
             nonce: asks_nonce.then(|| self.out.rng.random()),
             join,
             needy: self.dialler.neediness(&self.peers).filter(|_| join),
@@ -92,7 +92,7 @@ impl Machine {
             self.follow_reach();
         }
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        peer.other_roster = hello.roster_number != self.rules.roster_number;
+        peer.roster_number = hello.roster_number;
         peer.asked_to_join = hello.join;
         // Providers keep places for each other, so the claim needs a key. Its number may be of another roster.
         let is_listed = |key: NodeKey| self.rules.roster.iter().any(|own| *own.as_bytes() == key.0);
@@ -232,13 +232,14 @@ impl Machine {
     }
 
     fn on_welcome(&mut self, id: PeerId, welcome: Welcome) {
+        self.settle_dial(id, Outcome::Served);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let (nonce, provider, errand) = (peer.nonce.take(), peer.provider(), peer.errand);
         let inquiry = peer.inquiry.take();
         // The provider's wait for its full node must not make all its later statements seem older.
         let held = Duration::from_millis(welcome.held_ms.into());
         let nonce = nonce.map(|(nonce, asked_at)| (nonce, self.out.now.min(asked_at + held)));
-        peer.other_roster = welcome.roster_number != self.rules.roster_number;
+        peer.roster_number = welcome.roster_number;
         peer.also_at = welcome.also_at.filter(|&other| {
             let is_dialled_otherwise =
                 matches!(peer.dialled, Some(Target::Relay(at)) if at.is_ipv4() != other.is_ipv4());

@@ -4,6 +4,7 @@
 
 use rand::seq::IteratorRandom;
 
+use super::dialler::{Outcome, Priority};
 use super::peer::{Errand, Peer, Phase};
 use crate::check::LineTest;
 use crate::{CloseReason, Machine, PeerId, Standing, Target};
@@ -20,16 +21,22 @@ impl Machine {
             !test.missing.contains(provider)
                 && watch.is_heard(self.out.now)
                 && watch.standing != Standing::Silent
+                && self.dialler.gate.is_open(self.out.now, provider, Priority::Question)
         });
-        let providers = Vec::from_iter(heard.map(|(provider, _)| Target::Provider(provider)));
-        let rng = &mut self.out.rng;
-        match relays.choose(rng).or_else(|| providers.into_iter().choose(rng)) {
-            Some(host) => _ = self.dial(host, Errand::LineTest, None),
-            None => self.check.on_cut_off(self.out.now),
+        let providers = Vec::from_iter(heard.map(|(provider, _)| provider));
+        if let Some(relay) = relays.choose(&mut self.out.rng) {
+            self.dial(relay, Errand::LineTest, None);
+        } else if let Some(provider) = providers.into_iter().choose(&mut self.out.rng)
+            && let Some(ticket) = self.pass_gate(provider, Priority::Question)
+        {
+            self.visit_provider(ticket, Errand::LineTest);
+        } else {
+            self.check.on_cut_off(self.out.now);
         }
     }
 
     pub(super) fn on_line_test_connected(&mut self, id: PeerId) {
+        self.settle_dial(id, Outcome::Served);
         self.check.on_line_worked(self.peers[&id].since);
         self.peers.update(id, |peer| peer.phase = Phase::Greeting);
         self.close(id);

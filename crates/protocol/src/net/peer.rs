@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 
-use super::dialler::{Lineage, Need};
+use super::dialler::{Lineage, Need, Ticket};
 use super::feeds::PeerFeed;
 use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
 use crate::sync::headers::PeerHeaders;
@@ -67,6 +67,8 @@ impl Errand {
 pub(crate) struct Peer {
     /// `None` if it dialled this node.
     pub dialled: Option<Target>,
+    /// Until the provider that was dialled has served the visit.
+    pub(super) ticket: Option<Ticket>,
     pub errand: Errand,
     pub kind: Kind,
     /// Where it was dialled, where a dialable caller accepts connections, or else where it called from.
@@ -96,8 +98,8 @@ pub(crate) struct Peer {
     pub nonce: Option<(Nonce, Duration)>,
     /// The block that it was asked about with that nonce.
     pub inquiry: Option<BlockId>,
-    /// It has a newer or an older roster, so a statement of its that fails is no fault.
-    pub other_roster: bool,
+    /// If that is not this node's, a statement of its that fails is no fault.
+    pub roster_number: u32,
     pub asked_for_peers: bool,
     pub allowance: Allowance,
     /// Its calls that a service has yet to answer.
@@ -119,6 +121,7 @@ impl Peer {
     ) -> Box<Self> {
         Box::new(Self {
             dialled: None,
+            ticket: None,
             errand: Errand::Call,
             kind,
             address,
@@ -137,7 +140,7 @@ impl Peer {
             was_needy: false,
             nonce: None,
             inquiry: None,
-            other_roster: false,
+            roster_number: 0,
             asked_for_peers: false,
             allowance: Allowance::default(),
             open_calls: Vec::new(),

@@ -61,7 +61,8 @@ impl Machine {
     }
 
     pub(super) fn refuse_statement(&mut self, from: PeerId) {
-        if self.peers.get(&from).is_some_and(|peer| !peer.other_roster) {
+        if self.peers.get(&from).is_some_and(|peer| peer.roster_number == self.rules.roster_number)
+        {
             self.expel(from);
         }
     }

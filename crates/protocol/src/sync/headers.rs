@@ -113,6 +113,11 @@ impl HeaderSync {
         self.alarm.at()
     }
 
+    /// What has been weighed is kept by the providers' places.
+    pub fn forget_providers(&mut self) {
+        self.presync = Presync::default();
+    }
+
     /// Another peer may now have to be asked for what this one owed.
     pub fn on_closed(&mut self, headers: &PeerHeaders) {
         if headers.is_busy() {

@@ -149,11 +149,13 @@ fn a_provider_that_returns_and_that_relays_hide_is_asked_at_every_missed_heartbe
 }
 
 #[test]
-fn a_node_that_hears_nobody_dials_in_every_way() {
+fn a_node_that_hears_nobody_goes_on_dialling_but_sparingly() {
     let mut bench = Bench::new(5);
     bench.change(0..5, |script| script.refuses = true);
     bench.wait(120);
-    assert!(bench.dialled.len() > 100 && !bench.dialled.iter().any(|(.., sparing)| *sparing));
+    let (first, later) = bench.dialled.split_at(5);
+    assert!(first.iter().all(|(.., sparing)| !sparing), "{first:?}");
+    assert!(later.len() > 100 && later.iter().all(|(.., sparing)| *sparing), "{later:?}");
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod disputes;
 mod dissent;
 mod downtime;
 mod false_dissents;
+mod gate;
 mod joining;
 mod monitors;
 mod noes;

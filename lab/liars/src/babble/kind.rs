@@ -81,5 +81,6 @@ kinds! {
     GetFalseDissents: 1,
     FalseDissents: 2,
     Monitor: 1,
+    Roster: 1,
     Unknown: 1,
 }

@@ -18,7 +18,7 @@ pub struct DisputeCost {
 impl DisputeCost {
     pub fn on_input(&mut self, input: &Input, machine: &Machine) {
         match input {
-            Input::Woke => {
+            Input::Woke | Input::Stalled => {
                 self.proven_at_wake =
                     self.proven_at_wake.into_iter().chain([self.highest_proven]).min();
             }

@@ -209,15 +209,15 @@ impl Process {
     }
 
     /// Carries on after a pause. Clients ask anew.
-    pub fn wake(&mut self, noticed: bool, host: &mut Hardware, context: &mut Context) {
+    pub fn wake(&mut self, noticed: Option<Input>, host: &mut Hardware, context: &mut Context) {
         self.replied = None;
         self.wallet.iter_mut().for_each(|wallet| wallet.on_status());
         self.market.iter_mut().for_each(|market| market.stir());
-        if noticed {
+        if let Some(input) = noticed {
             self.marks = Marks::default();
             let received = self.counters.bytes_received;
             self.returned = self.returned.or(self.status.map(|it| (it.block.height, received)));
-            self.handle(Input::Woke, host, context);
+            self.handle(input, host, context);
         }
     }
 

@@ -124,7 +124,7 @@ impl Tap for MeteredTap {
                 self.meter.exempt_bytes.fetch_add(message.wire_len() as u64, Relaxed);
             }
         }
-        if let (Input::Woke, Some(polled)) = (&input, self.polled) {
+        if let (Input::Woke | Input::Stalled, Some(polled)) = (&input, self.polled) {
             super::tell(&Notice::Woke { after_ms: (now.elapsed - polled).as_millis() as u64 });
         }
         self.liar.handle(machine, now, input);

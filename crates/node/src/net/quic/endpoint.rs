@@ -94,6 +94,9 @@ impl Endpoint {
             let datagrams = Vec::from_iter(batch.datagrams().map(BytesMut::from));
             count += datagrams.len().saturating_sub(1);
             for datagram in datagrams {
+                if datagram[..] == KNOCK && !self.knocks.may_reply(now) {
+                    continue;
+                }
                 let mut reply = Vec::new();
                 match self.quic.handle(now, remote, local, None, datagram, &mut reply) {
                     Some(DatagramEvent::ConnectionEvent(handle, event)) => {

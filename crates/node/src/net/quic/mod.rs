@@ -122,9 +122,12 @@ impl Quic {
         self.0.borrow().knocks.has_replied(address)
     }
 
-    /// The whole fleet calls this node, so more callers at a time are spared the proof of their addresses.
-    pub fn expect_crowds(&self) {
-        self.0.borrow_mut().unproven.most = CROWDS_UNPROVEN_CALLERS;
+    /// The whole fleet calls this node, so more callers at a time are spared the proof of their addresses,
+    /// and knocks get only the replies that a line of `rate` bytes a second can bear.
+    pub fn expect_crowds(&self, rate: u64) {
+        let mut endpoint = self.0.borrow_mut();
+        endpoint.unproven.most = CROWDS_UNPROVEN_CALLERS;
+        endpoint.knocks.ration_replies(now(), rate);
     }
 
     /// Ignores new callers from this origin for a while, or all if a crowd is being shed, so that they

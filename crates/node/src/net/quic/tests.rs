@@ -623,3 +623,17 @@ fn a_knock_costs_one_small_datagram_each_way_and_only_a_live_host_replies() {
         assert_eq!((caller.bytes_sent(), callee.bytes_sent()), (4 * 22, 21));
     });
 }
+
+#[test]
+fn a_provider_replies_to_no_more_knocks_than_its_line_has_room_for_dials() {
+    use crate::limits::{KNOCK_REPLY_BURST, LINE_BYTES_PER_KNOCK_REPLY};
+    simulate(async |net| {
+        let (caller, callee) = (net.host(1), net.host(2));
+        callee.quic.expect_crowds(LINE_BYTES_PER_KNOCK_REPLY);
+        for _ in 0..105 {
+            caller.quic.knock(callee.address);
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(callee.bytes_sent() as u64, 21 * (u64::from(KNOCK_REPLY_BURST) + 10));
+    });
+}

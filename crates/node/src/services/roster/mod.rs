@@ -295,15 +295,14 @@ impl Keeper {
         }
     }
 
-    /// A machine has one roster for life, so a new one restarts it. That is a rush on the providers, but
-    /// a node can't wait: the old machine does not hear providers whose places have changed.
+    /// A node can't wait long, since it does not hear providers whose places have changed.
     async fn follow_roster(self: Arc<Self>, mut running: Arc<Roster>) {
         let mut newest = self.handle.0.roster.subscribe();
         while newest.wait_for(|roster| roster.number != running.number).await.is_ok() {
             sleep(ROSTER_HANDOVER).await;
             running = self.handle.newest_roster();
             tracing::info!(roster = running.number, "changing to the new roster");
-            self.handle.reload().await;
+            self.handle.change_roster().await;
             self.announce().await;
         }
     }

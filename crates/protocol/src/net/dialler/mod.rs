@@ -5,6 +5,7 @@
 //! turn. So nothing has to tell it that a connection has ended or that a block is overdue.
 
 mod book;
+mod gate;
 mod holders;
 mod introductions;
 mod outage;
@@ -16,17 +17,19 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{Chain, Work};
+use kestrel_poll::ProviderSet;
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::book::AddressBook;
+pub(crate) use self::gate::{Gate, Outcome, Priority, Ticket};
 use self::holders::HolderSearch;
 pub(crate) use self::holders::{Need, Urgency};
 use self::introductions::Introductions;
 pub(crate) use self::introductions::Lineage;
 use self::outage::OutageWatch;
 use self::providers::ProviderVisits;
-pub(crate) use self::providers::seems_down;
+pub(crate) use self::providers::{is_heard, seems_down};
 use self::relays::RelaySearch;
 use self::rescue::Rescue;
 use super::download::Scheduler;
@@ -74,7 +77,9 @@ pub(crate) struct Progress {
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Action {
+    /// Dials any host but a provider.
     Dial(Target, Errand),
+    Visit(Ticket, Errand),
     /// Dials a relay that has opened its router, to join it.
     DialPunched(Target, Lineage),
     Close(PeerId),
@@ -87,6 +92,7 @@ pub(crate) enum Action {
 /// What one step of the dialler has decided, and when it wants to run again.
 struct Plan<'a> {
     actions: &'a mut VecDeque<Action>,
+    gate: &'a mut Gate,
     alarm: &'a mut Alarm,
     rng: &'a mut ChaCha8Rng,
 }
@@ -96,6 +102,25 @@ impl Plan<'_> {
         self.actions.push_back(Action::Dial(target, errand));
     }
 
+    /// Whether the gate would let such a dial out. If not, the dialler runs again when it would.
+    fn may_visit(&mut self, now: Duration, provider: ProviderId, priority: Priority) -> bool {
+        self.alarm.reached(now, self.gate.opens_at(provider, priority))
+    }
+
+    /// Returns whether the gate has let the dial out.
+    fn visit(
+        &mut self,
+        now: Duration,
+        provider: ProviderId,
+        errand: Errand,
+        priority: Priority,
+    ) -> bool {
+        let is_open = self.may_visit(now, provider, priority);
+        let ticket = self.gate.pass(now, provider, priority);
+        self.actions.extend(ticket.map(|ticket| Action::Visit(ticket, errand)));
+        is_open
+    }
+
     fn is_empty(&self) -> bool {
         self.actions.is_empty()
     }
@@ -103,6 +128,7 @@ impl Plan<'_> {
 
 pub(crate) struct Dialler {
     pub book: AddressBook,
+    pub gate: Gate,
     providers: ProviderVisits,
     outage: OutageWatch,
     introductions: Introductions,
@@ -115,9 +141,15 @@ pub(crate) struct Dialler {
 }
 
 impl Dialler {
-    pub fn new(rng: &mut ChaCha8Rng, providers: usize, private_addresses: bool) -> Self {
+    pub fn new(
+        rng: &mut ChaCha8Rng,
+        providers: usize,
+        private_addresses: bool,
+        work: Work,
+    ) -> Self {
         Self {
             book: AddressBook::new(private_addresses),
+            gate: Gate::new(providers, work),
             providers: ProviderVisits::new(rng, providers),
             outage: OutageWatch::default(),
             introductions: Introductions::default(),
@@ -143,6 +175,7 @@ impl Dialler {
     fn plan(&mut self, view: &View, rng: &mut ChaCha8Rng) {
         let Self {
             book,
+            gate,
             providers,
             outage,
             introductions,
@@ -153,7 +186,7 @@ impl Dialler {
             actions,
             alarm,
         } = self;
-        let plan = &mut Plan { actions, alarm, rng };
+        let plan = &mut Plan { actions, gate, alarm, rng };
         providers.plan(view, plan);
         match view.needs {
             Needs::Provider { has_source, .. } => {
@@ -222,9 +255,25 @@ impl Dialler {
         self.providers.ask(provider);
     }
 
-    /// The same, even if a visit to it has only just begun.
+    /// The same for a roll call, whose dials all leave at one instant.
     pub fn ask_anew(&mut self, provider: ProviderId) {
         self.providers.ask_anew(provider);
+    }
+
+    /// The providers whose nonces the cross-check has asked for, and that have yet to be dialled.
+    pub fn held_questions(&self) -> ProviderSet {
+        self.providers.held_questions()
+    }
+
+    /// Those of them that a roll call waits to dial. No other dial may take what they save up.
+    pub fn held_roll_call(&self) -> ProviderSet {
+        self.providers.roll_call()
+    }
+
+    /// `former` has each provider's place in the last roster.
+    pub fn change_roster(&mut self, now: Duration, former: &[Option<ProviderId>]) {
+        self.gate.change_roster(former);
+        self.providers.change_roster(now, former.len());
     }
 
     /// A provider with a free place asks this relay to take it.
@@ -265,6 +314,10 @@ impl Dialler {
     pub fn on_closed(&mut self, now: Duration, id: PeerId, peer: &Peer, reason: CloseReason) {
         self.outage.on_closed(now, peer, reason);
         self.introductions.on_closed(id);
+        // The relay is still where it was, so no provider need name it again.
+        if reason == CloseReason::Local && peer.is_member() && peer.kind == Kind::Relay {
+            self.book.learn(peer.dialable_at().as_slice());
+        }
         if !peer.is_greeted() {
             self.on_turned_away(peer);
         }
@@ -278,6 +331,7 @@ impl Dialler {
         self.rescue.on_wake();
         if was_long {
             self.book.forget_untried();
+            self.gate.on_new_network();
         }
     }
 }

@@ -14,11 +14,10 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::providers::{ProviderVisits, is_heard};
-use super::{Action, Plan, View};
+use super::{Action, Plan, Priority, View};
 use crate::limits::{OUTAGE_AFTER, OUTAGE_DIAL_INTERVAL, OUTBOUND_RELAYS, TURNS_PER_DIAL};
 use crate::net::peer::{Errand, Peer, Phase};
-use crate::timing::jitter;
-use crate::{CloseReason, Target};
+use crate::{CloseReason, ProviderId, Target};
 
 #[derive(Default)]
 pub(super) struct OutageWatch {
@@ -49,7 +48,7 @@ impl OutageWatch {
                 self.may_be_shed |= match reason {
                     CloseReason::Reset => true,
                     // The node's own router refuses at once. A slow refusal has waited in a queue.
-                    CloseReason::Refused => now >= peer.since + OUTAGE_DIAL_INTERVAL,
+                    CloseReason::Refused => now >= peer.since + OUTAGE_DIAL_INTERVAL.end,
                     CloseReason::TimedOut | CloseReason::Local => false,
                 };
             }
@@ -87,19 +86,20 @@ impl OutageWatch {
             return;
         }
         let turn = outage.dialled.map_or_else(|| plan.rng.random_range(0..count), |last| last + 1);
-        let next_dial = view.now + jitter(plan.rng, OUTAGE_DIAL_INTERVAL);
+        let next_dial = view.now + plan.rng.random_range(OUTAGE_DIAL_INTERVAL);
         *outage = Outage { next_dial, dialled: Some(turn) };
         plan.alarm.set(next_dial);
-        let (target, errand) = if !self.may_be_shed {
-            let provider = view.roster.ids().nth(turn % count).expect("it is below the count");
-            (Target::Provider(provider), Errand::Join)
+        if !self.may_be_shed {
+            plan.actions.push_back(Action::ReportOutage);
+            let in_turn = (turn..turn + count).map(|turn| (turn % count) as ProviderId);
+            let mut open = in_turn.filter(|it| plan.gate.is_open(view.now, *it, Priority::Probe));
+            if let Some(provider) = open.next() {
+                providers.visit(view, plan, provider, Errand::Join, Priority::Probe);
+            }
         } else if let Some(place) = turn.checked_rem(self.lost_relays.len()) {
-            (Target::Relay(self.lost_relays[place]), Errand::Call)
-        } else {
-            return;
-        };
-        plan.actions.push_back(Action::ReportOutage);
-        plan.dial(target, errand);
+            plan.actions.push_back(Action::ReportOutage);
+            plan.dial(Target::Relay(self.lost_relays[place]), Errand::Call);
+        }
     }
 }
 

@@ -1,30 +1,33 @@
 //! When a node visits a provider: at each start, and whenever relays don't pass its word on.
 //!
-//! Only a start, an [outage](super::outage) and the cross-check's rounds, which are few, visit a provider
-//! whatever became of the last visit. Every other reason shares one back-off for that provider, so the longer a
-//! provider sheds a fleet, the less the fleet asks of it.
+//! Every visit lengthens one back-off for its provider, so the longer a provider sheds a fleet, the less the
+//! fleet asks of it. The cross-check's questions and the probes of an [outage](super::outage) wait only for
+//! the [gate](super::gate).
 
 use std::time::Duration;
 
 use kestrel_chain::Chain;
+use kestrel_poll::ProviderSet;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::{Action, Needs, Plan, View};
+use super::{Action, Needs, Plan, Priority, View};
 use crate::check::roster::Roster;
 use crate::check::watch::Watch;
 use crate::limits::{
-    ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, KEPT_PROVIDERS, LONGEST_RETRY, SLOW_DIAL,
+    ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, DOWN_RETRY, KEPT_PROVIDERS, LATE_AFTER,
+    LONGEST_RETRY, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::timing::Backoff;
-use crate::{PeerId, ProviderId, Target};
+use crate::{PeerId, ProviderId};
 
-/// Why a provider is to be visited in this turn, least urgent first.
+/// Why a provider is to be visited, least urgent first. Only an invitation lapses if the gate is shut.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Summons {
     Invited,
     Asked,
+    /// This and the next make up a roll call.
     AskedAnew,
     Starting,
 }
@@ -52,7 +55,7 @@ fn connections<'a>(view: &View<'a>, provider: ProviderId) -> impl Iterator<Item 
 }
 
 /// Whether its last heartbeat has come.
-pub(super) fn is_heard(roster: &Roster, now: Duration, provider: ProviderId) -> bool {
+pub(crate) fn is_heard(roster: &Roster, now: Duration, provider: ProviderId) -> bool {
     roster[provider].heard.is_some_and(|heard| now < heard + ASK_DIRECTLY)
 }
 
@@ -72,6 +75,26 @@ impl ProviderVisits {
 
     pub fn on_wake(&mut self) {
         self.providers.fill(AT_START);
+    }
+
+    /// Relays are about to bring every provider's word under its new place.
+    pub fn change_roster(&mut self, now: Duration, providers: usize) {
+        let backoff = Backoff { next: now + LATE_AFTER, attempts: 0 };
+        self.providers = vec![Visits { summons: None, backoff }; providers];
+        self.first = self.first.min(providers as ProviderId);
+    }
+
+    fn summoned(&self, least: Summons) -> ProviderSet {
+        let summoned = (0..).zip(&self.providers).filter(|(_, it)| it.summons >= Some(least));
+        summoned.map(|(provider, _)| provider).collect()
+    }
+
+    pub fn held_questions(&self) -> ProviderSet {
+        self.summoned(Summons::Asked)
+    }
+
+    pub fn roll_call(&self) -> ProviderSet {
+        self.summoned(Summons::AskedAnew)
     }
 
     pub fn ask(&mut self, provider: ProviderId) {
@@ -100,22 +123,37 @@ impl ProviderVisits {
     }
 
     pub fn plan(&mut self, view: &View, plan: &mut Plan) {
+        if let Needs::Provider { id, .. } = view.needs {
+            self.providers[usize::from(id)].summons = None;
+        }
+        let may_call_roll =
+            self.roll_call().iter().all(|it| plan.may_visit(view.now, it, Priority::Question));
         for provider in (self.first..view.roster.ids().end).chain(0..self.first) {
             if matches!(view.needs, Needs::Provider { id, .. } if id == provider) {
                 continue;
             }
-            match self.providers[usize::from(provider)].summons.take() {
-                Some(Summons::Starting) => self.visit(view, plan, provider, Errand::Join),
+            let summons = self.providers[usize::from(provider)].summons.take();
+            let is_held = match summons {
+                Some(Summons::Starting | Summons::AskedAnew) if !may_call_roll => true,
+                Some(Summons::Starting) => {
+                    !self.visit(view, plan, provider, Errand::Join, Priority::Question)
+                }
                 // A visit that is still open may have been lost in an outage, so this one goes beside it.
-                Some(Summons::Asked) if !has_just_asked(view, provider) => {
-                    plan.dial(Target::Provider(provider), Errand::Listen);
+                Some(Summons::Asked | Summons::AskedAnew)
+                    if summons == Some(Summons::AskedAnew) || !has_just_asked(view, provider) =>
+                {
+                    !self.visit(view, plan, provider, Errand::Listen, Priority::Question)
                 }
-                Some(Summons::AskedAnew) => plan.dial(Target::Provider(provider), Errand::Listen),
                 Some(Summons::Invited) if self.accepts_invitation(view, provider) => {
-                    self.visit(view, plan, provider, Errand::Join);
+                    self.visit(view, plan, provider, Errand::Join, Priority::Routine);
+                    false
                 }
-                _ => self.visit_if_overdue(view, plan, provider),
-            }
+                _ => {
+                    self.visit_if_overdue(view, plan, provider);
+                    false
+                }
+            };
+            self.providers[usize::from(provider)].summons = summons.filter(|_| is_held);
         }
         if view.reach.is_dialable() {
             self.wanted_calls = 0;
@@ -130,15 +168,28 @@ impl ProviderVisits {
         let usable = view.roster.iter().filter(|&(id, watch)| {
             watch.is_heard(view.now)
                 && !self.providers[usize::from(id)].backoff.is_backing_off(view.now)
+                && plan.gate.is_open(view.now, id, Priority::Routine)
                 && !connections(view, id).any(|peer| peer.nonce.is_some())
         });
         for provider in usable.map(|(id, _)| id).choose_multiple(plan.rng, self.wanted_calls) {
-            self.visit(view, plan, provider, Errand::Join);
+            self.visit(view, plan, provider, Errand::Join, Priority::Routine);
             self.wanted_calls = 0;
         }
     }
 
-    fn visit(&mut self, view: &View, plan: &mut Plan, provider: ProviderId, errand: Errand) {
+    /// Returns whether the dial leaves.
+    pub fn visit(
+        &mut self,
+        view: &View,
+        plan: &mut Plan,
+        provider: ProviderId,
+        errand: Errand,
+        priority: Priority,
+    ) -> bool {
+        if self.roll_call().contains(provider) || !plan.visit(view.now, provider, errand, priority)
+        {
+            return false;
+        }
         let backoff = &mut self.providers[usize::from(provider)].backoff;
         let is_long_down =
             backoff.has_grown_to(LONGEST_RETRY) && seems_down(view.roster, view.now, provider);
@@ -146,13 +197,13 @@ impl ProviderVisits {
         if is_long_down {
             backoff.next = view.now + plan.rng.random_range(DOWN_RETRY);
         }
-        plan.dial(Target::Provider(provider), errand);
+        true
     }
 
     /// The earlier visits failed through the node's own outage, so they earn the provider no rest.
     pub fn visit_afresh(&mut self, view: &View, plan: &mut Plan, provider: ProviderId) {
         self.providers[usize::from(provider)].backoff = Backoff::NEW;
-        self.visit(view, plan, provider, Errand::Join);
+        self.visit(view, plan, provider, Errand::Join, Priority::Question);
     }
 
     fn accepts_invitation(&self, view: &View, provider: ProviderId) -> bool {
@@ -185,8 +236,10 @@ impl ProviderVisits {
         }
         // A connection that has brought no heartbeat may be dead.
         let is_silent = watch.heard.is_some_and(|heard| view.now >= heard + ASK_DIRECTLY);
-        plan.actions.extend(member().filter(|_| is_silent).map(Action::Close));
-        self.visit(view, plan, provider, Errand::Listen);
+        if plan.may_visit(view.now, provider, Priority::Routine) {
+            plan.actions.extend(member().filter(|_| is_silent).map(Action::Close));
+            self.visit(view, plan, provider, Errand::Listen, Priority::Routine);
+        }
     }
 
     /// Visits a few providers at random, preferring the unblamed that have signed the most work.
@@ -209,6 +262,7 @@ impl ProviderVisits {
             (is_starved || watch.blamed.is_none())
                 && watch.is_heard(view.now)
                 && !self.providers[usize::from(id)].backoff.is_backing_off(view.now)
+                && plan.gate.is_open(view.now, id, Priority::Routine)
                 && !is_used(id)
         });
         let reach =
@@ -218,7 +272,7 @@ impl ProviderVisits {
         ranked.shuffle(plan.rng);
         ranked.sort_by_key(|(rank, _)| std::cmp::Reverse(*rank));
         for (_, provider) in ranked.into_iter().take(count) {
-            self.visit(view, plan, provider, errand);
+            self.visit(view, plan, provider, errand, Priority::Routine);
         }
     }
 }

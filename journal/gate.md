@@ -1,0 +1,48 @@
+# One gate for every dial to a provider
+
+**Problem.** At 200,000 nodes, a line of 100 Mbit/s gives each node 62 bytes a second. A visit costs up to 2,900 bytes and an unanswered dial 12,900. A node had 22 reasons to dial, and most shared no back-off.
+[Connections](../docs/connections.md#the-gate) has the rules that replace that.
+
+## The budget
+
+| Option | Verdict |
+|---|---|
+| One back-off for all reasons, which a served visit resets | Each served visit would buy a new run of quick failures, so it bounds nothing. A wallet would also wait 30 s for a provider that is back. Not built |
+| One rate for all dials | A rate that a full fleet can bear would let a maker hear a provider only every 14 s. Not built |
+| **Pay for each dial as a failure, and give most back if it is served** | Kept. The provider's door already bounds what it serves |
+| One dial under way for each provider | A roll call needs a dial of its own instant, and ending the older one would cost a slow provider its say. A second dial is paid for and sparing instead |
+| No allowance for blocks | Built first. With a hung majority and a block every 5 s, rounds fell behind after 30 s. Each block with real work now pays for two dials |
+| A nonce in one datagram | Not built, since the fleet recovers in time without it. A fleet in which no relay works at all would still need it |
+
+The interval is a second for each provider in the roster, so that a node in an outage can still dial once a second.
+
+## Silence
+
+A round's clock stands still while the gate holds one of its own nonces. Stopping it for any held nonce would let other rounds and inquiries hold it for ever.
+A roll call leaves whole or not at all, since backers that answered 14 s before the others were dialled would show nothing.
+
+The tests of the line stay. [They guard](standing-noes.md#the-roll-call) a start beside a stale majority, which has no roll call to lose. They draw on the budget too.
+
+## Knocks
+
+A sparing dial was cheap only for a dead host. A live one replied to the knock, and drew QUIC's ten packets after all. A host whose downlink is full sheds few callers, because few get through, so we did not tie the replies to shedding. They have a rate.
+
+## A new roster
+
+Carrying the anchors over a restart would have left the swarm to form again, and every provider without its directory of relays. So the machine stays, and only the cross-check begins again.
+It first gives relays 3 s, as any other round does.
+
+## What each part gains
+
+The model's lines used to queue without limit. A provider's downlink now drops packets, and dials repeat theirs. With three providers the old dialler then recovers from a nap in 186 s, so the old test's collapse was the queue's. With 14 it collapses.
+
+These are the seconds until the last of 300 modelled homes is synced again, on lines of 0.15 Mbit/s, with seed 1. Of the 14 providers one is dead and one hangs.
+
+| Every node | Providers | Old dialler | Now |
+|---|---|---|---|
+| Stalls for 5 s | 3 | 165 | 12 |
+| | 14 | 49 nodes never, in 260 s | 34 |
+| Sleeps for 5 s | 3 | 186 | 76 |
+| | 14 | 67 nodes never | 67 |
+| Sleeps for 70 s | 3 | All 300 never, in 195 s | 89 |
+| | 14 | 209 nodes never | 66 |
