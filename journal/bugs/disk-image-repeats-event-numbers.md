@@ -16,8 +16,5 @@ A bot has read event 7, and the disk goes back to an image that ends at event 5.
 | Hash the events alone | Too weak. An image that pays someone else makes the very same event, "item 6 is pending". So the hash also covers the item's time, newest transaction and price |
 | Hash the journal's bytes | Any later compaction or conversion of the file would end every cursor |
 | Keep `id` a number unless the client began with a cursor | It breaks nobody, but a client that just sends the last `id` back, as server-sent events intend, would stay exposed |
-| Refuse bare numbers | Every released client begins with one, from the history's `event` |
-| Refuse a bare number that this run has not given out | Added beside the cursor. It was first rejected, since any call for the history gives out the newest number, and an open page would defeat it. The page's calls now don't count. It refuses no number that a client has really read from this history |
-
-Numbers alone can't be made wholly safe while they rise by one, since two histories then have the same ones. A client that resumes with a `number` can still miss events if the image has reached that number,
-and has then given it to some client or restarted. A client that sends back the stream's `id` or a `cursor` is safe.
+| Refuse bare numbers | At first rejected, since every released client began with one. [Done later](bare-event-number-misses-events.md), once a release had cursors |
+| Refuse a bare number that this run has not given out | Tried. Any call for the history gives out the newest number, and so defeats it |

@@ -1,17 +1,17 @@
 # dropped-list-cannot-be-bumped: A list that a fee spike evicts can't be sped up, and its bump is paid for nothing
 
-- **State:** open
-- **Test:** `tests/open-bugs/dropped-list-cannot-be-bumped.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/list_fees.rs::a_bump_of_any_part_brings_back_a_list_that_mempools_have_dropped`
 - **Found by:** a model that played a desk's week
 
-No fix has been tried.
+A fee spike evicted a list of two transactions. One bump added a child that no full node could take, and the next was refused. After the spike the child was mined too, for 40 times the list's fees.
 
-**Promise:** H12 (raising the fee of any but a list's last transaction speeds up all), W28.
+**Cause.** A bump always chose a child if a later item spent the change. Full nodes weigh each transaction alone, so a child can't bring back a parent that is under their floor. Nothing dropped the refused child.
 
-**Steps:** `send-many` pays 50 KST payees, in two transactions. Strangers fill the mempool at 40 a virtual byte, which evicts both. Bump the first item to 80, and after a block to 160.
+**Fix.** If providers refuse a part for its fee, a bump of it or of any later part signs the list anew from that part on, in one write and under the same items. Each new part spends the change of the new part before it,
+so no chain holds two versions. A child that providers refuse is never sent again and holds no coin. Its refusal has its parents sent at once, so the next bump knows of their eviction.
 
-**Got:** The first bump is accepted, and adds a child that no full node can take. The second gets `wrong_state`: "can't be replaced, because a later item spends its change". The list can only wait or be cancelled. The wallet goes on sending the refused child. When the spike is over and the list would be mined anyway, the child is mined too, for about 40 times the list's fees.
+A single payment whose change a later order has spent is replaced in the same case, and its preview names the orders that this stops. Those are not signed anew, since their keys may name the old change, and another copy would then call them expired.
+A bump of such a later order is refused, and names the item to bump.
 
-**How often:** Every run.
-
-**Cause:** `crates/wallet/src/replace.rs:46` always chooses a child if a later item spends the change, and a child can't bring back a parent that is under the mempool's floor. Nothing signs the chain anew, and nothing drops the refused child.
+**Cost.** The wallet hears of an eviction only at the next block. A bump before that still adds a child, which costs nothing and has to be repeated.

@@ -1,13 +1,13 @@
 # large-list-cannot-be-cancelled: A list of 1,000 payees at rate 40 can't be cancelled
 
-- **State:** open
-- **Test:** `tests/open-bugs/large-list-cannot-be-cancelled.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/list_fees.rs::the_largest_list_can_be_cancelled_at_any_rate_and_every_copy_knows_the_cancellation`
 - **Found by:** a model that followed up leads
 
-No fix has been tried.
+Every cancellation of such a list was refused, at any rate, and all were paid. A child could not pay a high rate for a large list either.
 
-- **Promise:** H12, W28.
-- **Steps:** Pay 1,000 payees of base coin at rate 40. Cancel it in the mempool, at the default rate and at 1, 41, 50 and 2,000.
-- **Got:** Each gets 400, and all are paid. The default says to "name a lower fee rate, or wait for a block", and a lower rate is told that it needs 41.004. The list's preview gave no warning.
-- **How often:** 6 of 6. At rate 20 it is cancelled.
-- **Cause:** The cancellation must outbid 1.24 million units with about 111 virtual bytes, and `crates/wallet/src/draft.rs:383` allows 10,000 for each. `cancel.rs:279` never makes it larger, though one more output would fit that fee.
+**Cause.** The cancellation must outbid 1.24 million units with about 111 virtual bytes, and full nodes take at most 10,000 units for each.
+
+**Fix.** A cancellation or a child that is too small for its fee is padded with dust outputs. They pay the key of its change, so that every copy can still tell a cancellation from a split, and from the order whose tag it has.
+
+**Cost.** The wallet gains one dust output for each 430,000 units of fee past the first 1.1 million.

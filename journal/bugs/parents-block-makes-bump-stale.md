@@ -1,13 +1,11 @@
 # parents-block-makes-bump-stale: A block with a payment's parent makes the signed bump stale
 
-- **State:** open
-- **Test:** `tests/open-bugs/parents-block-makes-bump-stale.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/watching.rs::a_block_with_only_its_parent_leaves_a_signed_bump_or_cancellation_valid`
 - **Found by:** a model that tested the wallet
 
-No fix has been tried.
+A watch-only wallet's bump was at its signer when a block took only the payment's cheap parent. The signed bump got `stale_psbt`, though the full node would take it. A cancellation fared the same.
 
-- **Promise:** X8.
-- **Steps:** A watch-only wallet pays at rate 2, and then from its change at rate 10. A bump of the second payment to 15 goes to the signer. A block has only the first payment. Submit the bump.
-- **Got:** `stale_psbt`: "a replacement needs a fee rate of at least 19.17". The full node would take that very transaction.
-- **How often:** 3 of 3. After an empty block it is placed.
-- **Cause:** `crates/wallet/src/outside/stale.rs:49` plans the bump anew at its named rate, which no longer includes what it pays for the parent.
+**Cause.** The check planned the amendment anew at its named rate, which no longer included what it pays for the parent.
+
+**Fix.** Nothing is planned anew. The check asks only whether the item can still be bumped or cancelled. That the transaction evicts nothing more than it was priced for was checked already.

@@ -1,13 +1,14 @@
 # removed-coinbase-leaves-payment-open: What descends from another's removed coinbase stays open
 
-- **State:** open
-- **Test:** `tests/open-bugs/removed-coinbase-leaves-payment-open.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/ancestors.rs::what_descends_from_a_strangers_reward_ends_only_if_the_new_chain_has_another_coinbase`
 - **Found by:** a model that tested the market
 
-No fix has been tried.
+A miner paid a shop from a reward, and a fork of 103 blocks replaced the reward's block. The deposit and a bill paid from it stayed `reorged` for good.
 
-- **Promise:** trading.md: "If the new chain has replaced the deposit or one of its ancestors, those items become `conflicted`."
-- **Steps:** A miner pays a shop from a reward that has just matured, and the shop pays a bill from that. A fork of 103 blocks replaces the reward's block. It takes a fork of over 100.
-- **Got:** 20 blocks later both items are `reorged`. After `cancel` the bill stays `cancelling`.
-- **How often:** 3 of 3. The control, in which the same fork replaces an ordinary parent, passed 1 of 1.
-- **Cause:** crates/wallet/src/ancestors.rs:81 drops the coinbase that providers show. graph.rs:439 ends only a coinbase that the wallet itself had as mined.
+**Cause.** An item ends when the chain has a rival of an ancestor. A coinbase spends nothing and so had no rival, and the wallet dropped it when a provider showed it.
+
+**Fix.** A coinbase names its height (BIP34), so its rival is the chain's coinbase of that height. The wallet asks for that with its Merkle branch, and ends the item while that block is on the chain.
+Taking the old block's loss for proof would be wrong, since a miner can put the same coinbase into two rival blocks.
+
+**Cost.** Providers answer one more query, `Coinbase`, and the wallet's file has one more kind of record.

@@ -125,26 +125,25 @@ fn no_provider_reads_current_while_the_node_hears_none() {
 }
 
 #[test]
-fn a_disk_image_refuses_a_bare_event_number_that_it_has_not_given_out() {
+fn a_disk_image_resumes_no_stream_after_an_event_that_it_has_lost() {
     let floor = Floor::new();
     let [mut trader] = floor.traders(["trader"]);
-    let event = |trader: &crate::floor::Trader, query| {
-        let history: Value = trader.get(&format!("/v1/wallet/history{query}")).unwrap();
-        history["event"].as_u64().unwrap()
+    let place = |trader: &crate::floor::Trader| {
+        let history: Value = trader.get("/v1/wallet/history").unwrap();
+        (history["event"].as_u64().unwrap(), history["cursor"].as_str().unwrap().to_owned())
     };
-    let (shared, image) = (event(&trader, ""), trader.disk.fork());
+    let ((_, shared), image) = (place(&trader), trader.disk.fork());
     let quote = |tokens| format!("sell {tokens} --for 0.001 --live --fee-budget 0 --yes");
     trader.run::<Activity>(&quote(100));
-    let lost = event(&trader, "");
+    let (lost_number, lost) = place(&trader);
     trader.lose_power();
     trader.disk = image;
     trader.start();
     (1..4).for_each(|tokens| drop(trader.run::<Activity>(&quote(tokens))));
-    assert!(event(&trader, "?by_trade=true") > lost);
-    let resumed = |number| trader.status_of(&format!("/v1/wallet/events?after={number}"));
-    assert_eq!((resumed(lost), resumed(shared)), (410, 200));
-    trader.run::<Activity>(&quote(4));
-    assert_eq!(resumed(event(&trader, "")), 200);
+    assert!(place(&trader).0 > lost_number);
+    let resumed = |after: &str| trader.status_of(&format!("/v1/wallet/events?after={after}"));
+    assert_eq!([&lost_number.to_string(), &lost, &shared, "0"].map(resumed), [400, 410, 200, 200]);
+    assert_eq!(resumed(&place(&trader).1), 200);
 }
 
 #[test]

@@ -119,6 +119,7 @@ pub trait Archive {
                 }
                 ancestors.answer()
             }
+            Query::Coinbase(block) => Answer::Coinbase(self.indexed(*block)?.coinbase()),
             Query::StaleTips => Answer::StaleTips(self.stale_tips()),
             Query::Tags(owners) => {
                 let tags = Tagged::select(self.tagged().into_iter(), owners)?;

@@ -245,19 +245,15 @@ impl Indexed {
         let asked =
             self.fingerprints.iter().filter(|(it, _)| fingerprints.binary_search(it).is_ok());
         let positions: BTreeSet<_> = asked.map(|&(_, position)| position).collect();
-        let include = |position: u32, tx: Tx<'_>| {
-            let branch = self.bundle.branch(position as usize).expect("in this block");
-            Inclusion { position, tx: tx.bytes().to_vec(), branch }
-        };
         let (coinbase, mut proofs, mut bytes) = (self.bundle.coinbase(), Proofs::default(), 0);
         let all = (0..).zip(self.block.transactions()).skip(from as usize);
         for (position, tx) in all.filter(|(position, _)| positions.contains(position)) {
             if bytes >= full_page_bytes(coinbase.bytes()) {
                 return (proofs, Some(position));
             }
-            let inclusion = include(position, tx);
+            let inclusion = self.include(position, tx);
             bytes += inclusion.bytes();
-            proofs.coinbase.get_or_insert_with(|| include(0, coinbase));
+            proofs.coinbase.get_or_insert_with(|| self.coinbase());
             proofs.transactions.push(inclusion);
         }
         (proofs, None)
@@ -267,6 +263,15 @@ impl Indexed {
     pub fn prove(&self, fingerprints: &[Fingerprint], from: u32) -> Answer {
         let (proofs, next) = self.proofs(fingerprints, from);
         Answer::Proofs { header: *self.bundle.header(), proofs, next }
+    }
+
+    pub fn coinbase(&self) -> Inclusion {
+        self.include(0, self.bundle.coinbase())
+    }
+
+    fn include(&self, position: u32, tx: Tx<'_>) -> Inclusion {
+        let branch = self.bundle.branch(position as usize).expect("in this block");
+        Inclusion { position, tx: tx.bytes().to_vec(), branch }
     }
 }
 

@@ -33,6 +33,12 @@ impl Inclusion {
     pub fn bytes(&self) -> usize {
         self.tx.len() + 32 * self.branch.len()
     }
+
+    /// The transaction, if it is the coinbase of the block with this header.
+    pub fn coinbase_of(&self, header: &Header) -> Option<Tx<'_>> {
+        let (tx, branch) = (Tx::parse(&self.tx)?, &self.branch);
+        is_included(header.merkle_root, tx, 0, branch, tx, branch).then_some(tx)
+    }
 }
 
 /// A page of proofs takes no further transaction once it has this many bytes of them.

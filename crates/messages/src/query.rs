@@ -11,7 +11,7 @@ use crate::filter::FilterHash;
 use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_RELAYED_CHAIN};
 use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
 use crate::outspend::{OutspendQuery, Outspends};
-use crate::proofs::Proofs;
+use crate::proofs::{Inclusion, Proofs};
 use crate::{Addendum, Annex, Excerpt, ProviderKey, Tagged, bounded};
 
 const VERSION: u8 = 2;
@@ -62,6 +62,8 @@ pub enum Query {
     Keep(Vec<u8>),
     /// A transaction in the mempool.
     Unmined(Txid),
+    /// A block's first transaction.
+    Coinbase(BlockHash),
 }
 
 impl Query {
@@ -117,6 +119,7 @@ pub enum Answer {
     StaleTips(Vec<BlockId>),
     /// It has no witnesses. None if the full node does not have it.
     Unmined(Option<Vec<u8>>),
+    Coinbase(Inclusion),
 }
 
 /// A query that a driver is to send.

@@ -191,6 +191,7 @@ impl Caller {
                 self.ancestors(Ancestors::new(&wanted, block)).await
             }
             Query::Unmined(txid) => self.unmined(txid).await,
+            Query::Coinbase(hash) => Some(Answer::Coinbase(self.block(hash).await?.coinbase())),
             Query::StaleTips => self.stale_tips().await.map(Answer::StaleTips),
             Query::Tags(owners) => {
                 self.can_judge().then_some(())?;

@@ -4,12 +4,14 @@
 //!
 //! An input names its parent by its hash, so a provider can leave ancestors out and can't invent one.
 //! The branches that it names are only places to look: what ends an item is the search's proof of a rival.
+//! A coinbase's rival is the coinbase of the same height.
 
 use std::collections::BTreeSet;
 
 use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
 use kestrel_messages::fit_one_answer;
+use kestrel_messages::proofs::Inclusion;
 
 use crate::graph::{Known, Parent};
 use crate::limits::{
@@ -21,6 +23,13 @@ use crate::record::Record;
 use crate::search::shared_height;
 use crate::view::Doubt;
 use crate::{Ledger, Wallet};
+
+/// A coinbase, and the only height at which a block can hold it (BIP34).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Reward {
+    pub txid: Txid,
+    pub height: u32,
+}
 
 impl Wallet {
     /// The open transactions whose unknown ancestors may have been replaced: providers refuse them or
@@ -97,6 +106,37 @@ impl Wallet {
         self.search.repeat_from(oldest.max(first));
         self.restate_unsettled();
         bytes
+    }
+
+    /// The coinbases among `shown` that an orphan descends from. Call it after [`Wallet::trace`].
+    pub(crate) fn rewards_among(&self, txid: Txid, shown: &[Vec<u8>]) -> Vec<Reward> {
+        let wanted = BTreeSet::from_iter(self.unknown_parents(txid));
+        let shown = shown.iter().filter_map(|bytes| Tx::parse(bytes));
+        let rewards = shown.filter(|tx| tx.is_coinbase() && wanted.contains(&tx.txid()));
+        let reward = |tx: Tx<'_>| {
+            let script = tx.to_transaction().input.swap_remove(0).script_sig;
+            let height = script.instructions().next()?.ok()?.script_num()?.try_into().ok()?;
+            Some(Reward { txid: tx.txid(), height })
+        };
+        rewards.filter_map(reward).collect()
+    }
+
+    /// Ends an orphan if `proof` shows that the chain has another coinbase in the place of its `reward`.
+    /// That the old block is gone would not do, since a miner may put one coinbase into two rival blocks.
+    pub(crate) fn check_reward(
+        &mut self,
+        ledger: &dyn Ledger,
+        (txid, reward): (Txid, Reward),
+        proof: &Inclusion,
+    ) {
+        if let Some(header) = ledger.header(reward.height)
+            && proof.coinbase_of(&header).is_some_and(|own| own.txid() != reward.txid)
+            && self.graph.open.contains(&txid)
+        {
+            let block = BlockId { height: reward.height, hash: header.block_hash() };
+            self.record(Record::Uprooted { txid, block });
+            self.settle(ledger);
+        }
     }
 }
 

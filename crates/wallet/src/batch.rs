@@ -6,15 +6,17 @@
 //! is saved whole or not at all.
 
 mod placed;
+mod versions;
 
 use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 
 pub(crate) use self::placed::{Batch, Batches};
+use self::versions::Version;
 use crate::api::{Kind, Payee};
 use crate::check::Net;
 use crate::coins::Spendable;
-use crate::draft::{Draft, Fee, Funded, OUTPUT_VBYTES, check_relay, output, value_of};
+use crate::draft::{Draft, Fee, value_of};
 use crate::graph::spends;
 use crate::keys::Branch;
 use crate::limits::{
@@ -31,6 +33,8 @@ use crate::{Action, Destination, Error, Ledger, Wallet};
 pub(crate) struct Later {
     /// Each has its payments, and nothing else yet.
     drafts: Vec<Draft>,
+    /// For a higher fee: the parts that are signed anew, in order.
+    versions: Vec<Version>,
     /// What they do to the wallet, before their fees.
     pub net: Net,
     pub fee: u64,
@@ -38,7 +42,7 @@ pub(crate) struct Later {
 }
 
 fn tokens_in(draft: &Draft) -> u64 {
-    draft.amounts.iter().fold(0, |sum, (_, tokens)| sum.saturating_add(tokens.0))
+    draft.amounts.iter().map(|(_, tokens)| tokens.0).sum()
 }
 
 impl Wallet {
@@ -63,7 +67,11 @@ impl Wallet {
             }
         }
         drafts.push(draft);
-        Ok(drafts)
+        let mut amounts = drafts.iter().flat_map(|draft| &draft.amounts);
+        match amounts.try_fold(0, |sum, (_, tokens)| tokens.0.checked_add(sum)) {
+            Some(_) => Ok(drafts),
+            None => Err(Error::BadAmount("the payees get more KST than there can be".into())),
+        }
     }
 
     /// Gives the payee's output. Tokens go first, since a transfer with none on output 0 reads as a swap.
@@ -95,7 +103,7 @@ impl Wallet {
     /// The first transaction, with the others in its `later`.
     pub(crate) fn plan_batch(&self, payees: &[Payee], fee: Fee) -> Result<Plan, Error> {
         let (mut drafts, funds) = (self.pack(payees)?, self.funds());
-        let tokens = drafts.iter().map(tokens_in).fold(0, u64::saturating_add);
+        let tokens = drafts.iter().map(tokens_in).sum();
         let (count, first) = (drafts.len(), drafts.remove(0));
         if count > 1 && self.vault().is_err() {
             return Err(Error::WrongState(format!(
@@ -136,13 +144,7 @@ impl Wallet {
         self.give_tokens(&mut draft, tokens, paid_tokens);
         self.spend(&mut draft, change.as_slice());
         // Every part has change, which carries the key's line on and can pay a higher fee.
-        let reserve = reserve + self.network.dust;
-        let (paid, left) = self.fund_coin(&mut draft, coins, reserve, fee)?;
-        let vbytes = draft.vbytes() + OUTPUT_VBYTES;
-        check_relay(vbytes, paid)?;
-        let change = output(left + reserve, self.next_script(Branch::CoinChange));
-        let psbt = draft.finish(Some(change), self.network.mark)?;
-        let funded = Funded { psbt, fee: paid, rate: fee.rate, change: true };
+        let (funded, vbytes) = self.fund_leaving(draft, coins, reserve, fee)?;
         let plan =
             Plan::new(Kind::Send, None, funded, -i128::from(paid_tokens), -i128::from(paid_coin));
         Ok((plan, vbytes))

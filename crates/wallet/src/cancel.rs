@@ -86,12 +86,8 @@ impl Wallet {
         Some(Plan { warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
     }
 
-    pub(crate) fn plan_cancel_with(
-        &self,
-        id: u64,
-        opening: Opening,
-        price: Pricing<'_>,
-    ) -> Result<Plan, Error> {
+    /// The version or the lot that a cancellation is to race. It refuses an item that can't be cancelled.
+    pub(crate) fn threat_to_cancel(&self, id: u64) -> Result<Threat, Error> {
         let activity = self.activities.get(id)?;
         let (state, _) = self.assess(activity);
         let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
@@ -110,7 +106,18 @@ impl Wallet {
             let is_unanswered = it.lot.is_none() && unanswered.contains(it);
             (is_unanswered, frees_coins, Some(it.txid) == likeliest)
         });
-        let threat = *threat.filter(|_| is_open).ok_or_else(refusal)?;
+        threat.copied().filter(|_| is_open).ok_or_else(refusal)
+    }
+
+    pub(crate) fn plan_cancel_with(
+        &self,
+        id: u64,
+        opening: Opening,
+        price: Pricing<'_>,
+    ) -> Result<Plan, Error> {
+        let (activity, threat) = (self.activities.get(id)?, self.threat_to_cancel(id)?);
+        let (threats, unanswered) =
+            (activity.threats(&self.graph), self.read(activity).unanswered());
         let has_child = |lot: &OutPoint| match opening {
             Opening::Keep => !self.must_replace_opening(*lot, price),
             Opening::Replace => !self.graph.open.contains(&lot.txid),
@@ -120,7 +127,7 @@ impl Wallet {
             None => self.draft_rival(threat.txid, &threats)?,
         };
 
-        let (stops, mut warnings) = self.side_effects(id, &draft);
+        let (stops, mut warnings) = self.side_effects(id, &draft, &[], "cancellation");
         let is_left = |it: &Threat| {
             let mut spent = self.graph.txs[&it.txid].spends().chain(it.lot);
             !spent.any(|from| draft.spends().any(|drafted| drafted == from))
@@ -344,12 +351,19 @@ impl Wallet {
         }
     }
 
-    /// The other items that a cancellation of item `id` stops, and what to tell of all that it evicts.
-    fn side_effects(&self, id: u64, draft: &Draft) -> (Vec<u64>, Vec<String>) {
+    /// The other items that a cancellation or a new version of item `id` stops, and what to tell of all
+    /// that it evicts. The `spared` ones don't count.
+    pub(crate) fn side_effects(
+        &self,
+        id: u64,
+        draft: &Draft,
+        spared: &[u64],
+        replacement: &str,
+    ) -> (Vec<u64>, Vec<String>) {
         let evicted = self.graph.evicted_by(draft.spends());
         let own = evicted.iter().map(|txid| &self.graph.txs[txid]).filter(|it| self.is_own(it));
-        let touched: BTreeSet<_> =
-            own.filter_map(|it| it.activity).filter(|it| *it != id).collect();
+        let is_other = |it: &u64| *it != id && !spared.contains(it);
+        let touched: BTreeSet<_> = own.filter_map(|it| it.activity).filter(is_other).collect();
         let (mut stopped, mut redone, mut slowed) = (Vec::new(), Vec::new(), Vec::new());
         for (other, item) in
             touched.iter().filter_map(|&it| Some((it, self.activities.get(it).ok()?)))
@@ -365,7 +379,7 @@ impl Wallet {
         if !stopped.is_empty() {
             warnings.push(format!(
                 "This also stops {}, which can't be mined without item {id} or its coins. Order \
-                 again what you still want, once the cancellation is mined.",
+                 again what you still want, once the {replacement} is mined.",
                 items(&stopped)
             ));
         }
@@ -415,7 +429,7 @@ impl Wallet {
             coins.retain(|coin| {
                 coin.confirmed && !used.contains(&coin.outpoint) || may_join(coin.outpoint)
             });
-            self.fund(draft.clone(), coins, price(&draft)?)
+            self.fund_padded(draft.clone(), coins, price(&draft)?)
         };
         let coins = Coins::of(self);
         let mut settled = coins.for_payment();
@@ -457,7 +471,7 @@ impl Wallet {
             });
             let ((from, prevout), mut draft) = (best?, draft.clone());
             draft.inputs.push((self.input(from), prevout));
-            price(&draft).and_then(|fee| self.fund(draft, Vec::new(), fee)).ok()
+            price(&draft).and_then(|fee| self.fund_padded(draft, Vec::new(), fee)).ok()
         };
         // One that may never be needed should keep no free coin from other orders.
         let spare = (!doubts.is_empty()).then(|| from(Vec::new()).ok().or_else(tied)).flatten();

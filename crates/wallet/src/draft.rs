@@ -354,6 +354,46 @@ impl Wallet {
         Ok((value, Funded { psbt, fee: cost, rate: fee.rate, change: false }))
     }
 
+    /// As [`Wallet::fund`], for a payment to the wallet itself that must outbid or pay for far larger
+    /// transactions. Full nodes bound the fee for each of its own bytes, so it may have to be padded.
+    /// The padding is dust on the key of its change, which tells it from a split.
+    pub(crate) fn fund_padded(
+        &self,
+        mut draft: Draft,
+        coins: Vec<Spendable>,
+        fee: Fee,
+    ) -> Result<Funded, Error> {
+        loop {
+            let mut trial = draft.clone();
+            let (paid, _) = self.fund_coin(&mut trial, coins.clone(), 0, fee)?;
+            let least = (paid * 1000).div_ceil(MAX_RELAYED_FEE_KVB) + 2;
+            match least.saturating_sub(trial.vbytes() + OUTPUT_VBYTES) {
+                lacking @ 1.. if least <= MAX_RELAYED_VBYTES => {
+                    let count = lacking.div_ceil(OUTPUT_VBYTES) as usize;
+                    draft.outputs.extend(vec![self.carrier(Branch::CoinChange); count]);
+                }
+                _ => return self.fund(draft, coins, fee),
+            }
+        }
+    }
+
+    /// The same as [`Wallet::fund`], with change that holds at least `reserve`. It also gives the size.
+    pub(crate) fn fund_leaving(
+        &self,
+        mut draft: Draft,
+        coins: Vec<Spendable>,
+        reserve: u64,
+        fee: Fee,
+    ) -> Result<(Funded, u64), Error> {
+        let reserve = reserve + self.network.dust;
+        let (paid, left) = self.fund_coin(&mut draft, coins, reserve, fee)?;
+        let vbytes = draft.vbytes() + OUTPUT_VBYTES;
+        check_relay(vbytes, paid)?;
+        let change = output(left + reserve, self.next_script(Branch::CoinChange));
+        let psbt = draft.finish(Some(change), self.network.mark)?;
+        Ok((Funded { psbt, fee: paid, rate: fee.rate, change: true }, vbytes))
+    }
+
     /// Adds base coin, change and the nonce.
     pub(crate) fn fund(
         &self,

@@ -91,8 +91,8 @@ impl Wallet {
         self.activities.events.push(change, &(item, terms));
     }
 
-    /// Gives the events numbers that no other copy of the wallet has used, so that not even a bare
-    /// number from another can resume here and skip some. `time` is in Unix seconds.
+    /// Gives the events numbers that no other copy of the wallet has used, so that no stream of
+    /// another copy resumes here. `time` is in Unix seconds.
     pub fn renumber_events(&mut self, time: u64) {
         let timed = time.min(u32::MAX.into()) << 20;
         // The old numbers may be ahead of the clock. The step past them still differs with the time.
@@ -109,13 +109,19 @@ impl Wallet {
         self.cursor().number
     }
 
-    /// The place after the event that has this number in this history. 0 is before the first.
-    pub fn cursor_at(&self, number: u64) -> Result<Cursor, Error> {
+    /// The place that a client names: a cursor, or 0 for before the first event. Any other number alone
+    /// is refused, since a disk image that is put back gives the same numbers to other events.
+    pub fn resume_at(&self, place: &str) -> Result<Cursor, Error> {
+        let cursor = if place == "0" { self.cursor_at(0) } else { place.parse() }?;
+        self.check_cursor(cursor).map(|()| cursor)
+    }
+
+    fn cursor_at(&self, number: u64) -> Result<Cursor, Error> {
         Ok(self.activities.events.cursor_after(self.activities.events.count_to(number)?))
     }
 
     /// Refuses a cursor that is no place in this history.
-    pub fn check_cursor(&self, cursor: Cursor) -> Result<(), Error> {
+    fn check_cursor(&self, cursor: Cursor) -> Result<(), Error> {
         (self.cursor_at(cursor.number)? == cursor).then_some(()).ok_or(Error::EventsExpired)
     }
 

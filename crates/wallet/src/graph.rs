@@ -212,6 +212,8 @@ pub(crate) struct Graph {
     dependants: BTreeMap<OutPoint, Vec<(Txid, Txid)>>,
     /// The transactions that each foreign ancestor was saved with.
     heirs: BTreeMap<Txid, Vec<Txid>>,
+    /// For each transaction, the blocks whose coinbases take the place of one that it descends from.
+    uprooted: BTreeMap<Txid, Vec<BlockId>>,
 }
 
 impl Graph {
@@ -260,6 +262,16 @@ impl Graph {
             spends(tx).for_each(|from| self.dependants.entry(from).or_default().push((txid, *by)));
         }
         known.foreign.extend(parents);
+        Some(())
+    }
+
+    /// Notes that no chain with `block` can hold a transaction. None if that is not known.
+    pub fn uproot(&mut self, txid: Txid, block: BlockId) -> Option<()> {
+        self.txs.get(&txid)?;
+        self.uprooted.entry(txid).or_default().push(block);
+        if !self.blocks.entry(block).or_default().placed {
+            self.unplaced.insert(block);
+        }
         Some(())
     }
 
@@ -429,7 +441,7 @@ impl Graph {
     }
 
     /// Finds the open transactions that can no longer be mined. Those that a miner made for a block
-    /// end with that block.
+    /// end with that block, and so do their descendants.
     pub fn bury(&mut self) {
         let (mut suspects, unseen) =
             (Vec::from_iter(self.open.iter().copied()), self.mined_unseen());
@@ -440,7 +452,8 @@ impl Graph {
                     rival != by && (known.block.is_some() || unseen.contains(&rival))
                 }) || self.txs.get(&outpoint.txid).is_some_and(|parent| parent.dead)
             };
-            let is_orphaned = known.was_mined && (known.tx.is_coinbase() || is_pegout(&known.tx));
+            let is_orphaned = known.was_mined && (known.tx.is_coinbase() || is_pegout(&known.tx))
+                || self.uprooted.get(&txid).into_iter().flatten().any(|&it| self.is_placed(it));
             if self.open.contains(&txid) && (is_orphaned || known.needs(txid).any(lost)) {
                 suspects.extend(self.children(txid));
                 self.open.remove(&txid);

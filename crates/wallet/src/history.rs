@@ -112,6 +112,10 @@ impl Wallet {
                 _ if self.verdicts.is_unanswered(txid) && item.block.is_none() => {
                     Some("no provider has answered for it yet; the node keeps sending it")
                 }
+                _ if self.view().is_spurned(txid) => Some(
+                    "providers refuse this child, so the node no longer sends it and it holds no \
+                     coin; bump its parent again",
+                ),
                 _ => self.waits_its_turn(txid),
             }
         };

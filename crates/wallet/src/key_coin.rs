@@ -143,7 +143,10 @@ impl Wallet {
     /// each asset.
     pub(crate) fn only_takes_back(&self, known: &Known) -> bool {
         let paid = known.tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
-        let branches = paid.map(|output| Some(self.keys.owner(&output.script_pubkey)?.branch));
+        let mut paid = Vec::from_iter(paid);
+        paid.dedup_by_key(|padding| &padding.script_pubkey);
+        let branches =
+            paid.into_iter().map(|output| Some(self.keys.owner(&output.script_pubkey)?.branch));
         let is_change = matches!(
             branches.collect::<Option<Vec<_>>>().as_deref(),
             Some(

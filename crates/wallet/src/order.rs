@@ -441,8 +441,13 @@ impl Wallet {
         checked: &Checked,
     ) -> Result<u64, Error> {
         let Action::SendMany(payees) = action.tidied() else {
-            let stops = plan.stops.clone();
-            let id = self.sign_plan(ledger, time, plan, checked)?;
+            let (stops, later) = (plan.stops.clone(), (plan.later.clone(), plan.funded.rate));
+            let has_later = later.0.items().next().is_some();
+            let sign = |wallet: &mut Self| {
+                let id = wallet.sign_plan(ledger, time, plan, checked)?;
+                wallet.sign_later_versions(ledger, time, id, later).map(|()| id)
+            };
+            let id = if has_later { self.atomically(sign) } else { sign(self) }?;
             self.stop_orders_of(&stops);
             return Ok(id);
         };

@@ -128,7 +128,10 @@ impl Wallet {
             match verdict {
                 Verdict::Unanswered => self.outbox.push(txid),
                 Verdict::Accepted => accepted.push(txid),
-                Verdict::Refused(_) if is_news => displaced.extend(self.displaced_by(txid)),
+                Verdict::Refused(_) if is_news => {
+                    displaced.extend(self.displaced_by(txid));
+                    self.raised_by(txid).into_iter().for_each(|parent| self.outbox.push(parent));
+                }
                 Verdict::Refused(_) => {}
             }
         }
@@ -141,6 +144,14 @@ impl Wallet {
             self.outbox.release_held();
             self.restate_unsettled();
         }
+    }
+
+    /// What a child was to pay for. If the child is refused, mempools may well have dropped those too,
+    /// and the next bump must know that.
+    fn raised_by(&self, child: Txid) -> Vec<Txid> {
+        let item = self.graph.txs[&child].activity.and_then(|id| self.activities.get(id).ok());
+        let parents = self.graph.txs[&child].spends().map(|from| from.txid);
+        ancestry(&self.graph, parents.filter(|_| item.is_some_and(|item| item.raises.is_some())))
     }
 
     /// The earlier transactions that this one was to replace.

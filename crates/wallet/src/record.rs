@@ -244,6 +244,11 @@ pub(crate) enum Record {
     },
     /// The keys of the base coin's account and of the tokens'.
     Accounts(Box<[Xpub; 2]>),
+    /// The transaction descends from a coinbase of this block's height, and the block has another.
+    Uprooted {
+        txid: Txid,
+        block: BlockId,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
+use kestrel_messages::Cause;
 
 use crate::activity::Role;
 use crate::api::Kind;
@@ -22,12 +23,8 @@ const NEW_TEXT: &str = "Raising this fee gives the offer a new text. Any text th
     will stop working; the book lists the new one.";
 
 impl Wallet {
-    pub(crate) fn plan_bump(
-        &self,
-        ledger: &dyn Ledger,
-        id: u64,
-        rate: Option<u64>,
-    ) -> Result<Plan, Error> {
+    /// The transaction whose fee a bump raises. It refuses an item that has none.
+    pub(crate) fn version_to_bump(&self, id: u64) -> Result<(Txid, Role, &Known, &Made), Error> {
         let activity = self.activities.get(id)?;
         let (state, txid) = self.assess(activity);
         let open = activity.txs.iter().find(|(its, _)| {
@@ -37,32 +34,67 @@ impl Wallet {
             let known = Some(&self.graph.txs[&txid]).filter(|known| known.is_complete())?;
             Some((txid, role, known, known.made.as_ref()?))
         });
-        let (txid, role, known, made) = own.ok_or_else(|| {
+        own.ok_or_else(|| {
             Error::WrongState(format!("item {id} is {state}, with no fee of yours to raise"))
-        })?;
-        let obstacle = if role == Role::Deal && activity.negotiation.is_some() {
-            Some("both sides signed its fee")
-        } else {
-            (progeny(&self.graph, [txid]).len() > 1).then_some("a later item spends its change")
-        };
-        if let Some(why) = obstacle {
-            return self.plan_child(id, txid, rate, why);
+        })
+    }
+
+    /// Full nodes weigh each transaction alone before they take it, so no descendant can pay for this one.
+    fn is_priced_out(&self, txid: Txid) -> bool {
+        self.verdicts.cause(txid) == Some(Cause::Policy)
+    }
+
+    /// The item at which a bump must begin. That is an earlier part of its list if providers refuse that.
+    fn item_to_bump(&self, id: u64) -> Result<u64, Error> {
+        let above = ancestry(&self.graph, [self.version_to_bump(id)?.0]).into_iter();
+        let mut refused = above.filter(|&txid| self.is_priced_out(txid));
+        let first = refused.find_map(|txid| self.graph.txs[&txid].activity).unwrap_or(id);
+        match first == id || self.batches.of(id).is_some_and(|(_, all)| all.contains(&first)) {
+            true => Ok(first),
+            false => Err(Error::WrongState(format!(
+                "item {id} rests on item {first}, which providers refuse, so no fee of its own can \
+                 help; raise the fee of item {first}, or wait"
+            ))),
         }
-        let was_refused = self.graph.rivals(known).any(|rival| rival.stamp > known.stamp);
-        let child = was_refused.then(|| self.plan_child(id, txid, rate, "providers refuse that"));
-        if let Some(Ok(plan)) = child {
-            return Ok(plan);
+    }
+
+    pub(crate) fn plan_bump(
+        &self,
+        ledger: &dyn Ledger,
+        id: u64,
+        rate: Option<u64>,
+    ) -> Result<Plan, Error> {
+        let id = self.item_to_bump(id)?;
+        let (activity, (txid, role, known, made)) =
+            (self.activities.get(id)?, self.version_to_bump(id)?);
+        if role == Role::Deal && activity.negotiation.is_some() {
+            return self.plan_child(id, txid, rate, "both sides signed its fee");
+        }
+        if !self.is_priced_out(txid) {
+            if progeny(&self.graph, [txid]).len() > 1 {
+                return self.plan_child(id, txid, rate, "a later item spends its change");
+            }
+            let was_refused = self.graph.rivals(known).any(|rival| rival.stamp > known.stamp);
+            let child =
+                was_refused.then(|| self.plan_child(id, txid, rate, "providers refuse that"));
+            if let Some(Ok(plan)) = child {
+                return Ok(plan);
+            }
         }
 
         let draft = self.redraft(ledger, known, made)?;
         let fee = self.outbid(&draft, rate, |_| true)?;
-        let legs = self.legs(txid, |_| true);
-        let least = Net {
-            tokens: legs.tokens.unwrap_or(0),
-            coin: legs.coin.unwrap_or(0) + i128::from(made.fee),
+        let (later, reserve) = self.redraft_later_parts(ledger, (id, txid), fee.rate)?;
+        let children = progeny(&self.graph, [txid]).into_iter();
+        let children = children.filter_map(|txid| self.graph.txs[&txid].activity);
+        let children =
+            children.filter(|&it| self.activities.get(it).is_ok_and(|it| it.raises.is_some()));
+        let spared = Vec::from_iter(later.items().chain(children));
+        let (stops, mut warnings) = match progeny(&self.graph, [txid]).len() {
+            1 => Default::default(),
+            _ => self.side_effects(id, &draft, &spared, "new version"),
         };
-        let mut warnings = Vec::new();
-        let funded = if activity.is_sweep && role == Role::Deal {
+        let mut funded = if activity.is_sweep && role == Role::Deal {
             let (value, funded) = self.fund_from_payment(draft, fee)?;
             warnings.push(format!(
                 "The higher fee comes out of the payment, so the payee gets {}.",
@@ -70,20 +102,47 @@ impl Wallet {
             ));
             funded
         } else {
-            self.fund(draft, self.funds().coin, fee).map_err(|error| match error {
+            let coins = self.funds().coin;
+            let funded = match reserve {
+                Some(reserve) => self.fund_leaving(draft, coins, reserve, fee).map(|it| it.0),
+                None if role == Role::Cancel || draft.outputs.is_empty() => {
+                    self.fund_padded(draft, coins, fee)
+                }
+                None => self.fund(draft, coins, fee),
+            };
+            funded.map_err(|error| match error {
                 Error::InsufficientCoin { needed, .. } => Error::NoCoinToBump { id, needed },
                 other => other,
             })?
         };
+        self.keep_key_of_list(&mut funded.psbt, id, txid)?;
+        warnings.extend(reserve.map(|_| {
+            format!("Providers refuse item {id}, so the list is signed anew from that item on.")
+        }));
         let offer = self.listing(activity).and_then(|(_, offer)| offer.as_ref());
         let offer = offer.filter(|_| role == Role::Split).map(|offer| (offer.tokens, offer.price));
         warnings.extend(offer.map(|_| NEW_TEXT.into()));
         let ends = offer.and(self.end_of(activity));
-        Ok(Plan { least, offer, ends, warnings, ..Plan::of(Item::Old(id), role, funded) })
+        let (least, plan) =
+            (self.net_before_fee(txid, made), Plan::of(Item::Old(id), role, funded));
+        Ok(Plan { least, offer, ends, stops, warnings, later, ..plan })
+    }
+
+    pub(crate) fn net_before_fee(&self, txid: Txid, made: &Made) -> Net {
+        let legs = self.legs(txid, |_| true);
+        Net {
+            tokens: legs.tokens.unwrap_or(0),
+            coin: legs.coin.unwrap_or(0) + i128::from(made.fee),
+        }
     }
 
     /// A transaction's inputs and payments, without its change and this wallet's signatures.
-    fn redraft(&self, ledger: &dyn Ledger, known: &Known, made: &Made) -> Result<Draft, Error> {
+    pub(crate) fn redraft(
+        &self,
+        ledger: &dyn Ledger,
+        known: &Known,
+        made: &Made,
+    ) -> Result<Draft, Error> {
         let mut draft = Draft::default();
         for (old, prevout) in known.tx.input.iter().zip(&made.prevouts) {
             let mut new = old.clone();
@@ -115,7 +174,10 @@ impl Wallet {
         let change = outputs.filter(|outpoint| {
             self.own_key(outpoint).is_some_and(|key| key.branch.is_coin())
                 && self.graph.txs[&outpoint.txid].created(outpoint.vout) == Some(Default::default())
-                && self.graph.spenders(outpoint).all(|(_, spender)| spender.dead)
+                && self
+                    .graph
+                    .spenders(outpoint)
+                    .all(|(txid, spender)| spender.dead || self.view().is_spurned(txid))
         });
         let change = change.filter_map(|outpoint| Some((outpoint, self.graph.output(&outpoint)?)));
         // A child pays only for its ancestors, so it goes below as many parts of a batch as it can.
@@ -135,7 +197,7 @@ impl Wallet {
         let rate =
             self.rate_above(self.graph.rate_of(&ancestry(&self.graph, [outpoint.txid])), rate)?;
         let draft = Draft { inputs: vec![(input(outpoint), prevout.clone())], ..Draft::default() };
-        let funded = self.fund(draft, self.funds().coin, Fee::at(rate))?;
+        let funded = self.fund_padded(draft, self.funds().coin, Fee::at(rate))?;
         let warnings = vec![format!(
             "Item {id} can't be replaced, because {why}. A new payment to yourself spends its \
              change, and pays the higher fee for it."

@@ -13,6 +13,7 @@ use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
 use crate::activity::Role;
+use crate::draft::output;
 use crate::graph::{Known, Made};
 use crate::keys::Branch;
 use crate::record::Record;
@@ -163,13 +164,15 @@ impl Wallet {
         self.keys.owner(&output.script_pubkey).is_some_and(|key| key.branch == Branch::CoinChange)
     }
 
-    /// The outputs of one of the wallet's transactions, without its payload and its base-coin change.
+    /// The outputs of one of the wallet's transactions, without its payload, its base-coin change and any
+    /// [padding](Wallet::fund_padded).
     pub(crate) fn payments<'a>(&self, known: &'a Known) -> Vec<&'a TxOut> {
         let mut outputs = Vec::from_iter(&known.tx.output);
-        outputs.pop_if(|last| {
+        let change = outputs.pop_if(|last| {
             known.made.as_ref().map_or_else(|| self.is_change(last), |made| made.change)
         });
-        outputs.retain(|output| !output.script_pubkey.is_op_return());
+        let padding = change.map(|it| output(self.network.dust, it.script_pubkey.clone()));
+        outputs.retain(|&it| !it.script_pubkey.is_op_return() && Some(it) != padding.as_ref());
         outputs
     }
 }

@@ -366,6 +366,7 @@ impl Wallet {
             Record::Serial(serial) => self.postings.serial = serial,
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,
+            Record::Uprooted { txid, block } => self.graph.uproot(txid, block)?,
             Record::Proven { block, outpoint, proof } => {
                 // Release 0.5.0 also kept the proof of tokens that were sent to a coin address.
                 if crate::voucher::shows_base_coin(&proof, outpoint) {

@@ -6,7 +6,7 @@ use axum::http::HeaderMap;
 use axum::response::sse::{self, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use kestrel_wallet::api::{Cursor, Event};
+use kestrel_wallet::api::Event;
 use kestrel_wallet::limits::IDLE_SEARCH;
 use kestrel_wallet::{Error, Wallet};
 use serde::Deserialize;
@@ -30,11 +30,6 @@ impl Purse {
         let _turn = self.0.streaming.lock().await;
         self.serve(|wallet, _| read(wallet)).await
     }
-
-    /// Call this before a reply gives out an event's number.
-    pub(super) fn note_told(&self, number: u64) {
-        self.0.told.send_modify(|told| *told = Some(number).max(*told));
-    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -42,8 +37,7 @@ impl Purse {
 #[serde(deny_unknown_fields)]
 struct Resume {
     /// The `cursor` of the last event seen, or of the history. A `Last-Event-ID` header overrides it.
-    /// The default is now, and 0 is before the first event. An event's bare number works too, but
-    /// does not show which history it is from.
+    /// The default is now, and 0 is before the first event.
     after: Option<String>,
 }
 
@@ -58,16 +52,9 @@ async fn events(
     let header =
         headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into());
     let after = header.or(resume.map_err(bad_request)?.0.after);
-    let told = purse.0.told.subscribe();
-    let start = purse.serve_stream(move |wallet| {
-        let Some(after) = after.as_deref().map(str::trim) else { return Ok(wallet.cursor()) };
-        let cursor: Cursor = match after.parse() {
-            // Nobody has read this event, so the number is from a history that the disk has lost.
-            Ok(number) if Some(number) > *told.borrow() => return Err(Error::EventsExpired),
-            Ok(number) => wallet.cursor_at(number)?,
-            Err(_) => after.parse()?,
-        };
-        wallet.check_cursor(cursor).map(|()| cursor)
+    let start = purse.serve_stream(move |wallet| match after {
+        Some(place) => wallet.resume_at(place.trim()),
+        None => Ok(wallet.cursor()),
     });
     // If a client falls too far behind, the stream ends, and its next try is told why.
     let batches = stream::unfold((start.await?, purse), async |(after, purse)| {
@@ -76,7 +63,6 @@ async fn events(
         let _ = tokio::time::timeout(IDLE_SEARCH / 2, newer).await.is_ok();
         let events = purse.serve_stream(move |wallet| wallet.events_after(after)).await.ok()?;
         let last = events.last().map_or(after, |event| event.cursor);
-        purse.note_told(last.number);
         Some((stream::iter(events), (last, purse)))
     });
     let events = batches

@@ -72,8 +72,6 @@ struct Shared {
     search: Notify,
     /// The height that the search has come to.
     scanned: watch::Sender<u32>,
-    /// The highest event number that a client can have got from this history. None until the file is read.
-    told: watch::Sender<Option<u64>>,
     /// Lets one event stream at a time wait for the wallet, so that no other call waits for hundreds.
     streaming: tokio::sync::Mutex<()>,
     /// When a client last asked about the wallet, in seconds of elapsed time.
@@ -117,7 +115,6 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
         unread: Mutex::default(),
         swarm,
         progress: watch::Sender::new(None),
-        told: watch::Sender::new(None),
         least_fee_rate: watch::Sender::new(0),
         unlocked: watch::Sender::new(None),
         verdicts: watch::Sender::new(()),
@@ -161,8 +158,7 @@ impl Purse {
         self.with_file(|purse, file| {
             let Shared { parcels, progress, least_fee_rate, .. } = &*purse.0;
             let result = purse.with_ledger(|ledger| {
-                let saved = file.wallet()?.last_event();
-                purse.0.told.send_modify(|told| _ = told.get_or_insert(saved));
+                file.wallet()?;
                 purse.catch_up(file);
                 let work = |wallet: &mut Wallet| {
                     wallet.set_run(purse.run());

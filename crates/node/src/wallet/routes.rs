@@ -113,12 +113,7 @@ async fn history(
         }
         Ok(history)
     });
-    let history = history.await?;
-    // The page asks by trade each second, and must not vouch for a program's bare number.
-    if !by_trade {
-        purse.note_told(history.event);
-    }
-    Ok(Json(history))
+    Ok(Json(history.await?))
 }
 
 /// The whole history at one block, oldest first, in whole tokens and coins. Refused unless it is whole and the node is synced.

@@ -36,7 +36,7 @@ impl FromStr for Cursor {
             let (number, hash) = text.split_once('-').filter(|(_, hash)| hash.len() == 16)?;
             Some(Self { number: number.parse().ok()?, hash: u64::from_str_radix(hash, 16).ok()? })
         };
-        let why = "a stream resumes after the `cursor` of an event or of the history";
+        let why = "a stream resumes after the `cursor` of an event or of the history, and not after a number alone";
         read().ok_or_else(|| Error::BadRequest(why.into()))
     }
 }

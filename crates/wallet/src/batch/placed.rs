@@ -114,7 +114,7 @@ impl Wallet {
         all.filter(move |other| *other != change)
     }
 
-    fn coin_change(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
+    pub(super) fn coin_change(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
         let last = known.outpoints(txid).last()?;
         (self.own_key(&last)?.branch == Branch::CoinChange).then_some(last)
     }

@@ -10,7 +10,6 @@ use super::Prepared;
 use crate::check::Checked;
 use crate::coins::{Coins, Line};
 use crate::graph::spends;
-use crate::order::fee_rate;
 use crate::recovery::recovered_by;
 use crate::{Action, Error, Ledger, Wallet, utc};
 
@@ -50,15 +49,12 @@ impl Wallet {
         self.check_footing(prepared, &order.action).map_err(Error::WrongState)?;
         prepared.require_unexpired(time)?;
         self.coin_of_order(&order.action, order.key.as_deref())?;
-        if let Action::Take(offer) = &order.action {
-            self.draft_take(ledger, offer)?;
-        } else if order.action.is_amendment() {
-            self.plan(
-                ledger,
-                (time, &order.action),
-                order.fee_rate.map(fee_rate).transpose()?,
-                None,
-            )?;
+        // An amendment's fee has only to beat what it evicts, and its footing shows that no more has come.
+        match &order.action {
+            Action::Take(offer) => drop(self.draft_take(ledger, offer)?),
+            Action::Bump(id) => drop(self.version_to_bump(*id)?),
+            Action::Cancel(id) => drop(self.threat_to_cancel(*id)?),
+            _ => {}
         }
         self.check_plan(ledger, &prepared.plan())
     }

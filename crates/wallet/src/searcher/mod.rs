@@ -13,6 +13,7 @@ pub use kestrel_search::{Provider, Situation};
 
 use self::mempool::Mempool;
 use self::traces::Traces;
+use crate::ancestors::Reward;
 use crate::query::{Answer, Query};
 pub use crate::query::{Recipient, Request};
 use crate::{Ledger, ProviderKey, Wallet};
@@ -38,6 +39,8 @@ enum Purpose {
     /// Of an orphan, from this block down.
     Ancestors(Txid, BlockId),
     StaleTips,
+    /// To compare with one that an orphan descends from.
+    Coinbase(Txid, Reward),
     /// Of the mempool.
     Tags,
 }
@@ -113,6 +116,11 @@ impl Errands {
             match answered {
                 (Purpose::Ancestors(txid, block), Some(Answer::Ancestors { shown, next })) => {
                     self.traces.take((txid, block), (&shown, next), context)
+                }
+                (Purpose::Coinbase(txid, reward), Some(Answer::Coinbase(proof)))
+                    if context.is_ready =>
+                {
+                    context.wallet.check_reward(context.ledger, (txid, reward), &proof)
                 }
                 (Purpose::StaleTips, Some(Answer::StaleTips(tips))) => self.traces.take_tips(tips),
                 (Purpose::Tags, Some(Answer::Tags { tip, tags })) => {

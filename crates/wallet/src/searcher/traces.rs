@@ -10,6 +10,7 @@ use kestrel_messages::query::Query;
 
 use super::Context;
 use super::Purpose;
+use crate::ancestors::Reward;
 use crate::limits::{MAX_TRACED_BYTES, MAX_TRACING_CALLS, MAX_TRACINGS};
 
 #[derive(Default)]
@@ -27,6 +28,9 @@ struct Trace {
     /// By the block at which each began. No block is asked for again once the provider has read it.
     walks: BTreeMap<BlockId, Walk>,
     round: Option<Round>,
+    /// The coinbases that it descends from, each with the tip at which the provider was last asked
+    /// for the chain's own.
+    rewards: BTreeMap<Reward, Option<BlockId>>,
 }
 
 /// The bounds on an orphan's walks while the chain has one tip.
@@ -58,7 +62,7 @@ impl Traces {
         let (mut due, mut needs_tips) = (Vec::new(), false);
         self.by_orphan.retain(|txid, _| wallet.graph.open.contains(txid));
         for txid in wallet.orphans() {
-            let Trace { added, walks, round } = self.by_orphan.entry(txid).or_default();
+            let Trace { added, walks, round, rewards } = self.by_orphan.entry(txid).or_default();
             if *added >= MAX_TRACED_BYTES {
                 continue;
             }
@@ -67,6 +71,14 @@ impl Traces {
                 let floor = wallet.ancestors_floor(ledger, txid);
                 Round { tip, floor, calls_left: MAX_TRACING_CALLS }
             });
+            // A coinbase from before BIP34 may seem to name any height, but none lies above the floor.
+            for (&reward, asked_at) in rewards.iter_mut().filter(|(it, _)| it.height > *floor) {
+                if let Some(block) = ledger.hash_at(reward.height)
+                    && asked_at.replace(tip) != Some(tip)
+                {
+                    due.push((Query::Coinbase(block), Purpose::Coinbase(txid, reward)));
+                }
+            }
             // An orphan that was mined had all its ancestors below it.
             let orphan = &wallet.graph.txs[&txid];
             let tops = orphan.left.as_ref().map_or(&self.stale_tips[..], std::slice::from_ref);
@@ -82,13 +94,12 @@ impl Traces {
                 {
                     *calls_left -= 1;
                     (walk.asked_at, walk.known) = (Some(tip), known);
-                    due.push((wallet.ask_for_ancestors(txid, walk.next), txid, walk.next));
+                    let query = wallet.ask_for_ancestors(txid, walk.next);
+                    due.push((query, Purpose::Ancestors(txid, walk.next)));
                 }
             }
         }
-        for (query, txid, block) in due {
-            context.ask(query, Purpose::Ancestors(txid, block));
-        }
+        due.into_iter().for_each(|(query, purpose)| context.ask(query, purpose));
         if needs_tips && self.asked_at.replace(tip) != Some(tip) {
             context.ask(Query::StaleTips, Purpose::StaleTips);
         }
@@ -113,6 +124,9 @@ impl Traces {
         match wallet.trace(*ledger, txid, shown) {
             0 => {}
             bytes => trace.added += bytes.max(MAX_TRACED_BYTES / MAX_TRACINGS),
+        }
+        for reward in wallet.rewards_among(txid, shown) {
+            trace.rewards.entry(reward).or_default();
         }
         let known = wallet.graph.txs[&txid].foreign.len();
         for walk in trace.walks.values_mut().filter(|walk| walk.next == block) {

@@ -77,6 +77,9 @@ pub(crate) struct Prospect {
     pub is_replaced: bool,
     /// The transactions that replace it or an ancestor.
     pub replacements: BTreeSet<Txid>,
+    /// It is a child that was to pay for its parent, and that providers refuse. Sent later, it would
+    /// pay that fee for nothing.
+    pub is_spurned: bool,
     /// The wallet does not send it.
     pub is_withdrawn: bool,
     /// Whether new orders must leave its inputs alone.
@@ -116,6 +119,10 @@ impl View {
 
     pub fn is_withdrawn(&self, txid: Txid) -> bool {
         self.get(txid).is_some_and(|open| open.is_withdrawn)
+    }
+
+    pub fn is_spurned(&self, txid: Txid) -> bool {
+        self.get(txid).is_some_and(|open| open.is_spurned)
     }
 
     pub fn doubt(&self, txid: Txid) -> Option<Doubt> {

@@ -201,9 +201,12 @@ impl<'a> Pass<'a> {
         }
         let is_needless = self.is_refused(node)
             && node.item_as(Role::Cancel).is_some_and(|item| item.threats(graph).is_empty());
+        let is_spurned = self.is_refused(node)
+            && node.item_as(Role::Deal).is_some_and(|item| item.raises.is_some())
+            && node.children.is_empty();
         let node = &mut self.nodes[at];
-        node.is_overruled = is_overruled;
-        node.found.is_withdrawn = is_replaced || is_needless || node.found.has_ended;
+        (node.is_overruled, node.found.is_spurned) = (is_overruled, is_spurned);
+        node.found.is_withdrawn = is_replaced || is_needless || is_spurned || node.found.has_ended;
         (node.found.is_replaced, node.found.replacements) = (is_replaced, replacements);
     }
 
@@ -253,6 +256,7 @@ impl<'a> Pass<'a> {
         let has_lapsed = is_unsigned && self.rivals(node).any(is_newer) || node.is_abandoned_swap();
         let is_lost = matches!(doubt, Some(Doubt::Missing | Doubt::Ended))
             || self.is_refused_swap(node)
+            || node.found.is_spurned
             || has_lapsed;
         let spread = match self.is_refused(node) && is_unseen || has_lapsed {
             true => Spread::Refused,
@@ -395,6 +399,7 @@ impl<'a> Pass<'a> {
         };
         let holds_inputs = !self.is_refused_swap(node)
             && !node.is_abandoned_swap()
+            && !found.is_spurned
             && (!is_standby || node.item_as(Role::Cancel).is_some_and(guards_offer));
         let found = &mut self.nodes[at].found;
         found.standing = footing.map_or(found.standing, Standing::Leading);

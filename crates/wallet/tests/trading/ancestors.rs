@@ -11,6 +11,7 @@ use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Ledger, backup};
 
 use crate::cheat::{Cheat, build, output, prevout};
+use crate::large_blocks::block_on;
 use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::replacing::at;
 use crate::steps::{
@@ -554,4 +555,48 @@ fn no_swap_is_signed_on_an_unconfirmed_parent_of_version_3() {
     share.parents.push(bitcoin::consensus::serialize(&parent));
     let refusal = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap_err();
     assert!(refusal.to_string().contains("version 3"), "{refusal}");
+}
+
+#[test]
+fn what_descends_from_a_strangers_reward_ends_only_if_the_new_chain_has_another_coinbase() {
+    for is_replaced in [true, false] {
+        let (mut world, mut shop, _) = market();
+        let base = world.shown().at;
+        world.mine(2);
+        let [mut reward, next] =
+            [1, 2].map(|nth| world.shown_at(base.chain.height() + nth).at.transactions[0].clone());
+        reward.output[0].value += bitcoin::Amount::from_sat(is_replaced.into());
+        let paid = vec![output(COIN, &shop.wallet.receive(true).coin_script)];
+        let payment = build(&[OutPoint::new(reward.compute_txid(), 0)], paid);
+        let unrelated = build(&[OutPoint::new(next.compute_txid(), 0)], reward.output.clone());
+        let first = block_on(&base, vec![reward, unrelated]);
+        let old = block_on(&first.at, vec![next, payment]);
+        world.blocks.extend([&first, &old].map(|it| (it.block().hash, it.at.clone())));
+        shop.observe(&world, &old);
+        shop.wallet.follow(&old);
+        shop.wallet.found(&old, old.block(), old.at.proofs(1)).unwrap();
+        let received = shop.items()[0].clone();
+        assert_eq!(received.block, Some(old.block()));
+
+        world.mine(1);
+        shop.sync(&mut world);
+        world.mine(6);
+        shop.observe(&world, &world.shown());
+        let other_coinbase = world.shown().at.indexed.coinbase();
+        let liar = Provider::altering(move |answer| {
+            if let Answer::Coinbase(proof) = answer {
+                *proof = other_coinbase.clone();
+            }
+        });
+        let mut line = Line::to([liar]);
+        line.run((&world, &world.shown()), &mut shop.wallet, Duration::from_secs(120), |_| {});
+        assert_eq!(line.count(|query| matches!(query, Query::Coinbase(_))), 1);
+        assert_eq!(shop.state(received.id), State::Reorged);
+        for _ in 0..2 {
+            trace(&mut world, &mut shop);
+            let state = if is_replaced { State::Conflicted } else { State::Reorged };
+            assert_eq!(shop.state(received.id), state);
+            shop.restart(&world);
+        }
+    }
 }

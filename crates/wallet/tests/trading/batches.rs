@@ -11,7 +11,7 @@ use crate::trader::Trader;
 use crate::truth::has_moved;
 use crate::world::World;
 
-fn exchange() -> (World, Trader) {
+pub fn exchange() -> (World, Trader) {
     let mut world = World::new();
     let mut exchange = Trader::new(&mut world, 1);
     let to = exchange.wallet.receive(true);
@@ -469,5 +469,16 @@ fn a_list_may_have_notes_and_small_amounts_with_exponents() {
     ] {
         let refusal = read(heading, cells).unwrap_err().to_string();
         assert!(refusal.contains(cause), "{cells}: {refusal}");
+    }
+}
+
+#[test]
+fn a_list_whose_sum_passes_the_largest_supply_is_refused() {
+    let (world, mut payer) = exchange();
+    for count in [8, 9, 60] {
+        let all = payees(&mut payer, count, |_| true).into_iter();
+        let list = Action::SendMany(all.map(|it| Payee { amount: Units(1 << 61), ..it }).collect());
+        let refusal = payer.wallet.place(&world.shown(), 0, &list.into());
+        assert!(matches!(refusal, Err(Error::BadAmount(_))), "{refusal:?}");
     }
 }

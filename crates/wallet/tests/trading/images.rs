@@ -55,3 +55,12 @@ fn a_cursor_tells_two_orders_with_one_id_apart_and_survives_a_restart() {
     assert_eq!(payer.wallet.events_after(lost), Err(Error::EventsExpired));
     assert_eq!(payer.wallet.events_after(kept), Ok(Vec::new()));
 }
+
+#[test]
+fn no_stream_resumes_after_a_number_alone() {
+    let (_, trader, _) = market();
+    let (wallet, cursor) = (&trader.wallet, trader.wallet.cursor());
+    assert!(matches!(wallet.resume_at(&cursor.number.to_string()), Err(Error::BadRequest(_))));
+    assert_eq!(wallet.resume_at(&cursor.to_string()), Ok(cursor));
+    assert_eq!(wallet.events_after(wallet.resume_at("0").unwrap()), wallet.events(0));
+}

@@ -48,11 +48,14 @@ fn extend(world: &World, payouts: usize, transactions: Vec<Transaction>) -> Show
 }
 
 pub fn extend_paying(world: &World, payouts: Vec<TxOut>, transactions: Vec<Transaction>) -> Shown {
-    let (tip, params) = (world.shown().at, Params::simulated(63, 2016));
-    let mut coinbase = tip.transactions[0].clone();
-    coinbase.output = payouts;
-    let mut block = Block { header: *tip.chain.header(), txdata: vec![coinbase] };
-    block.txdata.extend(transactions);
+    let tip = world.shown().at;
+    let coinbase = Transaction { output: payouts, ..tip.transactions[0].clone() };
+    block_on(&tip, [vec![coinbase], transactions].concat())
+}
+
+pub fn block_on(tip: &Applied, txdata: Vec<Transaction>) -> Shown {
+    let (mut block, params) =
+        (Block { header: *tip.chain.header(), txdata }, Params::simulated(63, 2016));
     block.header.merkle_root = block.compute_merkle_root().unwrap();
     (block.header.prev_blockhash, block.header.time) = (tip.chain.hash(), block.header.time + 63);
     let chain = (0..).find_map(|nonce| {

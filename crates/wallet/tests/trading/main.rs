@@ -25,6 +25,7 @@ mod ladders;
 mod large_blocks;
 mod last_release;
 mod late;
+mod list_fees;
 mod lookups;
 mod lost_cancellations;
 mod making;

@@ -8,7 +8,8 @@ use kestrel_wallet::api::{Activity, Holding, Outcome, Placement, State, Units, U
 use kestrel_wallet::limits::{FINAL_DEPTH, MAX_UNSIGNED_ORDERS};
 use kestrel_wallet::{Action, Error, Order, Returned, Review, Signer, read_psbts};
 
-use crate::steps::{deposit, wait};
+use crate::replacing::at;
+use crate::steps::{deposit, signed, stranger, wait};
 use crate::trader::{COIN, TOKENS, Trader, figures, market, offer_of, sell, send};
 use crate::world::{MARK, World};
 
@@ -618,5 +619,18 @@ fn recoveries_that_wait_for_the_signer_never_name_one_entry_twice() {
         assert_eq!(placed, [true, entries == 2]);
         wait(&mut world, &mut watcher, 1);
         assert_eq!(watcher.balance(&world).tokens.detached, Units(0));
+    }
+}
+
+#[test]
+fn a_block_with_only_its_parent_leaves_a_signed_bump_or_cancellation_valid() {
+    for amend in [Action::Bump, Action::Cancel] {
+        let (mut world, mut watcher, ..) = watched_market();
+        let [parent, payment] = [2.0, 10.0]
+            .map(|rate| watcher.place_outside(&mut world, at(rate, send(&stranger(1).0, 1_000))));
+        let psbts = watcher.signed(&world, at(12.0, amend(payment.id)));
+        world.mine_only(vec![signed(&world, &parent)]);
+        watcher.sync(&mut world);
+        assert_eq!(watcher.submit(&mut world, &psbts).unwrap().id, payment.id);
     }
 }

@@ -1,0 +1,130 @@
+//! Signing the rest of a list anew at a higher fee, when providers refuse a part and so no child can help.
+//!
+//! Each new part spends the change of the new part before it, and has the old one's payments and item.
+//! The first new part conflicts with its old version, so no chain holds two versions of any part.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Psbt, Txid};
+
+use super::Later;
+use crate::activity::Role;
+use crate::check::Net;
+use crate::draft::{Draft, Fee, Funded, OUTPUT_VBYTES, output, value_of};
+use crate::keys::Branch;
+use crate::order::Item;
+use crate::plan::Plan;
+use crate::{Error, Ledger, Wallet};
+
+/// A later part, still on the inputs of its old version.
+#[derive(Clone)]
+pub(super) struct Version {
+    id: u64,
+    old: Txid,
+    /// The change of the old part before it.
+    line: OutPoint,
+    draft: Draft,
+    least: Net,
+    fee: u64,
+}
+
+impl Later {
+    /// The items that get a new version.
+    pub fn items(&self) -> impl Iterator<Item = u64> {
+        self.versions.iter().map(|version| version.id)
+    }
+}
+
+impl Wallet {
+    /// The parts that follow `txid`, as far as their owner still wants them. If there are any, it also
+    /// gives the base coin that they need of its change.
+    pub(crate) fn redraft_later_parts(
+        &self,
+        ledger: &dyn Ledger,
+        (id, mut txid): (u64, Txid),
+        rate: u64,
+    ) -> Result<(Later, Option<u64>), Error> {
+        let (_, batch) = self.batches.of(id).unwrap_or_default();
+        let mut later = Later::default();
+        for &id in batch.iter().skip_while(|&&part| part != id).skip(1) {
+            let Some(line) = self.coin_change(txid, &self.graph.txs[&txid]) else { break };
+            let item = self.activities.get(id)?;
+            let on_line = item.versions(&self.graph, Role::Deal).filter(|(txid, known)| {
+                known.input_of(&line).is_some() && !known.dead && !self.view().is_withdrawn(*txid)
+            });
+            let signed = on_line.filter_map(|(txid, it)| Some((txid, it, it.made.as_ref()?)));
+            let Some((old, known, made)) = signed.last() else { break };
+            let draft = self.redraft(ledger, known, made)?;
+            let fee = Fee::at(rate).of(draft.vbytes() + OUTPUT_VBYTES);
+            let least = self.net_before_fee(old, made);
+            later.versions.push(Version { id, old, line, draft, least, fee });
+            (later.fee, txid) = (later.fee + fee, old);
+        }
+        let reserve = later.versions.iter().rev().fold(0, |reserve, version| {
+            let Version { draft, line, fee, .. } = version;
+            let others = draft.inputs.iter().filter(|(input, _)| input.previous_output != *line);
+            let needed = value_of(&draft.outputs) + fee + reserve;
+            needed.saturating_sub(value_of(others.map(|(_, prevout)| prevout)))
+        });
+        let reserve = (!later.versions.is_empty()).then_some(reserve);
+        Ok((later, reserve))
+    }
+
+    /// Signs the parts that follow the new version of item `first`.
+    pub(crate) fn sign_later_versions(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        first: u64,
+        (later, rate): (Later, u64),
+    ) -> Result<(), Error> {
+        let (mut before, mut renewed) = (first, BTreeMap::new());
+        for Version { id, old, line, mut draft, least, fee } in later.versions {
+            let (parent, _) = *self.activities.get(before)?.txs.last().expect("it was just signed");
+            let change = self.coin_change(parent, &self.graph.txs[&parent]);
+            let change = change.expect("every part has change");
+            renewed.insert(line.txid, parent);
+            for (input, prevout) in &mut draft.inputs {
+                let from = match input.previous_output {
+                    from if from == line => change,
+                    OutPoint { txid, vout } if let Some(&new) = renewed.get(&txid) => {
+                        OutPoint::new(new, vout)
+                    }
+                    _ => continue,
+                };
+                *input = self.input(from);
+                *prevout = self.graph.output(&from).expect("versions pay alike").clone();
+            }
+            let brought = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
+            let left = brought - value_of(&draft.outputs) - fee;
+            let left = output(left, self.next_script(Branch::CoinChange));
+            let mut psbt = draft.finish(Some(left), self.network.mark)?;
+            self.put_tag(&mut psbt, &self.continuation(), Some(change))?;
+            self.keep_key_of_list(&mut psbt, id, old)?;
+            let plan =
+                Plan::of(Item::Old(id), Role::Deal, Funded { psbt, fee, rate, change: true });
+            before = self.carry_out(ledger, time, Plan { least, ..plan })?;
+        }
+        Ok(())
+    }
+
+    /// Gives a part's new version the tag of the list's key, if the `old` one has it and the new one lacks it.
+    pub(crate) fn keep_key_of_list(
+        &self,
+        psbt: &mut Psbt,
+        id: u64,
+        old: Txid,
+    ) -> Result<(), Error> {
+        let first = self.batches.of(id).map(|(_, items)| items[0]);
+        let keys = first.into_iter().flat_map(|first| self.requests.bound_to(first));
+        for tagger in keys.map(|key| self.tagger(key)) {
+            let new = &psbt.unsigned_tx;
+            if tagger.has_tagged(old, &self.graph.txs[&old].tx)
+                && !tagger.has_tagged(new.compute_txid(), new)
+            {
+                self.put_tag(psbt, &tagger, None)?;
+            }
+        }
+        Ok(())
+    }
+}
