@@ -19,6 +19,8 @@ pub const PARALLEL_FETCHES: usize = 3;
 
 /// Bitcoin Core 0.21.1, the first release that enforces taproot on the main chain.
 pub const OLDEST_VERSION: u32 = 210_100;
+/// Litecoin Core 0.21.5.7, the first release that enforces the main chain's soft fork at height 3,172,640.
+pub const OLDEST_LITECOIN_VERSION: u32 = 210_507;
 /// The `datacarriersize` that lets every recovery through, and Bitcoin Core 30's default. A recovery
 /// carries the whole transaction that detached the tokens, and that block's coinbase.
 pub const RECOVERY_DATA_BYTES: usize = 100_000;

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::base::ChainInfo;
-use crate::limits::{CLOCK_SLACK_S, OLDEST_VERSION, USUAL_INCREMENTAL_FEE};
+use crate::limits::{
+    CLOCK_SLACK_S, OLDEST_LITECOIN_VERSION, OLDEST_VERSION, USUAL_INCREMENTAL_FEE,
+};
 use crate::{BaseNode, RpcError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -76,7 +78,10 @@ pub fn check(
         check_address(&mut findings, network, listed);
     }
     match base.rpc().call("getnetworkinfo", json!([])) {
-        Ok(info) => check_software(&mut findings, &info),
+        Ok(info) => {
+            let chain = base.chain_info().map(|it| it.chain).unwrap_or_default();
+            check_software(&mut findings, &info, &chain)
+        }
         Err(error) => {
             findings.add("rpc", Grade::Failed, error);
             return findings.0;
@@ -148,14 +153,22 @@ fn check_address(findings: &mut Findings, network: &Network, listed: &Provider) 
     }
 }
 
-fn check_software(findings: &mut Findings, info: &NetworkInfo) {
+/// The oldest release that enforces all of this chain's consensus rules, as a number and by name.
+fn oldest_release(info: &NetworkInfo, chain: &str) -> (u32, &'static str) {
+    match info.subversion.starts_with("/Litecoin") && chain == "main" {
+        true => (OLDEST_LITECOIN_VERSION, "0.21.5.7"),
+        false => (OLDEST_VERSION, "0.21.1"),
+    }
+}
+
+fn check_software(findings: &mut Findings, info: &NetworkInfo, chain: &str) {
     let name = info.subversion.trim_matches('/').escape_debug();
-    if info.version < OLDEST_VERSION {
-        findings.add(
-            "rpc",
-            Grade::Failed,
-            format!("{name} is too old; Kestrel needs release 0.21.1 or later"),
+    let (oldest, release) = oldest_release(info, chain);
+    if info.version < oldest {
+        let message = format!(
+            "{name} lacks some of the chain's consensus rules, and could follow a block that the network rejects; install release {release} or later"
         );
+        findings.add("rpc", Grade::Failed, message);
     } else {
         findings.add("rpc", Grade::Ok, format!("logged in to {name}"));
     }
@@ -228,4 +241,26 @@ fn check_history(findings: &mut Findings, base: &BaseNode, network: &Network, in
         "{lack}, and can't help to restore a wallet that is older than its blocks; set prune=0, and let it download them all"
     );
     findings.add("history", Grade::Warning, message);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_node_fails_unless_it_has_its_chains_consensus_rules() {
+        for (subversion, version, chain, passes) in [
+            ("/LitecoinCore:0.21.2.1/", 210_201, "main", false),
+            ("/LitecoinCore:0.21.5.6/", 210_506, "main", false),
+            ("/LitecoinCore:0.21.5.7/", 210_507, "main", true),
+            ("/LitecoinCore:0.21.2.1/", 210_201, "regtest", true),
+            ("/Satoshi:0.21.0/", 210_000, "main", false),
+            ("/Satoshi:0.21.1/", 210_100, "main", true),
+        ] {
+            let info = json!({ "version": version, "subversion": subversion });
+            let mut findings = Findings::default();
+            check_software(&mut findings, &serde_json::from_value(info).unwrap(), chain);
+            assert_eq!(matches!(findings.0[0].grade, Grade::Ok), passes, "{subversion} {chain}");
+        }
+    }
 }
