@@ -1,13 +1,13 @@
 # made-up-tags-stop-merges: One provider's made-up list stops every merge and split
 
-- **State:** open
-- **Test:** `tests/open-bugs/made-up-tags-stop-merges.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/repeats.rs::one_providers_made_up_list_stops_no_split_or_merge`
 - **Found by:** a model that played bad peers
 
-No fix has been tried.
+One of five providers listed all of a wallet's coins as inputs of a made-up transaction. Every merge and split got `wrong_state`.
 
-- **Promise:** K13 (listed coins are only spent last), B9. crates/wallet/src/survey.rs says that a liar "can only make the key wait".
-- **Steps:** Restore a wallet that has three confirmed coins. One of five providers answers `Tags` with those coins, under a made-up txid and with no tag. The other four list nothing. Preview `outputs/merge` and `outputs/split`.
-- **Got:** Both get `wrong_state`: "this needs two outputs of coin that can be spent now", while the balance calls all three spendable. It is the same 200 blocks later, and after a restart. Nothing names the provider.
-- **How often:** Every run.
-- **Cause:** crates/wallet/src/survey.rs:108 believes any one provider's list, which never expires. crates/wallet/src/coins.rs:161 marks those coins as promised, and crates/wallet/src/outputs.rs:166 drops them, where a payment takes them last. By the code, stock.rs:220 likewise stops a maker's automatic splits, and naming the outputs gets round it.
+**Cause.** A split or a merge left out each coin that any provider listed.
+
+**Fix.** It still leaves them out if it can. If it can't, it takes those that at most half of the providers list, as a payment takes them last. A maker's automatic splits do the same.
+
+**Cost.** Such a split or merge can replace another copy's order that only a minority of mempools hold.

@@ -1,13 +1,14 @@
 # one-dissent-stops-bare-keys: One liar's dissent stops orders with a new bare key
 
-- **State:** open
-- **Test:** `tests/open-bugs/one-dissent-stops-bare-keys.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/repeats.rs::a_key_is_checked_against_the_blocks_that_a_dissent_holds`, `crates/wallet/tests/trading/repeats.rs::strangers_tags_that_fill_every_list_hold_up_no_key`
 - **Found by:** a model that tried to break a fix
 
-No fix has been tried.
+One of five providers rejected the newest block and showed no mempool. An order with a new bare key was refused for as long as that lasted.
 
-- **Promise:** B16; docs/idempotency.md (a key waits until some provider has shown its mempool).
-- **Steps:** One of five providers rejects the newest block and shows no mempool. Run `send --key rent`.
-- **Got:** "providers have yet to show their mempools" for all 105 s watched, on a synced node with four honest providers.
-- **How often:** 2 of 2. The control and 9d3468a4 pay in 5 s.
-- **Cause, by reading:** The dissent holds the ledger below the honest providers' tip, so `Survey::shown_at` (`crates/wallet/src/survey.rs`) counts none of their lists, and `conclude_survey` now needs one.
+**Cause.** The dissent held the ledger below the honest providers' tip. Their lists did not count, since the key's order might have left their mempools for the held block.
+
+**Fix.** The survey reads the held blocks whole, if most lists name the same tip, and takes their tags with the lists.
+Every list could also be filled by 1,024 strangers' tags that match a short prefix. If most lists are full, the wallet asks with whole fingerprints.
+
+**Cost.** A round downloads up to three blocks while a dissent holds them. The whole fingerprints let providers recognise the wallet's keys.

@@ -62,7 +62,15 @@ impl Prefixes {
     pub fn new(fingerprints: &[Fingerprint], blocks: u32) -> Self {
         let pairs = fingerprints.len() as u64 * u64::from(blocks) * ITEMS_PER_BLOCK;
         let bits = (pairs / DECOYS).next_power_of_two().ilog2() as u8;
-        let bits = bits.clamp(SHORTEST_PREFIX_BITS, FINGERPRINT_BITS);
+        Self::of_length(fingerprints, bits.clamp(SHORTEST_PREFIX_BITS, FINGERPRINT_BITS))
+    }
+
+    /// They match nothing but these sorted fingerprints.
+    pub fn exact(fingerprints: &[Fingerprint]) -> Self {
+        Self::of_length(fingerprints, FINGERPRINT_BITS)
+    }
+
+    fn of_length(fingerprints: &[Fingerprint], bits: u8) -> Self {
         let mut prefixes: Vec<_> =
             fingerprints.iter().map(|it| it >> (FINGERPRINT_BITS - bits)).collect();
         prefixes.dedup();

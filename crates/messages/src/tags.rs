@@ -4,7 +4,7 @@ use bitcoin::absolute::LockTime;
 use bitcoin::{OutPoint, Script, Sequence, Transaction, Txid};
 use serde::{Deserialize, Serialize};
 
-use crate::filter::{fingerprint, script_item};
+use crate::filter::{Indexed, fingerprint, script_item};
 use crate::limits::MAX_LISTED_TAGS;
 use crate::lookup::{Fingerprint, Prefixes};
 
@@ -42,6 +42,13 @@ impl Tagged {
         let second = tx.input.first().zip(tag_in(tx.lock_time));
         let all = tx.input.iter().map(|it| (it, it.sequence)).chain(second);
         all.map(move |(it, sequence)| Self { txid, from: it.previous_output, sequence })
+    }
+
+    /// All in a block.
+    pub fn all_in(block: &Indexed) -> Vec<Self> {
+        let all = block.transactions().map(|tx| (tx.txid(), tx.to_transaction()));
+        let tagged = all.filter(|(_, tx)| Self::is_in(tx));
+        tagged.flat_map(|(txid, tx)| Vec::from_iter(Self::inputs(txid, &tx))).collect()
     }
 
     /// What a wallet asks for to get the inputs that spend an output with this script.

@@ -30,6 +30,8 @@ pub(crate) struct Spendable {
     /// order, in a swap that its order is about to replace or, for a payment, in a refused swap. Or a
     /// maker has called its chain full.
     pub is_promised: bool,
+    /// It is promised only by lists that most providers' lists contradict.
+    pub is_rumoured: bool,
     /// It is older than some blocks that could not be searched.
     pub may_be_spent: bool,
 }
@@ -47,8 +49,15 @@ impl Spendable {
             confirmed,
             chain: 1,
             is_promised,
+            is_rumoured: false,
             may_be_spent,
         }
+    }
+
+    /// Whether a split or a merge may take it unasked. Those spare every promised output if they can,
+    /// and are tried again `despite_rumours` if they can't.
+    pub fn is_free(&self, despite_rumours: bool) -> bool {
+        !self.is_promised || despite_rumours && self.is_rumoured
     }
 
     /// Its tokens for a seller, or its base coin for a buyer.
@@ -158,11 +167,12 @@ impl Coins {
             _ if is_searching && line <= Line::Contested => Line::Waiting,
             _ => line,
         };
-        let listed = wallet.listed_inputs().map(|it| it.from);
-        let wanted = BTreeSet::from_iter(
-            listed.chain(wallet.racing_inputs()).chain(wallet.waiting.inputs()),
-        );
-        let is_promised = |at: &OutPoint| wallet.postings.is_promised(at) || wanted.contains(at);
+        let listed = BTreeSet::from_iter(wallet.listed_inputs().map(|it| it.from));
+        let wanted = BTreeSet::from_iter(wallet.racing_inputs().chain(wallet.waiting.inputs()));
+        let is_wanted = |at: &OutPoint| wallet.postings.is_promised(at) || wanted.contains(at);
+        let is_promised = |at: &OutPoint| is_wanted(at) || listed.contains(at);
+        let rumoured = wallet.rumoured_inputs();
+        let is_rumoured = |at: &OutPoint| rumoured.contains(at) && !is_wanted(at);
 
         let height = wallet.entries.block().map_or(0, |block| block.height);
         for (&outpoint, coin, entry) in joined(&wallet.graph.coins, &wallet.entries) {
@@ -181,6 +191,7 @@ impl Coins {
                 confirmed: true,
                 chain: 0,
                 is_promised: is_promised(&outpoint),
+                is_rumoured: is_rumoured(&outpoint),
                 may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
             };
             let line = if is_ripe { Line::Spendable } else { Line::Maturing };
@@ -240,6 +251,8 @@ impl Coins {
                     chain: cluster,
                     is_promised: is_promised(&outpoint)
                         || wallet.on_full_chains.contains(&outpoint),
+                    is_rumoured: is_rumoured(&outpoint)
+                        && !wallet.on_full_chains.contains(&outpoint),
                     may_be_spent: wallet.may_be_spent_in_gap(&outpoint),
                 };
                 coins.add(&reach, output, or_claimed(&outpoint, Some(output.key), line), true);
@@ -317,7 +330,9 @@ impl Wallet {
         let mut funds = Coins::of(self).for_payment();
         for output in funds.coin.iter_mut().chain(&mut funds.tokens) {
             // Providers may have lied about refusing a swap, and its other side can then take this.
-            output.is_promised |= self.graph.spenders(&output.outpoint).any(|(_, it)| !it.dead);
+            if self.graph.spenders(&output.outpoint).any(|(_, it)| !it.dead) {
+                (output.is_promised, output.is_rumoured) = (true, false);
+            }
         }
         funds
     }

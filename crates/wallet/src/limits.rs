@@ -100,6 +100,8 @@ pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(10);
 /// waits this long for the answers.
 pub(crate) const COPY_SURVEY_PAUSE: Duration = Duration::from_secs(5);
 pub(crate) const COPY_SURVEY_WAIT: Duration = Duration::from_secs(1);
+/// The blocks above the ledger's that a survey reads whole. A dissent holds a block until two lie on it.
+pub(crate) const MAX_HELD_BLOCKS: u32 = 3;
 /// The further time that a provider gets, once in a run, to read its mempool. A full one takes about 10 s.
 pub(crate) const MEMPOOL_PATIENCE: Duration = Duration::from_secs(60);
 /// An offer with no reserve has cancellations signed ahead with the coins of this many transactions.

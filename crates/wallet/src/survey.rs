@@ -9,20 +9,23 @@
 //! lost its orders before it starts, so the round also waits for each provider that is still at work
 //! on its first list of this run.
 //!
+//! A dissent may hold the ledger below the providers' tip. The search does not go there, so the survey
+//! reads the tags of those blocks itself.
+//!
 //! New orders take listed coins last. So a wallet that knows itself to be a copy also asks as soon as it
 //! has found its keys, and again before it chooses an order's coins.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bitcoin::OutPoint;
+use bitcoin::{BlockHash, OutPoint};
 use kestrel_chain::BlockId;
 use kestrel_poll::Timer;
 
-use crate::filter::{fingerprint, script_item};
+use crate::filter::{Indexed, fingerprint, script_item};
 use crate::limits::{
-    COPY_SURVEY_PAUSE, COPY_SURVEY_WAIT, MAX_LISTED_TAGS, MAX_PREFIXES, MEMPOOL_PATIENCE,
-    SEARCH_GRACE, SURVEY_LIFE,
+    COPY_SURVEY_PAUSE, COPY_SURVEY_WAIT, MAX_HELD_BLOCKS, MAX_LISTED_TAGS, MAX_PREFIXES,
+    MEMPOOL_PATIENCE, SEARCH_GRACE, SURVEY_LIFE,
 };
 use crate::lookup::Prefixes;
 use crate::query::Query;
@@ -39,12 +42,16 @@ pub(crate) struct Survey {
     /// When a round was last begun for the choice of an order's coins.
     refreshed_at: Option<Duration>,
     reports: BTreeMap<ProviderKey, Report>,
+    /// The blocks above the ledger's that this round has read, each with its parent and its tags.
+    held: BTreeMap<BlockHash, (BlockHash, Vec<Tagged>)>,
 }
 
 #[derive(Default)]
 struct Report {
     /// The provider's tip, if it has given a whole list in this round.
     tip: Option<BlockId>,
+    /// Whether its newest list had no room for all the tags.
+    is_full: bool,
     /// Its newest list.
     listed: Vec<Tagged>,
     /// The tags that it listed before, newest first. A miner may still have their orders.
@@ -86,6 +93,7 @@ impl Survey {
     fn begin(&mut self, now: Duration, serves_keys_until: Duration) {
         self.round = Some((serves_keys_until, Timer::new(now, SEARCH_GRACE)));
         self.is_done = false;
+        self.held.clear();
         self.reports.values_mut().for_each(|report| report.tip = None);
     }
 
@@ -99,9 +107,34 @@ impl Survey {
         began.filter(|_| !self.is_done && self.shown_at(provider, ledger).is_none())
     }
 
+    /// The provider's newest block that the survey has not read itself.
+    fn unread_tip(&self, provider: &ProviderKey) -> Option<BlockId> {
+        let parent = |block: &BlockId| {
+            let (hash, _) = self.held.get(&block.hash)?;
+            Some(BlockId { height: block.height.checked_sub(1)?, hash: *hash })
+        };
+        std::iter::successors(self.reports.get(provider)?.tip, parent).last()
+    }
+
     fn shown_at(&self, provider: &ProviderKey, ledger: &dyn Ledger) -> Option<u32> {
-        let tip = self.reports.get(provider)?.tip?;
+        let tip = self.unread_tip(provider)?;
         ledger.contains(tip)?.then_some(tip.height)
+    }
+
+    /// The block to read whole, so that this provider's list counts. Most lists must name the same tip,
+    /// or one liar could add blocks to every round.
+    pub fn held_block(&self, provider: &ProviderKey, ledger: &dyn Ledger) -> Option<BlockHash> {
+        let (tip, shown) = (self.reports.get(provider)?.tip?, ledger.block().height);
+        let tips = self.reports.values().filter_map(|report| report.tip);
+        let is_common = 2 * tips.clone().filter(|it| *it == tip).count() > tips.count();
+        let unread = self.unread_tip(provider).filter(|it| it.height > shown)?;
+        (is_common && tip.height <= shown + MAX_HELD_BLOCKS).then_some(unread.hash)
+    }
+
+    pub fn note_block(&mut self, hash: BlockHash, raw: &[u8]) {
+        if let Some(block) = Indexed::fetched(raw, hash) {
+            self.held.insert(hash, (block.parent(), Tagged::all_in(&block)));
+        }
     }
 
     pub fn note(
@@ -120,9 +153,9 @@ impl Survey {
         let earlier = listed.into_iter().chain(evicted);
         let evicted = earlier.filter(|input| is_tag(input.sequence) && !inputs.contains(input));
         let evicted = evicted.take(MAX_LISTED_TAGS).collect();
-        let tip = (tags < MAX_LISTED_TAGS).then_some(tip);
-        let first_list = FirstList::Settled;
-        self.reports.insert(provider, Report { tip, listed: inputs, evicted, first_list });
+        let (is_full, first_list) = (tags >= MAX_LISTED_TAGS, FirstList::Settled);
+        let tip = (!is_full).then_some(tip);
+        self.reports.insert(provider, Report { tip, is_full, listed: inputs, evicted, first_list });
     }
 }
 
@@ -155,13 +188,29 @@ impl Wallet {
         let owners = self.keys.watched().map(|key| fingerprint(&script_item(false, key)));
         let mut owners = Vec::from_iter(owners.take(MAX_PREFIXES));
         owners.sort_unstable();
-        Query::Tags(Prefixes::new(&owners, 1))
+        // Short prefixes tell providers less, but a stranger can fill every list with tags that match one.
+        let full = self.survey.reports.values().filter(|report| report.is_full).count();
+        let is_crowded = 2 * full > self.survey.reports.len();
+        Query::Tags(if is_crowded { Prefixes::exact(&owners) } else { Prefixes::new(&owners, 1) })
     }
 
     /// What providers list of other copies' transactions that can still be mined.
     pub(crate) fn listed_inputs(&self) -> impl Iterator<Item = &Tagged> {
         let listed = self.survey.reports.values().flat_map(|report| &report.listed);
-        listed.filter(|input| self.may_yet_be_mined(input))
+        let held = self.survey.held.values().flat_map(|(_, tags)| tags);
+        listed.chain(held).filter(|input| self.may_yet_be_mined(input))
+    }
+
+    /// The listed coins that most providers' lists lack. One liar can name any coin so.
+    pub(crate) fn rumoured_inputs(&self) -> BTreeSet<OutPoint> {
+        let Survey { reports, held, .. } = &self.survey;
+        let mut counts = BTreeMap::<_, usize>::new();
+        for report in reports.values() {
+            let coins = BTreeSet::from_iter(report.listed.iter().map(|input| input.from));
+            coins.into_iter().for_each(|coin| *counts.entry(coin).or_default() += 1);
+        }
+        held.values().flat_map(|(_, tags)| tags).for_each(|input| _ = counts.remove(&input.from));
+        counts.into_iter().filter(|(_, count)| 2 * count <= reports.len()).map(|it| it.0).collect()
     }
 
     fn may_yet_be_mined(&self, input: &Tagged) -> bool {

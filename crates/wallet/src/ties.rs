@@ -131,6 +131,7 @@ impl Wallet {
                 confirmed: !self.graph.open.contains(&outpoint.txid),
                 chain: 0,
                 is_promised: false,
+                is_rumoured: false,
                 may_be_spent: false,
             })
         }));

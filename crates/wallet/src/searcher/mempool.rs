@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Purpose;
 use super::{Context, doubled};
+use crate::query::Query;
 
 #[derive(Default)]
 pub(super) struct Mempool {
@@ -17,7 +18,9 @@ pub(super) struct Mempool {
 impl Mempool {
     /// Asks ever less often, until the provider has answered or the round is over.
     pub fn ask(&mut self, context: &mut Context) {
-        let is_open = |call| matches!(call, (lane, &Purpose::Tags) if lane == &context.provider);
+        let is_open = |(lane, call): (&_, &_)| {
+            *lane == context.provider && matches!(call, Purpose::Tags | Purpose::HeldBlock(_))
+        };
         if !context.is_ready || context.calls.iter().any(is_open) {
             return;
         }
@@ -32,6 +35,11 @@ impl Mempool {
             return context.calls.wake_at(self.due);
         }
         (self.due, self.tries) = (now + doubled(self.tries), self.tries + 1);
-        context.ask(context.wallet.ask_for_tags(), Purpose::Tags);
+        let held = context.wallet.survey.held_block(&context.provider, context.ledger);
+        let is_coming = context.calls.iter().any(|(_, it)| matches!(it, Purpose::HeldBlock(_)));
+        match held.filter(|_| !is_coming) {
+            Some(block) => context.ask(Query::Block(block), Purpose::HeldBlock(block)),
+            None => context.ask(context.wallet.ask_for_tags(), Purpose::Tags),
+        }
     }
 }

@@ -6,7 +6,7 @@ mod traces;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bitcoin::Txid;
+use bitcoin::{BlockHash, Txid};
 use kestrel_chain::BlockId;
 use kestrel_search::{Calls, doubled};
 pub use kestrel_search::{Provider, Situation};
@@ -43,6 +43,8 @@ enum Purpose {
     Coinbase(Txid, Reward),
     /// Of the mempool.
     Tags,
+    /// A block above the ledger's, for its tags.
+    HeldBlock(BlockHash),
 }
 
 struct Context<'a> {
@@ -125,6 +127,9 @@ impl Errands {
                 (Purpose::StaleTips, Some(Answer::StaleTips(tips))) => self.traces.take_tips(tips),
                 (Purpose::Tags, Some(Answer::Tags { tip, tags })) => {
                     context.wallet.survey.note(context.situation.now, context.provider, tip, tags)
+                }
+                (Purpose::HeldBlock(hash), Some(Answer::Block(raw))) => {
+                    context.wallet.survey.note_block(hash, &raw)
                 }
                 _ => {}
             }

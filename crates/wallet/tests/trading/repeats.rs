@@ -745,3 +745,69 @@ fn a_split_or_a_merge_spares_the_coin_of_another_copys_order() {
         assert_eq!(world.payments_to(&payee), 1);
     }
 }
+
+#[test]
+fn one_providers_made_up_list_stops_no_split_or_merge() {
+    let split = Action::Split { asset: Holding::Coin, output: None, parts: 2 };
+    let merge = Action::Merge { asset: Holding::Coin, outputs: Vec::new() };
+    for action in [split, merge] {
+        let (mut world, mut payer, _) = market();
+        deposit(&mut world, &mut payer, COIN / 8);
+        let coins = payer.wallet.outputs(&world.shown()).unwrap().outputs;
+        let liar = Provider::altering(move |answer| {
+            if let Answer::Tags { tags, .. } = answer {
+                let txid = bitcoin::hashes::Hash::all_zeros();
+                let listed = |from| Tagged { txid, from, sequence: Sequence::ZERO };
+                tags.extend(coins.iter().map(|coin| listed(coin.outpoint)));
+            }
+        });
+        let mut line = Line::to([Provider::honest(), Provider::honest(), liar]);
+        let order = keyed("tidy", action);
+        assert_eq!(check(&world, &mut line, &mut payer, &order).0, Ok(()));
+        payer.place(&mut world, order);
+    }
+}
+
+#[test]
+fn a_key_is_checked_against_the_blocks_that_a_dissent_holds() {
+    for (held, is_repeat) in [(1, false), (1, true), (2, false), (2, true)] {
+        let (mut world, mut payer, _) = market();
+        let (mut image, shown) = (payer.copied(&world), world.shown());
+        let rent = keyed("rent", send(&stranger(1).0, 9_000));
+        image.observe(&world, &shown);
+        if is_repeat {
+            payer.place(&mut world, rent.clone());
+        }
+        world.mine(held);
+        let mut line = Line::to([Provider::honest(), Provider::honest(), mute()]);
+        let goal = image.wallet.begin_key_check(&shown, "rent", Some(&rent.action), line.now);
+        for _ in 0..8 {
+            line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+            line.run((&world, &shown), &mut image.wallet, Duration::from_secs(1), |_| {});
+        }
+        match (image.wallet.check_key("rent", goal.unwrap().unwrap()), is_repeat) {
+            (Err(Error::KeyUndecided(_)), true) | (Ok(()), false) => {}
+            other => panic!("{held}: {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn strangers_tags_that_fill_every_list_hold_up_no_key() {
+    let (world, mut payer, _) = market();
+    let crowded = || {
+        Provider::new(|world, query| match (query, world.answer(query)?) {
+            (Query::Tags(owners), Answer::Tags { tip, .. })
+                if owners.ranges()?.iter().any(|it| it.start() < it.end()) =>
+            {
+                let (txid, from) = (bitcoin::hashes::Hash::all_zeros(), Default::default());
+                let tags = vec![Tagged { txid, from, sequence: Sequence(1 << 31) }; 1_024];
+                Some(Answer::Tags { tip, tags })
+            }
+            (_, answer) => Some(answer),
+        })
+    };
+    let (mut line, rent) =
+        (Line::to([crowded(), crowded()]), keyed("rent", send(&stranger(1).0, 9_000)));
+    assert_eq!(check(&world, &mut line, &mut payer, &rent), (Ok(()), 1));
+}
