@@ -18,9 +18,9 @@ A provider lapses 45 s after the node finds it stuck. It was still searched then
 | Option | Outcome |
 |---|---|
 | Wait for as long as it is heard | Not built. Nobody can open its old commitment, so one hung provider would send every restore for whole blocks |
-| Wait while it makes progress | Not built. A liar can give 12 blocks at a time |
-| Wait 45 s from when the wallet needs its blocks, and as long again after each 65,536 blocks | Used. It holds only blocks that are not yet whole. A provider that has run out gets no more until it has shown all that it has |
+| Wait while it makes progress | Used, with 45 s for each answer and six minutes in all, since a liar can give 12 blocks at a time |
+| Wait 45 s from when the wallet needs its blocks, and as long again after each 65,536 blocks | Replaced. One lookup with its proofs can take a slow provider longer |
 
-A liar gains nothing by this, since one that keeps up with the chain can already hold each block for a minute. A stuck honest provider that needs over 45 s for one lookup is still searched, but the total may come first.
+The wait holds only blocks that are not yet whole. A provider that has run out gets no more until it has shown all that it has. It is still searched, but the total may come first.
 
 Providers that are caught hiding a payment vouch for no later block. So if the stuck provider exposes all the others, a restore stays unknown.

@@ -3,6 +3,8 @@
 A base-coin total waits for [every provider that the node hears](whole-blocks.md), since any of them may be the only honest one. So one that answered no wallet held every total for ever,
 and one that was late met the whole fleet at each block. Both had to end with no provider losing its say.
 
+[Hearings](hearings.md) have since replaced the long searches by whole blocks that the later sections describe.
+
 All waits are single runs of the model with seed 1. They are the median and the 99th percentile, in seconds, until both totals are current. "Before" is an older build, mostly with 200 nodes.
 
 | Change | Scenario and wait | Nodes | Before | After |

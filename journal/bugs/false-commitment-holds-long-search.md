@@ -1,12 +1,11 @@
 # false-commitment-holds-long-search: a silent provider with a false commitment holds a restore's base coin
 
 - **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_restore_ends_though_a_silent_provider_commits_to_nothing`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_liar_that_keeps_regaining_a_pruned_block_has_no_block_read_twice`
+- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::one_block_convicts_a_false_index`, `crates/wallet/tests/trading/figures/hearings.rs::a_liar_that_draws_out_each_step_holds_no_restore`, `crates/wallet/tests/trading/figures/hearings.rs::a_commitment_that_is_missing_stale_odd_or_changing_holds_no_restore`, `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks`
 - **Found by:** a model, while it designed the commitment
 
-A provider answered no wallet, and signed a commitment that no other could open, or none. A wallet then read whole blocks, but at most 1,024. A longer search gave no base-coin total and no CSV until the maintainer dropped that provider. No figure was wrong.
+A provider answered no wallet, and signed a commitment that no other could open, or none. A long search gave no base-coin total. The first fix read every block whole, which took a day and 300 GB.
 
-**Fix.** The wallet [reads every block whole](../unhelpful-providers.md#whole-blocks-without-a-limit).
+**Cause.** A commitment could not be refuted without its signer's answers, and its signer owed none.
 
-**What remains.** That takes a day or more for two years, and a restore's KST waits too. The wait still has no end on a metered line, or if every other provider has pruned the blocks.
-Nor has it an end if the liar [takes the wallet back](newcomer-has-the-chain-read-whole.md) over more than 1,024 blocks that were whole already.
+**Fix.** The provider owes the steps of a bisection, which one block ends. [Hearings](../hearings.md) has the rule and its cost.

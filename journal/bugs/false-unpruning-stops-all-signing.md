@@ -1,13 +1,11 @@
 # false-unpruning-stops-all-signing: Beside pruned providers, one liar stops a wallet from signing
 
-- **State:** open
-- **Test:** `tests/open-bugs/false-unpruning-stops-all-signing.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_false_claim_to_have_pruned_blocks_again_stops_no_signing`, `crates/wallet/tests/trading/figures/hearings.rs::a_liar_that_alone_claims_the_older_blocks_holds_no_restore`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_trickles_junk_holds_no_restore_and_fills_no_line`
 - **Found by:** a model that played bad peers
 
-No fix has been tried.
+A wallet had a gap of pruned blocks. One provider claimed to have them, and then gave 12 blocks and 1.5 million strangers' hits. Every payment got `rescanning`.
 
-- **Promise:** B16, W38. docs/search.md: a wallet with a gap still signs, and a liar that claims its pruned blocks back holds only totals and the CSV (L36).
-- **Steps:** A wallet missed blocks that all five providers have pruned. It has a gap, and signs. Then one provider answers the wallet's probe, and answers the next lookup with 12 blocks and 1.5 million strangers' hits.
-- **Got:** Every payment gets `rescanning`, "has reached block 51", for all 200 s watched. The node is synced, asks the liar for no further lookup, and says that it waits for the four honest providers.
-- **How often:** Every run.
-- **Cause:** crates/search/src/searcher/mod.rs:356 takes any `Listing` as proof of the lost blocks, and starts a rescan. progress.rs:438 then forgets how far the wallet had seen, and line 576 leaves the liar as the only provider that answers. pages.rs:273 punishes junk with a pause, 13 minutes here, in which the liar has not failed. By the code, each such answer buys another pause for 12 blocks.
+**Cause.** The claim alone began a rescan, in which the liar was the only provider that could move.
+
+**Fix.** The claim takes only that provider back, and nothing waits for it. The gap closes, and the others are searched again, once it has been searched up to the present. In a restore, a sole provider of the older blocks gets six minutes, and the wallet then goes on with a gap.

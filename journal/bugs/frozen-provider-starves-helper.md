@@ -1,13 +1,12 @@
 # frozen-provider-starves-helper: A frozen provider keeps the helper from answering for a silent one
 
-- **State:** open
-- **Test:** none yet
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_frozen_provider_does_not_keep_the_helper_from_a_silent_one`
 - **Found by:** a model that tested the core
 
-The finder's script now passes, probably since stuck providers are searched up to the fork. The bug stays open until that is traced and has a test.
+One provider had long been frozen, and another answered no lookup. Four nodes each waited 45 s for their totals, where a helper takes 1 s.
 
-- **Promise:** W41, N2. docs/search.md: a helper is asked once a provider has trailed for a second.
-- **Steps:** One of five providers has long been frozen, and three monitors say so. Another is current and has signed the common commitment, but answers no lookup, since its full node hangs in `estimatesmartfee`. Start four nodes that missed 61 blocks.
-- **Got:** All four wait 45 s for their base-coin totals, naming the silent provider.
-- **How often:** Every node in every run. In the control nobody is frozen, and they take 1 s.
-- **Cause:** crates/search/src/searcher/stand_in.rs:150. The stand-in serves only the witness with the lowest cursor. A `Stuck` provider is still a witness (crates/search/src/searcher/mod.rs:293), even when it is exhausted and holds nothing. It takes the one job, has no commitment for its next block, and keeps the job idle until it lapses.
+**Cause.** The stand-in served the witness that was furthest behind, even if it could do nothing for that one.
+The finder's script later passed for another reason. It silenced the second provider by a hang in `estimatesmartfee`, and a lookup now waits only 4 s for the fee rate.
+
+**Fix.** The stand-in serves only a provider that holds the figures back, and that has a commitment to open or a block to read.

@@ -1,13 +1,11 @@
 # index-rebuild-sends-wallets-for-blocks: An honest provider's index rebuild sends idle wallets for whole blocks
 
-- **State:** open
-- **Test:** `tests/open-bugs/index-rebuild-sends-wallets-for-blocks.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_was_excused_still_shows_what_liars_hide_in_new_blocks_and_later_in_old_ones`
 - **Found by:** a model that followed up leads
 
-No fix has been tried.
+A provider returned after 500 blocks and rebuilt its index. Idle wallets each downloaded 13 to 18 MB of blocks that they had already searched.
 
-- **Promise:** B6. W41 and W42 allow it.
-- **Steps:** One of three providers is away for 500 blocks of 22.9 MB in all. It returns, and rebuilds its index at two blocks a second. Two wallets have already searched those blocks with the others.
-- **Got:** Both totals go back 500 blocks for 90 to 120 s. Each wallet then downloads 13 to 18 MB.
-- **How often:** 3 of 3. If the provider keeps its index, they download under 0.1 MB.
-- **Cause:** `crates/search/src/searcher/stand_in.rs:129` allows 1,024 revisited blocks, whether or not the provider is making progress.
+**Cause.** Whole blocks stood in for up to 1,024 blocks of any provider without a commitment.
+
+**Fix.** Whole blocks stand in only for the newest 16. [Hearings](../hearings.md) has the rule and its cost.

@@ -1,13 +1,11 @@
 # lapsing-provider-holds-coin-total: A provider that keeps lapsing holds the base-coin total without end
 
-- **State:** open
-- **Test:** `tests/open-bugs/lapsing-provider-holds-coin-total.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_keeps_lapsing_and_returning_holds_no_total`
 - **Found by:** a model that followed up leads
 
-No fix has been tried.
+A provider lacked its index, paused until it had just lapsed, and ran again for 8 s. The total stayed 118 blocks old for nearly all of 285 s.
 
-- **Promise:** W41, B16.
-- **Steps:** One of three providers lacks its index for most of 100 blocks that a wallet missed. It pauses until it has just lapsed, runs for 8 s, and does so again.
-- **Got:** The total is 0 at block 61 for 268 to 278 of 285 s, where the wallet has 5,000 at block 179. It is right for a moment at each lapse, and then goes back.
-- **How often:** 3 of 3. With no pauses, the total is current after 92 s.
-- **Cause:** `crates/search/src/searcher/stand_in.rs:143` clears a lapsed provider's timers, and `progress.rs:596` lowers the whole height at its return.
+**Cause.** A lapse cleared the provider's timers, and its return took the total back.
+
+**Fix.** A stopwatch counts the time for which a provider has held the figures. It stands during a lapse, and starts again only once the provider has been searched up to the tip. [Hearings](../hearings.md) has the rule and its cost.

@@ -8,4 +8,4 @@
 
 **Cause.** KST went on without a provider that had failed calls for a minute, though failures can't show that it is not the only honest one.
 
-**Fix.** That rule is gone. KST waits until the missed blocks are whole, and [whole blocks end the wait](../unhelpful-providers.md#whole-blocks-without-a-limit).
+**Fix.** That rule is gone. KST waits until the missed blocks are whole, and a [hearing](../hearings.md) ends the wait for a liar.

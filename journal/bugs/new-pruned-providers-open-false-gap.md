@@ -1,13 +1,11 @@
 # new-pruned-providers-open-false-gap: New pruned providers give a wallet a lasting gap in blocks that it has searched
 
-- **State:** open
-- **Test:** `tests/open-bugs/new-pruned-providers-open-false-gap.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole`
 - **Found by:** a model that tested the core
 
-No fix has been tried.
+A wallet had searched every block. The roster then changed to two pruned providers, and its base-coin total stayed unknown.
 
-- **Promise:** W11, W8.
-- **Steps:** A wallet searches all 561 blocks with its one provider. While the node is off, the roster changes to two others, whose full nodes keep the last 300 blocks. Start the node. Nobody lies, and no block was missed.
-- **Got:** The base-coin total is unknown, because "older blocks were not searched", which is false. It stays so over new blocks and after a rescan. Only an unpruned provider can end that.
-- **How often:** Every run. In the control the first provider stays listed, pruned just as far, and the total is given.
-- **Cause:** crates/search/src/progress.rs:538. New providers start at the wallet's first block, which pulls `seen` down to there. `skip_pruned` records everything from `seen` up to their first block as lost, without regard to `front` or `once_whole`.
+**Cause.** New providers start at the wallet's first block, which lowered the seen height. Every block from there to their first one counted as lost.
+
+**Fix.** A block that has been whole is never lost. The new providers count in `unheard_providers`.

@@ -1,13 +1,11 @@
 # silent-liar-delays-restored-tokens: one silent liar delays a restore's KST
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers`, `crates/wallet/tests/trading/figures/hearings.rs::one_block_convicts_a_false_index`
 - **Found by:** a model, when this fault test failed after its change
 
-A provider answers no wallet, and signs a false commitment or none. A restore then gives no KST until it has [read every block whole](../unhelpful-providers.md#whole-blocks-without-a-limit), which takes a day or more for two years.
-The test allows 1,000 s for 1,100 blocks. Its one honest helper gives four blocks in 19 s, so they take over 5,200 s.
+A provider answered no wallet, and signed a false commitment or none. A restore gave no KST until it had read every block whole, which took a day or more for two years.
 
-This is a regression. The test passed while KST went on without such a provider, and that rule was removed because it [gave a wrong total](later-failures-count-as-obstruction.md).
-`tokens_come_right_in_the_end_beside_a_provider_that_never_answers` shows that the total does come, and that the first one given is right.
+**Cause.** Only whole blocks could show that such a provider had nothing to add.
 
-A fix needs [a quicker way to end the search](../unhelpful-providers.md#a-commitment-of-its-own-or-none) that costs no honest provider its say.
+**Fix.** One block convicts a false commitment, and a provider that has none or does not defend it is excused. The test passes within its old limit of 1,000 s. [Hearings](../hearings.md) has the rule and its cost.

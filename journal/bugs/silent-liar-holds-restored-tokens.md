@@ -5,4 +5,4 @@
 - **Found by:** a model, while it designed the commitment
 
 A wallet that had missed blocks gave no balance until they were whole, and [one provider could prevent that](false-commitment-holds-long-search.md). Release 0.4.0 gave the KST.
-[Whole blocks now end that search](../unhelpful-providers.md#whole-blocks-without-a-limit), though [slowly](silent-liar-delays-restored-tokens.md). An earlier fix let KST go on without the provider, which [gave a wrong total](later-failures-count-as-obstruction.md).
+A [hearing](../hearings.md) now ends that search. An earlier fix let KST go on without the provider, which [gave a wrong total](later-failures-count-as-obstruction.md).

@@ -130,6 +130,11 @@ pub trait Archive {
                 |it| trie(self, it),
                 |it| source(self, it),
             )?),
+            Query::Step { step, .. } => Answer::Step(step.answer(
+                self.genesis_height(),
+                |it| trie(self, it),
+                |it| source(self, it),
+            )?),
             Query::Block(block) => Answer::Block(self.indexed(*block)?.stripped().into()),
             _ => return None,
         })

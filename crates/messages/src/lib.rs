@@ -15,6 +15,7 @@ pub mod outspend;
 pub mod proofs;
 pub mod query;
 pub mod relay;
+mod relayed_steps;
 mod rice;
 mod submitter;
 pub mod tags;

@@ -54,6 +54,13 @@ pub(crate) const MAX_OPENED_ENTRIES: usize = 300_000;
 pub(crate) const FULL_OPENING_HITS: usize = MAX_OPENED_ENTRIES / 3;
 /// Nodes in one opening. They take 2 bits each in a message, and far more in memory.
 pub(crate) const MAX_OPENED_NODES: usize = 1 << 20;
+/// Parts in a commitment: enough for 60 years.
+pub(crate) const MAX_PARTS: usize = 1_024;
+/// Hashes in one step of a bisection, which take 4 KB, and entries. A bucket has about 1,200 of those.
+pub(crate) const MAX_STEP_HASHES: usize = 256;
+pub(crate) const MAX_STEP_ENTRIES: usize = 32_768;
+/// Steps that a relay asks of one provider at once.
+pub(crate) const RELAYED_STEPS: usize = 4;
 /// The bytes a second that a provider sends in openings and whole blocks: a third of its line.
 pub const STAND_IN_RATE: u64 = 4_000_000;
 /// Calls for those that may wait their turn, which is about 6 s of work.

@@ -6,7 +6,7 @@ use kestrel_chain::{BlockId, Header};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::commitment::{Commitment, Opening};
+use crate::commitment::{Commitment, Opening, Reply, Step};
 use crate::filter::FilterHash;
 use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_RELAYED_CHAIN};
 use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
@@ -64,6 +64,13 @@ pub enum Query {
     Unmined(Txid),
     /// A block's first transaction.
     Coinbase(BlockHash),
+    /// A step of a bisection, asked of `provider` or of a relay that asks it. A wallet has its own node
+    /// pass the step to one of its relays, which `relay` picks.
+    Step {
+        provider: ProviderKey,
+        step: Step,
+        relay: Option<u8>,
+    },
 }
 
 impl Query {
@@ -120,6 +127,7 @@ pub enum Answer {
     /// It has no witnesses. None if the full node does not have it.
     Unmined(Option<Vec<u8>>),
     Coinbase(Inclusion),
+    Step(Reply),
 }
 
 /// A query that a driver is to send.

@@ -18,6 +18,7 @@ use crate::limits::{
     SIGNER_PATIENCE,
 };
 use crate::query::{Answer, Query, Recipient, Request};
+use crate::relayed_steps::RelayedSteps;
 use crate::{Annex, Digest, Excerpt, ProviderKey};
 
 /// What the driver knows of the node, at one instant.
@@ -58,6 +59,7 @@ pub struct Relaying {
     /// The providers that have sent an oversized filter. Their annexes no longer start a fetch.
     liars: BTreeSet<ProviderKey>,
     addenda: Addenda,
+    steps: RelayedSteps,
     replies: Vec<Action>,
     last_request: u64,
 }
@@ -90,6 +92,9 @@ impl Relaying {
             Query::Addendum { provider, block } => {
                 return self.addenda.asked(call, provider, block, now);
             }
+            Query::Step { provider, step, relay } => {
+                return self.steps.asked(call, (provider, step, relay));
+            }
             _ => return self.replies.push(Action::Reply { call, answer: None }),
         };
         match self.held(key) {
@@ -103,6 +108,7 @@ impl Relaying {
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
     pub fn answer(&mut self, id: u64, answer: Option<Answer>) {
         self.addenda.answer(id, answer.as_ref());
+        self.steps.answer(id, answer.as_ref(), &mut self.replies);
         let ended = self.fetches.iter_mut().find_map(|(key, fetch)| {
             let (from, request) = fetch.asked.iter_mut().find(|(_, it)| *it == Some(id))?;
             *request = None;
@@ -138,6 +144,7 @@ impl Relaying {
         });
         deadlines
             .chain(self.addenda.deadline())
+            .chain(self.steps.is_due().then_some(Duration::ZERO))
             .chain(self.replies.first().map(|_| Duration::ZERO))
             .min()
     }
@@ -175,6 +182,7 @@ impl Relaying {
         });
         self.digests.retain(|annex, _| self.fetches.keys().any(|(other, _)| other == annex));
         self.addenda.poll(situation, &mut self.last_request, &mut actions);
+        self.steps.poll(situation, &mut self.last_request, &mut actions);
         actions
     }
 
@@ -335,6 +343,27 @@ mod tests {
         node.relaying.answer(node.requests[0].id, Some(Answer::Excerpt(padded)));
         node.ask(annex, 1);
         assert!(node.requests.len() == 1 && node.replies == [None, None]);
+    }
+
+    #[test]
+    fn a_step_goes_to_a_relay_which_asks_the_provider_once_for_all_its_callers() {
+        use crate::commitment::{Reply, Step};
+        let (provider, sources) = (late().verifying_key().to_bytes(), [5, 6].map(Recipient::Relay));
+        let mut node = Node { sources: sources.into(), ..Node::default() };
+        let mut ask = |provider, last, relay| {
+            let query = Query::Step { provider, step: Step::Parts { last }, relay };
+            node.relaying.asked(0, query, node.now);
+            node.poll();
+        };
+        ask(provider, 0, Some(3));
+        ask(SIGNER, 0, None);
+        [0, 0, 1, 2, 3, 4].into_iter().for_each(|last| ask(provider, last, None));
+        assert_eq!(node.recipients()[0], Recipient::Relay(6));
+        assert_eq!(node.recipients()[1..], [Recipient::Provider(provider); 4]);
+        let answer = Some(Answer::Step(Reply::Parts(Vec::new())));
+        node.relaying.answer(node.requests[1].id, answer.clone());
+        node.poll();
+        assert_eq!(node.replies, [None, None, answer.clone(), answer]);
     }
 
     #[test]

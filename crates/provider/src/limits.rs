@@ -48,6 +48,8 @@ pub const SEGMENT_BLOCKS: [u32; 5] = [8, 64, 512, 4_096, 32_768];
 pub const SAVED_SEGMENT_BLOCKS: u32 = 32;
 /// Smaller tries stay in memory, since each is replaced within minutes.
 pub const SAVED_TRIE_BLOCKS: u32 = 2_048;
+/// Tries are kept for this many blocks after they are replaced, so that a wallet can finish its bisection.
+pub const KEPT_TRIE_BLOCKS: u32 = 64;
 /// The full node is asked how far it is pruned after this many blocks are indexed, or this long.
 pub const INDEX_BATCH_BLOCKS: usize = 16;
 pub const PRUNING_CHECK: Duration = Duration::from_secs(10);
@@ -55,6 +57,8 @@ pub const PRUNING_CHECK: Duration = Duration::from_secs(10);
 pub const UNREADABLE_TRIES: u32 = 45;
 /// Lookups in the index at once. Each may wait for the disk.
 pub const PARALLEL_LOOKUPS: usize = 4;
+/// Steps of bisections that are worked out at once.
+pub const PARALLEL_STEPS: usize = 2;
 /// Answers for other providers that are made at once. They share the rate that such answers may take.
 pub const PARALLEL_STAND_INS: usize = 2;
 /// Between two readings of the mempool, so that no flood of calls keeps the full node busy.

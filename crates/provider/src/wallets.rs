@@ -25,7 +25,7 @@ use crate::endings::Endings;
 use crate::index::{Chain, Index, Tries};
 use crate::limits::{
     CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_PATIENCE, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
-    PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_SUBMISSIONS,
+    PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_STAND_INS, PARALLEL_STEPS, PARALLEL_SUBMISSIONS,
     WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
 use crate::mempool::Mempool;
@@ -56,11 +56,13 @@ pub fn attach(
         submitting: Turns::new(PARALLEL_SUBMISSIONS),
         looking_up: Turns::new(PARALLEL_LOOKUPS),
         standing_in: Turns::new(PARALLEL_STAND_INS),
+        stepping: Turns::new(PARALLEL_STEPS),
         handle,
     });
     setup.spawn(Caller { desk: desk.clone(), origin: Origin::own(0) }.annex_tips());
-    // Searches have their own queue, so that no flood of them delays a swap.
-    let [searches, submissions] = [(); 2].map(|()| Tasks::new(WAITING_WALLET_CALLS));
+    // Searches have their own queue, so that no flood of them delays a swap. So have steps, on
+    // which the provider's say depends.
+    let [searches, submissions, steps] = [(); 3].map(|()| Tasks::new(WAITING_WALLET_CALLS));
     let stand_ins = Tasks::new(WAITING_STAND_INS);
     setup.spawn(async move {
         while let Some(mail) = mailbox.recv().await {
@@ -77,6 +79,8 @@ pub fn attach(
                 &submissions
             } else if query.is_for_stand_in() {
                 &stand_ins
+            } else if matches!(query, Query::Step { .. }) {
+                &steps
             } else {
                 &searches
             };
@@ -124,6 +128,7 @@ struct Desk {
     submitting: Turns,
     looking_up: Turns,
     standing_in: Turns,
+    stepping: Turns,
 }
 
 /// The desk, as it works for one call.
@@ -184,6 +189,10 @@ impl Caller {
                     desk.tries.open(commitment, &lookup, &desk.handle.view().ledger)
                 };
                 self.in_turn(&self.desk.looking_up, open).await.map(Answer::Opening)
+            }
+            Query::Step { step, .. } => {
+                let step = move |desk: &Desk| desk.tries.step(step, &desk.handle.view().ledger);
+                self.in_turn(&self.desk.stepping, step).await.map(Answer::Step)
             }
             Query::Block(hash) => Some(Answer::Block(self.block(hash).await?.stripped().into())),
             Query::Lookup(lookup) => self.look_up(lookup).await,

@@ -29,7 +29,7 @@ pub(crate) const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(1)..Durat
 /// How often a provider that lacks the block is asked, and the pause between.
 pub(crate) const LAGGARD_TRIES: u32 = 4;
 pub(crate) const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
-/// How long the figures wait for a stuck provider to show the blocks that it has.
+/// How long the figures wait for each answer of a stuck provider that has blocks to show.
 pub(crate) const LAGGARD_PATIENCE: Duration = Duration::from_secs(45);
 /// Setbacks after which a provider is asked nothing more until the ledger has caught up.
 pub(crate) const EARLY_TRIES: u32 = 2;
@@ -46,22 +46,41 @@ pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
 pub(crate) const STAND_IN_PATIENCE: Duration = Duration::from_secs(1);
 /// A provider that the node does not hear gets this much more, in which monitors may report it down.
 pub(crate) const REPORT_PATIENCE: Duration = Duration::from_secs(4);
-/// How long it may trail with nothing that others can prove, before the wallet reads whole blocks.
-/// Each wallet adds up to as much again, which spreads the fleet.
+/// A helper that takes longer over an answer gives way to one that has not failed for this long.
+pub(crate) const SLOW_HELPER: Duration = Duration::from_secs(5);
+pub(crate) const FAILED_HELPER_REST: Duration = Duration::from_secs(60);
+/// How long a provider may trail in the newest blocks before the wallet reads them whole. Each wallet
+/// adds up to as much again, which spreads the fleet.
 pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
-/// A search by more whole blocks than this is *long*. They are 18 hours', or about 300 MB.
-pub(crate) const MANY_WHOLE_BLOCKS: u32 = 1_024;
-/// The further time that a provider with no commitment gets before a long one, since it may be starting.
-pub(crate) const COMMITMENT_PATIENCE: Duration = Duration::from_secs(120);
-/// The further time that a provider gets while it is unheard or stuck. One that stays so lapses sooner.
+/// The further time that it gets while it is unheard or stuck. One that stays so lapses sooner.
 pub(crate) const LAPSE_PATIENCE: Duration = Duration::from_secs(120);
 /// The most whole blocks that are asked for at once.
 pub(crate) const WHOLE_BLOCK_CALLS: u32 = 4;
-/// Tries after which a commitment that few providers share counts as one that nobody can open.
-pub(crate) const OPENING_TRIES: u32 = 3;
+/// Whole blocks with nothing of the wallet's that one provider can make it read in a run: about 5 MB.
+pub(crate) const FRUITLESS_BLOCKS: u32 = 16;
+/// A provider for which no helper can answer is excused once it has been silent for the first time, or
+/// has held the figures for the second. After a return it gets the third in any case.
+pub(crate) const SILENT_PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const ANSWERING_PATIENCE: Duration = Duration::from_secs(360);
+pub(crate) const LEAST_PATIENCE: Duration = Duration::from_secs(10);
+/// How often those times are read.
+pub(crate) const PATIENCE_TICK: Duration = Duration::from_secs(5);
+/// A commitment that ends further below the tip counts as none. Helpers make the tries of no older one.
+pub(crate) const STALE_COMMITMENT_BLOCKS: u32 = 19;
+/// How long a provider may owe one step of its hearing.
+pub(crate) const STEP_PATIENCE: Duration = Duration::from_secs(60);
+/// So many steps have that time each. Only a bucket that someone has stuffed takes more.
+pub(crate) const TIMED_STEPS: u32 = 4;
+/// The time from a round of a hearing that fails to the next, and the most that one round counts for.
+pub(crate) const HEARING_PAUSE: Duration = Duration::from_secs(10);
+pub(crate) const LONGEST_ROUND: Duration = Duration::from_secs(30);
 
 /// Strangers' hits in a listing past this many delay the provider's next lookup, by a second for each as many.
 pub(crate) const FREE_DECOYS: usize = 2_000;
+/// The bytes of rejected answers and of strangers' hits that a provider may send in a run. Each further
+/// one delays its next call by as long as it takes at the second rate, in bytes a second.
+pub(crate) const FREE_WASTE: usize = 2_000_000;
+pub(crate) const WASTE_RATE: usize = 1_000;
 /// Lookups' answers that are held for each provider while the ledger catches up: four years' worth.
 pub(crate) const MAX_PAGES: usize = 32;
 /// Blocks whose proofs one provider is asked for at once.

@@ -148,8 +148,9 @@ pub struct Search {
     pruned: BTreeMap<ProviderKey, u32>,
     /// The fingerprints that each filter read so far has matched.
     matched: BTreeMap<(BlockId, FilterHash), Vec<Fingerprint>>,
-    /// The heights of the whole blocks that have been read for all that the wallet watches.
-    read_whole: BTreeSet<u32>,
+    /// The providers that are searched over blocks which they lacked, each with the first of those.
+    /// Nothing waits for them, so a false claim to have those blocks holds nothing up.
+    revisiting: BTreeMap<ProviderKey, u32>,
 }
 
 /// Some blocks of the ledger's chain, the newest first.
@@ -469,6 +470,7 @@ impl Search {
             if coverage.gap.is_none() { coverage.corroborated() } else { 0 };
         // A provider may have its blocks again.
         self.pruned.clear();
+        self.revisiting.clear();
         self.findings.skipped.retain(|_, from| *from < height);
         self.findings.lost.take_if(|lost| height <= lost.start);
         self.position.rescanning_from = Some(self.searched() + 1);
@@ -527,6 +529,7 @@ impl Search {
 
     pub fn pruned(&mut self, provider: ProviderKey, first: u32) {
         self.pruned.insert(provider, first);
+        self.revisiting.remove(&provider);
         self.failed.remove(&provider);
     }
 
@@ -534,19 +537,40 @@ impl Search {
     pub fn lacked(&self, provider: &ProviderKey) -> Option<u32> {
         let Findings { lost, skipped, .. } = &self.findings;
         let next = self.lacks_next(provider).then(|| self.cursor(provider) + 1);
-        lost.as_ref().map(|lost| lost.start).or(skipped.get(provider).copied()).or(next)
+        let lacked = lost.as_ref().map(|lost| lost.start).or(skipped.get(provider).copied());
+        lacked.or(next).filter(|_| !self.is_revisiting(provider))
     }
 
     /// Notes that `provider` has the block that it [lacked](Self::lacked), and takes it back there.
-    /// If no provider had that block, this gives the height to rescan from.
-    pub fn regained(&mut self, provider: ProviderKey) -> Option<u32> {
-        if let Some(lost) = &self.findings.lost {
-            return Some(lost.start);
-        }
+    /// The figures go back with it only if it `is_awaited`, and some provider had that block.
+    pub fn regained(&mut self, provider: ProviderKey, is_awaited: bool) {
+        let Some(lacked) = self.lacked(&provider) else { return };
+        let skipped = self.findings.skipped.remove(&provider).unwrap_or(lacked);
+        let cursor = skipped.min(lacked).saturating_sub(1).min(self.cursor(&provider));
         self.pruned.remove(&provider);
-        let cursor = (self.findings.skipped.remove(&provider)? - 1).min(self.cursor(&provider));
         self.position.cursors.insert(provider, cursor);
-        None
+        if !is_awaited || self.findings.lost.is_some() {
+            self.revisiting.insert(provider, cursor + 1);
+        }
+    }
+
+    pub fn is_revisiting(&self, provider: &ProviderKey) -> bool {
+        self.revisiting.contains_key(provider)
+    }
+
+    /// Whether blocks are being searched that may hold what the wallet has missed.
+    pub fn is_looking_back(&self) -> bool {
+        let is_closing_gap = self.findings.lost.is_some() && !self.revisiting.is_empty();
+        self.position.rescanning_from.is_some() || is_closing_gap
+    }
+
+    /// Notes that `provider` has caught up. If it has shown the blocks that no provider had, this gives
+    /// the height to rescan from.
+    pub fn revisited(&mut self, provider: &ProviderKey) -> Option<u32> {
+        let (from, cursor) = (self.revisiting.remove(provider)?, self.cursor(provider));
+        let lost = self.findings.lost.take_if(|it| from <= it.start && it.end <= cursor + 1)?;
+        self.position.first = self.position.first.min(Some(lost.start));
+        Some(lost.end)
     }
 
     pub fn lacks_next(&self, provider: &ProviderKey) -> bool {
@@ -565,7 +589,9 @@ impl Search {
         let stuck: Vec<_> = providers.iter().filter(|key| self.lacks_next(key)).collect();
         let below = self.pruned_below(answering).filter(|_| 2 * stuck.len() > providers.len());
         let reached = self.searched().max(below.map_or(0, |below| below - 1));
-        let lost = below.map(|below| self.coverage().seen + 1..below).filter(|it| !it.is_empty());
+        // Providers that join or return lower the seen height, but what was whole has been searched.
+        let searched = self.coverage().seen.max(self.once_whole);
+        let lost = below.map(|below| searched + 1..below).filter(|it| !it.is_empty());
         for key in stuck {
             let (from, last) = (self.cursor(key) + 1, self.pruned[key] - 1);
             if last <= reached {
@@ -601,6 +627,7 @@ impl Search {
             .filter(|key| !self.failed.contains(*key) && !self.hiding.contains(*key));
         let mut answering: Vec<_> = answering.copied().collect();
         self.findings.skipped.retain(|key, _| providers.contains(key));
+        self.revisiting.retain(|key, _| providers.contains(key));
         self.skip_pruned(providers, &answering);
         if self.pruned_below(&answering).is_none() {
             answering.retain(|key| !self.lacks_next(key));
@@ -637,11 +664,6 @@ impl Search {
         self.once_whole = self.once_whole.max(height);
     }
 
-    /// How many of the blocks that are left to search with `provider` have been whole without it.
-    pub(crate) fn revisited_blocks(&self, provider: &ProviderKey) -> u32 {
-        self.once_whole.saturating_sub(self.cursor(provider))
-    }
-
     /// The providers that the whole height waits for, if it is below the tip.
     pub fn hindmost(&self) -> &[ProviderKey] {
         &self.hindmost
@@ -663,18 +685,8 @@ impl Search {
         self.matched.insert((block, filter), found);
     }
 
-    pub(crate) fn remember_whole_block(&mut self, height: u32) {
-        self.read_whole.insert(height);
-    }
-
-    /// The height up to which every block above `height` has been read whole.
-    pub(crate) fn read_whole_after(&self, height: u32) -> u32 {
-        (height + 1..).take_while(|it| self.read_whole.contains(it)).last().unwrap_or(height)
-    }
-
-    /// New keys and coins may match filters and whole blocks that have been read.
+    /// New keys and coins may match filters that have been read.
     pub fn forget_matches_above(&mut self, height: u32) {
         self.matched.retain(|(block, _), _| block.height <= height);
-        self.read_whole.split_off(&height.saturating_add(1));
     }
 }

@@ -65,7 +65,7 @@ impl Wallet {
     }
 
     fn searched_keys(&self) -> impl Iterator<Item = &OutputKey> {
-        self.keys.searched(self.search.rescanning_from().is_some())
+        self.keys.searched(self.search.is_looking_back())
     }
 
     /// Whether a transaction has detached tokens, and the wallet lacks the evidence to recover them.

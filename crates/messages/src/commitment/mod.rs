@@ -4,6 +4,7 @@
 //! trie of its hits, which branches on a fingerprint's bits. A path to a leaf therefore shows all
 //! hits that begin with some bits, and proves that there are no others.
 
+mod bisection;
 mod packing;
 mod sketch;
 
@@ -14,6 +15,7 @@ use bitcoin::hashes::Hash as _;
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
+pub use self::bisection::{Bisection, Dispute, Finding, Reply, Step};
 pub use self::sketch::Sketch;
 use crate::filter;
 use crate::limits::{FULL_OPENING_HITS, MAX_OPENED_ENTRIES, MAX_PROVEN_PREFIXES};
@@ -128,7 +130,8 @@ impl Commitment {
         Self::to(&Vec::from_iter(tries.map(|trie| trie.part)))
     }
 
-    fn to(parts: &[Part]) -> Option<Self> {
+    /// To these parts, newest first.
+    pub fn to(parts: &[Part]) -> Option<Self> {
         let hash = filter::hash(&postcard::to_stdvec(parts).expect("plain data always encodes"));
         Some(Self { first: parts.last()?.first, last: parts.first()?.last.height, hash })
     }
@@ -171,7 +174,7 @@ impl Opening {
 }
 
 /// A node's number. Those of its children are twice that, and one more.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Place(u64);
 
 impl Place {
@@ -237,14 +240,29 @@ impl Part {
         source: &mut impl Source,
         nodes: &mut Vec<Node>,
     ) -> Option<Hash> {
-        let pack = |hit: Hit| {
-            let block = u64::from(hit.height - self.first);
-            hit.fingerprint << 20 | block << 4 | u64::from(hit.count)
-        };
-        let mut packed = Vec::from_iter(source(place.fingerprints())?.into_iter().map(pack));
-        packed.sort_unstable();
-        let entries = Vec::from_iter(packed.into_iter().map(u64::to_be_bytes));
-        Some(self.subtree(place, false, &entries, asked, nodes))
+        Some(self.subtree(place, false, &self.entries(place, source)?, asked, nodes))
+    }
+
+    /// Those below a place, in order.
+    fn entries(&self, place: Place, source: &mut impl Source) -> Option<Vec<Entry>> {
+        let hits = source(place.fingerprints())?.into_iter();
+        let mut entries = Vec::from_iter(hits.map(|hit| self.pack(hit)));
+        entries.sort_unstable_by_key(|it| u64::from_be_bytes(*it));
+        Some(entries)
+    }
+
+    fn pack(&self, hit: Hit) -> Entry {
+        let block = u64::from(hit.height - self.first);
+        (hit.fingerprint << 20 | block << 4 | u64::from(hit.count)).to_be_bytes()
+    }
+
+    fn unpack(&self, entry: &Entry) -> Hit {
+        let packed = u64::from_be_bytes(*entry);
+        Hit {
+            height: self.first.saturating_add(u32::from((packed >> 4) as u16)),
+            fingerprint: packed >> 20,
+            count: packed as u8 & MANY,
+        }
     }
 
     fn subtree(
@@ -320,11 +338,7 @@ impl Part {
                 Some(self.sketched(sketch, self.read(place, true, &asked, nodes, hits, end)?))
             }
             Node::Leaf(entries) => {
-                hits.extend(entries.iter().map(|it| u64::from_be_bytes(*it)).map(|packed| Hit {
-                    height: self.first.saturating_add(u32::from((packed >> 4) as u16)),
-                    fingerprint: packed >> 20,
-                    count: packed as u8 & MANY,
-                }));
+                hits.extend(entries.iter().map(|it| self.unpack(it)));
                 Some(self.leaf(entries))
             }
         }

@@ -3,19 +3,21 @@
 //! A trie names its last block, and counts only while the chain has that block. Any that is missing
 //! or damaged is made again from the segments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_chain::BlockId;
-use kestrel_messages::commitment::{Commitment, Opening, STEP_BLOCKS, Source, Trie, parts_at};
+use kestrel_messages::commitment::{
+    Commitment, Opening, Reply, STEP_BLOCKS, Source, Step, Trie, parts_at,
+};
 use kestrel_messages::lookup::Lookup;
 use kestrel_node::{Setup, blocking};
 use tokio::time::timeout;
 
 use super::{Chain, Index};
-use crate::limits::{PRUNING_CHECK, SAVED_TRIE_BLOCKS};
+use crate::limits::{KEPT_TRIE_BLOCKS, PRUNING_CHECK, SAVED_TRIE_BLOCKS};
 
 const SUFFIX: &str = ".trie";
 
@@ -57,8 +59,18 @@ impl Tries {
         self.held().get(&heights.into_inner()).cloned()
     }
 
+    /// A provider stands by a part only while it can show the blocks, one of which ends each bisection.
+    fn vouched(&self, heights: RangeInclusive<u32>) -> Option<Arc<Trie>> {
+        self.get(heights).filter(|trie| trie.part.first >= self.index.floor())
+    }
+
     pub fn commitment(&self, tip: u32) -> Option<Commitment> {
-        Commitment::at(self.index.genesis_height, tip, |heights| self.get(heights))
+        Commitment::at(self.index.genesis_height, tip, |heights| self.vouched(heights))
+    }
+
+    pub fn step(&self, step: Step, chain: &impl Chain) -> Option<Reply> {
+        let genesis = self.index.genesis_height;
+        step.answer(genesis, |heights| self.vouched(heights), |it| self.source(it, chain))
     }
 
     pub fn open(
@@ -86,13 +98,21 @@ impl Tries {
     }
 
     /// The parts of the present commitment, of the next, and of the last, which a slower provider still signs.
+    /// Those of earlier ones are only kept, and never made.
     pub(super) fn wanted(&self, chain: &impl Chain) -> Vec<Wanted> {
-        let tips = [chain.height(), chain.height() + 2, chain.height().saturating_sub(STEP_BLOCKS)];
-        let parts = tips.into_iter().flat_map(|tip| parts_at(self.index.genesis_height, tip));
-        let wanted = |heights: RangeInclusive<u32>| {
+        let before = |blocks| chain.height().saturating_sub(blocks);
+        let made = [chain.height(), chain.height() + 2, before(STEP_BLOCKS)].map(|it| (it, true));
+        let kept = (2..=KEPT_TRIE_BLOCKS / STEP_BLOCKS).map(|it| (before(it * STEP_BLOCKS), false));
+        let parts = made.into_iter().chain(kept).flat_map(|(tip, is_made)| {
+            parts_at(self.index.genesis_height, tip).into_iter().map(move |it| (it, is_made))
+        });
+        let wanted = |(heights, is_made): (RangeInclusive<u32>, bool)| {
             let (first, last) = (*heights.start(), chain.block_at(*heights.end())?);
-            Some(Wanted { first, last, source: self.source(heights, chain) })
+            let source = is_made.then(|| self.source(heights, chain)).flatten();
+            Some(Wanted { first, last, source })
         };
+        let mut seen = BTreeSet::new();
+        let parts = parts.filter(|(heights, _)| seen.insert(heights.clone().into_inner()));
         parts.filter_map(wanted).collect()
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 
-use super::{filters, pages};
+use super::{filters, hearing, pages};
 use crate::ProviderKey;
 use crate::query::{Answer, Query, Recipient, Request};
 
@@ -17,9 +17,15 @@ pub(super) enum Purpose {
     /// A helper answers these two for the lane's provider.
     HelpedPages(pages::Call),
     Block(BlockId),
+    Hearing(hearing::Side),
 }
 
 impl Purpose {
+    /// Whether it belongs to the search with the lane's provider itself.
+    pub fn is_own(&self) -> bool {
+        matches!(self, Self::Filters(_) | Self::Pages(_) | Self::Probe)
+    }
+
     pub fn is_stand_in(&self) -> bool {
         matches!(self, Self::HelpedPages(_) | Self::Block(_))
     }
@@ -62,6 +68,12 @@ impl<P> Calls<P> {
         purpose: P,
     ) {
         let id = self.send(Recipient::Provider(helper), query);
+        self.open.insert(id, Call { lane, purpose, answer: None });
+    }
+
+    /// Like [`Calls::ask`], but by way of the swarm.
+    pub(super) fn ask_swarm_for(&mut self, lane: ProviderKey, query: Query, purpose: P) {
+        let id = self.send(Recipient::Swarm, query);
         self.open.insert(id, Call { lane, purpose, answer: None });
     }
 

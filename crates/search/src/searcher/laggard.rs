@@ -1,11 +1,6 @@
-//! How far a stuck provider is searched, and how long the figures wait for that.
+//! How far a stuck provider is searched.
 //!
 //! It may be the only honest one, so it is searched up to the last block that it shares with the node.
-
-use std::time::Duration;
-
-use super::Situation;
-use crate::limits::{LAGGARD_PATIENCE, LOOKUP_BLOCKS};
 
 /// Finds where a provider's chain leaves the node's, if that is below the headers in memory.
 ///
@@ -37,32 +32,5 @@ impl Fork {
     pub fn next_guess(&self, shared: u32) -> Option<u32> {
         let (height, step) = self.parted?;
         Some(height.saturating_sub(step).max(shared.midpoint(height)).max(shared + 1))
-    }
-}
-
-/// The time that the figures wait for a stuck provider's own blocks. It runs from when the wallet
-/// needs them, since a restore may begin long after the provider has lapsed.
-#[derive(Default)]
-pub(super) struct Patience {
-    /// When the wait began, and how far the provider had been searched.
-    began: Option<(Duration, u32)>,
-    has_run_out: bool,
-}
-
-impl Patience {
-    /// Starts the time. Only a full lookup's blocks start it again, so no trickle draws the wait out.
-    pub fn run(&mut self, now: Duration, cursor: u32) {
-        self.began.take_if(|(_, from)| cursor.saturating_sub(*from) >= LOOKUP_BLOCKS);
-        self.began.get_or_insert((now, cursor));
-    }
-
-    /// None until the time has been started. The node's own sleep or outage does not use it up.
-    pub fn end(&self, situation: &Situation) -> Option<Duration> {
-        self.began.map(|(since, _)| since.max(situation.online_since) + LAGGARD_PATIENCE)
-    }
-
-    pub fn lasts(&mut self, situation: &Situation) -> bool {
-        self.has_run_out |= self.end(situation).is_some_and(|end| end <= situation.now);
-        !self.has_run_out
     }
 }

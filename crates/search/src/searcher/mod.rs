@@ -2,16 +2,21 @@
 //!
 //! Each provider has a lane, which goes at its own pace. A lane that is far behind [looks up](pages)
 //! whole runs of blocks, and does so while the ledger is still catching up. A lane that is near the
-//! tip reads [filters], which relays can share. One whose provider is overdue gets a [stand_in].
+//! tip reads [filters], which relays can share. One whose provider is overdue gets a [stand_in],
+//! and its [pace] decides how long it keeps its say.
 
 mod addenda;
 mod calls;
 mod excerpts;
 mod filters;
+mod hearing;
 mod laggard;
+mod pace;
 mod pages;
+mod patience;
 mod pool;
 mod stand_in;
+mod waste;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,14 +29,17 @@ pub use self::calls::Calls;
 use self::calls::Purpose;
 use self::excerpts::Excerpts;
 use self::filters::{FilterSearch, Filters};
-use self::laggard::{Fork, Patience};
+use self::laggard::Fork;
+use self::pace::Pace;
 use self::pages::{NEAR_BLOCKS, Pages};
+use self::patience::Patience;
 use self::pool::Pool;
-use self::stand_in::{Helper, Pace, StandIn};
+use self::stand_in::{Helper, StandIn};
+use self::waste::Waste;
 use crate::commitment::Commitment;
 use crate::limits::{
     DEAD_PROVIDER_GRACE, EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH,
-    LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE,
+    LAGGARD_PATIENCE, LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE,
 };
 use crate::lookup::Lookup;
 use crate::progress::Witnesses;
@@ -47,8 +55,6 @@ pub struct Situation {
     pub attended_at: Duration,
     /// When the node last started, woke, or came back from an outage of its own.
     pub online_since: Duration,
-    /// Whether the line is paid for by the byte.
-    pub is_metered: bool,
     /// The height that the ledger is catching up to.
     pub target: u32,
     pub providers: Vec<Provider>,
@@ -118,7 +124,9 @@ struct Lane {
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
     probe: (Duration, u32),
     fork: Fork,
+    /// It runs while the figures wait for the blocks of a provider that is stuck.
     patience: Patience,
+    waste: Waste,
     /// It counts as blamed, and is asked nothing more.
     has_lied: bool,
 }
@@ -171,7 +179,7 @@ impl Searcher {
     ) -> Vec<Request> {
         let (now, is_ready) = (situation.now, ledger.is_synced() && wallet.is_at(ledger));
         self.follow_roster(situation);
-        let situation = &self.with_findings(situation);
+        let situation = &self.with_findings(wallet, situation);
         wallet.enrol(self.lanes.keys().copied().collect());
         self.shared.calls.begin_poll();
         let goal = if is_ready { ledger.block().height } else { situation.target };
@@ -181,7 +189,9 @@ impl Searcher {
             || now >= self.shared.last_round + IDLE_SEARCH;
         let misled = if is_ready { self.shared.pool.verify(ledger) } else { Vec::new() };
         let (mut misled, mut before) = (misled, None);
+        let is_searching = is_ready && is_wanted;
         loop {
+            let witnesses = self.witnesses(wallet, situation, is_searching);
             let (provider, helper, shared) = (ProviderKey::default(), None, &mut self.shared);
             let mut context = Context {
                 provider,
@@ -200,7 +210,9 @@ impl Searcher {
             }
             let unhelped =
                 Vec::from_iter(self.lanes.keys().map(|key| context.wallet.progress().cursor(key)));
-            self.stand_in.run(&mut context);
+            for liar in self.stand_in.run(&witnesses, &mut context) {
+                self.lanes.entry(liar).and_modify(|lane| lane.has_lied = true);
+            }
             for ((&provider, lane), cursor) in self.lanes.iter_mut().zip(unhelped) {
                 (context.provider, context.helper) = (provider, None);
                 if context.cursor() > cursor {
@@ -209,8 +221,7 @@ impl Searcher {
                 }
             }
             misled.clear();
-            let mut witnesses = situation.witnesses();
-            witnesses.stuck.extend(self.awaited_laggards(wallet, situation, is_ready && is_wanted));
+            let witnesses = self.witnesses(wallet, situation, is_searching);
             self.conclude(wallet, situation, &witnesses);
             // A lane that has moved may have moved the front, and so let others go on.
             let cursors = self.lanes.keys().map(|provider| wallet.progress().cursor(provider));
@@ -246,43 +257,47 @@ impl Searcher {
     }
 
     /// Adds what the lanes have learnt of their providers.
-    fn with_findings(&mut self, situation: &Situation) -> Situation {
+    fn with_findings(&mut self, wallet: &dyn Subject, situation: &Situation) -> Situation {
         let mut situation = situation.clone();
         for provider in &mut situation.providers {
             let lane = self.lanes.entry(provider.key).or_default();
             provider.stuck_at = lane.fork.bound(provider.stuck_at);
             provider.is_blamed |= lane.has_lied;
+            if wallet.progress().is_revisiting(&provider.key) {
+                provider.presence = Presence::Lapsed;
+            }
         }
         situation
     }
 
-    /// The stuck providers that have blocks to show which are not yet whole, each with its last one.
-    fn awaited_laggards(
+    /// They include the stuck providers that have blocks to show which are not yet whole. The time of
+    /// each runs from when the wallet needs those, since a restore may begin long after it has lapsed.
+    fn witnesses(
         &mut self,
         wallet: &dyn Subject,
         situation: &Situation,
         is_searching: bool,
-    ) -> Vec<(ProviderKey, u32)> {
-        let progress = wallet.progress();
-        let awaited = situation.providers.iter().filter_map(|provider| {
-            let patience = &mut self.lanes.get_mut(&provider.key)?.patience;
-            let cursor = progress.cursor(&provider.key);
-            let Some(last) = provider.stuck_at.filter(|&last| cursor < last) else {
+    ) -> Witnesses {
+        let (progress, mut witnesses) = (wallet.progress(), situation.witnesses());
+        for provider @ Provider { key, .. } in &situation.providers {
+            let patience = &mut self.lanes.entry(*key).or_default().patience;
+            let Some(last) = provider.stuck_at.filter(|&last| progress.cursor(key) < last) else {
                 *patience = Patience::default();
-                return None;
+                continue;
             };
-            let has_news = progress.whole() < last && !progress.lacks_next(&provider.key);
-            (has_news && provider.can_be_searched()).then_some(())?;
-            if is_searching {
-                patience.run(situation.now, cursor);
+            let is_awaited = progress.whole() < last
+                && !progress.lacks_next(key)
+                && !progress.is_revisiting(key)
+                && provider.can_be_searched();
+            match is_awaited && is_searching && !patience.has_run_out(LAGGARD_PATIENCE) {
+                true => patience.run(situation, &mut self.shared.calls),
+                false => patience.stop(),
             }
-            patience.lasts(situation).then_some(())?;
-            if let Some(end) = patience.end(situation) {
-                self.shared.calls.wake_at(end);
+            if is_awaited && !patience.has_run_out(LAGGARD_PATIENCE) {
+                witnesses.stuck.insert(*key, last);
             }
-            Some((provider.key, last))
-        });
-        awaited.collect()
+        }
+        witnesses
     }
 
     fn conclude(&mut self, wallet: &mut dyn Subject, situation: &Situation, witnesses: &Witnesses) {
@@ -298,6 +313,7 @@ impl Searcher {
         let awaited = keys(&|it| {
             self.lanes[&it.key].is_awaited(situation.now, it)
                 && !it.is_exhausted(wallet)
+                && !wallet.progress().is_revisiting(&it.key)
                 && (it.presence != Presence::Lapsed || is_any_pruned)
         });
         let overdue = self.lead.filter(|(_, due)| *due <= situation.now).map_or(0, |lead| lead.0);
@@ -410,20 +426,36 @@ impl Lane {
 
     fn advance(&mut self, context: &mut Context, pace: &mut Pace) -> Outcome {
         while let Some((purpose, answer)) =
-            context.shared.calls.take_answer_to(&context.provider, |call| !call.is_stand_in())
+            context.shared.calls.take_answer_to(&context.provider, Purpose::is_own)
         {
             pace.is_quiet &= answer.is_none();
             self.silent_since.take_if(|_| answer.is_some());
-            match (purpose, answer) {
-                (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
-                (Purpose::Probe | Purpose::HelpedPages(_) | Purpose::Block(_), _) => {}
-                (Purpose::Filters(call), answer) => self.filters.take(call, answer, context)?,
-                (Purpose::Pages(call), answer) => self.pages.take(call, answer, context)?,
+            let is_probe = matches!(purpose, Purpose::Probe);
+            let weight = Waste::weigh(&purpose, answer.as_ref());
+            let outcome = match (purpose, answer) {
+                (Purpose::Probe, Some(Answer::Listing { .. })) => {
+                    let is_awaited = !std::mem::replace(&mut pace.has_had_its_turn, true);
+                    context.wallet.progress_mut().regained(context.provider, is_awaited);
+                    Ok(())
+                }
+                (Purpose::Filters(call), answer) => self.filters.take(call, answer, context),
+                (Purpose::Pages(call), answer) => self.pages.take(call, answer, context),
+                _ => Ok(()),
+            };
+            self.waste.note(weight, outcome.is_ok() && !is_probe, context.situation.now);
+            outcome?;
+            if !is_probe {
+                self.patience.answered();
+                pace.wait.patience.answered();
             }
         }
+        context.end_revisit();
         let listed = context.listed();
         if listed.annex.is_some() {
             context.estimated(listed.fee_rate);
+        }
+        if context.waits_until(self.waste.rests_until) {
+            return Ok(());
         }
         self.probe(context);
         // While it holds the figures back it is asked all the same: only its ledger may be behind.
@@ -474,7 +506,7 @@ impl Lane {
     fn set_back(&mut self, setback: Setback, context: &mut Context) {
         let (provider, now) = (context.provider, context.situation.now);
         (self.pages, self.filters) = Default::default();
-        context.drop_calls(|call| !call.is_stand_in());
+        context.drop_calls(Purpose::is_own);
         context.shared.pool.drop_unverified(&provider);
         if matches!(setback, Setback::Lied) {
             self.has_lied = true;
@@ -546,9 +578,16 @@ impl<'a> Context<'a> {
         self.wallet.pruned(self.provider, first).ok_or(Setback::Failed)
     }
 
-    fn regained(&mut self) {
-        if let Some(height) = self.wallet.progress_mut().regained(self.provider) {
+    /// Gives a provider that has regained blocks its say again, once it has caught up. If that closes
+    /// a gap, the others search for what it has turned up.
+    fn end_revisit(&mut self) {
+        let (cursor, front) = (self.cursor(), self.wallet.progress().front());
+        if self.is_ready
+            && cursor >= front.min(self.listed().stuck_at.unwrap_or(u32::MAX))
+            && let Some(height) = self.wallet.progress_mut().revisited(&self.provider)
+        {
             self.wallet.rescan(height);
+            self.wallet.progress_mut().passed(self.provider, cursor);
         }
     }
 }

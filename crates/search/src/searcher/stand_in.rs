@@ -1,7 +1,7 @@
 //! Searches for a provider that is heard and does not answer, by asking another, the *helper*.
 //!
 //! Nothing rests on the helper's word. A lookup must prove against the commitment that the overdue
-//! provider has signed, and a whole block against its header. The provider's own lane goes on
+//! provider has signed, and one of the newest blocks against its header. The provider's own lane goes on
 //! meanwhile, so helpers that lie or stall can't take a slow honest provider's say.
 
 use std::collections::BTreeMap;
@@ -9,44 +9,23 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
-use kestrel_poll::Presence;
 
 use super::calls::Purpose;
 use super::laggard::Fork;
+use super::pace::{Field, Pace, is_near};
 use super::pages::{NEAR_BLOCKS, Pages, watched};
 use super::{Context, Outcome, Provider, Setback, Situation, doubled};
-use crate::ProviderKey;
 use crate::commitment::Commitment;
 use crate::filter::Indexed;
-use crate::limits::{
-    COMMITMENT_PATIENCE, IDLE_SEARCH, LAPSE_PATIENCE, MANY_WHOLE_BLOCKS, OPENING_TRIES,
-    REPORT_PATIENCE, SEARCH_BACKOFF, STAND_IN_PATIENCE, WHOLE_BLOCK_CALLS, WHOLE_BLOCK_PATIENCE,
-};
+use crate::limits::{FAILED_HELPER_REST, SEARCH_BACKOFF, SLOW_HELPER, WHOLE_BLOCK_CALLS};
 use crate::query::{Answer, Query};
+use crate::{ProviderKey, Witnesses};
 
 /// Who answers a lane's lookups in its provider's place, and what they must prove against.
 #[derive(Clone, Copy)]
 pub(super) struct Helper {
     pub key: ProviderKey,
     pub commitment: Commitment,
-}
-
-/// How one lane keeps up with the others.
-#[derive(Default)]
-pub(super) struct Pace {
-    /// The height up to which the provider's own answers are complete.
-    pub reach: u32,
-    /// The height at which its filter has last matched, so that it was asked for proofs.
-    pub matched_at: Option<u32>,
-    /// A helper was quicker last time, and the provider has answered nothing since.
-    pub is_quiet: bool,
-    /// When whole blocks are due. None unless some witness is ahead.
-    blocks_due: Option<Duration>,
-    /// When proofs are due. It takes most witnesses to be ahead, so that a crowd which slows all
-    /// providers does not add to their load.
-    proofs_due: Option<Duration>,
-    /// Since it fell behind.
-    failed_openings: u32,
 }
 
 /// It serves one lane at a time, and what it proves counts for all that have committed to the same.
@@ -61,8 +40,10 @@ struct Job {
     provider: ProviderKey,
     /// The witnesses that are ahead of it.
     helpers: Vec<ProviderKey>,
-    /// It stays until it fails, or liars would interrupt an honest one's every page.
-    helper: Option<ProviderKey>,
+    /// The one that is asked, and when it last answered or was first asked.
+    helper: Option<(ProviderKey, Duration)>,
+    /// When each helper last failed.
+    failed_at: BTreeMap<ProviderKey, Duration>,
     turn: usize,
     pages: Pages,
     /// The one that the pages were begun with.
@@ -77,10 +58,6 @@ struct Job {
 
 fn witnesses(situation: &Situation) -> impl Iterator<Item = &Provider> {
     situation.providers.iter().filter(|it| it.is_witness())
-}
-
-fn is_long(context: &Context) -> bool {
-    context.ledger.block().height.saturating_sub(context.cursor()) > MANY_WHOLE_BLOCKS
 }
 
 /// A block that has come early waits for those before it.
@@ -111,26 +88,12 @@ fn ask_for_blocks(heights: Range<u32>, helper: ProviderKey, context: &mut Contex
     }
 }
 
-impl Pace {
-    /// Whether the context's provider has had all its time, so that the wallet may read any block whole.
-    fn are_blocks_due(&self, context: &mut Context) -> bool {
-        let (listed, is_long) = (context.listed(), is_long(context));
-        let further = match listed.commitment {
-            None if is_long => COMMITMENT_PATIENCE,
-            _ => Duration::ZERO,
-        };
-        // A provider that joins or returns would send every wallet over its whole past at once.
-        let revisited = context.wallet.progress().revisited_blocks(&context.provider);
-        // A provider that is down or late will lapse, which costs the others nothing. But a liar can
-        // stay on the point of lapsing for ever.
-        let due = self.blocks_due.map(|due| match listed.presence {
-            Presence::Present => due,
-            _ => due.max(context.situation.online_since) + LAPSE_PATIENCE,
-        });
-        revisited <= MANY_WHOLE_BLOCKS
-            && !(is_long && context.situation.is_metered)
-            && due.is_some_and(|due| !context.waits_until(due + further))
-    }
+/// Whether the context's provider asks for proofs of its next block, by a filter that most have signed.
+/// A filter of its own could match in every wallet, and send them all to the helpers at once.
+fn has_common_match(pace: &Pace, context: &Context) -> bool {
+    context.is_ready
+        && pace.matched_at == Some(context.cursor() + 1)
+        && context.situation.is_common(context.listed(), |it| it.annex)
 }
 
 impl StandIn {
@@ -138,21 +101,33 @@ impl StandIn {
         self.job.as_ref().is_some_and(|job| job.pages.has_hit_at(height))
     }
 
-    /// Searches for the overdue provider that is furthest behind. It sets the context's provider.
-    pub fn run(&mut self, context: &mut Context) {
-        for absent in context.situation.providers.iter().filter(|it| !it.is_witness()) {
-            self.paces.insert(absent.key, Pace::default());
+    /// Reviews each provider's pace, and searches for the overdue one that is furthest behind. It sets
+    /// the context's provider, and names those that have been convicted of a false index.
+    pub fn run(&mut self, awaited: &Witnesses, context: &mut Context) -> Vec<ProviderKey> {
+        let (mut convicted, mut overdue) = (Vec::new(), Vec::new());
+        for &Provider { key, .. } in &context.situation.providers {
+            (context.provider, context.helper) = (key, None);
+            let field = self.field(awaited, context);
+            let is_served = self.job.as_ref().is_some_and(|job| job.provider == key);
+            let pace = self.paces.entry(key).or_default();
+            convicted.extend(pace.review(&field, context));
+            // The job outlasts a claim to have pruned one more block, which would otherwise start it again.
+            let is_able = is_served || !context.wallet.progress().lacks_next(&key);
+            let has_work = is_served && self.job.as_ref().is_some_and(|it| it.commitment.is_some())
+                || !is_near(context) && pace.commitment(context).is_some()
+                || has_common_match(pace, context);
+            if pace.needs_stand_in(&field, context)
+                && is_able
+                && (has_work || pace.are_blocks_due(context))
+            {
+                overdue.push((context.cursor(), !is_served, key, field.ahead));
+            }
         }
-        let overdue = witnesses(context.situation).filter_map(|it| {
-            context.provider = it.key;
-            let is_new = self.job.as_ref().is_none_or(|job| job.provider != it.key);
-            Some((context.cursor(), is_new, it.key, self.helpers_if_overdue(context)?))
-        });
-        let next = overdue.min();
+        let next = overdue.into_iter().min();
         if next.as_ref().is_none_or(|(_, is_new, ..)| *is_new) && self.job.take().is_some() {
             context.shared.calls.retain(|_, call| !call.is_stand_in());
         }
-        let Some((_, _, provider, helpers)) = next else { return };
+        let Some((_, _, provider, helpers)) = next else { return convicted };
         // The clock spreads wallets over the helpers.
         let turn = context.situation.now.subsec_micros() as usize;
         let job = self.job.get_or_insert_with(|| Job { provider, turn, ..Job::default() });
@@ -161,98 +136,87 @@ impl StandIn {
         if job.advance(pace, context).is_err() {
             job.fail(pace, context);
         }
+        convicted
     }
 
-    /// The witnesses that are ahead of the context's provider, once it has had its time.
-    fn helpers_if_overdue(&mut self, context: &mut Context) -> Option<Vec<ProviderKey>> {
-        // Its times stand, or it could start them again by claiming to have pruned one more block.
-        if context.wallet.progress().lacks_next(&context.provider) {
-            return None;
-        }
-        let (situation, now) = (context.situation, context.situation.now);
+    /// Nobody counts as ahead of a provider that holds nothing back.
+    fn field(&self, awaited: &Witnesses, context: &Context) -> Field {
+        let (situation, progress) = (context.situation, context.wallet.progress());
+        let is_holding = context.is_wanted
+            && (awaited.contains(&context.provider)
+                || awaited.stuck.get(&context.provider).is_some_and(|&it| context.cursor() < it));
         // During a catch-up, providers' listings end at their own tips.
-        let level = self.paces[&context.provider].reach.saturating_add(if context.is_ready {
-            0
-        } else {
-            NEAR_BLOCKS
-        });
-        let may_lag = context.is_wanted && self.paces.values().any(|pace| pace.reach > level);
-        let ahead = witnesses(situation)
-            .map(|it| it.key)
-            .filter(|key| may_lag && self.paces[key].reach > level);
-        let ahead = Vec::from_iter(ahead);
-        let pace = self.paces.get_mut(&context.provider)?;
-        if ahead.is_empty() {
-            pace.failed_openings = 0;
+        let slack = if context.is_ready { 0 } else { NEAR_BLOCKS };
+        let level = self.paces[&context.provider].reach.saturating_add(slack);
+        let ahead = witnesses(situation).map(|it| it.key);
+        let ahead = Vec::from_iter(ahead.filter(|key| is_holding && self.paces[key].reach > level));
+        // Pruned providers can't go on until the one with the older blocks has been searched.
+        let pruned = situation.providers.iter().filter(|it| progress.lacks_next(&it.key));
+        let is_sole = is_holding && 2 * pruned.count() > situation.providers.len();
+        Field {
+            is_outrun: 2 * ahead.len() >= witnesses(situation).count(),
+            is_waiting: !ahead.is_empty() || is_sole && !progress.lacks_next(&context.provider),
+            ahead,
         }
-        let spread = WHOLE_BLOCK_PATIENCE * (now.subsec_micros() % 1_000) / 1_000;
-        pace.blocks_due = (!ahead.is_empty())
-            .then(|| pace.blocks_due.unwrap_or(now + WHOLE_BLOCK_PATIENCE + spread));
-        // A provider that joins or returns is far behind in every wallet at the same moment.
-        let is_back = context.is_ready
-            && context.wallet.progress().front().saturating_sub(level) > NEAR_BLOCKS;
-        let patience = match pace.is_quiet {
-            true => Duration::ZERO,
-            false if is_back => STAND_IN_PATIENCE + spread,
-            false => STAND_IN_PATIENCE,
-        };
-        let is_outrun = 2 * ahead.len() >= witnesses(situation).count();
-        pace.proofs_due = is_outrun.then(|| pace.proofs_due.unwrap_or(now + patience));
-        let further = context.listed().heard_at.map_or(REPORT_PATIENCE, |_| Duration::ZERO);
-        let dues =
-            [pace.blocks_due, pace.proofs_due.map(|due| due + further)].into_iter().flatten();
-        dues.clone().filter(|due| *due > now).for_each(|due| context.shared.calls.wake_at(due));
-        (dues.min()? <= now).then_some(ahead)
     }
 }
 
 impl Job {
-    fn advance(&mut self, pace: &Pace, context: &mut Context) -> Outcome {
+    fn advance(&mut self, pace: &mut Pace, context: &mut Context) -> Outcome {
         let now = context.situation.now;
-        if now < self.paused_until {
-            context.shared.calls.wake_at(self.paused_until);
+        if context.waits_until(self.paused_until) {
             return Ok(());
         }
-        let helper = *self.helper.get_or_insert(self.helpers[self.turn % self.helpers.len()]);
+        let first = (self.helpers[self.turn % self.helpers.len()], now);
+        let (mut helper, since) = *self.helper.get_or_insert(first);
         context.helper = self.commitment.map(|commitment| Helper { key: helper, commitment });
+        let mut has_answered = false;
         while let Some((call, answer)) = next_answer(context) {
             match call {
                 Purpose::HelpedPages(call) => self.pages.take(call, answer, context)?,
                 Purpose::Block(block) => {
-                    self.read_block(block, answer, context).ok_or(Setback::Failed)?
+                    self.read_block(block, answer, pace, context).ok_or(Setback::Failed)?
                 }
                 _ => {}
             }
+            has_answered = true;
         }
-        // A provider goes back whenever it says that it has its pruned blocks again.
-        if context.is_ready {
-            let read = context.wallet.progress().read_whole_after(context.cursor());
-            self.pass(context.cursor(), read, |_| true, context);
+        if has_answered {
+            helper = if now - since > SLOW_HELPER { self.relieve(helper, now) } else { helper };
+            self.helper = Some((helper, now));
         }
-        let (next, is_last_resort) = (context.cursor() + 1, pace.are_blocks_due(context));
-        // Helpers that fail to open their own commitment are busy, and whole blocks would cost them more.
-        let (situation, listed) = (context.situation, context.listed());
-        let is_own = |it: &Provider| it.key == helper && it.commitment == listed.commitment;
-        let is_busy =
-            witnesses(situation).any(is_own) && situation.is_common(listed, |it| it.commitment);
-        let is_hopeless = pace.failed_openings >= OPENING_TRIES && !is_busy;
-        if !(is_last_resort && is_hopeless) && self.look_up(helper, context)? {
+        if self.look_up(helper, pace, context)? {
             return Ok(());
         }
-        // A filter of the provider's own could match in every wallet, and send them all to the helpers at once.
-        let is_match = pace.matched_at == Some(next) && situation.is_common(listed, |it| it.annex);
-        if (is_match || is_last_resort) && context.is_ready && context.cursor() < next {
-            let count = if is_last_resort { WHOLE_BLOCK_CALLS.min(self.streak + 1) } else { 1 };
+        let (next, are_due) = (context.cursor() + 1, pace.are_blocks_due(context));
+        if are_due || has_common_match(pace, context) {
+            let count = if are_due { WHOLE_BLOCK_CALLS.min(self.streak + 1) } else { 1 };
             ask_for_blocks(next..next + count, helper, context);
         }
         Ok(())
     }
 
+    /// The helper that goes on with the pages of a slow one. Those that have just failed are passed
+    /// over, or liars would interrupt a slow honest helper's every page.
+    fn relieve(&mut self, slow: ProviderKey, now: Duration) -> ProviderKey {
+        let is_rested = |key: &ProviderKey| {
+            self.failed_at.get(key).is_none_or(|at| now >= *at + FAILED_HELPER_REST)
+        };
+        let others =
+            Vec::from_iter(self.helpers.iter().filter(|key| **key != slow && is_rested(key)));
+        self.turn += 1;
+        others.get(self.turn % others.len().max(1)).map_or(slow, |key| **key)
+    }
+
     /// Says whether lookups are under way.
-    fn look_up(&mut self, key: ProviderKey, context: &mut Context) -> Result<bool, Setback> {
+    fn look_up(
+        &mut self,
+        key: ProviderKey,
+        pace: &Pace,
+        context: &mut Context,
+    ) -> Result<bool, Setback> {
         let before = context.cursor();
-        let covers = |it: &Commitment| (it.first..=it.last).contains(&(before + 1));
-        self.commitment = self.commitment.or(context.listed().commitment.filter(covers));
+        self.commitment = self.commitment.or(pace.commitment(context));
         let Some(commitment) = self.commitment else { return Ok(false) };
         context.helper = Some(Helper { key, commitment });
         self.pages.advance(&mut Fork::default(), context)?;
@@ -266,10 +230,12 @@ impl Job {
         &mut self,
         block: BlockId,
         answer: Option<Answer>,
+        pace: &mut Pace,
         context: &mut Context,
     ) -> Option<()> {
         let Answer::Block(raw) = answer? else { return None };
         let (whole, mut asked) = (Indexed::fetched(&raw, block.hash)?, Vec::new());
+        let mut is_fruitless = true;
         // What the block shows may make the wallet watch more, or set its search back.
         while context.is_ready
             && context.cursor() + 1 == block.height
@@ -277,12 +243,15 @@ impl Job {
         {
             let watched = watched(block.height, context);
             if watched.iter().all(|it| asked.binary_search(it).is_ok()) {
-                context.wallet.progress_mut().remember_whole_block(block.height);
+                let is_own_fault = is_fruitless && !has_common_match(pace, context);
+                pace.fruitless_blocks += u32::from(is_own_fault);
                 self.streak += 1;
                 self.pass(block.height - 1, block.height, |_| true, context);
                 break;
             }
-            context.wallet.found(context.ledger, block, whole.all_proofs(&watched))?;
+            let proofs = whole.all_proofs(&watched);
+            is_fruitless &= proofs.transactions.is_empty();
+            context.wallet.found(context.ledger, block, proofs)?;
             asked = watched;
         }
         Some(())
@@ -296,7 +265,8 @@ impl Job {
         holds: impl Fn(&Provider) -> bool,
         context: &mut Context,
     ) {
-        for provider in witnesses(context.situation).filter(|it| holds(it)) {
+        let is_meant = |it: &&Provider| it.key == self.provider || it.is_witness() && holds(it);
+        for provider in context.situation.providers.iter().filter(is_meant) {
             if (from..to).contains(&context.wallet.progress().cursor(&provider.key)) {
                 context.wallet.passed(provider.key, to);
             }
@@ -307,15 +277,15 @@ impl Job {
     }
 
     fn fail(&mut self, pace: &mut Pace, context: &mut Context) {
+        let now = context.situation.now;
         context.shared.calls.retain(|_, call| !call.is_stand_in());
-        // One provider can put every restore into a long search, and the ration serves few.
-        let longest = match self.commitment {
-            None if is_long(context) => IDLE_SEARCH,
-            _ => SEARCH_BACKOFF.end,
-        };
-        pace.failed_openings += u32::from(self.commitment.take().is_some());
-        (self.pages, self.helper, self.turn) = (Pages::default(), None, self.turn + 1);
-        self.paused_until = context.situation.now + (doubled(2 * self.failures) / 4).min(longest);
+        if self.commitment.take().is_some() {
+            pace.opening_failed();
+            context.shared.calls.wake_at(now);
+        }
+        self.failed_at.extend(self.helper.take().map(|(helper, _)| (helper, now)));
+        (self.pages, self.turn) = (Pages::default(), self.turn + 1);
+        self.paused_until = now + (doubled(2 * self.failures) / 4).min(SEARCH_BACKOFF.end);
         (self.failures, self.streak) = (self.failures + 1, 0);
         context.shared.calls.wake_at(self.paused_until);
     }

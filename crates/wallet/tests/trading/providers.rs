@@ -139,9 +139,10 @@ pub struct Line {
     pub swarm: Option<Provider>,
     /// Whether relays ask providers for addenda. If not, the wallet has to visit.
     pub has_addenda: bool,
+    /// It is added to each provider's key, which makes another roster.
+    pub first_key: u8,
     pub now: Duration,
     pub online_since: Duration,
-    pub is_metered: bool,
     /// Both ways.
     pub bytes: usize,
     /// Since when each provider has been unheard or stuck.
@@ -204,7 +205,7 @@ impl Line {
             };
         }
         let provider = |(n, it): (u8, &Provider)| searcher::Provider {
-            key: [n; 32],
+            key: [n + self.first_key; 32],
             is_blamed: false,
             presence: match self.down_since[usize::from(n) - 1] {
                 None => Presence::Present,
@@ -225,7 +226,6 @@ impl Line {
             now: self.now,
             attended_at: self.now,
             online_since: self.online_since,
-            is_metered: self.is_metered,
             target: world.shown().block().height,
             providers: (1..).zip(&self.providers).map(provider).collect(),
             next: Some((world.shown().block(), shown.block().height)),
@@ -233,7 +233,7 @@ impl Line {
         wallet.follow(shown);
         for request in self.searcher.poll(wallet, shown, &situation) {
             if let Query::Addendum { provider: [number, ..], block } = request.query {
-                let provider = &mut self.providers[usize::from(number) - 1];
+                let provider = &mut self.providers[usize::from(number - self.first_key) - 1];
                 let answer =
                     self.has_addenda.then(|| Answer::Addendum(provider.addendum(world, block)));
                 let delay = if self.has_addenda { provider.delay } else { Duration::ZERO };
@@ -241,7 +241,14 @@ impl Line {
                 continue;
             }
             let provider = match request.to {
-                Recipient::Provider([number, ..]) => &mut self.providers[usize::from(number) - 1],
+                Recipient::Swarm
+                    if let Query::Step { provider: [number, ..], .. } = request.query =>
+                {
+                    &mut self.providers[usize::from(number - self.first_key) - 1]
+                }
+                Recipient::Provider([number, ..]) => {
+                    &mut self.providers[usize::from(number - self.first_key) - 1]
+                }
                 _ => self.swarm.get_or_insert_with(Provider::honest),
             };
             let answer = (provider.behaviour)(world, &request.query);

@@ -97,6 +97,28 @@ fn a_restore_waits_for_the_blocks_of_a_provider_that_has_long_been_stuck() {
 }
 
 #[test]
+fn a_restore_waits_for_a_stuck_provider_while_it_keeps_answering() {
+    let mut calls = 0;
+    let busy = Provider::new(move |world, query| {
+        (calls += 1, world.answer(query)).1.filter(|_| calls > 1)
+    });
+    let slow = Provider { delay: 19 * SECOND, ..busy };
+    let (mut world, mut trader, _) = crate::trader::market();
+    let script = trader.wallet.receive(false).coin_script;
+    for _ in 0..20 {
+        world.pay(&script, 5_000, 0);
+        world.mine(1);
+    }
+    let Provider { annex, stuck_at, .. } = frozen(&world);
+    world.mine(30);
+    let mut line =
+        Line::to([Provider::hiding(), Provider::hiding(), Provider { annex, stuck_at, ..slow }]);
+    trader.skip(&world);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 200);
+    assert_eq!(Some(searched_with_third(&trader)), stuck_at);
+}
+
+#[test]
 fn a_stuck_provider_that_does_not_answer_holds_a_restore_for_45_seconds_and_no_later_block() {
     let (mut world, mut trader, mut line) = restore_beside(Provider::honest, failing());
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 46);

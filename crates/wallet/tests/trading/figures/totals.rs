@@ -18,6 +18,7 @@ fn liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away() {
             [(slow, &[0, 1, 2][..], 18), (failing(), &[0, 1, 2], 300), (failing(), &[0, 1], 40)]
         {
             let (world, mut trader) = missed(is_spend, blocks);
+            let honest = Provider { commitment: world.commitment(), ..honest };
             let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]);
             pass(&mut line, &world, &mut trader, heard, seconds);
             assert!(trader.wallet.history(None, 1, false).incomplete_from.is_some());
@@ -265,6 +266,20 @@ fn the_balance_of_a_restore_from_words_says_what_it_may_leave_out() {
     assert_eq!(trader.balance(&world).not_counted, None);
     let said = trader.restored(&mut world, 0).balance(&world).not_counted.unwrap();
     assert!(said.contains(&format!("before block {}", world.network.genesis_height)), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "open bug hidden-deposit-total-has-no-caveat")]
+fn no_total_is_wrong_while_the_only_honest_provider_is_unheard() {
+    let (world, mut trader) = missed(false, 1);
+    let mut line = Line::to([Provider::hiding(), failing(), failing()]);
+    for _ in 0..60 {
+        line.providers[0].heard_at = Some(line.now);
+        line.run((&world, &world.shown()), &mut trader.wallet, SECOND, |_| {});
+    }
+    let coin = trader.balance(&world).coin;
+    let held = Truth::of(&world, &trader).holdings(coin.block.height).1;
+    assert!(coin.total.is_none_or(|it| it == held), "open bug hidden-deposit-total-has-no-caveat");
 }
 
 #[test]

@@ -20,13 +20,13 @@ type Forgery = fn(&World, &Query, &mut Answer);
 const ALL: &[usize] = &[0, 1, 2];
 
 /// Each of them signs the honest annex, whatever it then answers.
-fn signing<const N: usize>(world: &World, providers: [Provider; N]) -> Line {
+pub fn signing<const N: usize>(world: &World, providers: [Provider; N]) -> Line {
     let (block, commitment) = (world.shown().block(), world.commitment());
     let annex = Some(Annex { block, digest: world.digest(block.hash).hash() });
     Line::to(providers.map(|provider| Provider { annex, commitment, ..provider }))
 }
 
-fn hanging() -> Provider {
+pub fn hanging() -> Provider {
     Provider { delay: 20 * SECOND, ..failing() }
 }
 
@@ -50,14 +50,14 @@ fn hider() -> Provider {
 }
 
 /// Lets time pass while the node hears every provider, and asks the wallet for no figure.
-fn listen(line: &mut Line, world: &World, trader: &mut Trader, seconds: u32) {
+pub fn listen(line: &mut Line, world: &World, trader: &mut Trader, seconds: u32) {
     for _ in 0..seconds {
         line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
         line.run((world, &world.shown()), &mut trader.wallet, SECOND, |_| {});
     }
 }
 
-fn whole_blocks(line: &Line) -> usize {
+pub fn whole_blocks(line: &Line) -> usize {
     line.count(|query| matches!(query, Query::Block(_)))
 }
 
@@ -234,11 +234,11 @@ fn a_provider_that_trickles_or_never_proves_its_hits_holds_nothing_up() {
     }
 }
 
-/// Whether the total is current after two minutes in which the third provider answers nothing.
-fn outlasts(blocks: u32, signed: fn(Commitment, u8) -> Option<Commitment>) -> bool {
+/// Whether the total is current after this long, in which the third provider answers nothing.
+fn outlasts(blocks: u32, seconds: u8, signed: fn(Commitment, u8) -> Option<Commitment>) -> bool {
     let (world, mut trader) = missed(false, blocks);
-    let mut line = signing(&world, [hider(), hider(), hanging()]);
-    for second in 0..120 {
+    let mut line = signing(&world, [hider(), Provider::honest(), hanging()]);
+    for second in 0..seconds {
         line.providers[2].commitment = signed(line.providers[0].commitment.unwrap(), second);
         pass(&mut line, &world, &mut trader, ALL, 1 + blocks / 500);
     }
@@ -246,15 +246,15 @@ fn outlasts(blocks: u32, signed: fn(Commitment, u8) -> Option<Commitment>) -> bo
 }
 
 #[test]
-fn whole_blocks_end_the_wait_for_a_commitment_that_is_missing_false_or_changing() {
-    assert!(outlasts(40, |_, _| None));
-    assert!(outlasts(40, |honest, _| Some(Commitment { hash: [7; 16], ..honest })));
-    assert!(outlasts(40, |honest, second| Some(Commitment { hash: [second; 16], ..honest })));
+fn the_wait_ends_for_a_commitment_that_is_missing_false_or_changing() {
+    assert!(outlasts(40, 125, |_, _| None));
+    assert!(outlasts(40, 120, |honest, _| Some(Commitment { hash: [7; 16], ..honest })));
+    assert!(outlasts(40, 120, |honest, second| Some(Commitment { hash: [second; 16], ..honest })));
 }
 
 #[test]
 fn a_false_commitment_holds_no_search_of_over_1_024_blocks() {
-    let ends = outlasts(1_030, |honest, _| Some(Commitment { hash: [7; 16], ..honest }));
+    let ends = outlasts(1_030, 120, |honest, _| Some(Commitment { hash: [7; 16], ..honest }));
     assert!(ends);
 }
 
@@ -271,7 +271,7 @@ fn a_restore_ends_though_a_silent_provider_commits_to_nothing() {
 }
 
 /// It signs a false commitment, which it opens for nobody.
-fn commit_falsely(liar: &mut Provider) {
+pub fn commit_falsely(liar: &mut Provider) {
     liar.commitment = liar.commitment.map(|honest| Commitment { hash: [7; 16], ..honest });
 }
 
@@ -344,22 +344,12 @@ fn long_restore(helper: fn() -> Provider, third: Provider) -> (World, Trader, Li
 #[test]
 fn tokens_stay_unknown_while_the_honest_provider_fails_and_liars_give_no_block() {
     let (world, mut trader, mut line) = long_restore(Provider::hiding, failing());
+    line.providers[2].commitment = world.commitment();
     listen(&mut line, &world, &mut trader, 600);
     assert_eq!(unsearched_total(&mut trader, &world), None);
     line.providers[2] = Provider::honest();
     listen(&mut line, &world, &mut trader, 70);
     assert_eq!(unsearched_total(&mut trader, &world), Some(i128::from(TOKENS) + 5));
-}
-
-#[test]
-fn a_metered_line_reads_whole_blocks_only_in_a_short_search() {
-    for (blocks, ends) in [(40, true), (1_100, false)] {
-        let (world, mut trader) = missed(false, blocks);
-        let mut line = Line::to([Provider::honest(), Provider::honest(), hanging()]);
-        line.is_metered = true;
-        pass(&mut line, &world, &mut trader, ALL, 300);
-        assert_eq!((is_current(&world, &mut trader), whole_blocks(&line) > 0), (ends, ends));
-    }
 }
 
 #[test]
@@ -377,7 +367,7 @@ fn a_liar_that_keeps_regaining_a_pruned_block_has_no_block_read_twice() {
     line.providers[..2].iter_mut().for_each(|helper| helper.delay = 3 * SECOND);
     listen(&mut line, &world, &mut trader, 1_500);
     assert_eq!(unsearched_total(&mut trader, &world), Some(i128::from(TOKENS) + 5));
-    assert!(whole_blocks(&line) < 1_200, "{}", whole_blocks(&line));
+    assert!(whole_blocks(&line) <= 16, "{}", whole_blocks(&line));
 }
 
 /// A wallet that has had over 1,024 blocks whole, while it heard only the first two providers.
@@ -407,19 +397,22 @@ fn a_provider_that_joins_or_returns_has_no_long_past_read_whole() {
         }
         let mut line = roster();
         pass(&mut line, &world, &mut trader, ALL, 400);
-        assert_eq!(whole_blocks(&line), 0, "{joins} {restarts}");
-        assert!(!is_current(&world, &mut trader));
+        assert!(whole_blocks(&line) <= 8, "{joins} {restarts}");
+        assert!(is_current(&world, &mut trader));
+        assert_eq!(trader.balance(&world).coin.unheard_providers, 1);
         if !restarts {
             assert_eq!(unsearched_total(&mut trader, &world), Some(i128::from(TOKENS)));
         }
         line.providers[2] = Provider::honest();
         pass(&mut line, &world, &mut trader, ALL, 70);
         assert!(is_current(&world, &mut trader), "{joins} {restarts}");
+        pass(&mut line, &world, &mut trader, ALL, 300);
+        assert_eq!(trader.balance(&world).coin.unheard_providers, 0);
     }
 }
 
 #[test]
-fn a_long_absence_is_read_whole_though_the_silent_provider_trailed_before_it() {
+fn a_long_absence_is_searched_though_the_silent_provider_trailed_before_it() {
     let mut line = Line::to([(); 3].map(|()| Provider::honest()));
     let (mut world, mut trader) = long_past(&mut line);
     line.providers[2] = failing();
@@ -429,7 +422,7 @@ fn a_long_absence_is_read_whole_though_the_silent_provider_trailed_before_it() {
         pass(&mut line, &world, &mut trader, heard, 400);
         assert!(is_current(&world, &mut trader), "{blocks}");
     }
-    assert!((1_140..1_200).contains(&whole_blocks(&line)), "{}", whole_blocks(&line));
+    assert!(whole_blocks(&line) <= 16, "{}", whole_blocks(&line));
 }
 
 /// The first KST total that a restore gives within `seconds`, and whether it took over a minute.
@@ -446,17 +439,8 @@ fn first_total_beside_a_silent_provider(seconds: u32) -> Option<(bool, i128)> {
 }
 
 #[test]
-#[should_panic(expected = "open bug silent-liar-delays-restored-tokens")]
 fn tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers() {
     let first = first_total_beside_a_silent_provider(1_000);
-    let first = first.expect("open bug silent-liar-delays-restored-tokens");
-    assert_eq!(first, (true, i128::from(TOKENS) + 5));
-}
-
-#[test]
-fn tokens_come_right_in_the_end_beside_a_provider_that_never_answers() {
-    // Only the slow provider gives whole blocks, four at a time.
-    let first = first_total_beside_a_silent_provider(1_000 + 1_100 / 4 * 19);
     assert_eq!(first, Some((true, i128::from(TOKENS) + 5)));
 }
 
@@ -669,7 +653,6 @@ fn a_silent_provider_that_is_always_about_to_lapse_holds_no_search() {
 
 /// The honest helper turns one call in 50 away, as its ration makes it do in a crowd.
 #[test]
-#[should_panic(expected = "open bug slow-helper-keeps-a-long-search")]
 fn a_helper_that_dawdles_does_not_keep_a_long_search_from_a_quick_one() {
     let (world, mut trader, mut line) = long_restore(Provider::honest, failing());
     let mut calls = 0;
@@ -681,5 +664,5 @@ fn a_helper_that_dawdles_does_not_keep_a_long_search_from_a_quick_one() {
     line.providers[1].delay = 19 * SECOND;
     listen(&mut line, &world, &mut trader, 2_000);
     let total = unsearched_total(&mut trader, &world);
-    assert_eq!(total, Some(i128::from(TOKENS) + 5), "open bug slow-helper-keeps-a-long-search");
+    assert_eq!(total, Some(i128::from(TOKENS) + 5));
 }

@@ -1,0 +1,206 @@
+//! Judges a provider that trails the others: when it gets a [stand-in](super::stand_in), and when the
+//! figures go on without it.
+//!
+//! A provider has a say on older blocks for as long as it stands by its commitment to them. If it
+//! has none, or defaults in its [hearing](super::hearing), it is *excused*: it counts as lacking those
+//! blocks, as a pruned provider does, and keeps its say on the newest.
+
+use std::time::Duration;
+
+use kestrel_poll::Presence;
+
+use super::Context;
+use super::hearing::{Hearing, Verdict};
+use super::pages::NEAR_BLOCKS;
+use super::patience::Patience;
+use crate::ProviderKey;
+use crate::commitment::Commitment;
+use crate::limits::{
+    FRUITLESS_BLOCKS, LAPSE_PATIENCE, LEAST_PATIENCE, REPORT_PATIENCE, SILENT_PATIENCE,
+    STALE_COMMITMENT_BLOCKS, STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
+};
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// The height up to which the provider's own answers are complete.
+    pub reach: u32,
+    /// The height at which its filter has last matched, so that it was asked for proofs.
+    pub matched_at: Option<u32>,
+    /// A helper was quicker last time, and the provider has answered nothing since.
+    pub is_quiet: bool,
+    /// The whole blocks that were read for it in this run, and held nothing of the wallet's.
+    pub fruitless_blocks: u32,
+    /// It has been excused in this run, or has said that it has pruned blocks again.
+    pub has_had_its_turn: bool,
+    pub wait: Wait,
+}
+
+/// What holds from when a provider falls behind until it has been searched up to the tip.
+#[derive(Default)]
+pub(super) struct Wait {
+    pub patience: Patience,
+    /// Whether the provider was last found too far behind for filters.
+    is_far: bool,
+    /// What this wallet adds to the longer waits, which spreads the fleet.
+    spread: Option<Duration>,
+    /// When proofs are due. It takes most witnesses to be ahead, so that a crowd which slows all
+    /// providers does not add to their load.
+    proofs_due: Option<Duration>,
+    /// It begins when a helper fails to open the provider's commitment.
+    hearing: Option<Hearing>,
+    /// The last commitment that the provider has signed to its next block, in time.
+    signed: Option<Commitment>,
+    /// The newest parts of that, if a helper has only those.
+    agreed: Option<Commitment>,
+}
+
+/// How the others stand to one provider.
+pub(super) struct Field {
+    /// The witnesses that are ahead of it.
+    pub ahead: Vec<ProviderKey>,
+    /// Those are at least half of the witnesses.
+    pub is_outrun: bool,
+    /// Some other provider waits for it.
+    pub is_waiting: bool,
+}
+
+/// Whether filters can cover all that is left to search with the context's provider.
+pub(super) fn is_near(context: &Context) -> bool {
+    context.is_ready
+        && context.ledger.block().height.saturating_sub(context.cursor()) <= NEAR_BLOCKS
+}
+
+fn covers_next(commitment: &Commitment, context: &Context) -> bool {
+    (commitment.first..=commitment.last).contains(&(context.cursor() + 1))
+}
+
+/// Whether honest helpers would have the same parts.
+fn is_comparable(commitment: &Commitment, context: &Context) -> bool {
+    let depth = context.ledger.block().height.checked_sub(commitment.last);
+    depth.is_some_and(|depth| (1..=STALE_COMMITMENT_BLOCKS).contains(&depth))
+        && commitment.is_well_formed(context.ledger.genesis_height())
+}
+
+impl Pace {
+    /// The commitment that a helper is to open.
+    pub fn commitment(&self, context: &Context) -> Option<Commitment> {
+        let all = [self.wait.agreed, self.wait.signed, context.listed().commitment];
+        all.into_iter().flatten().find(|it| covers_next(it, context))
+    }
+
+    pub fn opening_failed(&mut self) {
+        self.wait.agreed = None;
+        self.wait.hearing.get_or_insert_default();
+    }
+
+    /// Keeps the provider's time, excuses it if that is over, and names those that its hearing convicts.
+    pub fn review(&mut self, field: &Field, context: &mut Context) -> Vec<ProviderKey> {
+        let wait = &mut self.wait;
+        let (is_held, is_far) = (field.is_waiting && context.is_ready, !is_near(context));
+        // Its filters get their chance once its older blocks are done.
+        if std::mem::replace(&mut wait.is_far, is_far) != is_far {
+            wait.patience.stop();
+        }
+        match is_held {
+            true => wait.patience.run(context.situation, &mut context.shared.calls),
+            false => wait.patience.stop(),
+        }
+        let mut signed = context.listed().commitment.into_iter().chain(wait.signed);
+        wait.signed = signed.find(|it| covers_next(it, context) && is_comparable(it, context));
+        let signed = wait.signed.filter(|_| is_held && is_far && !field.ahead.is_empty());
+        let verdict = match (&mut wait.hearing, signed) {
+            (Some(hearing), Some(signed))
+                if wait.agreed.is_none_or(|it| !covers_next(&it, context)) =>
+            {
+                hearing.advance(signed, &field.ahead, context)
+            }
+            (Some(hearing), _) => {
+                hearing.adjourn(context);
+                None
+            }
+            _ => None,
+        };
+        let has_stand_in = if is_far { signed.is_some() } else { self.may_read_blocks() };
+        let is_overdue = self.wait.patience.has_run_out(SILENT_PATIENCE)
+            && self.wait.patience.stretch() >= LEAST_PATIENCE;
+        match verdict {
+            Some(Verdict::Convicted(liars)) => {
+                context.shared.calls.wake_at(context.situation.now);
+                return liars.into_iter().flatten().collect();
+            }
+            Some(Verdict::Agreed(commitment)) => self.wait.agreed = Some(commitment),
+            Some(Verdict::Defaulted) => self.excuse(None, context),
+            None if is_overdue && !has_stand_in => {
+                self.excuse(context.listed().commitment, context)
+            }
+            None => {}
+        }
+        if context.is_ready && context.cursor() >= context.ledger.block().height {
+            self.wait.hearing.iter_mut().for_each(|hearing| hearing.adjourn(context));
+            self.wait = Wait::default();
+        }
+        Vec::new()
+    }
+
+    /// Counts the provider as lacking the blocks below `kept`, or else below those that filters cover.
+    fn excuse(&mut self, kept: Option<Commitment>, context: &mut Context) {
+        let (next, tip) = (context.cursor() + 1, context.ledger.block().height);
+        let kept = kept.filter(|it| it.first > next && is_comparable(it, context));
+        let first = match is_near(context) {
+            true => tip + 1,
+            // The newest half leaves room for blocks that come meanwhile.
+            false => kept.map_or(u32::MAX, |it| it.first).min(tip + 1 - NEAR_BLOCKS / 2),
+        };
+        context.wallet.progress_mut().pruned(context.provider, first);
+        context.drop_calls(|call| call.is_own());
+        self.has_had_its_turn = true;
+    }
+
+    fn may_read_blocks(&self) -> bool {
+        self.fruitless_blocks < FRUITLESS_BLOCKS
+    }
+
+    fn spread(&mut self, context: &Context) -> Duration {
+        let share = context.situation.now.subsec_micros() % 1_000;
+        *self.wait.spread.get_or_insert(WHOLE_BLOCK_PATIENCE * share / 1_000)
+    }
+
+    /// Whether the provider has had all its time, so that the wallet may read the newest blocks whole.
+    pub fn are_blocks_due(&self, context: &Context) -> bool {
+        // A provider that is down or late will lapse, which costs the others nothing. But a liar can
+        // stay on the point of lapsing for ever.
+        let further = match context.listed().presence {
+            Presence::Present => Duration::ZERO,
+            _ => LAPSE_PATIENCE,
+        };
+        self.has_waited(further) && self.may_read_blocks() && is_near(context)
+    }
+
+    fn has_waited(&self, further: Duration) -> bool {
+        let Wait { patience, spread, .. } = &self.wait;
+        spread.is_some_and(|spread| patience.total() >= WHOLE_BLOCK_PATIENCE + spread + further)
+            && patience.stretch() >= LEAST_PATIENCE
+    }
+
+    /// Whether a helper is to answer for the provider now.
+    pub fn needs_stand_in(&mut self, field: &Field, context: &mut Context) -> bool {
+        if field.ahead.is_empty() {
+            self.wait.proofs_due = None;
+            return false;
+        }
+        let spread = self.spread(context);
+        // A provider that joins or returns is far behind in every wallet at the same moment.
+        let is_back = context.is_ready
+            && context.wallet.progress().front().saturating_sub(self.reach) > NEAR_BLOCKS;
+        let patience = match self.is_quiet {
+            true => Duration::ZERO,
+            false if is_back => STAND_IN_PATIENCE + spread,
+            false => STAND_IN_PATIENCE,
+        };
+        let due = self.wait.proofs_due.unwrap_or(context.situation.now + patience);
+        self.wait.proofs_due = field.is_outrun.then_some(due);
+        let further = context.listed().heard_at.map_or(REPORT_PATIENCE, |_| Duration::ZERO);
+        let is_due = field.is_outrun && !context.waits_until(due + further);
+        is_due || self.has_waited(Duration::ZERO)
+    }
+}

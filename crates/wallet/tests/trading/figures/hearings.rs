@@ -1,0 +1,369 @@
+//! No one provider holds a search for ten minutes or makes it download ten megabytes, and an honest one
+//! that answers its steps keeps its say.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use kestrel_wallet::commitment::{Commitment, Source, Step, Trie};
+use kestrel_wallet::lookup::{Fingerprint, Hit, Listing};
+use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::{Annex, Archive, Ledger};
+
+use super::unhelpful::{commit_falsely, hanging, listen, signing, whole_blocks};
+use super::{SECOND, failing, is_current, missed, pass};
+use crate::providers::{Line, Provider};
+use crate::trader::{Trader, market, send};
+use crate::world::World;
+
+const ALL: &[usize] = &[0, 1, 2];
+const BOUND_SECONDS: u32 = 600;
+const BOUND_BYTES: usize = 10_000_000;
+
+/// Makes a false index of a part's true hits.
+type Falsehood = fn(&mut Vec<Hit>);
+
+const FALSEHOODS: [Falsehood; 4] = [
+    Vec::clear,
+    |hits| hits.iter_mut().for_each(|hit| hit.count += 1),
+    |hits| hits.extend(hits.first().map(|&hit| Hit { fingerprint: 7, ..hit })),
+    // A bucket that is too full for one step draws the bisection out.
+    |hits| {
+        let height = hits.first().map(|hit| hit.height);
+        let stuffing =
+            |height| (0..40_000).map(move |fingerprint| Hit { height, fingerprint, count: 1 });
+        hits.extend(height.into_iter().flat_map(stuffing));
+    },
+];
+
+fn source(world: &World, heights: RangeInclusive<u32>, lie: Falsehood) -> impl Source + use<> {
+    let block = |height| world.indexed(world.block_at(height).unwrap().hash).unwrap();
+    let all = [0..=Fingerprint::MAX];
+    let mut hits = Vec::from_iter(heights.flat_map(|height| block(height).hits(height, &all)));
+    lie(&mut hits);
+    hits.sort_unstable_by_key(|hit| hit.fingerprint);
+    move |range: RangeInclusive<Fingerprint>| {
+        let from = &hits[hits.partition_point(|hit| hit.fingerprint < *range.start())..];
+        Some(from.iter().take_while(|hit| range.contains(&hit.fingerprint)).copied().collect())
+    }
+}
+
+fn trie(world: &World, heights: RangeInclusive<u32>, lie: Falsehood) -> Option<Arc<Trie>> {
+    let (first, last) = (*heights.start(), world.block_at(*heights.end())?);
+    Trie::build(first, last, source(world, heights, lie)).map(Arc::new)
+}
+
+/// It has signed a false index and answers steps from that. `other` answers all else.
+fn false_index(world: &World, lie: Falsehood, mut other: Provider) -> Provider {
+    let commitment =
+        Commitment::at(world.genesis_height(), world.height(), |it| trie(world, it, lie));
+    let provider = Provider::new(move |world, query| {
+        let Query::Step { step, .. } = query else { return (other.behaviour)(world, query) };
+        let source = |heights| Some(source(world, heights, lie));
+        step.answer(world.genesis_height(), |it| trie(world, it, lie), source).map(Answer::Step)
+    });
+    Provider { commitment, delay: other.delay, ..provider }
+}
+
+fn answering(pick: fn(&Query) -> bool) -> Provider {
+    Provider::new(move |world, query| pick(query).then(|| world.answer(query))?)
+}
+
+/// The seconds until the total is current, which must be within the bounds.
+#[track_caller]
+fn wait_for_total(line: &mut Line, world: &World, trader: &mut Trader) -> u32 {
+    let heard = Vec::from_iter(0..line.providers.len());
+    let seconds = (1..BOUND_SECONDS).find(|_| {
+        pass(line, world, trader, &heard, 1);
+        is_current(world, trader)
+    });
+    assert!(line.bytes < BOUND_BYTES, "{}", line.bytes);
+    seconds.expect("the total is held")
+}
+
+fn beside_two_honest(world: &World, third: Provider) -> Line {
+    let mut line = signing(world, [Provider::honest(), Provider::honest()]);
+    line.providers.push(Provider { annex: line.providers[0].annex, ..third });
+    line
+}
+
+#[test]
+fn one_block_convicts_a_false_index() {
+    for lie in &FALSEHOODS[..3] {
+        let (world, lost) = missed(false, 1_100);
+        let mut trader = lost.restored_unsynced(&world, 0);
+        let mut line = beside_two_honest(&world, false_index(&world, *lie, failing()));
+        assert!(wait_for_total(&mut line, &world, &mut trader) < 10);
+        assert_eq!(whole_blocks(&line), 1);
+    }
+}
+
+#[test]
+fn a_liar_that_draws_out_each_step_holds_no_restore() {
+    for lie in FALSEHOODS {
+        let (world, lost) = missed(false, 100);
+        let mut trader = lost.restored_unsynced(&world, 0);
+        let (mut liar, mut calls) = (false_index(&world, lie, hanging()), 0u32);
+        let mut answer = liar.behaviour;
+        // A round has two calls, of which one goes by a relay.
+        liar.behaviour = Box::new(move |world, query| {
+            calls += u32::from(matches!(query, Query::Step { .. }));
+            answer(world, query).filter(|_| calls.is_multiple_of(6))
+        });
+        liar.delay = 19 * SECOND;
+        assert!(wait_for_total(&mut beside_two_honest(&world, liar), &world, &mut trader) > 60);
+    }
+}
+
+#[test]
+fn a_provider_that_answers_only_steps_keeps_its_say_against_liars() {
+    for (lie, gives_block) in FALSEHOODS.into_iter().zip([true, false, true, false]) {
+        let (world, mut trader) = missed(false, 100);
+        let liar = || false_index(&world, lie, Provider::hiding());
+        let honest = match gives_block {
+            true => answering(|it| matches!(it, Query::Step { .. } | Query::Block(_))),
+            false => answering(|it| matches!(it, Query::Step { .. })),
+        };
+        let mut line = signing(&world, [Provider { delay: 19 * SECOND, ..honest }]);
+        line.providers.extend([liar(), liar()]);
+        pass(&mut line, &world, &mut trader, ALL, 900);
+        assert!(!is_current(&world, &mut trader));
+        line.providers[0].behaviour = Provider::honest().behaviour;
+        wait_for_total(&mut line, &world, &mut trader);
+    }
+}
+
+#[test]
+fn liars_that_give_up_each_hearing_take_no_say_from_a_slow_provider() {
+    let (world, mut trader) = missed(false, 100);
+    let liar = || {
+        let mut liar = false_index(&world, Vec::clear, Provider::hiding());
+        let mut answer = liar.behaviour;
+        liar.behaviour = Box::new(move |world, query| match query {
+            Query::Step { step: Step::Node { place: 256.., .. }, .. } => None,
+            _ => answer(world, query),
+        });
+        liar
+    };
+    let honest = answering(|it| matches!(it, Query::Step { .. }));
+    let mut line = signing(&world, [Provider { delay: 19 * SECOND, ..honest }]);
+    line.providers.extend([liar(), liar()]);
+    pass(&mut line, &world, &mut trader, ALL, 900);
+    assert!(!is_current(&world, &mut trader));
+}
+
+#[test]
+fn an_outage_of_the_nodes_own_line_costs_no_provider_its_hearing() {
+    let (world, mut trader) = missed(false, 100);
+    let mut line = signing(&world, [failing()]);
+    line.providers.extend([(); 2].map(|()| false_index(&world, Vec::clear, Provider::hiding())));
+    pass(&mut line, &world, &mut trader, ALL, 20);
+    line.providers.iter_mut().for_each(|it| it.behaviour = failing().behaviour);
+    pass(&mut line, &world, &mut trader, ALL, 900);
+    line.providers[0].behaviour = Provider::honest().behaviour;
+    wait_for_total(&mut line, &world, &mut trader);
+}
+
+#[test]
+fn a_commitment_that_is_missing_stale_odd_or_changing_holds_no_restore() {
+    let commitments: [fn(Commitment, u32) -> Option<Commitment>; 6] = [
+        |_, _| None,
+        |it, _| Some(Commitment { last: it.last - 400, ..it }),
+        |it, _| Some(Commitment { last: it.last + 400, ..it }),
+        |it, _| Some(Commitment { first: it.first - 1, ..it }),
+        |it, second| Some(Commitment { hash: [second as u8; 16], ..it }),
+        |it, second| (second % 30 < 2).then_some(Commitment { hash: [7; 16], ..it }),
+    ];
+    for (case, sign) in commitments.into_iter().enumerate() {
+        let (world, lost) = missed(false, 1_100);
+        let mut trader = lost.restored_unsynced(&world, 0);
+        let mut line = beside_two_honest(&world, hanging());
+        for second in 0..200 {
+            line.providers[2].commitment = sign(line.providers[0].commitment.unwrap(), second);
+            pass(&mut line, &world, &mut trader, ALL, 1);
+        }
+        assert!(is_current(&world, &mut trader), "{case}");
+        assert_eq!((whole_blocks(&line), trader.balance(&world).coin.unheard_providers), (0, 1));
+    }
+}
+
+/// It gives each lookup the least that it may: 12 blocks, and this many strangers' hits.
+fn trickling(junk: usize) -> Provider {
+    Provider::new(move |world, query| {
+        let Query::Lookup(lookup) = query else { return None };
+        let last = world.block_at(lookup.last.min(lookup.first + 11))?;
+        let hits = vec![Hit { height: lookup.first, fingerprint: 0, count: 1 }; junk];
+        Some(Answer::Listing { listing: Listing { last, hits }, fee_rate: None })
+    })
+}
+
+#[test]
+fn a_provider_that_trickles_junk_holds_no_restore_and_fills_no_line() {
+    for (junk, delay) in [(8_200, 19), (1_000_000, 1)] {
+        let (world, lost) = missed(false, 1_100);
+        let mut trader = lost.restored_unsynced(&world, 0);
+        let mut line =
+            beside_two_honest(&world, Provider { delay: delay * SECOND, ..trickling(junk) });
+        wait_for_total(&mut line, &world, &mut trader);
+        pass(&mut line, &world, &mut trader, ALL, BOUND_SECONDS);
+        assert!(is_current(&world, &mut trader) && line.bytes < BOUND_BYTES, "{}", line.bytes);
+    }
+}
+
+#[test]
+fn a_provider_that_keeps_lapsing_and_returning_holds_no_total() {
+    let (world, mut trader) = missed(false, 100);
+    let mut line = beside_two_honest(&world, failing());
+    for turn in 0..6 {
+        pass(&mut line, &world, &mut trader, ALL, 8);
+        assert!(turn < 4 || is_current(&world, &mut trader));
+        pass(&mut line, &world, &mut trader, &[0, 1], 46);
+    }
+}
+
+#[test]
+fn a_sleep_uses_up_none_of_a_providers_time() {
+    let (world, mut trader) = missed(false, 100);
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), failing()]);
+    pass(&mut line, &world, &mut trader, ALL, 3);
+    line.now += 3_600 * SECOND;
+    line.online_since = line.now;
+    pass(&mut line, &world, &mut trader, ALL, 100);
+    assert_eq!((is_current(&world, &mut trader), whole_blocks(&line)), (false, 0));
+}
+
+#[test]
+fn a_provider_that_was_excused_still_shows_what_liars_hide_in_new_blocks_and_later_in_old_ones() {
+    let (mut world, mut trader) = missed(false, 100);
+    let rebuilding = answering(|it| !matches!(it, Query::Lookup(_)));
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), rebuilding]);
+    listen(&mut line, &world, &mut trader, 125);
+    let before = trader.balance(&world).coin;
+    assert_eq!(before.unheard_providers, 1);
+    world.pay(&trader.wallet.receive(true).coin_script, 700, 0);
+    world.mine(1);
+    trader.skip(&world);
+    listen(&mut line, &world, &mut trader, 2);
+    assert_eq!(trader.balance(&world).coin.total.unwrap().0, before.total.unwrap().0 + 700);
+    line.providers[2] = Provider::honest();
+    listen(&mut line, &world, &mut trader, 30);
+    let after = trader.balance(&world).coin;
+    assert_eq!(
+        (after.total.unwrap().0, after.unheard_providers),
+        (before.total.unwrap().0 + 5_700, 0)
+    );
+}
+
+#[test]
+fn helpers_that_are_pruned_open_the_newest_parts_of_a_commitment() {
+    let (mut world, mut trader, _) = market();
+    world.mine(600);
+    trader.skip(&world);
+    pass(&mut Line::to([(); 3].map(|()| Provider::honest())), &world, &mut trader, ALL, 5);
+    world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(40);
+    trader.skip(&world);
+    let pruned = || {
+        Provider::new(|world, query| match (query, world.answer(query)?) {
+            (Query::Opening(commitment, _), _) if commitment.first < 300 => None,
+            (_, Answer::Step(kestrel_wallet::commitment::Reply::Parts(mut parts))) => {
+                parts.retain(|part| part.first >= 300);
+                Some(Answer::Step(kestrel_wallet::commitment::Reply::Parts(parts)))
+            }
+            (_, answer) => Some(answer),
+        })
+    };
+    let steps = answering(|it| matches!(it, Query::Step { .. } | Query::Excerpt { .. }));
+    let mut line = signing(&world, [pruned(), pruned(), steps]);
+    assert!(wait_for_total(&mut line, &world, &mut trader) < 10);
+    assert_eq!((whole_blocks(&line), trader.balance(&world).coin.unheard_providers), (0, 0));
+}
+
+#[test]
+fn a_false_annex_on_every_block_has_only_a_few_read_whole() {
+    let (mut world, mut trader, _) = market();
+    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+    for _ in 0..24 {
+        world.mine(1);
+        trader.skip(&world);
+        line.providers[2].annex = Some(Annex { block: world.shown().block(), digest: [7; 16] });
+        wait_for_total(&mut line, &world, &mut trader);
+    }
+    assert!(whole_blocks(&line) <= 17, "{}", whole_blocks(&line));
+}
+
+#[test]
+fn a_frozen_provider_does_not_keep_the_helper_from_a_silent_one() {
+    for frozen_at in [0, 20] {
+        let (world, mut trader) = missed(false, 60);
+        let mut line = signing(&world, [(); 5].map(|()| Provider::honest()));
+        line.providers[4].behaviour = failing().behaviour;
+        let stuck_at = Some(world.height() - 60 + frozen_at);
+        let frozen = Provider { stuck_at, is_reported: true, commitment: None, ..failing() };
+        line.providers[3] = Provider { annex: line.providers[0].annex, ..frozen };
+        pass(&mut line, &world, &mut trader, &[0, 1, 2, 3, 4], 4);
+        let searched = kestrel_wallet::Subject::progress(&trader.wallet).cursor(&[5; 32]);
+        assert_eq!(searched, world.height());
+    }
+}
+
+#[test]
+fn a_slow_helper_gives_way_to_a_quick_one() {
+    for slow in 0..2 {
+        let (mut world, mut trader, _) = market();
+        world.mine(5_000);
+        trader.skip(&world);
+        let mut line = signing(&world, [Provider::honest(), Provider::honest(), failing()]);
+        line.providers[1 - slow].delay = SECOND / 100;
+        pass(&mut line, &world, &mut trader, ALL, 1);
+        line.providers[slow].delay = 19 * SECOND;
+        assert!(wait_for_total(&mut line, &world, &mut trader) < 25);
+    }
+}
+
+#[test]
+fn a_false_claim_to_have_pruned_blocks_again_stops_no_signing() {
+    let (mut world, mut trader, mut other) = market();
+    world.mine(400);
+    let deposit = trader.wallet.receive(false).coin_script;
+    world.pay(&deposit, 1_000_000, 0);
+    world.mine(10);
+    trader.skip(&world);
+    let mut line = Line::to([(); 3].map(|()| Provider::pruned(300)));
+    pass(&mut line, &world, &mut trader, ALL, 5);
+    line.providers[2] = Provider { delay: 19 * SECOND, ..trickling(8_200) };
+    for _ in 0..20 {
+        pass(&mut line, &world, &mut trader, ALL, 10);
+        assert_eq!(
+            (trader.wallet.signs_from(), trader.wallet.info().rescanning_from),
+            (None, None)
+        );
+    }
+    assert!(line.providers[2].asked.len() > 5);
+    let order = send(&other.wallet.receive(false).coin_address, 5_000).into();
+    trader.wallet.place(&world.shown(), 0, &order).unwrap();
+}
+
+#[test]
+fn a_liar_that_alone_claims_the_older_blocks_holds_no_restore() {
+    let (mut world, lost, _) = market();
+    world.mine(1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let liar = Provider { delay: 19 * SECOND, ..trickling(8_200) };
+    let mut line = signing(&world, [Provider::pruned(900), Provider::pruned(900), liar]);
+    commit_falsely(&mut line.providers[2]);
+    listen(&mut line, &world, &mut trader, 400);
+    assert_eq!(trader.wallet.info().rescanning_from, None);
+    assert_eq!(trader.balance(&world).coin.total, None);
+}
+
+#[test]
+fn new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole() {
+    let (world, mut trader) = missed(false, 500);
+    pass(&mut Line::to([Provider::honest()]), &world, &mut trader, &[0], 5);
+    trader.save();
+    trader.restart(&world);
+    let mut line = Line::to([Provider::pruned(200), Provider::pruned(200)]);
+    line.first_key = 1;
+    pass(&mut line, &world, &mut trader, &[0, 1], 5);
+    assert!(is_current(&world, &mut trader));
+}
