@@ -15,7 +15,28 @@ A dissent also lapsed with 45 s of silence, a sleep or a restart. [The cross-che
 | A rival of equal work is a no | An ordinary race and a partition would stop one side for 100 blocks. Not built |
 | Keep the signed statements on disk | A signature covers the provider's place, which a new roster changes. The file has the blocks and the provider's clock instead |
 
-A no that a vote has outweighed is dropped. Otherwise a provider that froze and died an hour ago would tie with the one honest provider that a later split leaves.
+A no that a vote has outweighed is spent. Otherwise a provider that froze and died an hour ago would tie with the one honest provider that a later split leaves.
+
+## What a no belongs to
+
+At first a no belonged to a statement, and the next statement replaced it. But an honest provider drops a dissent for three reasons that are no change of mind: its own chain is ahead, its list of four is full, or it has restarted.
+
+| Option | Verdict |
+|---|---|
+| Providers go on naming dissents from lighter branches | The list of four fills with dead branches, and a restart still empties it. Not built |
+| A no outlasts a statement only while its branch is lighter | It leaves the other two reasons. Not built |
+| **A no belongs to its block, and only a signature on that branch takes it back** | Kept |
+| Drop a no once it is spent | Built first. A restart then took a relayed copy of it for a new one |
+| Keep the dissenter's tip beside its noes, to measure the lead | The file would change with every statement. The lead is measured against the best chain without the block instead |
+
+## A lost record
+
+| Option | Verdict |
+|---|---|
+| Reserve the file's space, and write in place | It fails on file systems that copy on write, and does nothing for a file that can't be read. Not built |
+| Refuse to start | A damaged file must cost only time. Not built |
+| Distrust the record after every crash | Each crash in an outage of half of the roster would stop a node for 100 blocks. Not built |
+| **Rename the file when a write fails, and take every unheard provider to have said no** | Kept. Beside a minority alone, such a node shows no new block until the branch leads by 102 |
 
 ## The roll call
 

@@ -1,13 +1,13 @@
-# overtaken-branch-loses-its-noes: An invalid branch that is overtaken for a while loses its noes
+# overtaken-branch-loses-its-noes: an invalid branch that was overtaken for a while lost its noes
 
-- **State:** open
-- **Test:** `tests/open-bugs/overtaken-branch-loses-its-noes.py`
+- **State:** fixed
+- **Test:** `crates/protocol/tests/rules/noes.rs::a_no_outlasts_the_time_in_which_its_branch_is_overtaken`, `crates/protocol/tests/rules/changing_splits.rs::no_splits_sleeps_or_restarts_carry_a_branch`
 - **Found by:** a model that tried to break a fix
 
-No fix has been tried.
+Four of five providers rejected a block, and the valid chain then gained two. A split left the node with the backer, whose branch took the lead, and the node confirmed it.
 
-- **Promise:** B3, C23, C26.
-- **Steps:** Four of five providers reject a block, and the node hears them. The valid chain gains two blocks. A split leaves the node with the backer, whose branch gains two.
-- **Got:** The node is synced on the invalid branch after 10 to 23 s, at a lead of 1.
-- **How often:** 2 of 2. The control passes, as does a gain of one block. Not tried on 9d3468a4.
-- **Cause, by reading:** Providers stop naming the dissent once their chain is heavier, and `latest_noes` in `crates/protocol/src/check/roster.rs` takes that for a withdrawal. docs/cross-check.md describes that rule, but promise 3 counts those that the node "has heard say no".
+**Cause.** Each statement replaced its provider's noes, and a provider names no dissent from a lighter branch.
+
+**Fix.** [A no belongs to its block](../standing-noes.md#what-a-no-belongs-to), and the provider takes it back only by signing that block's branch.
+
+**Cost.** A liar that moves its dissent up the chain holds a node at its first one, which is still at most 2 blocks back.

@@ -1,6 +1,6 @@
 # restart-calls-invalid-block-verified: after a restart, `last_verified` gave the balances of an invalid branch
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/provider/tests/together/following.rs::a_restart_calls_no_block_verified_that_has_won_no_vote`
 - **Found by:** a model that tested the core
 
@@ -10,6 +10,4 @@ Four of five providers rejected a branch of four blocks. The node was in conflic
 
 **Fix.** `votes.json` names the shown block and some of its ancestors. A start takes the highest of those that the ledger has, or the release if it has none.
 
-**Cost.** A folder of 0.5.0 has no such file, so its first start still takes the ledger's tip.
-
-**What remains.** A folder with no `votes.json`, as 0.5.0 leaves it, still takes its ledger's tip for verified. No expected failure shows that yet.
+**Cost.** A folder of 0.5.0 has no such file. Until it is first synced, its last verified block is the release, and it keeps its ledger.

@@ -1,13 +1,11 @@
-# restart-revives-outvoted-no: A restart revives a no that was outvoted
+# restart-revives-outvoted-no: a restart revived a no that had been outvoted
 
-- **State:** open
-- **Test:** `tests/open-bugs/restart-revives-outvoted-no.py`
+- **State:** fixed
+- **Test:** `crates/protocol/tests/rules/noes.rs::no_restart_revives_a_no_that_has_been_outvoted`
 - **Found by:** a model that tried to break a fix
 
-No fix has been tried.
+One of three providers froze, dissented and died, and the other two signed the block. The node started 30 blocks later beside one honest provider, and stayed in `conflict`.
 
-- **Promise:** B2, C12; docs/cross-check.md, A no stands (a no ends once its block has won and leads by 3).
-- **Steps:** One of three providers freezes, dissents and dies. The other two sign the block. The node stops, and starts 30 blocks later with one honest provider, which has restarted.
-- **Got:** `conflict` for all 70 s watched, below a block that it had confirmed. By the code it lasts until a lead of 102.
-- **How often:** 1 of 1. The control and 9d3468a4 sync in 10 s. It also passes if the second provider's statement is still relayed.
-- **Cause, by reading:** `has_won` in `review_noes` (`crates/protocol/src/check/roster.rs`) rests on memory. `votes.json` keeps the no, but not that it was outvoted.
+**Cause.** `votes.json` kept the no, and only memory kept that its block had won.
+
+**Fix.** Each no records its block's victory. A spent no stays on the list, so that a relayed copy of the dead provider's last statement is no news.

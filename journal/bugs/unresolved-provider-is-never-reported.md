@@ -1,13 +1,11 @@
-# unresolved-provider-is-never-reported: A monitor never reports a dead provider whose name no longer resolves
+# unresolved-provider-is-never-reported: a monitor never reported a dead provider whose name no longer resolved
 
-- **State:** open
-- **Test:** `tests/open-bugs/unresolved-provider-is-never-reported.py`
+- **State:** fixed
+- **Test:** `crates/node/src/net/dial/resolver.rs::a_late_answer_serves_later_dials_until_a_newer_one_comes`
 - **Found by:** a model that tested the core
 
-No fix has been tried.
+A restarted monitor gave such a provider an uptime of 1.0. Nodes take the least report, so each start waited 10 s to be synced and 45 s for its base-coin total.
 
-- **Promise:** N2, N3, N11.
-- **Steps:** The roster has host names. One of five providers is switched off, and its name gets NXDOMAIN. Restart one of three monitors, wait 75 s, and start a node.
-- **Got:** That monitor gives the dead provider no outage and an uptime of 1.0. Nodes take the least report, so the start needs 10 s to be synced and 45 s for its base-coin total.
-- **How often:** Every run. In the control the name still resolves, and both take under 2 s.
-- **Cause:** crates/node/src/net/dial/resolver.rs:61 gives the error no kind, so `of_sounding` (crates/node/src/net/close.rs:23) calls it `Local`. crates/protocol/src/monitor/mod.rs:137 takes that for a sign of life every 2 s, although the other names resolve. A monitor that keeps running remembers the old address, which hides the bug.
+**Cause.** A failed look-up counted as a fault of the monitor's own, and so as a sign of the provider.
+
+**Fix.** For a monitor, a failed look-up counts as a dial that timed out. One whose own name server fails loses most of the roster and reports nothing, or is cancelled by the other monitors' reports.

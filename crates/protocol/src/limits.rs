@@ -156,8 +156,8 @@ pub(crate) const MAX_VERSION_CHARS: usize = 40;
 
 /// Blocks that the shown state may trail the best chain by, and that one dissent can hold back.
 pub const MAX_LAG: u32 = 2;
-/// The branches that a node remembers one provider to have lacked.
-pub(crate) const KEPT_LACKS: usize = MAX_PROVIDERS;
+/// The blocks that a node remembers one provider to have said no to.
+pub(crate) const KEPT_NOES: usize = MAX_PROVIDERS;
 /// A minority that dissents from a branch with this lead is no longer current.
 pub const DECISIVE_LEAD: u32 = 6;
 /// Work overrules a majority's dissent after this many blocks in conflict...

@@ -46,7 +46,9 @@ pub struct Dissent {
     pub ground: Ground,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Ground {
     /// The block's branch has more work, and the full node has given no verdict on it.

@@ -99,10 +99,11 @@ impl Ledger {
         )?;
         handle.0.reader.store(Some(Arc::new(worker.reader())));
         // A provider's ledger has only what its full node accepts.
-        let votes = votes::load(&**disk, &network.roster).filter(|_| config.provider_key.is_none());
-        let verified = match &votes {
-            Some(votes) => worker.store().verified_view_within(&votes.verified),
-            None => worker.store().verified_view(),
+        let verified = match config.provider_key {
+            Some(_) => worker.store().verified_view(),
+            None => {
+                worker.store().verified_view_within(&votes::load(&**disk, &network.roster).verified)
+            }
         };
         let resume = Resume { verified: verified.chain().clone(), ..resume };
         Ok(Self { worker, resume, verified, observers })

@@ -381,7 +381,7 @@ fn rules(config: &crate::Config, roster: &Roster, is_provider: bool) -> Rules {
 fn records(disk: &dyn Disk, roster: &Roster, is_provider: bool) -> Records {
     Records {
         recent: recent_block::load(disk),
-        votes: votes::load(disk, roster).filter(|_| !is_provider).unwrap_or_default(),
+        votes: if is_provider { Default::default() } else { votes::load(disk, roster) },
         ..blame::load(disk, roster)
     }
 }

@@ -1,14 +1,16 @@
 //! Keeps what the votes have settled across restarts: the last verified block, and the noes that stand.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_network::{PublicKey, Roster};
-use kestrel_protocol::VoteRecord;
-use kestrel_store::{Disk, replace_file};
+use kestrel_protocol::{ProviderId, VoteRecord};
+use kestrel_store::{Disk, map_with_retries, replace_file};
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "votes.json";
+/// The name that the file gets when a newer record can't be written. A full disk has room for a new name.
+const OUTDATED: &str = "votes.outdated.json";
 const VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -19,21 +21,37 @@ struct Contents {
     record: VoteRecord,
 }
 
-/// `None` if the folder has no such file. One that can't be read vouches for no block.
-pub fn load(disk: &dyn Disk, roster: &Roster) -> Option<VoteRecord> {
-    let bytes = match disk.map(FILE) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return None,
-        bytes => bytes.unwrap_or_default(),
+/// A folder with no record vouches for no block. Where the record is outdated or can't be read, the node may
+/// have heard any provider say no.
+pub fn load(disk: &dyn Disk, roster: &Roster) -> VoteRecord {
+    let mut record = match read(disk, FILE, roster) {
+        Ok(record) => return record,
+        Err(error) if error.kind() == ErrorKind::NotFound => match read(disk, OUTDATED, roster) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return VoteRecord::default(),
+            outdated => outdated.unwrap_or_default(),
+        },
+        Err(error) => {
+            tracing::warn!(%error, file = FILE, "cannot read the record of earlier votes");
+            VoteRecord::default()
+        }
     };
-    let Ok(Contents { version: VERSION, keys, mut record }) = serde_json::from_slice(&bytes) else {
-        tracing::warn!(file = FILE, "cannot read the record of earlier votes");
-        return Some(VoteRecord::default());
+    record.mark_incomplete(roster.providers.len());
+    record
+}
+
+fn read(disk: &dyn Disk, name: &str, roster: &Roster) -> io::Result<VoteRecord> {
+    let Contents { version: VERSION, keys, mut record } =
+        serde_json::from_slice(&map_with_retries(disk, name)?)?
+    else {
+        return Err(io::Error::other("its version is unknown"));
     };
-    record.noes.retain_mut(|(provider, _)| {
+    let renumber = |provider: &mut ProviderId| {
         let place = keys.get(usize::from(*provider)).and_then(|key| roster.id_of(key));
         place.inspect(|place| *provider = *place).is_some()
-    });
-    Some(record)
+    };
+    record.noes.retain_mut(|(provider, _)| renumber(provider));
+    record.conflicts.retain_mut(|conflicts| renumber(&mut conflicts.provider));
+    Ok(record)
 }
 
 /// Writes the newest record in the background, so that the network thread never waits for the disk.
@@ -68,9 +86,50 @@ impl VoteFile {
         let Some(record) = lock(&self.waiting).take().or(unsaved.take()) else { return };
         let contents = Contents { version: VERSION, keys: self.keys.clone(), record };
         let bytes = serde_json::to_vec(&contents).expect("a record is plain data");
-        if let Err(error) = replace_file(&*self.disk, FILE, &bytes) {
-            tracing::warn!(%error, "cannot save the record of the votes");
-            *unsaved = Some(contents.record);
+        match replace_file(&*self.disk, FILE, &bytes) {
+            Ok(()) => drop(self.disk.remove(OUTDATED)),
+            Err(error) => {
+                tracing::warn!(%error, "cannot save the record of the votes");
+                // The file is gone already if the write before this one failed too.
+                drop(self.disk.rename(FILE, OUTDATED).and_then(|()| self.disk.sync_names()));
+                *unsaved = Some(contents.record);
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_record_that_is_outdated_or_unreadable_is_loaded_as_incomplete() {
+        let (disk, roster) = (MemoryDisk::new(), crate::fixtures::network().roster);
+        let disk = Arc::new(disk);
+        let file = VoteFile::new(disk.clone(), &roster);
+        let record = |majority_work| VoteRecord { majority_work, ..VoteRecord::default() };
+        let incomplete = |majority_work| {
+            let mut record = record(majority_work);
+            record.mark_incomplete(roster.providers.len());
+            record
+        };
+        let save = |majority_work| {
+            *lock(&file.waiting) = Some(record(majority_work));
+            file.flush();
+            load(&*disk, &roster)
+        };
+        assert_eq!(load(&*disk, &roster), record(0));
+        assert_eq!(save(1), record(1));
+        disk.set_capacity(Some(disk.used_bytes()));
+        assert_ne!(incomplete(1), record(1));
+        assert_eq!((save(2), save(3)), (incomplete(1), incomplete(1)));
+        disk.set_capacity(None);
+        assert_eq!(save(4), record(4));
+        disk.fail_calls(disk.calls()..disk.calls() + 1, 5);
+        assert_eq!(load(&*disk, &roster), record(4));
+        disk.make_unreadable(FILE).unwrap();
+        assert_eq!(load(&*disk, &roster), incomplete(0));
     }
 }

@@ -5,7 +5,7 @@ use std::io::{Error, ErrorKind};
 use kestrel_protocol::CloseReason;
 
 /// Why a dial failed. An error that no callee is known to cause counts as the node's own: "unreachable"
-/// may come from any router, and the resolver's errors have no kind.
+/// may come from any router, and a failed look-up from any name server.
 pub fn of_dial(error: &Error) -> CloseReason {
     match error.kind() {
         ErrorKind::ConnectionRefused => CloseReason::Refused,
@@ -19,9 +19,13 @@ pub fn of_dial(error: &Error) -> CloseReason {
 }
 
 /// Why a monitor's dial failed. The last router says "host unreachable" of a server that is switched
-/// off, and the other providers' answers show whether it was the monitor's own router instead.
+/// off, and its name may go with it. The other providers' answers show whether it was the monitor's own
+/// line instead, and the other monitors' reports whether it was its name server.
 pub fn of_sounding(error: &Error) -> CloseReason {
-    if error.kind() == ErrorKind::HostUnreachable { CloseReason::TimedOut } else { of_dial(error) }
+    match error.kind() {
+        ErrorKind::HostUnreachable | ErrorKind::NotFound => CloseReason::TimedOut,
+        _ => of_dial(error),
+    }
 }
 
 /// Why a connection ended after it was made.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_network::{PublicKey, Roster};
 use kestrel_protocol::{Blame, ConflictRecord, Event, ProviderId, Records};
-use kestrel_store::{Disk, replace_file};
+use kestrel_store::{Disk, map_with_retries, replace_file};
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
 
@@ -25,8 +25,9 @@ struct BlameFile {
 
 /// An unreadable file counts as empty: a provider that still lies is caught again.
 pub fn load(disk: &dyn Disk, roster: &Roster) -> Records {
-    let file =
-        disk.map(FILE).ok().and_then(|bytes| serde_json::from_slice::<BlameFile>(&bytes).ok());
+    let file = map_with_retries(disk, FILE)
+        .ok()
+        .and_then(|bytes| serde_json::from_slice::<BlameFile>(&bytes).ok());
     let Some(BlameFile { version: VERSION, keys, mut blame, mut conflicts }) = file else {
         return Records::default();
     };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{Event, RecentBlock};
-use kestrel_store::{Disk, replace_file};
+use kestrel_store::{Disk, map_with_retries, replace_file};
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::{Setup, blocking};
@@ -12,7 +12,7 @@ const FILE: &str = "recent-block.json";
 
 /// An unreadable file counts as none, and the node then waits for the next block.
 pub fn load(disk: &dyn Disk) -> Option<RecentBlock> {
-    serde_json::from_slice(&disk.map(FILE).ok()?).ok()
+    serde_json::from_slice(&map_with_retries(disk, FILE).ok()?).ok()
 }
 
 pub fn attach(setup: &mut Setup) {

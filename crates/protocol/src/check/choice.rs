@@ -102,8 +102,8 @@ fn are_blocking(dissents: &[Dissent], roster: &Roster) -> bool {
 /// only withhold their votes are counted too, or they could stop a node for good.
 fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
     let mut dissents = dissents_from(branch, roster, |watch| {
-        let lacks = watch.noes.iter().filter(|_| watch.is_absent()).flat_map(|noes| &noes.lacks);
-        watch.live_dissents(now).chain(watch.inquiry.dissent()).chain(lacks.copied())
+        let lacks = watch.noes.iter().filter(|_| watch.is_absent()).flat_map(|noes| noes.lacks());
+        watch.live_dissents(now).chain(watch.inquiry.dissent()).chain(lacks)
     });
     // An absent provider answers for a no that the node has heard from it since it last woke, or liars could
     // show up only to renew theirs. Any other no may have been withdrawn long ago.
@@ -120,6 +120,13 @@ fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
     for &Dissent { provider, block, .. } in &dissents {
         roster[provider].record.count_conflict(provider, block, branch, rival);
     }
+}
+
+/// Whether most of the roster have signed `branch` so far beyond its fork from `rival` that a node which
+/// stayed off it would have no block to show. A provider that is frozen on a losing block would stop it.
+fn is_left_behind(rival: &Chain, branch: &Chain, roster: &Roster) -> bool {
+    let far = rival.fork_point(branch).and_then(|it| branch.ancestor(it.height() + MAX_LAG + 1));
+    far.is_some_and(|block| roster.most_have_signed(block.id()))
 }
 
 /// Whether the providers that are not heard would make these dissenters half of the roster.
@@ -150,9 +157,11 @@ pub(crate) fn choose(
         let half_dissent = are_blocking(&dissents, roster);
         let half_may_dissent = !dissents.is_empty() && could_be_half(&dissents, roster, now);
         let mut end = branch.height();
-        for Dissent { provider, block, lead, .. } in dissents {
+        for Dissent { provider, block, rival, lead } in dissents {
             // A longer lead is settled as for any dissenter, so no evidence spares the node a round.
-            let is_discounted = lead <= MAX_LAG && roster[provider].is_discounted_on(branch);
+            let is_discounted = lead <= MAX_LAG
+                && (roster[provider].is_discounted_on(branch)
+                    || !roster[provider].rejects(branch) && is_left_behind(&rival, branch, roster));
             let is_placed = roster[provider].is_placed(now);
             let Watch { record, blamed, .. } = &mut roster[provider];
             let has_say = blamed.is_none() && !record.is_barred() && record.has_say_on(block);

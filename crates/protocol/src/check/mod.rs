@@ -526,7 +526,8 @@ impl CrossCheck {
             self.rounds.forget_tip();
         }
         self.roster.review_majority_work(now);
-        self.roster.review_noes(view.tree, self.showing.confirmed());
+        let is_confirmed = self.showing.confirmed().is_some();
+        self.roster.review_noes(now, view.tree, self.showing.block(), is_confirmed);
         // The end of a round changes who has a vote, and may let work overrule a dissent.
         let (choice, wanted) = loop {
             let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
@@ -575,12 +576,13 @@ impl CrossCheck {
         let vouched = wanted.filter(|_| !self.may_be_stale(view, &choice));
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, vouched);
         self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
+        let is_agreed = self.rounds.knows_tip() && self.roster.most_are_near(now, &choice.target);
+        self.roster.settle_noes(view.tree, &choice, is_agreed);
         if self.record.update(self.showing.block(), &self.roster) {
             self.events.push_back(CheckEvent::Voted(Box::new(self.record.clone())));
         }
         let shown = if is_held { Shown::Trailing } else { shown };
         self.reports.follow(self.rounds.online_since(), &mut self.roster);
-        let is_agreed = self.rounds.knows_tip() && self.roster.most_are_near(now, &choice.target);
         let agreed = is_agreed.then_some(&choice.target);
         self.review_downtime(now, self.rounds.proven_online_since(), agreed);
         let is_due = self.reports.ask(now, &mut self.alarm, &self.roster);

@@ -1,56 +1,124 @@
 //! The blocks that one provider has said no to.
 //!
 //! A provider says no by a dissent, or by a statement that lacks a block which another provider had signed
-//! by then. Its own later word ends a no. Silence, splits, sleeps and restarts do not, since a block's
-//! backers could otherwise wait for one of those.
+//! by then. A no belongs to its block, and not to the statement that brought it. An honest provider stops
+//! naming a dissent when its own chain is ahead, when its list is full and when it restarts, so only its
+//! signature on that block's branch takes the no back. Silence, splits, sleeps and restarts change nothing,
+//! since a block's backers could otherwise wait for one of those.
 
 use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
 use super::dissent::{is_alive, rival};
-use crate::Dissent;
-use crate::limits::{DEAD_BRANCH_BLOCKS, KEPT_LACKS, MAX_LAG};
-use crate::sync::tree::lead;
+use crate::limits::{DEAD_BRANCH_BLOCKS, KEPT_NOES, MAX_LAG};
+use crate::sync::tree::{Tree, lead};
+use crate::{Dissent, Ground};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Noes {
-    /// The provider's tip when it said them.
-    pub(super) tip: BlockId,
-    /// Its clock when it first said just these. No statement from before then replaces them.
+    /// The provider's clock at the newest of them. No statement from before then takes one back.
     pub(super) time_ms: u64,
-    pub(super) dissents: Vec<Dissent>,
-    /// The first block that it lacked of each heavier branch, oldest first.
-    pub(super) lacks: Vec<BlockId>,
+    /// Oldest first.
+    list: Vec<No>,
+    /// The node may have heard more of them, and has lost its record of those.
+    pub(super) has_gap: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct No {
+    block: BlockId,
+    /// `None` if the provider has only lacked the block.
+    ground: Option<Ground>,
+    victory: Option<Victory>,
+    /// It has done all that a no can do. It is kept, so that a relayed copy of it is no news.
+    is_spent: bool,
+}
+
+/// How a block has won in spite of a no.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Victory {
+    /// The node has confirmed it. A dissent that cuts it off undoes that.
+    Vote,
+    /// Most of the roster have signed it.
+    Majority,
 }
 
 impl Noes {
     pub(super) fn is_empty(&self) -> bool {
-        self.dissents.is_empty() && self.lacks.is_empty()
+        self.list.is_empty() && !self.has_gap
     }
 
-    pub(super) fn add_lack(&mut self, block: BlockId) {
-        if !self.lacks.contains(&block) {
-            self.lacks.drain(..self.lacks.len().saturating_sub(KEPT_LACKS - 1));
-            self.lacks.push(block);
+    fn standing(&self) -> impl Iterator<Item = &No> {
+        self.list.iter().filter(|no| !no.is_spent)
+    }
+
+    pub(super) fn blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.standing().map(|no| no.block)
+    }
+
+    pub(super) fn dissents(&self) -> impl Iterator<Item = Dissent> {
+        self.standing().filter_map(|no| Some(Dissent::new(no.block, no.ground?)))
+    }
+
+    pub(super) fn lacks(&self) -> impl Iterator<Item = BlockId> {
+        self.standing().filter(|no| no.ground.is_none()).map(|no| no.block)
+    }
+
+    /// Takes a no from a statement of this time. A full list gives up its weakest and oldest.
+    pub(super) fn add(&mut self, block: BlockId, ground: Option<Ground>, time_ms: u64) {
+        match self.list.iter_mut().find(|no| no.block == block) {
+            Some(known) if known.ground >= ground => return,
+            Some(known) => known.ground = ground,
+            None => {
+                let weakest = (0..self.list.len())
+                    .min_by_key(|&at| (!self.list[at].is_spent, self.list[at].ground));
+                if let Some(at) = weakest.filter(|_| self.list.len() >= KEPT_NOES) {
+                    self.list.remove(at);
+                }
+                self.list.push(No { block, ground, victory: None, is_spent: false });
+            }
+        }
+        self.time_ms = time_ms.max(self.time_ms);
+    }
+
+    /// The provider signs `tip`.
+    pub(super) fn take_back(&mut self, tip: &Chain) {
+        self.list.retain(|no| !tip.contains(no.block));
+    }
+
+    /// The provider was asked about a block that it lacks, and has answered that it does not dissent.
+    pub(super) fn waive_lacks(&mut self) {
+        self.list.retain(|no| no.ground.is_some());
+    }
+
+    /// Notes which of the blocks have won, and works out which noes are spent.
+    pub(super) fn review(&mut self, tree: &Tree, victory: impl Fn(BlockId) -> Option<Victory>) {
+        for no in &mut self.list {
+            no.victory = no.victory.max(victory(no.block));
+            no.is_spent = is_spent(no.block, no.victory.is_some(), tree);
+            // Old signatures of most of the roster say nothing of the blocks above them.
+            self.has_gap &= !no.is_spent || no.victory == Some(Victory::Majority);
         }
     }
 
-    pub(super) fn retain(&mut self, stands: impl Fn(BlockId) -> bool) {
-        self.dissents.retain(|dissent| stands(dissent.block()));
-        self.lacks.retain(|block| stands(*block));
-    }
-
-    pub(super) fn repeats(&self, earlier: &Self) -> bool {
-        (self.tip, &self.dissents, &self.lacks) == (earlier.tip, &earlier.dissents, &earlier.lacks)
+    /// The blocks for which `is_cut` holds must win the vote again.
+    pub(super) fn reopen(&mut self, is_cut: impl Fn(BlockId) -> bool) {
+        for no in &mut self.list {
+            no.victory.take_if(|victory| *victory == Victory::Vote && is_cut(no.block));
+        }
     }
 }
 
-/// Whether a no to this block of `branch`, from a provider at `tip`, has done all that a no can do.
+/// Whether a no to this block has done all that a no can do.
 ///
-/// That is so once the block has won a vote and leads by 3. It is also so where a dissenter that is heard would
-/// be barred, or liars could stop a node for good by falling silent.
-pub(super) fn is_spent(block: BlockId, tip: Option<&Chain>, branch: &Chain, has_won: bool) -> bool {
-    rival(block, tip, branch).is_some_and(|rival| match has_won {
+/// That is so once the block has won and leads by 3. It is also so where a dissenter that is heard would
+/// be barred, or liars could stop a node for good by falling silent. The lead is over the best chain without
+/// the block, since a silent provider may have followed that.
+fn is_spent(block: BlockId, has_won: bool, tree: &Tree) -> bool {
+    let heaviest = |with_block| tree.tips().iter().find(|tip| tip.contains(block) == with_block);
+    let Some(branch) = heaviest(true) else { return false };
+    rival(block, heaviest(false), branch).is_some_and(|rival| match has_won {
         true => lead(branch, rival, MAX_LAG + 1) > MAX_LAG,
         false => {
             let enough = DEAD_BRANCH_BLOCKS + MAX_LAG;

@@ -1,8 +1,11 @@
 //! What the votes so far have settled, which a node keeps across restarts.
 
+use std::collections::BTreeMap;
+
 use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
+use super::dissent::ConflictRecord;
 use super::noes::Noes;
 use super::roster::Roster;
 use crate::ProviderId;
@@ -15,14 +18,27 @@ pub struct VoteRecord {
     /// The work that most of the roster were last known to have reached.
     pub majority_work: u128,
     pub noes: Vec<(ProviderId, Noes)>,
+    /// These are kept with the blame too, so that no bar is lost with one file.
+    pub conflicts: Vec<ConflictRecord>,
 }
 
 impl VoteRecord {
+    /// Says that the node may have heard noes which this record lacks, from any of so many providers.
+    pub fn mark_incomplete(&mut self, providers: usize) {
+        let mut kept = BTreeMap::from_iter(self.noes.drain(..));
+        for provider in 0..providers as ProviderId {
+            kept.entry(provider).or_default().has_gap = true;
+        }
+        self.noes.extend(kept);
+    }
+
     /// Returns whether anything has changed.
     pub(super) fn update(&mut self, verified: &Chain, roster: &Roster) -> bool {
         let noes = || roster.iter().filter_map(|(id, watch)| Some((id, watch.noes.as_deref()?)));
+        let conflicts = || roster.iter().filter_map(|(_, it)| it.record.conflicts.as_deref());
         if self.verified.first() == Some(&verified.id())
             && self.majority_work == roster.majority_work
+            && conflicts().eq(&self.conflicts)
             && noes().eq(self.noes.iter().map(|(id, noes)| (*id, noes)))
         {
             return false;
@@ -34,6 +50,7 @@ impl VoteRecord {
             verified: blocks.map(Chain::id).collect(),
             majority_work: roster.majority_work,
             noes: noes().map(|(id, noes)| (id, noes.clone())).collect(),
+            conflicts: conflicts().cloned().collect(),
         };
         true
     }

@@ -10,7 +10,7 @@ use kestrel_poll::ProviderSet;
 use super::choice::Choice;
 use super::dissent::narrow;
 use super::growth::Growth;
-use super::noes::{Noes, is_spent};
+use super::noes::{Noes, Victory};
 use super::watch::Watch;
 use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, PAROLE, SILENCE};
 use crate::sync::tree::{Tree, distance, lead};
@@ -42,7 +42,7 @@ impl IndexMut<ProviderId> for Roster {
 impl Roster {
     pub(super) fn new(now: Now, size: usize, kept: Records, tip: Chain) -> Self {
         let mut watches: Vec<Watch> = (0..size).map(|_| Watch::new()).collect();
-        for record in kept.conflicts {
+        for record in kept.conflicts.into_iter().chain(kept.votes.conflicts) {
             let Some(watch) = watches.get_mut(usize::from(record.provider)) else { continue };
             watch.record.conflicts = Some(Box::new(record));
         }
@@ -164,52 +164,72 @@ impl Roster {
         }
     }
 
-    /// Notes what each provider has said no to, and drops what is spent. `confirmed` has won a vote.
-    pub(super) fn review_noes(&mut self, tree: &Tree, confirmed: Option<&Chain>) {
+    /// Notes what each provider has said no to, and what has become of that. `is_confirmed` says that
+    /// the `shown` block has won a vote.
+    pub(super) fn review_noes(
+        &mut self,
+        now: Duration,
+        tree: &Tree,
+        shown: &Chain,
+        is_confirmed: bool,
+    ) {
         let most_work = self.tips().map(Chain::work).max();
         for provider in self.ids() {
             let watch = &self[provider];
-            let has_objected = watch.noes.is_some() || watch.dissents().next().is_some();
+            let has_objected = watch.noes.is_some() || watch.named_dissents().next().is_some();
             if !has_objected && watch.tip.as_ref().map(Chain::work) == most_work {
                 continue;
             }
-            let Some(mut noes) = self.latest_noes(watch).or_else(|| watch.noes.as_deref().cloned())
-            else {
-                continue;
-            };
-            noes.retain(|block| {
-                let has_won =
-                    confirmed.is_some_and(|it| it.contains(block)) || self.most_have_signed(block);
-                !tree
-                    .tips()
-                    .iter()
-                    .any(|branch| is_spent(block, watch.tip.as_ref(), branch, has_won))
-            });
-            if watch.noes.as_ref().is_none_or(|earlier| !noes.repeats(earlier)) {
-                self[provider].noes = (!noes.is_empty()).then(|| Box::new(noes));
+            let kept = self[provider].noes.take();
+            let (watch, mut noes) = (&self[provider], kept.map(|it| *it).unwrap_or_default());
+            noes.has_gap &= !watch.is_placed(now) || watch.owes_header(now);
+            if noes.has_gap {
+                self.unsettled(shown).for_each(|block| noes.add(block, None, 0));
             }
+            self.note_latest(watch, &mut noes);
+            noes.review(tree, |block| match self.most_have_signed(block) {
+                true => Some(Victory::Majority),
+                false => (is_confirmed && shown.contains(block)).then_some(Victory::Vote),
+            });
+            self[provider].noes = (!noes.is_empty()).then(|| Box::new(noes));
         }
     }
 
-    /// `None` until the node has the header of a block that this provider has signed.
-    fn latest_noes(&self, watch: &Watch) -> Option<Noes> {
-        let (latest, tip) = watch.latest.as_ref().zip(watch.tip.as_ref())?;
-        let (time_ms, dissents) = (latest.claim.time_ms, watch.standing_dissents().collect());
-        let mut noes = Noes { tip: tip.id(), time_ms, dissents, lacks: Vec::new() };
+    /// Does nothing until the node has the header of a block that this provider has signed.
+    fn note_latest(&self, watch: &Watch, noes: &mut Noes) {
+        let Some((latest, tip)) = watch.latest.as_ref().zip(watch.tip.as_ref()) else { return };
+        let time_ms = latest.claim.time_ms;
+        noes.take_back(tip);
+        watch.named_dissents().for_each(|it| noes.add(it.block(), Some(it.ground), time_ms));
         if watch.inquiry.has_waived() {
-            return Some(noes);
-        }
-        if let Some(earlier) = watch.noes.as_ref().filter(|earlier| earlier.tip == tip.id()) {
-            noes.lacks.clone_from(&earlier.lacks);
+            return noes.waive_lacks();
         }
         let is_older = |other: &&Watch| watch.heard >= Some(other.named_at);
         let known = self.watches.iter().filter(is_older).filter_map(|other| other.tip.as_ref());
         for branch in known.filter(|it| it.work() > tip.work() && watch.unresolved_since.is_none())
         {
             let first = branch.fork_point(tip).and_then(|fork| branch.ancestor(fork.height() + 1));
-            first.into_iter().for_each(|block| noes.add_lack(block.id()));
+            first.into_iter().for_each(|block| noes.add(block.id(), None, time_ms));
         }
-        Some(noes)
+    }
+
+    /// The first block of each signed branch that the node has not shown and that most of the roster have not
+    /// signed. Where a provider's noes are lost, it is taken to have lacked those.
+    fn unsettled(&self, shown: &Chain) -> impl Iterator<Item = BlockId> {
+        self.tips().filter_map(move |branch| {
+            let is_unsettled =
+                |block: &&Chain| !shown.contains(block.id()) && !self.most_have_signed(block.id());
+            branch.iter().take_while(is_unsettled).last().map(Chain::id)
+        })
+    }
+
+    /// A block that a dissent has cut off must win the vote again, against every no to it. Lost noes
+    /// matter no more once the node has heard most of the roster agree.
+    pub(super) fn settle_noes(&mut self, tree: &Tree, choice: &Choice, is_agreed: bool) {
+        for noes in self.watches.iter_mut().filter_map(|watch| watch.noes.as_mut()) {
+            noes.reopen(|block| tree.find(block).is_some_and(|block| choice.disputes(block)));
+            noes.has_gap &= !is_agreed;
+        }
     }
 
     /// If one provider is back from an absence, the others that are not heard may be back with it.

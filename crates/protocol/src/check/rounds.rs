@@ -76,7 +76,7 @@ impl Open {
             Question::Dissent(_) => has_proved,
             // A backer that spoke any earlier may have been lost with those that will miss the round.
             Question::Block(block) if has_just_spoken && watch.has_signed(*block) => true,
-            Question::Block(_) => has_proved || watch.is_absent() && !watch.is_away(now),
+            Question::Block(_) => has_proved,
             Question::Silence => has_proved || watch.is_absent(),
         }
     }

@@ -9,7 +9,7 @@ use kestrel_poll::ProviderSet;
 use super::roster::Roster;
 use super::watch::Watch;
 use crate::limits::MAX_LAG;
-use crate::{ProviderId, ProviderReport};
+use crate::{Dissent, ProviderId, ProviderReport};
 
 /// The providers whose word on the chain and the mempool counts. One that has just fallen behind keeps
 /// its standing until it has had time to dissent, but it has already missed spends.
@@ -46,7 +46,7 @@ pub(crate) fn rows(roster: &Roster, now: Duration, target: &Chain) -> Vec<Provid
             fork_height,
             heard_at: watch.heard.filter(|_| watch.is_heard(now)),
             heard_ms_ago: watch.heard.map(|heard| (now - heard).as_millis() as u64),
-            dissents: watch.dissents().collect(),
+            dissents: watch.named_dissents().map(Dissent::block).collect(),
             overruled: watch.record.is_overruled(),
             blame: watch.blame.as_deref().cloned(),
             conflicts: watch.record.conflicts.as_deref().cloned(),

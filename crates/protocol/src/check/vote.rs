@@ -173,7 +173,7 @@ impl Vote<'_> {
         self.target.fork_point(chain?).map(Chain::height)
     }
 
-    /// The providers that are away were asked about the blocks up to the height `asked`.
+    /// The providers that are absent were asked about the blocks up to the height `asked`.
     fn ballots(&self, voters: ProviderSet, asked: Option<u32>) -> Vec<Ballot> {
         let shown = self.height_of(self.shown);
         let ballot = |(provider, watch): (ProviderId, &Watch)| {
@@ -183,7 +183,6 @@ impl Vote<'_> {
                 }
                 true => (shown, None),
                 false if watch.is_absent() => {
-                    let asked = if watch.is_away(self.now) { asked } else { EVERY_BLOCK };
                     let unopposed =
                         watch.no_to(self.target).map_or(EVERY_BLOCK, |no| no.checked_sub(1));
                     (None, asked.min(unopposed).max(shown))

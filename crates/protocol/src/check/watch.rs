@@ -184,7 +184,7 @@ impl Watch {
         credit.at > online_since
             && credit.covers(Symptom::Behind)
             && credit.block == Some(tip.id())
-            && self.standing_dissents().all(|dissent| dissent.ground != Ground::Rejected)
+            && self.named_dissents().all(|dissent| dissent.ground != Ground::Rejected)
     }
 
     /// Whether it has had a round's time to be heard.
@@ -213,8 +213,7 @@ impl Watch {
             replaying_since: self.replaying_since,
             has_dropped_out: matches!(self.standing, Standing::Silent | Standing::Late)
                 || self.dissents().any(|block| shown.contains(block)),
-            refuses_by_habit: self.false_dissents.has_retracted_rejections()
-                && self.grounds_against(shown).any(|ground| ground == Ground::Rejected),
+            refuses_by_habit: self.false_dissents.has_retracted_rejections() && self.rejects(shown),
             credit: agreed.and(clock.online_since).and_then(|at| self.credit(at)),
         };
         self.downtime.review(symptoms, clock)
@@ -321,19 +320,26 @@ impl Watch {
         self.latest = Some(statement);
     }
 
-    /// The blocks that it dissents from, leaving out any that it builds on itself.
+    /// The blocks that it dissents from, whether or not it still names them.
     pub fn dissents(&self) -> impl Iterator<Item = BlockId> {
         self.standing_dissents().map(Dissent::block)
     }
 
-    /// Those that the node has kept stand in until it can place a statement.
-    pub(super) fn standing_dissents(&self) -> impl Iterator<Item = Dissent> {
-        let named = match (&self.tip, &self.latest, &self.noes) {
-            (Some(_), Some(latest), _) => &latest.claim.dissents[..],
-            (.., Some(kept)) => &kept.dissents,
-            _ => &[],
-        };
-        named.iter().copied().filter(|dissent| !self.has_signed(dissent.block()))
+    fn standing_dissents(&self) -> impl Iterator<Item = Dissent> {
+        self.named_dissents().chain(self.kept_dissents())
+    }
+
+    fn kept_dissents(&self) -> impl Iterator<Item = Dissent> {
+        self.noes.iter().flat_map(|noes| noes.dissents())
+    }
+
+    /// Those of its latest statement, leaving out any that it builds on itself. Those that the node has kept
+    /// stand in until it can place a statement.
+    pub(super) fn named_dissents(&self) -> impl Iterator<Item = Dissent> {
+        let latest = self.latest.as_ref().filter(|_| self.tip.is_some());
+        let named = latest.into_iter().flat_map(|latest| &latest.claim.dissents).copied();
+        let kept = self.kept_dissents().filter(move |_| latest.is_none());
+        named.filter(|dissent| !self.has_signed(dissent.block())).chain(kept)
     }
 
     /// Whether the node knows where it stands now. Only then is a dissent held against it.
@@ -343,25 +349,28 @@ impl Watch {
 
     /// Its dissents, less those that are spent and that it is not heard to repeat.
     pub(super) fn live_dissents(&self, now: Duration) -> impl Iterator<Item = BlockId> {
-        let is_kept = |dissent: &Dissent| self.noes.iter().any(|it| it.dissents.contains(dissent));
-        let live = self.standing_dissents().filter(move |it| self.is_placed(now) || is_kept(it));
-        live.map(Dissent::block)
+        let repeated = self.named_dissents().filter(move |_| self.is_placed(now));
+        repeated.chain(self.kept_dissents()).map(Dissent::block)
     }
 
     /// The height of the lowest block of `branch` to which its no stands.
     pub(super) fn no_to(&self, branch: &Chain) -> Option<u32> {
         let noes = self.noes.as_ref().filter(|_| !self.record.is_barred())?;
-        let blocks = noes.dissents.iter().map(|it| it.block()).chain(noes.lacks.iter().copied());
-        blocks.filter(|block| branch.contains(*block)).map(|block| block.height).min()
+        noes.blocks().filter(|block| branch.contains(*block)).map(|block| block.height).min()
     }
 
     fn grounds_against(&self, branch: &Chain) -> impl Iterator<Item = Ground> {
         self.standing_dissents().filter(|it| branch.contains(it.block())).map(|it| it.ground)
     }
 
+    /// Whether its full node holds a block of `branch` to be invalid.
+    pub(super) fn rejects(&self, branch: &Chain) -> bool {
+        self.grounds_against(branch).any(|ground| ground == Ground::Rejected)
+    }
+
     /// Whether it says itself that its full node has not followed a heavier branch.
     pub fn admits_lag(&self) -> bool {
-        self.standing_dissents().any(|dissent| dissent.ground == Ground::Lacking)
+        self.named_dissents().any(|dissent| dissent.ground == Ground::Lacking)
     }
 
     /// Whether `branch` has more work than its tip, below any block of it that it rejects.
@@ -412,16 +421,17 @@ impl Watch {
     ) -> Standing {
         let Some(tip) = &self.tip else { return Standing::Current };
         let target = &choice.target;
-        if dissenting {
-            (self.far_since, self.lacking) = (None, None);
-            return Standing::Current;
-        }
 
         // A fork of equal work is not lateness.
         let lacks = |block: &Chain| tip.work() < block.work();
         self.lacking.take_if(|(_, height)| !target.ancestor(*height).is_some_and(lacks));
         if let Some(reference) = reference.filter(|reference| lacks(reference)) {
             self.lacking.get_or_insert((now, reference.height()));
+        }
+        // A dissent excuses its standing. Its lateness is timed all the same, since totals wait for it.
+        if dissenting {
+            self.far_since = None;
+            return Standing::Current;
         }
 
         // A provider beyond the target follows a branch that a dissent holds back. One on a fork of

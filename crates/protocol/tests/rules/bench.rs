@@ -95,7 +95,7 @@ pub struct Bench {
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,
     signed: u64,
-    records: Records,
+    pub records: Records,
     /// Dials to providers, and when each will succeed.
     dials: Vec<(Duration, PeerId, ProviderId)>,
     /// Answers that are on their way, and when each will come.

@@ -26,6 +26,7 @@ fn play(seed: u64) -> Result<(), &'static str> {
     bench.heartbeat = HEARTBEAT / *[1, 2, 10].choose(rng).unwrap();
     bench.retransmits = rng.random();
     let (all, mut height) = ([BACKERS.as_slice(), &HONEST].concat(), 1);
+    let mut valid = 1;
     for _ in 0..8 {
         if rng.random_bool(0.4) {
             height = (height + rng.random_range(1..4)).min(9);
@@ -34,6 +35,16 @@ fn play(seed: u64) -> Result<(), &'static str> {
         if height > 1 && rng.random_bool(0.2) {
             let honest = *HONEST.choose(rng).unwrap();
             bench.change(honest..honest + 1, |script| script.dissent = Some("x2".into()));
+        }
+        // Honest providers name no dissent from a branch that their own chain has overtaken.
+        if rng.random_bool(0.15) {
+            valid = (valid + rng.random_range(1..4)).min(9);
+            for honest in HONEST {
+                bench.change(honest..honest + 1, |script| {
+                    script.tip = format!("a{valid}");
+                    script.dissent.take_if(|_| valid > height);
+                });
+            }
         }
         let longest_gap = *[1, 8, 30].choose(rng).unwrap();
         watch(bench, rng.random_range(0..longest_gap))?;

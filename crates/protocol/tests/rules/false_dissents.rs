@@ -61,9 +61,17 @@ fn two_false_rejections_or_three_false_lacks_discount_the_next() {
 #[test]
 fn a_liar_that_never_builds_on_what_it_rejected_is_discounted_by_work() {
     let mut bench = Bench::synced(5);
-    for (tip, shown) in [("a2", "a1"), ("a3", "a2"), ("a4", "a3"), ("a5", "a5"), ("a6", "a6")] {
+    for (tip, shown) in [("a2", "a1"), ("a3", "a1"), ("a4", "a2"), ("a5", "a5"), ("a6", "a6")] {
         bench.change(0..1, |script| script.dissent = Some(tip.into()));
         bench.reach(1..5, tip);
+        assert_eq!(bench.shows(), Ok(shown));
+    }
+    // A node that has not overruled it goes by its peers' evidence.
+    for (count, shown) in [(1, "a8"), (2, "a9")] {
+        let (mut bench, evidence) = after_rejections(Bench::new(5), ["a2", "a3"]);
+        bench.providers[0].tip = "a1".into();
+        bench.providers.iter_mut().for_each(|it| it.false_dissents = evidence[..count].to_vec());
+        bench.wait(2);
         assert_eq!(bench.shows(), Ok(shown));
     }
 }

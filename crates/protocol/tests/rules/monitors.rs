@@ -329,6 +329,19 @@ fn a_monitor_times_each_kind_of_lag() {
 }
 
 #[test]
+fn a_frozen_provider_is_late_although_it_dissents() {
+    let freeze = |it: &mut Script| (it.tip, it.lacks) = ("a3".into(), Some("a4".into()));
+    let mut bench = Bench::monitoring();
+    bench.change(0..1, freeze);
+    bench.reach(1..3, "a6");
+    assert_eq!(bench.reported_after(100), [(0, [0, 0, 100, 0])]);
+
+    let mut bench = Bench::arriving(0..1, freeze);
+    bench.report(0..2, &[outage(0, Late, 100)]);
+    assert_eq!(bench.waits(), (0, 0));
+}
+
+#[test]
 fn any_sign_of_the_provider_and_any_fault_of_the_monitor_start_the_time_afresh() {
     let doubts: [fn(&mut Bench); 7] = [
         |bench| bench.fail_one_turn(CloseReason::Local),

@@ -3,7 +3,7 @@
 use kestrel_protocol::limits::HEARTBEAT;
 use kestrel_protocol::{Message, Reason};
 
-use crate::bench::Bench;
+use crate::bench::{Bench, Script};
 use crate::outages::assert_never_shows;
 
 const BREAKS: [fn(&mut Bench); 4] = [|_| {}, |bench| bench.sleep(4), Bench::resume, Bench::restart];
@@ -36,6 +36,148 @@ fn no_silence_sleep_or_restart_ends_a_no() {
             }
         }
     }
+}
+
+#[test]
+fn a_no_outlasts_the_time_in_which_its_branch_is_overtaken() {
+    let objections: [fn(&mut Script); 3] =
+        [|it| it.dissent = Some("x2".into()), |it| it.lacks = Some("x2".into()), |_| {}];
+    for (objection, interrupt) in objections.into_iter().flat_map(|it| BREAKS.map(|at| (it, at))) {
+        for gain in [2, 150] {
+            let mut bench = Bench::synced(5);
+            bench.fork("x", "a1", gain + 8);
+            bench.fork("v", "a1", gain);
+            bench.reach(0..1, "x2");
+            bench.wait(1);
+            bench.change(1..5, objection);
+            let valid = format!("v{}", 1 + gain);
+            bench.change(1..5, |it| (it.tip, it.dissent, it.lacks) = (valid.clone(), None, None));
+            bench.wait(12);
+            assert_eq!(bench.shows(), Ok(&*valid));
+            bench.change(1..5, |script| script.mute = true);
+            if gain == 2 {
+                interrupt(&mut bench)
+            } else {
+                bench.resume()
+            }
+            for lead in [1, 3, 8] {
+                bench.reach(0..1, &format!("x{}", 1 + gain + lead));
+                for _ in 0..70 {
+                    bench.wait(1);
+                    assert!(!bench.shows().is_ok_and(|it| it.starts_with('x')), "{gain}, {lead}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_node_that_has_lost_its_record_takes_the_unheard_to_have_said_no() {
+    let lose_record = |bench: &mut Bench| {
+        bench.records.votes.noes.clear();
+        bench.records.votes.mark_incomplete(5);
+        bench.resume();
+    };
+    let mut bench = alone_with_the_backer(4, true);
+    bench.fork("b", "a2", 102);
+    lose_record(&mut bench);
+    for tip in ["a2", "b9", "b102"] {
+        bench.reach(0..1, tip);
+        assert_never_shows(&mut bench, tip, 70);
+        bench.resume();
+    }
+    for tip in ["b103", "b104"] {
+        bench.reach(0..1, tip);
+        bench.wait(70);
+        assert_eq!(bench.shows(), Ok(tip));
+    }
+
+    // The doubt ends once most of the roster are heard to agree.
+    let mut bench = Bench::synced(5);
+    bench.change(3..5, |script| script.mute = true);
+    lose_record(&mut bench);
+    bench.wait(20);
+    bench.change(1..3, |script| script.mute = true);
+    bench.reach(0..1, "a2");
+    bench.wait(70);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn no_restart_revives_a_no_that_has_been_outvoted() {
+    // Most of the roster sign the block, or two backers win the roll call at a lead of 3.
+    for (providers, won) in [(3, "a2"), (7, "a4")] {
+        for (interrupt, is_relayed) in BREAKS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let mut bench = Bench::synced(providers);
+            bench.change(3..providers, |script| script.mute = true);
+            bench.reach(0..2, "a2");
+            bench.change(2..3, |script| script.lacks = Some("a2".into()));
+            bench.wait(1);
+            let last_word = bench.sign(2, None).into();
+            bench.change(2..3, |script| script.mute = true);
+            bench.reach(0..2, won);
+            bench.wait(40);
+            bench.change(1..2, |script| script.mute = true);
+            interrupt(&mut bench);
+            if is_relayed {
+                bench.relay(0, Message::Statements(vec![last_word]));
+            }
+            bench.reach(0..1, "a20");
+            bench.wait(70);
+            assert_eq!(bench.shows(), Ok("a20"), "{providers} providers, relayed: {is_relayed}");
+        }
+    }
+}
+
+#[test]
+fn absent_providers_that_return_with_a_new_block_do_not_abstain_while_its_header_comes() {
+    let mut bench = Bench::synced(7);
+    bench.fork("x", "a1", 5);
+    bench.change(3..7, |script| (script.mute, script.stands_firm) = (true, true));
+    bench.wait(60);
+    bench.change(3..7, |it| (it.tip, it.mute, it.is_unrelayed) = ("a3".into(), false, true));
+    bench.reach(0..3, "x6");
+    for _ in 0..300 {
+        assert_ne!(bench.shows(), Ok("x6"));
+        bench.wait_tenths(1);
+    }
+}
+
+#[test]
+fn a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead() {
+    for (lost, won) in [("b2", "a4"), ("b3", "a4"), ("b3", "a5")] {
+        for (is_rejected, backers) in [(false, 5), (true, 5), (false, 3)] {
+            let mut bench = Bench::synced(5);
+            bench.fork("b", "a1", 2);
+            bench.change(backers..5, |script| script.mute = true);
+            bench.change(0..1, |it| {
+                (it.tip, it.lacks) = (lost.into(), Some("a2".into()));
+                it.dissent = is_rejected.then(|| "a2".into());
+            });
+            bench.reach(1..5, won);
+            bench.wait(60);
+            let shown = (!is_rejected && backers == 5).then_some(won);
+            assert_eq!(bench.shows().ok(), shown, "{lost}, {is_rejected}, {backers}");
+        }
+    }
+}
+
+#[test]
+fn a_bar_outlasts_the_loss_of_the_record_of_blame() {
+    let mut bench = Bench::synced(5);
+    bench.fork("b", "a1", 103);
+    bench.change(1..5, |script| script.dissent = Some("b2".into()));
+    bench.reach(0..1, "b104");
+    bench.wait(70);
+    let conflicts = |bench: &Bench| {
+        Vec::from_iter(bench.machine.providers().into_iter().filter_map(|it| it.conflicts))
+    };
+    let kept = conflicts(&bench);
+    assert_eq!((bench.shows(), kept.len()), (Ok("b104"), 4));
+    bench.records.conflicts.clear();
+    bench.change(0..5, |script| script.mute = true);
+    bench.resume();
+    assert_eq!(conflicts(&bench), kept);
 }
 
 #[test]

@@ -372,7 +372,16 @@ fn a_restart_calls_no_block_verified_that_has_won_no_vote() {
     });
     node.stop().unwrap();
     lacking.into_iter().chain([backer]).for_each(|provider| bench.stop(provider));
-    let (code, body) = call(&bench.node("trader"), &bench.balances_path(), &[]);
+    let node = bench.node("trader");
+    let (code, body) = call(&node, &bench.balances_path(), &[]);
     assert_eq!(code, 503);
     assert_eq!(body["last_verified"]["block"]["hash"], verified.hash.to_string());
+
+    // Release 0.5.0 kept no record of the votes.
+    node.stop().unwrap();
+    std::fs::remove_file(bench.config("trader").folder.join("votes.json")).unwrap();
+    let (code, body) = call(&bench.node("trader"), &bench.balances_path(), &[]);
+    assert_eq!(code, 503);
+    let height = body["last_verified"]["block"]["height"].as_u64().unwrap();
+    assert!(height <= verified.height.into(), "{body}");
 }

@@ -33,7 +33,7 @@ impl Resolver {
         Self { look_up, names: RefCell::default() }
     }
 
-    /// Its errors have no kind, since none of them says anything about the host that has the name.
+    /// A name that it can't resolve is `NotFound`, whatever the cause.
     pub async fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
         let is_new = self.names.borrow().iter().all(|(name, _)| name != host);
         let answers = self.answers_for(host);
@@ -58,7 +58,7 @@ impl Resolver {
             if is_new {
                 tracing::info!("cannot look up {host}: {cause}");
             }
-            return Err(io::Error::other(format!("{host}: {cause}")));
+            return Err(io::Error::new(io::ErrorKind::NotFound, format!("{host}: {cause}")));
         }
         Ok(addresses)
     }
@@ -104,6 +104,7 @@ mod tests {
             reply.send(Err(io::Error::other("no such name"))).unwrap();
             assert_eq!(resolver.resolve("p.example").await.unwrap(), addresses);
         }
-        assert!(resolver.resolve("other.example").await.is_err());
+        let unknown = resolver.resolve("other.example").await.unwrap_err();
+        assert_eq!(crate::net::close::of_sounding(&unknown), CloseReason::TimedOut);
     }
 }
