@@ -67,7 +67,7 @@ fn check(settings: Settings, context: &Context) -> anyhow::Result<()> {
     let settings = settings.complete(context)?;
     let (network, key) = (settings.read_network(context)?, PROVIDER.key(context)?);
     let base = BaseNode::new(rpc(&settings.provider)?);
-    let roster = stored_roster(&Folder::open(context.folder()?)?, network.clone().into());
+    let roster = stored_roster(&Folder::open(context.folder()?)?, network.clone().into())?;
     let findings = kestrel_provider::check(
         &base,
         &network,

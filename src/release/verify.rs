@@ -41,7 +41,7 @@ pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()
         "{shown} is the maintainer's release {version}, which is older than your {installed}"
     );
     let data = context.folder()?;
-    let saved = stored_announcement(&data, network.into()).filter(|it| it.serial > serial);
+    let saved = stored_announcement(&data, network.into())?.filter(|it| it.serial > serial);
     let unsaved = (unsaved_serial(&data) > Some(serial)).then(|| "another release".to_owned());
     if let Some(later) = saved.map(|it| format!("release {}", it.version)).or(unsaved) {
         anyhow::bail!(

@@ -36,11 +36,28 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for AtMost<T> {
 
 #[cfg(test)]
 mod tests {
-    use crate::query::{Query, decode, encode};
+    use crate::limits::{MAX_PAGE_TRANSACTIONS, MAX_QUERY_BLOCKS};
+    use crate::proofs::{Inclusion, Proofs};
+    use crate::query::{Answer, Query, decode, encode};
 
     #[test]
     fn a_message_with_too_many_items_does_not_decode() {
         let decodes = |count| decode::<Query>(&encode(&Query::Submit(vec![Vec::new(); count])));
         assert_eq!([25, 26].map(|count| decodes(count).is_some()), [true, false]);
+    }
+
+    #[test]
+    fn an_answer_with_more_empty_items_than_any_query_draws_is_not_decoded() {
+        let header = bitcoin::constants::genesis_block(bitcoin::Network::Regtest).header;
+        let empty = Inclusion { position: 0, tx: Vec::new(), branch: Vec::new() };
+        for excess in [0, 1] {
+            let transactions = vec![empty.clone(); MAX_PAGE_TRANSACTIONS + excess];
+            let proofs = Proofs { coinbase: None, transactions };
+            let filters = vec![Vec::new(); MAX_QUERY_BLOCKS + excess];
+            for answer in [Answer::Proofs { header, proofs, next: None }, Answer::Filters(filters)]
+            {
+                assert_eq!(decode::<Answer>(&encode(&answer)).is_some(), excess == 0);
+            }
+        }
     }
 }

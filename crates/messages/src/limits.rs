@@ -80,6 +80,8 @@ pub const MAX_FILTER_BYTES: usize = 70_000;
 pub const REPLY_BYTES: usize = 1_000_000;
 /// A reply with proofs stops growing at this size apart from the coinbase, or at the coinbase's if that is more.
 pub(crate) const PROOF_REPLY_BYTES: usize = 250_000;
+/// Transactions in one reply with proofs. No block holds more.
+pub(crate) const MAX_PAGE_TRANSACTIONS: usize = 17_000;
 /// Replies that the proofs of one block can take. A block holds at most 17,000 transactions, which
 /// come to 9.2 MB with their branches.
 pub const MAX_PROOF_PAGES: usize = 40;

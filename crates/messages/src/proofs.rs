@@ -7,7 +7,7 @@ use kestrel_ledger::SpendProof;
 use serde::{Deserialize, Serialize};
 
 use crate::filter::fingerprints;
-use crate::limits::PROOF_REPLY_BYTES;
+use crate::limits::{MAX_PAGE_TRANSACTIONS, PROOF_REPLY_BYTES};
 use crate::lookup::Fingerprint;
 
 /// The coinbase fixes the depth of the tree. A miner can make it nearly as large as a block, so it
@@ -16,6 +16,7 @@ use crate::lookup::Fingerprint;
 pub struct Proofs {
     /// None if there are no transactions.
     pub coinbase: Option<Inclusion>,
+    #[serde(deserialize_with = "crate::bounded::list::<MAX_PAGE_TRANSACTIONS, _, _>")]
     pub transactions: Vec<Inclusion>,
 }
 

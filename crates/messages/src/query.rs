@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commitment::{Commitment, Opening, Reply, Step};
 use crate::filter::FilterHash;
-use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_RELAYED_CHAIN};
+use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_RELAYED_CHAIN};
 use crate::lookup::{Fingerprint, Listing, Lookup, Prefixes};
 use crate::outspend::{OutspendQuery, Outspends};
 use crate::proofs::{Inclusion, Proofs};
@@ -90,7 +90,7 @@ pub enum Answer {
         hashes: Vec<FilterHash>,
         fee_rate: Option<u64>,
     },
-    Filters(Vec<Vec<u8>>),
+    Filters(#[serde(deserialize_with = "bounded::list::<MAX_QUERY_BLOCKS, _, _>")] Vec<Vec<u8>>),
     Proofs {
         header: Header,
         proofs: Proofs,

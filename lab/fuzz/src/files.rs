@@ -129,6 +129,9 @@ pub const TEXT: Target = Target {
         assert_round_trip::<PublicKey>(text);
         assert_round_trip::<Endpoint>(text);
         assert_round_trip::<kestrel_wallet::Offer>(text);
+        assert_round_trip::<kestrel_wallet::PreviewKey>(text);
+        assert_round_trip::<kestrel_wallet::api::Cursor>(text);
+        assert_round_trip::<kestrel_market::RowId>(text);
         let _ = Seed::from_words(text, "");
         let _ = kestrel_wallet::backup::vault(text);
         let _ = kestrel_wallet::read_psbts(text);
@@ -146,7 +149,12 @@ pub const TEXT: Target = Target {
             TRADERS.offer.to_string(),
             kestrel_wallet::backup::encode(&TRADERS.maker_file),
         ];
-        let typed = ["1,234.50 coin", "[::1]:7411", "1BoatSLRHtKNngkdXEeobR76b53LETtpyT"];
+        let typed = [
+            "1,234.50 coin",
+            "[::1]:7411",
+            "7-00000000000000ff",
+            "1BoatSLRHtKNngkdXEeobR76b53LETtpyT",
+        ];
         made.into_iter().map(Vec::from).chain(typed.map(Vec::from)).collect()
     },
 };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_network::{PublicKey, Roster, Signed};
-use kestrel_node::parsers::{Book, Notices, load_blame};
+use kestrel_node::parsers::{Book, Notices, load_blame, load_recent_block, load_votes};
 use kestrel_protocol::{Blame, Evidence, Records};
 use kestrel_store::{MemoryDisk, replace_file};
 use serde_json::json;
@@ -52,6 +52,34 @@ pub const BLAME_FILE: Target = Target {
             file.to_string().into()
         };
         evidence.map(file).into()
+    },
+};
+
+fn votes_in(file: &[u8]) -> Records {
+    let disk = MemoryDisk::new();
+    for name in ["votes.json", "recent-block.json"] {
+        replace_file(&disk, name, file).unwrap();
+    }
+    let (votes, recent) = (load_votes(&disk, &network().roster), load_recent_block(&disk));
+    Records { votes, recent, ..Records::default() }
+}
+
+/// The same with the record of the votes, or that of a recent block.
+pub const VOTES_FILE: Target = Target {
+    name: "votes_file",
+    run: |data| machine::live_with(votes_in(data)),
+    seeds: || {
+        let (block, below) = (FIXTURE.below_tip(0).chain.id(), FIXTURE.below_tip(2).chain.id());
+        let no =
+            json!({ "block": block, "ground": "lacking", "victory": "vote", "is_spent": false });
+        let noes = json!({ "time_ms": 5, "list": [no], "has_gap": false });
+        let record = json!({ "verified": [below], "majority_work": 2, "noes": [[0, noes]], "conflicts": [] });
+        let votes = json!({ "version": 1, "keys": [PublicKey::from(&key())], "record": record });
+        let recent = json!({ "block": below, "until_unix": END_TIME, "ahead_s": 900 });
+        let [votes, recent] = [votes, recent].map(|file| file.to_string().into_bytes());
+        assert_eq!(votes_in(&votes).votes.verified, [below]);
+        assert!(votes_in(&recent).recent.is_some());
+        vec![votes, recent]
     },
 };
 

@@ -12,6 +12,7 @@ mod machine;
 mod market;
 mod peers;
 mod quic;
+mod releases;
 mod rpc;
 mod runs;
 mod storage;
@@ -55,6 +56,11 @@ pub const TARGETS: &[Target] = &[
     rpc::RPC,
     kept::BLAME_FILE,
     kept::NOTICES,
+    kept::VOTES_FILE,
+    releases::ATTESTATIONS,
+    releases::SUMS,
+    trading::WALLET_TEXT,
+    trading::ENDING,
 ];
 
 /// # Panics

@@ -9,6 +9,7 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use kestrel_market::message::{Call, Note, Reply, Request, Ticket, decode, encode};
 use kestrel_market::{Book, Gossip, Listing, Maker, Sheet, Stall, Step};
+use kestrel_messages::Ending;
 use kestrel_protocol::{Now, PeerId};
 use kestrel_wallet::commitment::{Commitment, Opening, Trie};
 use kestrel_wallet::filter;
@@ -18,6 +19,7 @@ use kestrel_wallet::searcher::{Provider, Searcher, Situation};
 use kestrel_wallet::{Action, Annex, Digest, Excerpt, Ledger, Share, Wallet};
 
 use crate::Target;
+use crate::fixture::FIXTURE;
 use crate::traders::{Shown, TERMS, TIME, TRADERS, network};
 
 const NOW: Now = Now { elapsed: Duration::ZERO, unix: Duration::from_secs(TIME) };
@@ -43,6 +45,49 @@ pub const WALLET_FILE: Target = Target {
     seeds: || vec![postcard::to_stdvec(&TRADERS.maker_file).unwrap()],
 };
 
+/// A file or a paste that a wallet reads: labels, a list of payees or a payment link.
+pub const WALLET_TEXT: Target = Target {
+    name: "wallet_text",
+    run: |data| {
+        let _ = kestrel_os::text::decode(data);
+        let (text, mut wallet) = (kestrel_os::text::decode_lossy(data), TRADERS.taker());
+        let network = crate::traders::network();
+        let _ = (network.read_payees(&text), network.payment(text.to_string(), None, false));
+        let _ = wallet.import_labels(&text);
+        use_wallet(&mut wallet);
+    },
+    seeds: || {
+        let to = FIXTURE.genesis.allocations[0].owner.to_string();
+        let list = format!("address,amount,label\r\n{to},1.5,\"rent, May\"\r\n");
+        let wide = [0xfeff].into_iter().chain(list.encode_utf16()).flat_map(u16::to_le_bytes);
+        let label = format!(r#"{{"type":"tx","ref":"{}","label":"rent"}}"#, "11".repeat(32));
+        let link = format!("kestrel:{to}?amount=1.5&amp;label=a%20b");
+        vec![wide.collect(), list.into(), label.into(), link.into()]
+    },
+};
+
+/// The cancellation that a seller leaves with a provider.
+pub const ENDING: Target = Target {
+    name: "ending",
+    run: |data| {
+        if let Some(ending) = Ending::decode(data) {
+            let _ = (ending.lot(), ending.time());
+            assert_eq!(ending.encode(), data);
+        }
+    },
+    seeds: || {
+        let witness = bitcoin::Witness::from_slice(&[[1; 64]]);
+        let sequence = bitcoin::Sequence::ZERO;
+        let tx = bitcoin::Transaction {
+            version: bitcoin::transaction::Version::TWO,
+            lock_time: bitcoin::absolute::LockTime::from_consensus(1_800_000_000),
+            input: vec![bitcoin::TxIn { witness, sequence, ..Default::default() }],
+            output: vec![bitcoin::TxOut::NULL],
+        };
+        vec![Ending::new(tx).expect("it has the form").encode()]
+    },
+};
+
 /// A wallet's query to a provider, or a provider's answers to a wallet that searches the whole chain
 /// or its last block.
 pub const WALLET_QUERY: Target = Target {
@@ -60,6 +105,7 @@ pub const WALLET_QUERY: Target = Target {
             }
             _ => {}
         }
+        Trie::from_bytes(7, BlockId { height: 7, ..TRADERS.shown.block() }, data);
         if let Some((commitment, lookup, opening)) = query::decode::<(_, _, Opening)>(data) {
             opening.verify(commitment, &lookup);
         }

@@ -12,7 +12,7 @@ mod readiness;
 mod session;
 mod share_key;
 mod socket;
-mod votes;
+pub mod votes;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;

@@ -1,6 +1,6 @@
 //! The number that picks a node's share of old history.
 
-use kestrel_store::Disk;
+use kestrel_store::{Disk, map_with_retries};
 
 use crate::Error;
 use crate::platform::random;
@@ -9,7 +9,8 @@ const FILE: &str = "share.key";
 
 /// Reads the key, or draws one. It is not synced, since losing it only makes the node take another share.
 pub fn load(disk: &dyn Disk) -> Result<u64, Error> {
-    if let Some(key) = disk.map(FILE).ok().and_then(|bytes| bytes[..].try_into().ok()) {
+    if let Some(key) = map_with_retries(disk, FILE).ok().and_then(|bytes| bytes[..].try_into().ok())
+    {
         return Ok(u64::from_le_bytes(key));
     }
     let key = random()?;

@@ -100,14 +100,16 @@ impl VoteFile {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_network::{Provider, SigningKey};
     use kestrel_store::MemoryDisk;
 
     use super::*;
 
     #[test]
     fn a_record_that_is_outdated_or_unreadable_is_loaded_as_incomplete() {
-        let (disk, roster) = (MemoryDisk::new(), crate::fixtures::network().roster);
-        let disk = Arc::new(disk);
+        let key = (&SigningKey::from_bytes(&[1; 32])).into();
+        let provider = Provider { name: "one".into(), key, addresses: Vec::new() };
+        let (disk, roster) = (Arc::new(MemoryDisk::new()), Roster::new(1, vec![provider]));
         let file = VoteFile::new(disk.clone(), &roster);
         let record = |majority_work| VoteRecord { majority_work, ..VoteRecord::default() };
         let incomplete = |majority_work| {

@@ -14,7 +14,7 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     setup.open_routes(crate::page::routes());
     blame::attach(setup);
     recent_block::attach(setup);
-    roster::attach(setup);
+    roster::attach(setup)?;
     let releases = release::attach(setup, transport)?;
     let purse = crate::wallet::attach(setup, releases)?;
     setup.market = Some(crate::market::attach(setup, purse)?);

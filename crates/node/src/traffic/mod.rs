@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, Zoned};
-use kestrel_store::{Disk, replace_file};
+use kestrel_store::{Disk, map_with_retries, replace_file};
 use tokio::sync::Notify;
 
 pub use counted::{CountedStream, CountedTransport};
@@ -34,7 +34,9 @@ struct Count {
 impl TrafficMeter {
     /// An unreadable file counts as none.
     pub fn open(disk: Arc<dyn Disk>, clock: Arc<dyn Clock>) -> Arc<Self> {
-        let saved = disk.map(FILE).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let saved = map_with_retries(&*disk, FILE)
+            .ok()
+            .and_then(|bytes| serde_json::from_slice(&bytes).ok());
         let count = Mutex::new(Count { today: saved.unwrap_or_default(), unsaved_bytes: 0 });
         Arc::new(Self { clock, disk, count, save_is_due: Notify::new(), saving: Mutex::new(()) })
     }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_network::{Announcement, Network, Roster, program_version};
 use kestrel_protocol::{Callee, Event, PeerId, ProviderId, Reason, Service};
-use kestrel_store::{Disk, Folder, replace_file};
+use kestrel_store::{Disk, Folder, map_with_retries, replace_file};
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::sync::{Mutex, Notify};
 use tokio::task::JoinHandle;
@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::api::Update;
 use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, ROSTER_SAVE_RETRY, STRANDED_AFTER};
 use crate::platform::random;
-use crate::{Handle, Mail, Mailbox, Setup, blocking};
+use crate::{Error, Handle, Mail, Mailbox, Setup, blocking};
 use book::{Book, Forged, Notices};
 
 const FILE: &str = "roster.notices";
@@ -32,14 +32,16 @@ const FILE: &str = "roster.notices";
 const UNSAVED_PREFIX: &str = "unsaved-notice-";
 
 /// The newest roster that a data folder knows of, with each provider's newest addresses.
-pub fn stored_roster(disk: &dyn Disk, network: Arc<Network>) -> Roster {
-    load(disk, network).roster()
+pub fn stored_roster(disk: &dyn Disk, network: Arc<Network>) -> Result<Roster, Error> {
+    Ok(load(disk, network)?.roster())
 }
 
 /// The newest notice of a release that a data folder holds. The folder need not exist.
-pub fn stored_announcement(folder: &Path, network: Arc<Network>) -> Option<Announcement> {
-    let kept = Notices::decode(&std::fs::read(folder.join(FILE)).ok()?)?;
-    Book::new(network, kept).announcement().cloned()
+pub fn stored_announcement(
+    folder: &Path,
+    network: Arc<Network>,
+) -> Result<Option<Announcement>, Error> {
+    Ok(book_of(std::fs::read(folder.join(FILE)), network)?.announcement().cloned())
 }
 
 /// The highest serial of any notice of a release that the node of a data folder could not save.
@@ -69,11 +71,22 @@ pub fn inherit(folder: &Path) {
     }
 }
 
-fn load(disk: &dyn Disk, network: Arc<Network>) -> Book {
-    Book::new(
-        network,
-        disk.map(FILE).ok().and_then(|bytes| Notices::decode(&bytes)).unwrap_or_default(),
-    )
+fn load(disk: &dyn Disk, network: Arc<Network>) -> Result<Book, Error> {
+    book_of(map_with_retries(disk, FILE), network)
+}
+
+/// A file that can't be read may hold a newer roster, or the end of a release, so it never counts as empty.
+fn book_of(file: std::io::Result<impl AsRef<[u8]>>, network: Arc<Network>) -> Result<Book, Error> {
+    let kept = match file {
+        Ok(bytes) => Notices::decode(bytes.as_ref()),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+        Err(cause) => {
+            return Err(Error::service(format!(
+                "cannot read {FILE} in the data folder: {cause}; if that lasts, get the newest network file and delete {FILE}"
+            )));
+        }
+    };
+    Ok(Book::new(network, kept.unwrap_or_default()))
 }
 
 /// Only a later release is shown, so no notice leads anyone to an older one.
@@ -88,9 +101,9 @@ fn show_update(handle: &Handle, book: &Book) {
     handle.0.update.store(update);
 }
 
-pub fn attach(setup: &mut Setup) {
+pub fn attach(setup: &mut Setup) -> Result<(), Error> {
     let (handle, disk) = (setup.handle(), setup.disk());
-    let book = load(&*disk, handle.config().network.clone());
+    let book = load(&*disk, handle.config().network.clone())?;
     handle.0.roster.send_replace(Arc::new(book.roster()));
     show_update(&handle, &book);
     let first = handle.newest_roster();
@@ -110,6 +123,7 @@ pub fn attach(setup: &mut Setup) {
     setup.spawn(keeper.clone().ask_when_told(keeper.handle.events()));
     setup.spawn(keeper.clone().follow_roster(first));
     setup.private_routes(publish::routes(keeper));
+    Ok(())
 }
 
 struct Keeper {
@@ -310,4 +324,23 @@ impl Keeper {
 
 fn is_stuck(reason: Reason) -> bool {
     !matches!(reason, Reason::Current | Reason::CatchingUp)
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn notices_that_cannot_be_read_are_tried_again_and_never_count_as_none() {
+        let (disk, network) = (MemoryDisk::new(), Arc::new(crate::fixtures::network()));
+        assert_eq!(stored_roster(&disk, network.clone()).unwrap(), network.roster);
+        replace_file(&disk, FILE, &Notices::default().encode()).unwrap();
+        disk.fail_calls(disk.calls()..disk.calls() + 1, 5);
+        assert_eq!(stored_roster(&disk, network.clone()).unwrap(), network.roster);
+        disk.make_unreadable(FILE).unwrap();
+        let error = stored_roster(&disk, network).unwrap_err().to_string();
+        assert!(error.starts_with("cannot read roster.notices"), "{error}");
+    }
 }
