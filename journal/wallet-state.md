@@ -45,8 +45,8 @@ The first version read every entry and restated every item after each reorganisa
 ledger's thread needs. Walking both branches to their fork, and restating only what they hold, takes under a millisecond. Blocks now also
 queue, up to 16 MB, while a long call such as a CSV export holds the wallet.
 
-Derived public keys are stored, because 200,000 derivations would take several times as long as reading the whole file. The log is never
-compacted, and all of it is in memory. That is the next thing to change if wallets grow far past this size.
+Derived public keys are stored, because 200,000 derivations would take several times as long as reading the whole file. Only quotes' old prices are
+[compacted](wallet-compaction.md) out of the log, and all else is in memory. That is the next thing to change if wallets grow far past this size.
 
 ## Who owns what
 

@@ -1,25 +1,13 @@
 # repriced-ladder-swells-wallet: Re-pricing a ladder swells the wallet's files, its backup and each start's memory for good
 
-- **State:** open
-- **Test:** `tests/open-bugs/repriced-ladder-swells-wallet.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/compaction.rs::repricing_stops_swelling_the_files_and_a_mirror_of_the_folder_opens_the_newest`
 - **Found by:** a model that ran stress tests
 
-No fix has been tried.
+Each re-pricing of a ladder of 64 quotes added 10 KB to the wallet's files. At one call a second that is 870 MB a day, and in ten days the backup is too large to restore.
 
-**Promise.** M51 (re-pricing a ladder adds nothing to the history). The manual states no limit on re-pricing, and no cost.
+**Cause.** Each call records every rung anew, with an event for each, and the journal was only ever appended to.
 
-**Steps.** Re-price a ladder of 64 quotes 6,000 times, with no trade. End the ladder, mine 7 blocks, and restart. The control sends dry runs.
+**Fix.** The node [compacts the journal](../wallet-compaction.md) once old prices make up a third of it. A rung that has not changed is not recorded again.
 
-**Got.**
-
-| Calls | Wallet files | Backup | Peak memory of a start |
-|---|---|---|---|
-| 500 | 8 MB | 6 MB | 48 MB |
-| 6,000 | 64 MB | 43 MB | 95 MB |
-| 25,000 | 256 MB | not measured | 293 MB |
-
-Each call adds 10 KB, and nothing removes it. By arithmetic, a bot that re-prices once a second adds 870 MB a day to the disk and about as much to the peak resident memory of a start. In ten days its backup passes the 6 GiB that a restore takes (A4, O2).
-
-**How often.** Every run.
-
-**Cause.** Each call records every rung anew (`crates/wallet/src/quote/ladder.rs:200`), with an event for each. The journal is only ever appended to (`crates/worker/src/wallet/file.rs:175`), and a start and a backup read all of it. `journal/wallet-state.md` notes that the log is never compacted, but sizes it by swaps. N16 is about strangers' transactions.
+**Cost.** The call that sets off a compaction waits until the journal is written anew. The file has one more kind of record. A call with an idempotency key still adds that key, which is kept for good.

@@ -64,15 +64,17 @@ impl Journal {
     /// Opens the journal called `name` and returns its records, oldest first. That needs no write
     /// to succeed. A journal that does not exist is empty, and leaves no file until it is written.
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<(Journal, Vec<Vec<u8>>)> {
-        Self::open_choosing(disk, name, |_| Ok(true))
+        Self::open_choosing(disk, name, |_, _| false, |_| Ok(true))
     }
 
     /// The same, for a folder that may hold two journals since a copy was put back over it. The copy
     /// is opened. If the markers don't show which that is, neither opens, unless the one with the
-    /// earlier segments `is_superseded`.
+    /// earlier segments `is_superseded`. Two journals are one if the later records `continue` the earlier
+    /// ones, as they may after a [compaction](Journal::compact).
     pub fn open_choosing(
         disk: Arc<dyn Disk>,
         name: &str,
+        continues: impl Fn(&[Bytes], &[Bytes]) -> bool,
         is_superseded: impl Fn(&[Bytes]) -> io::Result<bool>,
     ) -> Result<(Journal, Vec<Vec<u8>>)> {
         let markers = Marker::list(&*disk, name).during("list the folder of", name)?;
@@ -81,7 +83,7 @@ impl Journal {
             segments.iter().filter(|it| it.is_litter()).map(|it| it.number).collect();
         let is_superseded = |records: &[Bytes]| is_superseded(records).during("identify", name);
         let Choice { chain, orphans, markers: mut outdated, lost } =
-            choice::choose(&*disk, name, &mut segments, &markers, is_superseded)?;
+            choice::choose(&*disk, name, &mut segments, &markers, continues, is_superseded)?;
         let marked = outdated.pop();
         outdated.into_iter().for_each(|it| discard(&*disk, &it.file_name(name)));
         let is_copy = marked.is_some_and(|it| it.is_copy(&*disk, name));
@@ -208,10 +210,16 @@ impl Journal {
         self.restart(records, &old)
     }
 
-    /// Writes the present records anew. They are the same whether or not a failed try takes effect.
-    fn fold(&mut self, records: &[Bytes]) -> Result<()> {
+    /// Puts `records` in place of the present ones, which are `old`. They must mean the same, so that it
+    /// does not matter whether a failed try takes effect.
+    pub fn compact(&mut self, records: &[impl AsRef<[u8]>], old: &[Bytes]) -> Result<()> {
         let was_in_doubt = self.is_in_doubt;
-        self.restart(records, records).inspect_err(|_| self.is_in_doubt = was_in_doubt)
+        self.restart(records, old).inspect_err(|_| self.is_in_doubt = was_in_doubt)
+    }
+
+    /// Writes the present records anew.
+    fn fold(&mut self, records: &[Bytes]) -> Result<()> {
+        self.compact(records, records)
     }
 
     fn restart(&mut self, records: &[impl AsRef<[u8]>], old: &[Bytes]) -> Result<()> {

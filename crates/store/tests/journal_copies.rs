@@ -231,7 +231,7 @@ fn a_first_write_that_failed_and_stayed_is_not_taken_for_a_copy() {
         disk.fail_after(1000);
         add(&mut journal, "ab");
         let (journal, found) =
-            Journal::open_choosing(Arc::new(disk), "wallet", |_| Ok(false)).unwrap();
+            Journal::open_choosing(Arc::new(disk), "wallet", |_, _| false, |_| Ok(false)).unwrap();
         assert_eq!((found.concat(), journal.was_put_back()), (b"ab".to_vec(), false));
     }
     assert!(doubts > 0);
@@ -257,7 +257,8 @@ fn a_copy_that_is_put_back_over_a_replaced_journal_is_noticed() {
     copy(&saved, &disk, "");
     assert_goes_back(&disk.fork(), "ab");
     let (mut journal, found) =
-        Journal::open_choosing(Arc::new(disk.clone()), "wallet", |_| Ok(false)).unwrap();
+        Journal::open_choosing(Arc::new(disk.clone()), "wallet", |_, _| false, |_| Ok(false))
+            .unwrap();
     assert_eq!((found.concat(), journal.was_put_back()), (b"ab".to_vec(), true));
     journal.secure().unwrap();
     assert_eq!(open(&disk).unwrap().1, "ab");

@@ -1,8 +1,10 @@
 //! Folders whose journals are copied, folded and put back in any order.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use bytes::Bytes;
 use kestrel_store::{Disk, Journal, MemoryDisk, Result};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -38,7 +40,28 @@ impl Owner {
 }
 
 fn open(disk: &MemoryDisk) -> Result<(Journal, Records)> {
-    Journal::open_choosing(Arc::new(disk.clone()), "wallet", |_| Ok(false))
+    Journal::open_choosing(Arc::new(disk.clone()), "wallet", continues, |_| Ok(false))
+}
+
+/// What a compaction keeps: every record with an even number, and the first.
+fn lasting(records: &[impl AsRef<[u8]>]) -> Records {
+    let all = records.iter().map(|record| record.as_ref().to_vec()).enumerate();
+    all.filter(|(at, record)| *at == 0 || record[0] % 2 == 0).map(|(_, record)| record).collect()
+}
+
+fn continues(later: &[Bytes], earlier: &[Bytes]) -> bool {
+    COMPACTS.get() && lasting(later).starts_with(&lasting(earlier))
+}
+
+thread_local! {
+    /// Whether the test's journals are ever compacted.
+    static COMPACTS: Cell<bool> = const { Cell::new(false) };
+}
+
+fn compact(disk: &MemoryDisk) {
+    let (mut journal, _) = open(disk).unwrap();
+    let old = journal.map().unwrap();
+    journal.compact(&lasting(&old), &old).unwrap();
 }
 
 fn records(disk: &MemoryDisk) -> Records {
@@ -154,7 +177,7 @@ fn a_put_back_that_is_undone_before_a_start_opens_neither_journal() {
     let root = tempfile::tempdir().unwrap();
     let open = |name: &str| {
         let folder = kestrel_store::Folder::open(root.path().join(name)).unwrap();
-        Journal::open_choosing(Arc::new(folder), "wallet", |_| Ok(false))
+        Journal::open_choosing(Arc::new(folder), "wallet", |_, _| false, |_| Ok(false))
     };
     let copy = |from: &str, to: &str| {
         // File systems read a coarse clock.
@@ -171,4 +194,32 @@ fn a_put_back_that_is_undone_before_a_start_opens_neither_journal() {
     copy("saved/.", "funded");
     let refusal = open("funded").map(drop).unwrap_err();
     assert!(matches!(refusal, kestrel_store::Error::TwoJournals { .. }), "{refusal}");
+}
+
+#[test]
+fn whatever_is_put_back_opens_whole_in_any_order_of_copies_and_compactions() {
+    COMPACTS.set(true);
+    let seeds = std::env::var("PROPTEST_CASES").map_or(200, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        let (mut owner, mut random) = (Owner::default(), ChaCha8Rng::seed_from_u64(seed));
+        let (home, mirror) = (owner.folder(1), owner.folder(0));
+        let mut saved = vec![owner.copy_of(&home)];
+        for _ in 0..16 {
+            match random.random_range(0..5) {
+                0 => saved.push(owner.copy_of(&home)),
+                1 => compact(&home),
+                2 => {
+                    copy(&home, &mirror);
+                    assert_eq!(records(&mirror), records(&home), "seed {seed}");
+                }
+                _ => owner.start(&home, random.random_range(1..22)),
+            }
+        }
+        let old = &saved[random.random_range(0..saved.len())];
+        let own = records(&home);
+        copy(old, &home);
+        let (journal, found) = open(&home).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        assert!(lasting(&found).starts_with(&lasting(&records(old))), "seed {seed}");
+        assert!(found == own || journal.was_put_back(), "seed {seed}");
+    }
 }

@@ -53,6 +53,8 @@ pub(crate) struct Activity {
     pub called_off: Option<u64>,
     /// It has read `cancelled` or `conflicted` with a transaction to its name.
     pub has_ended: bool,
+    /// The item that has taken over its transactions.
+    pub merged_into: Option<u64>,
     pub is_sweep: bool,
     pub purpose: Option<Purpose>,
     /// The item whose fee it raises as a child, and the children that raise its own.
@@ -194,6 +196,17 @@ impl Activities {
         activity.txs = opening.into_iter().map(|(txid, _)| (txid, Role::Deal)).collect();
         (activity.kind, activity.offers) = (None, Vec::new());
         Some(others.into_iter().map(|(txid, _)| txid).collect())
+    }
+
+    /// Gives an item's transactions to another, its deals in a new `role`. Returns them.
+    pub fn merge(&mut self, id: u64, into: u64, role: Role) -> Option<Vec<Txid>> {
+        let item = self.edit(id)?;
+        (item.merged_into, item.abandoned) = (Some(into), true);
+        let txs = std::mem::take(&mut item.txs);
+        let renamed =
+            txs.iter().map(|&(txid, old)| (txid, if old == Role::Deal { role } else { old }));
+        self.edit(into)?.txs.extend(renamed);
+        Some(txs.into_iter().map(|(txid, _)| txid).collect())
     }
 
     pub fn note_stocked(&mut self, id: u64, is_live: bool) -> Option<()> {

@@ -47,6 +47,16 @@ impl EventLog {
         }
     }
 
+    /// How many events are no longer kept, and the hash after them.
+    pub fn dropped(&self) -> (u64, u64) {
+        self.dropped
+    }
+
+    pub fn start_after(&mut self, count: u64, hash: u64) {
+        self.kept.clear();
+        self.dropped = (count, hash);
+    }
+
     pub fn renumber(&mut self, base: u64) -> Option<()> {
         (self.base..=MAX_BASE).contains(&base).then(|| self.base = base)
     }

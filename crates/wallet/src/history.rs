@@ -123,7 +123,11 @@ impl Wallet {
             .or_else(own)
             .filter(|_| is_current)
             .map(String::from)
-            .or_else(|| self.pause_of_order(id, stock));
+            .or_else(|| self.pause_of_order(id, stock))
+            .or_else(|| {
+                let into = activity.merged_into?;
+                Some(format!("it was another version of item {into}, which now stands for it"))
+            });
         Ok(api::Activity { paused, order: self.limit_order(id).map(Box::new), ..item })
     }
 
@@ -160,7 +164,9 @@ impl Wallet {
                     coin: Some(-sign * i128::from(price)),
                 }
             }
-            _ if activity.kind == Some(Kind::Order) => Legs { tokens: Some(0), coin: Some(0) },
+            _ if activity.kind == Some(Kind::Order) || activity.merged_into.is_some() => {
+                Legs { tokens: Some(0), coin: Some(0) }
+            }
             _ => Legs::default(),
         };
         let is_open_offer = listing.is_some() && state == State::Signed;

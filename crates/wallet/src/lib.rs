@@ -19,6 +19,7 @@ mod batch;
 mod cancel;
 mod check;
 mod coins;
+pub mod compaction;
 mod convert;
 mod copies;
 mod coverage;

@@ -157,10 +157,10 @@ impl Wallet {
     ) -> Result<Outcome, Error> {
         let (key, request) = (order.key.as_deref(), (order.action.tidied(), order.fee_rate));
         if let Some(id) = self.item_of_key(order)? {
-            if let Some(batch) = self.batch_elsewhere(order)?
+            if let Some((batch, key)) = self.batch_elsewhere(order)?.zip(key)
                 && !self.batches.contains(&batch)
             {
-                self.record(Record::Batched(batch));
+                self.adopt_batch(batch, key);
             }
             self.batches.require_whole(id)?;
             return self.repeat(ledger, id, order);

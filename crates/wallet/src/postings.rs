@@ -28,7 +28,7 @@ pub struct Quota {
 }
 
 /// What a maker has last said of a quote.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Settings {
     pub quoted: Quoted,
     pub quota: Quota,
@@ -100,6 +100,8 @@ pub(crate) struct Postings {
     pub stake: Option<OutPoint>,
     /// That of the newest listing.
     pub serial: u64,
+    /// How often a quote has been changed since the file was last [compacted](crate::compaction).
+    pub changes: u64,
     pub session: QuoteSession,
     /// Whether the node was synced when the wallet last looked.
     pub is_synced: bool,
@@ -111,6 +113,7 @@ pub(crate) struct Postings {
 
 impl Postings {
     pub fn post(&mut self, quote: u64, settings: Settings, known_txs: usize) {
+        self.changes += u64::from(self.all.contains_key(&quote));
         let (fills, splits, cancellations, filled_at) = Default::default();
         let new =
             || Posted { settings, item: quote, fills, splits, cancellations, known_txs, filled_at };

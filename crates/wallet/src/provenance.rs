@@ -79,8 +79,6 @@ impl Wallet {
     pub(crate) fn drop_suspect_amounts(&mut self, txid: Txid) {
         if self.provenance.is_suspect(txid) && self.graph.txs[&txid].moved.take().is_some() {
             self.entries.save_from_now_on();
-            // They count what they have traded by these amounts.
-            self.limit_orders.stop_all();
         }
     }
 }

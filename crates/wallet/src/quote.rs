@@ -97,7 +97,9 @@ impl Wallet {
     }
 
     fn post(&mut self, quote: u64, settings: Settings) {
-        self.record(Record::Posted { quote, settings });
+        if self.postings.get(quote).is_none_or(|posted| posted.settings != settings) {
+            self.record(Record::Posted { quote, settings });
+        }
         self.postings.session.active.insert(quote);
     }
 

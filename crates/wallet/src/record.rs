@@ -249,6 +249,22 @@ pub(crate) enum Record {
         txid: Txid,
         block: BlockId,
     },
+    /// This many events have come so far, with this hash. The file no longer has them all.
+    Logged {
+        count: u64,
+        hash: u64,
+    },
+    /// Another copy has placed the list that begins with this item under this key.
+    ListKey {
+        first: u64,
+        key: String,
+    },
+    /// An item's transactions have turned out to be versions of another's, in this role.
+    Merged {
+        id: u64,
+        into: u64,
+        role: Role,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

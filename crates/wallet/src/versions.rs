@@ -16,6 +16,7 @@ use crate::activity::Role;
 use crate::draft::output;
 use crate::graph::{Known, Made};
 use crate::keys::Branch;
+use crate::pending::whole_fee;
 use crate::record::Record;
 use crate::tags::is_tag;
 
@@ -34,6 +35,7 @@ impl Wallet {
             return;
         };
         self.link_unsigned(id, txid, role);
+        self.gather_parts_after(id);
     }
 
     /// Adds a transaction to an item, without the signatures that this copy would have if it had placed it.
@@ -69,13 +71,23 @@ impl Wallet {
             let shares_tag = self.shares_tag(old, new);
             let is_version = shares_tag && self.has_same_effect(old, new)
                 || self.differs_only_in_fee(old, new, self.activities.get(id).ok()?.is_sweep)
-                    && (role == Role::Cancel || !have_different_tags(old, new));
+                    && (role == Role::Cancel
+                        || !have_different_tags(old, new) && self.could_be_bump(id, new));
             // Without the order's tag, a cancellation can't be told from a merge of the same coins.
             let cancels = shares_tag && self.only_takes_back(new);
             let role = if is_version { role } else { cancels.then_some(Role::Cancel)? };
             Some(((is_version, !old.dead, old.order), id, role))
         });
         versions.max_by_key(|(preference, ..)| *preference).map(|(_, id, role)| (id, role))
+    }
+
+    /// False if `new` pays no more than an order that was placed here did at first. Every later version
+    /// of that has had to outbid it.
+    fn could_be_bump(&self, id: u64, new: &Known) -> bool {
+        let first = self.activities.get(id).ok().and_then(|item| item.txs.first());
+        let first = first.map(|(txid, _)| &self.graph.txs[txid]).filter(|it| it.made.is_some());
+        let fee = |known| whole_fee(&self.graph, known);
+        first.and_then(fee).zip(fee(new)).is_none_or(|(first, new)| new > first)
     }
 
     /// Whether two transactions with one tag pay the same. The tag alone does not show that, since a

@@ -390,6 +390,16 @@ impl Wallet {
             Record::Prepared(prepared) => self.waiting.push(*prepared),
             Record::Unprepared(number) => self.waiting.remove(number)?,
             Record::Batched(batch) => self.batches.insert(batch),
+            Record::ListKey { first, key } => self.batches.note_key(first, key),
+            Record::Merged { id, into, role } => {
+                for txid in self.activities.merge(id, into, role)? {
+                    self.graph.txs.get_mut(&txid)?.activity = Some(into);
+                }
+            }
+            Record::Logged { count, hash } => {
+                self.activities.events.start_after(count, hash);
+                self.postings.changes = 0;
+            }
             Record::Labelled { subject, text } => self.labels.set(subject, text),
             Record::MadeOn(trail) => self.search.made_on = trail,
             Record::Changed { id, state, block } => {

@@ -38,10 +38,11 @@ pub(super) fn choose(
     name: &str,
     segments: &mut [Segment],
     markers: &[Marker],
+    continues: impl Fn(&[Bytes], &[Bytes]) -> bool,
     is_superseded: impl Fn(&[Bytes]) -> Result<bool>,
 ) -> Result<Choice> {
     let (chains, mut orphans) = chain::all(name, segments)?;
-    let mut candidates = candidates(chains, markers);
+    let mut candidates = candidates(chains, markers, continues);
     // In a folder that was copied as a whole, every marker is a copy and none stands out.
     let was_used_here = markers.iter().any(|it| it.is_original(disk, name));
     let came_in = |marker: &Marker| was_used_here && marker.is_copy(disk, name);
@@ -83,15 +84,21 @@ pub(super) fn choose(
     Ok(Choice { chain, orphans, markers, lost })
 }
 
-/// Leaves out each chain that a later one has replaced, or whose records another one starts with.
-fn candidates(chains: Vec<Chain>, markers: &[Marker]) -> Vec<Candidate> {
+/// Leaves out each chain that a later one has replaced, or whose records another one starts with or continues.
+fn candidates(
+    chains: Vec<Chain>,
+    markers: &[Marker],
+    continues: impl Fn(&[Bytes], &[Bytes]) -> bool,
+) -> Vec<Candidate> {
     let mut found = Vec::<Candidate>::new();
     for chain in chains {
         let markers = Vec::from_iter(markers.iter().copied().filter(|it| chain.has(it.last)));
         let replaces = |later: &Chain| {
             chain.is_left_over_by(later) && markers.iter().all(|it| later.starts_after(it.last))
         };
-        let holds = |later: &Chain| later.records.starts_with(&chain.records);
+        let holds = |later: &Chain| {
+            later.records.starts_with(&chain.records) || continues(&later.records, &chain.records)
+        };
         if let Some(later) = found.iter_mut().find(|it| replaces(&it.chain)) {
             later.markers.extend(markers);
         } else if let Some(later) = found.iter_mut().find(|it| holds(&it.chain)) {

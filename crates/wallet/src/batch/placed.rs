@@ -1,6 +1,6 @@
 //! Which item pays which payees of a batch, whichever copy of the wallet has signed it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use crate::error::items;
 use crate::graph::Known;
 use crate::key_coin::MAY_YET_BE_MINED;
 use crate::keys::Branch;
+use crate::record::Record;
 use crate::tags::Tagger;
 use crate::{Action, Error, Order, PreviewKey, Wallet};
 
@@ -41,6 +42,8 @@ pub(crate) struct Batches {
     all: Vec<Batch>,
     /// Each item's newest batch, and its place in that.
     places: BTreeMap<u64, (usize, usize)>,
+    /// The keys of the batches that other copies have placed, by their first items.
+    keys: BTreeMap<u64, String>,
 }
 
 impl Batches {
@@ -48,6 +51,10 @@ impl Batches {
         let places = (0..).map(|place| (self.all.len(), place));
         self.places.extend(batch.items().into_iter().zip(places));
         self.all.push(batch);
+    }
+
+    pub fn note_key(&mut self, first: u64, key: String) {
+        self.keys.insert(first, key);
     }
 
     fn find(&self, id: u64) -> Option<(&Batch, usize)> {
@@ -102,6 +109,47 @@ impl Wallet {
         })
     }
 
+    /// Records the batch that another copy has placed under `key`.
+    pub(crate) fn adopt_batch(&mut self, batch: Batch, key: &str) {
+        let first = batch.parts[0].0;
+        self.record(Record::Batched(batch));
+        self.record(Record::ListKey { first, key: key.into() });
+        self.gather_parts_after(first);
+        self.restate();
+    }
+
+    /// Gives one item to all versions of each part that follows item `id`. A version gets an item of its
+    /// own if it is found before its parent, or if only the key shows what it is.
+    pub(crate) fn gather_parts_after(&mut self, id: u64) {
+        let mut parts = vec![id];
+        while let Some(part) = parts.pop() {
+            while let Some(merged) = self.stray_version_after(part) {
+                self.record(merged);
+            }
+            let next = self.spenders_of_change(part).filter_map(|known| {
+                let is_part = self.item_of_later_part(known).is_some();
+                known.activity.filter(|_| is_part)
+            });
+            parts.extend(BTreeSet::from_iter(next).into_iter().filter(|&next| next != part));
+        }
+    }
+
+    fn stray_version_after(&self, part: u64) -> Option<Record> {
+        self.spenders_of_change(part).find_map(|known| {
+            let (id, (into, role)) = (known.activity?, self.item_of_later_part(known)?);
+            let is_stray =
+                self.activities.get(id).ok()?.kind.is_none() && self.batches.find(id).is_none();
+            (is_stray && id != into).then_some(Record::Merged { id, into, role })
+        })
+    }
+
+    fn spenders_of_change(&self, id: u64) -> impl Iterator<Item = &Known> {
+        let item = self.activities.get(id).into_iter();
+        let versions = item.flat_map(|item| item.versions(&self.graph, Role::Deal));
+        let changes = versions.filter_map(|(txid, known)| self.coin_change(txid, known));
+        changes.flat_map(|change| self.graph.spenders(&change)).map(|(_, known)| known)
+    }
+
     /// If an output is the change of a payment, the change of that payment's other versions.
     fn other_versions_of_change(&self, change: OutPoint) -> impl Iterator<Item = OutPoint> {
         let parent = self.graph.txs.get(&change.txid);
@@ -127,7 +175,9 @@ impl Wallet {
 
     fn has_key_of_batch(&self, known: &Known, id: u64) -> bool {
         let first = self.batches.find(id).map(|(batch, _)| batch.parts[0].0);
-        let mut keys = first.into_iter().flat_map(|first| self.requests.bound_to(first));
+        let mut keys = first.into_iter().flat_map(|first| {
+            self.requests.bound_to(first).chain(self.batches.keys.get(&first).map(String::as_str))
+        });
         keys.any(|key| self.tagger(key).has_tagged(known.tx.compute_txid(), &known.tx))
     }
 

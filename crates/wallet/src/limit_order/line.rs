@@ -14,6 +14,7 @@ use crate::activity::Role;
 use crate::coins::{Coins, Funds, Spendable};
 use crate::graph::{Known, spends};
 use crate::postings::Posted;
+use crate::versions::amounts;
 use crate::{Error, Wallet};
 
 const COIN_IS_BUSY: Error = Error::OrderHeld("its coin is in a transaction that waits for a block");
@@ -57,10 +58,13 @@ impl Wallet {
     fn step_of(&self, (txid, known): (Txid, &Known)) -> Option<Step> {
         known.made.as_ref()?;
         let (item, role) = self.activities.purpose(txid, known)?;
+        // A payload's first amount is what a buyer gets, or what a lot holds. Unlike a replay's amounts,
+        // it rests on no ledger that could be withdrawn.
         let used = || match role {
-            Role::Deal => known.moved.as_ref()?.net().unsigned_abs().try_into().ok().map(Tokens),
-            Role::Split => known.created(0),
-            Role::Cancel => Some(Tokens::ZERO),
+            Role::Deal | Role::Split if !self.activities.get(item).ok()?.is_restock => {
+                Some(amounts(known).first()?.1)
+            }
+            _ => Some(Tokens::ZERO),
         };
         let coin = known.outpoints(txid).filter(|output| self.is_base_coin(output)).last()?;
         Some(Step { part_of: self.limit_orders.order_of(item).map(|order| (order, used())), coin })

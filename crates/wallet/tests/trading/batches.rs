@@ -1,15 +1,17 @@
 //! One order that pays many payees.
 
 use bitcoin::bech32::{Hrp, segwit};
+use bitcoin::{Sequence, Transaction};
 use kestrel_wallet::api::{Activity, Outcome, Payee, Placement, Preview, State, Units};
 use kestrel_wallet::limits::FINAL_DEPTH;
-use kestrel_wallet::{Action, Destination, Error, Order};
+use kestrel_wallet::{Action, Destination, Error, Ledger, Order};
 
+use crate::cheat::Cheat;
 use crate::replacing::at;
 use crate::steps::{fork, signed, wait};
-use crate::trader::Trader;
+use crate::trader::{HONEST, Trader};
 use crate::truth::has_moved;
-use crate::world::World;
+use crate::world::{MARK, World};
 
 pub fn exchange() -> (World, Trader) {
     let mut world = World::new();
@@ -481,4 +483,75 @@ fn a_list_whose_sum_passes_the_largest_supply_is_refused() {
         let refusal = payer.wallet.place(&world.shown(), 0, &list.into());
         assert!(matches!(refusal, Err(Error::BadAmount(_))), "{refusal:?}");
     }
+}
+
+/// Two copies' chains for one list of two parts, and a third copy that has seen neither.
+fn rival_lists(
+    is_of_0_5_0: [bool; 2],
+) -> (World, Trader, Order, Vec<Payee>, [Vec<Transaction>; 2]) {
+    let (mut world, mut first) = exchange();
+    let payees = payees(&mut first, 30, |_| true);
+    let (order, _) = previewed(&world, &mut first, &payees);
+    let (mut second, third) = (first.copied(&world), first.copied(&world));
+    let sign = |world: &mut World, copy: &mut Trader, is_of_0_5_0| {
+        let batch = copy.place(world, order.clone()).batch;
+        let parts = batch.iter().map(|&id| signed(world, &copy.wallet.activity(id).unwrap()));
+        let mut parts = Vec::from_iter(parts);
+        if is_of_0_5_0 {
+            // That release gave a later part only its key's tag.
+            let mut later = parts.pop().unwrap();
+            later.input.last_mut().unwrap().sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
+            kestrel_ledger::find_nonce(&mut later, MARK).unwrap();
+            parts.push(Cheat::new(copy).sign(world, later));
+        }
+        world.base.forget_pending();
+        parts
+    };
+    let ours = sign(&mut world, &mut first, is_of_0_5_0[0]);
+    world.pay(&second.wallet.receive(false).token_script, 546, 20_000);
+    wait(&mut world, &mut second, 1);
+    let theirs = sign(&mut world, &mut second, is_of_0_5_0[1]);
+    (world, third, order, payees, [ours, theirs])
+}
+
+#[test]
+fn a_third_copys_items_follow_a_list_of_release_0_5_0_through_forks_of_any_depth() {
+    let releases = [[true; 2], [true, false], [false, true]];
+    for (releases, is_asked_early) in releases.into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let (mut world, mut third, order, payees, [ours, theirs]) = rival_lists(releases);
+        world.mine_only(ours.clone());
+        third.sync(&mut world);
+        let early = is_asked_early.then(|| third.place(&mut world, order.clone()));
+        fork(&mut world, &mut third, 1, theirs);
+        wait(&mut world, &mut third, FINAL_DEPTH);
+        let reply = early.unwrap_or_else(|| third.place(&mut world, order.clone()));
+        assert_tells_of_all(&world, &third, &reply, &payees);
+        third.restart(&world);
+        fork(&mut world, &mut third, 2 + FINAL_DEPTH, ours);
+        assert_eq!(times_paid(&world, &payees), [1; 30]);
+        assert_tells_of_all(&world, &third, &reply, &payees);
+        let is_paid = |item: &Activity| has_moved(item) && item.tokens < Some(Units(0));
+        assert_eq!(third.items().into_iter().filter(is_paid).count(), 2);
+        third.audit_events();
+    }
+}
+
+#[test]
+fn a_later_part_that_is_found_before_its_parent_joins_its_list_once_that_is_found() {
+    let (mut world, mut third, order, payees, [ours, theirs]) = rival_lists([false; 2]);
+    world.mine_only(ours);
+    third.sync(&mut world);
+    let reply = third.place(&mut world, order);
+    fork(&mut world, &mut third, 1, Vec::new());
+    world.mine_only(theirs);
+    third.skip(&world);
+    let shown = world.shown();
+    third.wallet.follow(&shown);
+    third.wallet.found(&shown, shown.block(), shown.at.proofs(2)).unwrap();
+    third.search_some(&world, HONEST, |_| false, u32::MAX);
+    third.wallet.found(&shown, shown.block(), shown.at.proofs(0)).unwrap();
+    wait(&mut world, &mut third, 1);
+    assert_eq!(times_paid(&world, &payees), [1; 30]);
+    assert_tells_of_all(&world, &third, &reply, &payees);
 }

@@ -10,6 +10,7 @@ mod changes;
 mod cheat;
 mod cheating;
 mod claims;
+mod compaction;
 mod copies;
 mod crashes;
 mod disk_faults;

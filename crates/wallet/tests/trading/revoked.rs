@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use kestrel_ledger::{Delta, Tokens};
-use kestrel_wallet::{Ledger, Releases};
+use kestrel_wallet::{Ledger, Mandate, Releases, Side, Terms, Ties};
 
+use crate::quotes::swap;
+use crate::steps::wait;
 use crate::trader::{Trader, market};
 use crate::world::World;
 
@@ -74,4 +76,22 @@ fn a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount() {
         let item = trader.items().into_iter().find(|it| it.txid == Some(receipt)).unwrap();
         assert_eq!(item.tokens.map(|it| it.0), received);
     }
+}
+
+#[test]
+fn a_limit_order_keeps_its_rest_and_its_bound_when_its_amounts_go() {
+    let (mut world, mut maker, mut taker) = market();
+    let terms = Terms { side: Side::Buy, tokens: Tokens(500), price: 500_000 };
+    let (fee_rate, max_fee, lots, allow_crossing) = Default::default();
+    let mandate = Mandate { terms, fee_rate, max_fee, lots, ends: Some(60), allow_crossing };
+    let mut ties = Ties::default();
+    maker.wallet.place_rest(&world.shown(), (0, &mut ties), &mandate, terms.tokens).unwrap();
+    let quote = maker.wallet.quote_items()[0];
+    swap(&mut world, &mut maker, &mut taker, quote, 100);
+    wait(&mut world, &mut maker, 7);
+    start(&mut maker, &world, &[CORRECTED], &[FALSE]);
+    maker.sync(&mut world);
+    let order = maker.wallet.activity(ties.order.unwrap()).unwrap().order.unwrap();
+    assert_eq!((order.traded.0, order.resting.0, order.unplaced.0), (100, 400, 0));
+    assert_eq!(maker.wallet.working_orders().len(), 1);
 }

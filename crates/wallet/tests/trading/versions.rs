@@ -1,5 +1,6 @@
 //! Which transactions are versions of an order: those that a copy of the wallet has signed for it.
 
+use bitcoin::{Sequence, Transaction};
 use kestrel_wallet::api::{Holding, State};
 use kestrel_wallet::{Action, Order};
 
@@ -8,6 +9,7 @@ use crate::preview_keys::with_key;
 use crate::replacing::at;
 use crate::steps::{deposit, fork, signed, stranger, tend, wait};
 use crate::trader::{Trader, market, sell, send};
+use crate::world::World;
 
 #[test]
 fn an_order_that_another_copy_has_sped_up_is_the_same_item_after_a_restore() {
@@ -257,4 +259,34 @@ fn no_part_of_a_previews_key_places_its_order_again() {
     assert_eq!(payer.order(&mut world, order).unwrap_err().code(), "key_unverifiable");
     let hexadecimal = Some("02acdef9".repeat(8));
     payer.place(&mut world, Order { key: hexadecimal, ..send(&stranger(3).0, 9_000).into() });
+}
+
+/// As a payment with no key of release 0.5.0, or one that other software has signed.
+fn untagged(world: &World, payer: &Trader, mut tx: Transaction) -> Transaction {
+    tx.input.iter_mut().for_each(|input| input.sequence = Sequence::ENABLE_RBF_NO_LOCKTIME);
+    Cheat::new(payer).sign(world, tx)
+}
+
+/// The state of a payment at rate 2, once a copy's equal one with no tag is mined in its place.
+fn after_untagged_twin(rate: f64) -> State {
+    let (mut world, mut payer, _) = market();
+    let theirs = payer.copied(&world).place(&mut world, at(rate, send(&stranger(1).0, 9_000)));
+    let theirs = untagged(&world, &payer, signed(&world, &theirs));
+    world.base.forget_pending();
+    let id = payer.place(&mut world, at(2.0, send(&stranger(1).0, 9_000))).id;
+    world.mine_only(vec![theirs]);
+    payer.sync(&mut world);
+    payer.state(id)
+}
+
+#[test]
+fn an_equal_payment_with_no_tag_is_another_order_unless_it_could_be_a_bump() {
+    assert_eq!([1.0, 2.0].map(after_untagged_twin), [State::Conflicted; 2]);
+}
+
+#[test]
+#[should_panic(expected = "open bug equal-payments-both-read-final")]
+fn a_dearer_equal_payment_with_no_tag_is_another_order() {
+    let state = after_untagged_twin(9.0);
+    assert_eq!(state, State::Conflicted, "open bug equal-payments-both-read-final");
 }

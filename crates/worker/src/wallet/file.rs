@@ -9,7 +9,7 @@ use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
 use kestrel_wallet::{
     Bookmark, DerivedKeys, Error, Network, Parcel, QuoteSession, Releases, Signer, Vault, Wallet,
-    backup,
+    backup, compaction,
 };
 
 use super::Shown;
@@ -26,6 +26,8 @@ pub struct WalletFile {
     network: Network,
     releases: Option<Releases>,
     journal: Option<Journal>,
+    /// The size of the journal's records.
+    saved_bytes: u64,
     wallet: Option<Wallet>,
     /// The keys of a discarded wallet, so that a fault does not also lock it.
     signer: Option<Signer>,
@@ -47,6 +49,7 @@ impl WalletFile {
             network,
             releases: None,
             journal: None,
+            saved_bytes: 0,
             wallet: None,
             signer: None,
             quote_session: QuoteSession::default(),
@@ -89,6 +92,7 @@ impl WalletFile {
     /// A copy of the wallet as the file has it, which needs no write to succeed.
     pub fn last_saved(&mut self) -> Result<Wallet, Error> {
         let writes = self.read()?;
+        self.saved_bytes = bytes_in(&writes);
         let was_put_back = self.journal.as_ref().is_some_and(Journal::was_put_back);
         let copied_at = self.journal.as_ref().and_then(Journal::copied_at);
         let mut wallet = match was_put_back {
@@ -152,7 +156,8 @@ impl WalletFile {
     }
 
     fn open_journal(&self) -> kestrel_store::Result<(Journal, Writes)> {
-        Journal::open_choosing(self.disk.clone(), NAME, |writes| self.was_replaced(writes))
+        let continues = |later: &[Bytes], earlier: &[Bytes]| compaction::continues(later, earlier);
+        Journal::open_choosing(self.disk.clone(), NAME, continues, |it| self.was_replaced(it))
     }
 
     /// Whether the owner has replaced a wallet that had all these writes. Its files may still lie
@@ -160,7 +165,11 @@ impl WalletFile {
     fn was_replaced(&self, writes: &[Bytes]) -> std::io::Result<bool> {
         for file in self.disk.list()?.iter().filter(|file| file.name.starts_with(REPLACED)) {
             let kept = backup::decode(&String::from_utf8_lossy(&self.disk.map(&file.name)?));
-            if kept.is_ok_and(|kept| kept.get(..writes.len()).is_some_and(|it| it == writes)) {
+            let has_all = |kept: Writes| {
+                kept.get(..writes.len()).is_some_and(|it| it == writes)
+                    || compaction::continues(&kept, writes)
+            };
+            if kept.is_ok_and(has_all) {
                 return Ok(true);
             }
         }
@@ -178,13 +187,22 @@ impl WalletFile {
 
     /// If it fails, all that was unsaved is forgotten, so that nothing refused is sent later.
     pub fn save(&mut self) -> Result<&mut Wallet, Error> {
-        let Self { journal: Some(journal), wallet: Some(wallet), .. } = self else {
+        let Self { journal: Some(journal), wallet: Some(wallet), saved_bytes, .. } = self else {
             return Err(Error::NoWallet);
         };
-        let saved = wallet.save(|write| journal.append(write)).and_then(|()| journal.secure());
+        let append =
+            |write: &[u8]| journal.append(write).map(|()| *saved_bytes += bytes_in(&[write]));
+        let saved = wallet.save(append).and_then(|()| journal.secure());
         if let Err(error) = saved {
             self.discard();
             return Err(self.refusal(error));
+        }
+        if wallet.wants_compaction(*saved_bytes) {
+            // All is saved either way.
+            match compact(wallet, journal) {
+                Ok(bytes) => *saved_bytes = bytes,
+                Err(error) => tracing::warn!(%error, "could not compact the wallet's files"),
+            }
         }
         self.quote_session.clone_from(wallet.quote_session());
         self.unsaved.clear();
@@ -291,10 +309,22 @@ impl WalletFile {
         })?;
         let journal = self.journal.as_mut().ok_or(Error::NoWallet)?;
         write_all(journal, &writes).map_err(|error| self.refusal(error))?;
-        self.quote_session = QuoteSession::default();
+        (self.quote_session, self.saved_bytes) = (QuoteSession::default(), bytes_in(&writes));
         (self.wallet, self.signer, self.unsaved) = (Some(wallet), None, Vec::new());
         Ok(())
     }
+}
+
+fn bytes_in(writes: &[impl AsRef<[u8]>]) -> u64 {
+    writes.iter().map(|write| write.as_ref().len() as u64).sum()
+}
+
+/// Gives the journal's new size.
+fn compact(wallet: &mut Wallet, journal: &mut Journal) -> Result<u64, Box<dyn std::error::Error>> {
+    let old = journal.map()?;
+    let new = wallet.compact(&old)?;
+    journal.compact(&new, &old)?;
+    Ok(bytes_in(&new))
 }
 
 /// It writes nothing, so that no block waits for the disk. What a crash loses, filters find again.

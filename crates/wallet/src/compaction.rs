@@ -1,0 +1,141 @@
+//! Taking quotes' old prices out of the wallet's file.
+//!
+//! A maker may re-price all day, and nothing else makes the file grow without a transaction. Only the
+//! events need old prices, and only the newest events are kept. So before those, the first and the last
+//! word on each quote stay, and the others go. Every other record stays, in its order.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::activity::Negotiation;
+use crate::api::State;
+use crate::limits::{COMPACTED_CHANGES, MAX_EVENTS, QUOTE_CHANGE_BYTES};
+use crate::record::{self, Record};
+use crate::{Error, Wallet};
+
+/// What a record says that the next record on the same topic says anew.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Topic {
+    Settings(u64),
+    Terms(u64),
+    Serial,
+    Stake,
+}
+
+fn topic(record: &Record) -> Option<Topic> {
+    match *record {
+        Record::Posted { quote, .. } => Some(Topic::Settings(quote)),
+        Record::Agreed { id, negotiation: Negotiation { quoted: Some(_), .. } } => {
+            Some(Topic::Terms(id))
+        }
+        Record::Serial(_) => Some(Topic::Serial),
+        Record::Staked(_) => Some(Topic::Stake),
+        _ => None,
+    }
+}
+
+/// How many events there are after a record, if there were `count` before it.
+fn events_after(count: u64, record: &Record) -> u64 {
+    match *record {
+        Record::Logged { count, .. } => count,
+        Record::Changed { .. } | Record::Reorganised { .. } => count + 1,
+        _ => count,
+    }
+}
+
+/// A write's number, and a record's number in it.
+type Place = (usize, usize);
+
+/// The place of the record that makes `events` events, and of the last one on each topic up to there.
+fn survey(
+    writes: &[impl AsRef<[u8]>],
+    events: u64,
+) -> Result<(Place, BTreeMap<Topic, Place>), Error> {
+    let (mut count, mut last) = (0, BTreeMap::new());
+    for (write, bytes) in writes.iter().enumerate() {
+        for (at, record) in record::decode(bytes.as_ref())?.iter().enumerate() {
+            last.extend(topic(record).map(|topic| (topic, (write, at))));
+            count = events_after(count, record);
+            if count == events {
+                return Ok(((write, at), last));
+            }
+        }
+    }
+    Err(Error::BadFile("it lacks some of the wallet's events".into()))
+}
+
+impl Wallet {
+    /// Whether a compaction would take a good part off a file of this size. So all compactions together
+    /// cost no more than a few times what was written.
+    pub fn wants_compaction(&self, file_bytes: u64) -> bool {
+        let old = self.postings.changes.saturating_sub(MAX_EVENTS as u64);
+        old >= COMPACTED_CHANGES.max(file_bytes / 3 / QUOTE_CHANGE_BYTES)
+    }
+
+    /// Fewer writes that open as the same wallet, events and cursors included. `writes` must be all that
+    /// it has saved. It wants no other compaction for a while, whether or not these come to be stored.
+    pub fn compact<'a>(
+        &mut self,
+        writes: &'a [impl AsRef<[u8]>],
+    ) -> Result<Vec<Cow<'a, [u8]>>, Error> {
+        assert!(self.unsaved.is_empty(), "a wallet is saved before it is compacted");
+        self.postings.changes = 0;
+        let (count, hash) = self.activities.events.dropped();
+        let (cut, last) = survey(writes, count)?;
+        let (mut begun, mut negotiating, mut kept) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        let mut stays = |place: Place, record: &Record| match *record {
+            _ if place > cut => true,
+            _ if let Some(topic) = topic(record) => begun.insert(topic) || last[&topic] == place,
+            Record::Changed { id, state: State::Negotiating, .. } => negotiating.insert(id),
+            Record::Changed { id, .. } => {
+                negotiating.remove(&id);
+                true
+            }
+            Record::Logged { .. } => false,
+            _ => true,
+        };
+        for (write, bytes) in writes.iter().enumerate().take(cut.0 + 1) {
+            let (old, mut new) = (record::decode(bytes.as_ref())?, Vec::new());
+            let length = old.len();
+            for (at, record) in old.into_iter().enumerate() {
+                new.extend(stays((write, at), &record).then_some(record));
+                new.extend(((write, at) == cut).then_some(Record::Logged { count, hash }));
+            }
+            match new.len() {
+                0 => {}
+                all if all == length && write < cut.0 => kept.push(bytes.as_ref().into()),
+                _ => kept.push(record::encode(&new).into()),
+            }
+        }
+        kept.extend(writes[cut.0 + 1..].iter().map(|bytes| bytes.as_ref().into()));
+        Ok(kept)
+    }
+}
+
+/// Whether the `later` writes have all that the `earlier` ones say, but for quotes' old prices. A copy of
+/// the data folder that is brought up to date now and then holds both.
+pub fn continues(later: &[impl AsRef<[u8]>], earlier: &[impl AsRef<[u8]>]) -> bool {
+    let is_start = || {
+        let ((later, events), (earlier, earlier_events)) = (lasting(later)?, lasting(earlier)?);
+        Some(later.starts_with(&earlier) && events > earlier_events)
+    };
+    is_start() == Some(true)
+}
+
+/// The records that no compaction removes, in one string of bytes, and the number of events.
+fn lasting(writes: &[impl AsRef<[u8]>]) -> Option<(Vec<u8>, u64)> {
+    let (mut bytes, mut events) = (Vec::new(), 0);
+    for write in writes {
+        for record in record::decode(write.as_ref()).ok()? {
+            events = events_after(events, &record);
+            let may_go = matches!(
+                record,
+                Record::Changed { state: State::Negotiating, .. } | Record::Logged { .. }
+            );
+            if !may_go && topic(&record).is_none() {
+                bytes.extend(record::encode(&[record]));
+            }
+        }
+    }
+    Some((bytes, events))
+}
