@@ -33,14 +33,14 @@ pub(crate) struct Reward {
 
 impl Wallet {
     /// The open transactions whose unknown ancestors may have been replaced: providers refuse them or
-    /// what spends them, or they have stayed out of the chain for long after a fork.
+    /// what spends them, or they have stayed out of the chain for long after a fork. That includes those
+    /// that the wallet no longer sends, and so gets no verdict on.
     pub(crate) fn orphans(&self) -> impl Iterator<Item = Txid> {
         let is_late = |known: &Known| {
             let fork = self.graph.forks_around(known).1.first().zip(self.search.tip());
-            known.was_mined
-                && fork.is_some_and(|(fork, tip)| {
-                    tip.height >= fork.old_tip.height.saturating_add(FINAL_DEPTH)
-                })
+            fork.is_some_and(|(fork, tip)| {
+                tip.height >= fork.old_tip.height.saturating_add(FINAL_DEPTH)
+            })
         };
         self.graph.open.iter().copied().filter(move |&txid| {
             (self.verdicts.is_refused(txid)

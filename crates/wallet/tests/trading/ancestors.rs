@@ -600,3 +600,26 @@ fn what_descends_from_a_strangers_reward_ends_only_if_the_new_chain_has_another_
         }
     }
 }
+
+#[test]
+fn a_purchase_that_a_fork_has_revived_ends_if_that_fork_has_replaced_its_ancestor() {
+    let (mut world, mut seller, mut buyer) = market();
+    let mut copy = seller.copied(&world);
+    let all = copy.wallet.receive(true).token_address;
+    let rival = copy.place(&mut world, send(&all, TOKENS));
+    let rival = signed(&world, &rival);
+    world.base.forget_pending();
+    let (lot, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    let id = buyer.place(&mut world, Action::Take(offer)).id;
+    world.mine_only(vec![seller.cancellation(&world, lot)]);
+    buyer.sync(&mut world);
+    assert_eq!(buyer.state(id), State::Conflicted);
+    // The wallet sends no item that has ended, so no refusal makes it look for the ancestors.
+    fork(&mut world, &mut buyer, 2, vec![rival]);
+    assert_eq!(buyer.state(id), State::Reorged);
+    wait(&mut world, &mut buyer, 6);
+    trace(&mut world, &mut buyer);
+    assert_eq!(buyer.state(id), State::Conflicted);
+    assert_all_free(&mut world, &mut buyer);
+}
