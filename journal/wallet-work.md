@@ -22,6 +22,7 @@ Every wallet call waits for one lock, so the slowest piece of work sets the wait
 | Why a quote is paused | The stock was shared out for each item | Once for a reply |
 | An event's amounts, and a limit order's figures | The whole item, with its reasons for a pause | The amounts alone |
 | Ending many quotes | Every item was read anew for each | Once. Records about quotes no longer drop the view |
+| Tracing ancestors after a fork | All were asked for at once, and every item was read anew for each answer | 32 calls at a time for each provider, and one reading for all their answers |
 | Funding a cancellation | The ancestry of every candidate coin | One walk down from what is unfit |
 
 ## Options

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, Txid};
 use kestrel_chain::{BlockId, Tx};
 use kestrel_messages::fit_one_answer;
 use kestrel_messages::proofs::Inclusion;
@@ -80,7 +80,8 @@ impl Wallet {
     }
 
     /// Keeps those of `shown` that are an orphan's ancestors, and gives the bytes of the new ones. If
-    /// there are any, the blocks that may hold their rivals are searched again.
+    /// there are any, the blocks that may hold their rivals are searched again, and the caller must
+    /// [restate](Wallet::restate_unsettled) once it has taken all its answers.
     pub(crate) fn trace(&mut self, ledger: &dyn Ledger, txid: Txid, shown: &[Vec<u8>]) -> usize {
         if !self.graph.open.contains(&txid) || !fit_one_answer(shown) {
             return 0;
@@ -90,8 +91,9 @@ impl Wallet {
         let shown = shown.filter(|tx| !tx.is_coinbase() && self.graph.foreign(tx.txid()).is_none());
         let shown: Vec<Parent> = shown.map(|tx| tx.to_transaction().into()).collect();
         let orphan = &self.graph.txs[&txid];
+        let wanted = self.unknown_parents(txid).map(|parent| OutPoint::new(parent, 0));
         let kept = BTreeSet::from_iter(orphan.foreign.iter().map(|it| it.txid));
-        let lineage = Lineage::of(&self.graph, orphan.spends(), &shown);
+        let lineage = Lineage::of(&self.graph, wanted, &shown);
         let is_new = |txid: &Txid| !self.graph.txs.contains_key(txid) && !kept.contains(txid);
         let new = lineage.transactions().filter(|(txid, _)| is_new(txid));
         let parents: Vec<_> = new.map(|(_, tx)| tx.clone()).collect();
@@ -104,7 +106,6 @@ impl Wallet {
         let first = self.search.first().unwrap_or(self.network.genesis_height);
         self.record(Record::Descended { txid, parents });
         self.search.repeat_from(oldest.max(first));
-        self.restate_unsettled();
         bytes
     }
 

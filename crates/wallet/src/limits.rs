@@ -50,6 +50,8 @@ pub(crate) const MAX_TRACED_BYTES: usize = 4 * MAX_PARENT_BYTES;
 pub(crate) const MAX_TRACINGS: usize = 8;
 /// The calls for them that one provider gets at one tip, since the branches that it names may be made up.
 pub(crate) const MAX_TRACING_CALLS: usize = 128;
+/// No further transaction's ancestors are asked of a provider that has this many such calls open.
+pub(crate) const MAX_OPEN_TRACINGS: usize = 32;
 /// What a wallet keeps of them from all providers and starts together.
 pub(crate) const MAX_KEPT_ANCESTOR_BYTES: usize = 32 * MAX_TRACED_BYTES;
 /// The largest proof of base coin that a wallet keeps to list its quotes against.

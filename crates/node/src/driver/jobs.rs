@@ -102,7 +102,9 @@ impl Ledger {
         let verified = match config.provider_key {
             Some(_) => worker.store().verified_view(),
             None => {
-                worker.store().verified_view_within(&votes::load(&**disk, &network.roster).verified)
+                let (store, votes) = (worker.store(), votes::load(&**disk, &network.roster));
+                let is_applied = |block| store.view().contains(block).unwrap_or(false);
+                store.verified_view_up_to(votes.verified_height(is_applied))
             }
         };
         let resume = Resume { verified: verified.chain().clone(), ..resume };

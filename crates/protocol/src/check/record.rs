@@ -23,6 +23,11 @@ pub struct VoteRecord {
 }
 
 impl VoteRecord {
+    /// The height up to which a start may call the blocks verified for which `is_applied` holds.
+    pub fn verified_height(&self, is_applied: impl Fn(BlockId) -> bool) -> u32 {
+        self.verified.iter().find(|block| is_applied(**block)).map_or(0, |block| block.height)
+    }
+
     /// Says that the node may have heard noes which this record lacks, from any of so many providers.
     pub fn mark_incomplete(&mut self, providers: usize) {
         let mut kept = BTreeMap::from_iter(self.noes.drain(..));

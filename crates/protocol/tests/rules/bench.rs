@@ -162,8 +162,8 @@ impl Bench {
     /// Starts the node again from where its ledger stands.
     pub fn resume(&mut self) {
         let mut resume = self.ledger.resume(&self.applied);
-        let voted = self.records.votes.verified.iter().find(|it| self.applied.contains(**it));
-        let height = voted.map_or(0, |block| block.height).min(resume.verified.height());
+        let voted = self.records.votes.verified_height(|block| self.applied.contains(block));
+        let height = voted.min(resume.verified.height());
         resume.verified = self.applied.ancestor(height).unwrap().clone();
         let kept = (resume, self.records.clone());
         let (providers, verifier) = (self.providers.len() as u8, Arc::new(DirectVerifier));

@@ -132,14 +132,8 @@ impl Store {
         self.verified_view_up_to(u32::MAX)
     }
 
-    /// The same, at or below the first of these blocks that is on the applied chain. With none, it is the
-    /// release or the genesis.
-    pub fn verified_view_within(&self, blocks: &[BlockId]) -> LedgerView {
-        let applied = blocks.iter().find(|block| self.view().contains(**block).unwrap_or(false));
-        self.verified_view_up_to(applied.map_or(0, |block| block.height))
-    }
-
-    fn verified_view_up_to(&self, height: u32) -> LedgerView {
+    /// The same, at or below `height`. Failing that, it is the release or the genesis.
+    pub fn verified_view_up_to(&self, height: u32) -> LedgerView {
         let end = self.layers().partition_point(|layer| layer.span().height() <= height);
         let top = self.proof_notes().last_verified(&self.layers()[..end]);
         if top == Some(self.layers().len() - 1) {

@@ -37,7 +37,8 @@ impl Mempool {
         (self.due, self.tries) = (now + doubled(self.tries), self.tries + 1);
         let held = context.wallet.survey.held_block(&context.provider, context.ledger);
         let is_coming = context.calls.iter().any(|(_, it)| matches!(it, Purpose::HeldBlock(_)));
-        match held.filter(|_| !is_coming) {
+        // One copy of a block is enough, but a liar may be the first to be asked at every try.
+        match held.filter(|_| !is_coming || self.tries > 2) {
             Some(block) => context.ask(Query::Block(block), Purpose::HeldBlock(block)),
             None => context.ask(context.wallet.ask_for_tags(), Purpose::Tags),
         }

@@ -134,6 +134,7 @@ impl Errands {
                 _ => {}
             }
         }
+        self.traces.conclude(context);
     }
 }
 

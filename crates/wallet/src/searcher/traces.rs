@@ -11,7 +11,7 @@ use kestrel_messages::query::Query;
 use super::Context;
 use super::Purpose;
 use crate::ancestors::Reward;
-use crate::limits::{MAX_TRACED_BYTES, MAX_TRACING_CALLS, MAX_TRACINGS};
+use crate::limits::{MAX_OPEN_TRACINGS, MAX_TRACED_BYTES, MAX_TRACING_CALLS, MAX_TRACINGS};
 
 #[derive(Default)]
 pub(super) struct Traces {
@@ -19,6 +19,8 @@ pub(super) struct Traces {
     /// The abandoned branches that the provider names, and the tip at which it was last asked for them.
     stale_tips: Vec<BlockId>,
     asked_at: Option<BlockId>,
+    /// Whether the answers that are being taken have added ancestors.
+    has_added: bool,
 }
 
 #[derive(Default)]
@@ -58,10 +60,17 @@ impl Traces {
         if !context.is_ready || context.cursor() < tip.height {
             return;
         }
+        let is_own = |(lane, call): &(&_, &_)| {
+            **lane == context.provider && matches!(call, Purpose::Ancestors(..))
+        };
+        let room = MAX_OPEN_TRACINGS.saturating_sub(context.calls.iter().filter(is_own).count());
         let (wallet, ledger) = (&*context.wallet, context.ledger);
         let (mut due, mut needs_tips) = (Vec::new(), false);
         self.by_orphan.retain(|txid, _| wallet.graph.open.contains(txid));
         for txid in wallet.orphans() {
+            if due.len() >= room {
+                break;
+            }
             let Trace { added, walks, round, rewards } = self.by_orphan.entry(txid).or_default();
             if *added >= MAX_TRACED_BYTES {
                 continue;
@@ -105,6 +114,13 @@ impl Traces {
         }
     }
 
+    /// Call it once all answers are taken.
+    pub fn conclude(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.has_added) {
+            context.wallet.restate_unsettled();
+        }
+    }
+
     pub fn take_tips(&mut self, tips: Vec<BlockId>) {
         self.stale_tips = highest_tips(tips);
     }
@@ -123,7 +139,10 @@ impl Traces {
         let Context { wallet, ledger, .. } = context;
         match wallet.trace(*ledger, txid, shown) {
             0 => {}
-            bytes => trace.added += bytes.max(MAX_TRACED_BYTES / MAX_TRACINGS),
+            bytes => {
+                trace.added += bytes.max(MAX_TRACED_BYTES / MAX_TRACINGS);
+                self.has_added = true;
+            }
         }
         for reward in wallet.rewards_among(txid, shown) {
             trace.rewards.entry(reward).or_default();

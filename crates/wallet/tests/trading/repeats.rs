@@ -208,7 +208,26 @@ fn a_key_does_not_count_as_unused_while_the_node_hears_nobody() {
     let (checked, _) = check(&world, &mut line, &mut payer, &rent);
     assert!(matches!(checked, Err(Error::Rescanning(_))), "{checked:?}");
     line.providers[0] = Provider::honest();
-    assert_eq!(check(&world, &mut line, &mut payer, &rent).0, Ok(()));
+    let (checked, waited) = check(&world, &mut line, &mut payer, &rent);
+    assert!(checked.is_ok() && waited <= 10, "{checked:?} after {waited} s");
+}
+
+#[test]
+fn one_honest_provider_ends_a_keys_wait_in_seconds_whatever_the_others_hide_or_hold() {
+    let tempers: [fn() -> Provider; 3] = [mute, Provider::hiding, || Provider::new(|_, _| None)];
+    for (temper, held) in (0..3).flat_map(|temper| (0..3).map(move |held| (temper, held))) {
+        let (mut world, mut payer, _) = market();
+        let (shown, rent) = (world.shown(), keyed("rent", send(&stranger(1).0, 9_000)));
+        (0..held).for_each(|_| world.mine(1));
+        let mut line = Line::to([tempers[temper](), tempers[temper](), Provider::honest()]);
+        let goal = payer.wallet.begin_key_check(&shown, "rent", Some(&rent.action), line.now);
+        for _ in 0..10 {
+            line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+            line.run((&world, &shown), &mut payer.wallet, Duration::from_secs(1), |_| {});
+        }
+        let checked = payer.wallet.check_key("rent", goal.unwrap().unwrap());
+        assert_eq!(checked, Ok(()), "temper {temper}, {held} blocks held");
+    }
 }
 
 #[test]

@@ -4,16 +4,18 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Requote, State, Units};
 use kestrel_wallet::limits::EVENTS_AT_ONCE;
+use kestrel_wallet::query::Query;
 use kestrel_wallet::{Action, Mandate, Order, Side, Terms, Ties, count_steps};
 
+use crate::cheat::{Cheat, build, output, prevout};
 use crate::orders::preview;
-use crate::providers::{Line, Provider};
+use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::quotes::{post, share, swap};
-use crate::steps::quoted;
+use crate::steps::{quoted, wait};
 use crate::trader::{Trader, market};
 use crate::world::World;
 
@@ -226,4 +228,40 @@ fn a_stream_that_is_far_behind_gets_every_event_a_few_at_a_time() {
         read.extend(events);
     }
     assert_eq!((read.len(), read), (500, maker.wallet.events(start.number).unwrap()));
+}
+
+#[test]
+fn tracing_the_ancestors_of_many_deposits_costs_each_turn_no_more_than_their_number() {
+    assert_linear(20, |deposits| {
+        let (mut world, mut shop, payer) = rich_market();
+        let (script, payer) = (shop.wallet.receive(true).coin_script, Cheat::new(&payer));
+        let coin = payer.coin(&world);
+        let own = prevout(&world, coin).script_pubkey;
+        let coins = vec![output(499_990_000 / deposits - 100, &own); deposits as usize];
+        let coins = payer.sign(&world, build(&[coin], coins));
+        world.send(coins.clone()).unwrap();
+        world.mine(1);
+        for vout in 0..deposits as u32 {
+            let mut from = OutPoint::new(coins.compute_txid(), vout);
+            for to in [&own, &script] {
+                let paid = output(prevout(&world, from).value.to_sat() - 500, to);
+                let payment = payer.sign(&world, build(&[from], vec![paid]));
+                from = OutPoint::new(payment.compute_txid(), 0);
+                world.send(payment).unwrap();
+            }
+        }
+        wait(&mut world, &mut shop, 1);
+        world.reorganise(1, Vec::new());
+        world.base.forget_pending();
+        shop.sync(&mut world);
+        world.mine(6);
+        shop.observe(&world, &world.shown());
+        let (mut line, shown) = (Line::to([Provider::honest()]), world.shown());
+        let mut turn = || line.run((&world, &shown), &mut shop.wallet, ROUND_TRIP, |_| {});
+        let mut longest = 0;
+        (0..100).for_each(|_| longest = count_steps(&mut turn).1.max(longest));
+        let asked = line.count(|query| matches!(query, Query::Ancestors { .. }));
+        assert_eq!(asked as u64, deposits);
+        Steps::from([("a turn of the search", longest)])
+    });
 }
