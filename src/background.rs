@@ -61,11 +61,13 @@ pub fn start(args: &Args, context: &Context) -> anyhow::Result<()> {
 pub fn stop(context: &Context) -> anyhow::Result<()> {
     let folder = context.folder()?;
     let stopped = is_running(&folder)? || context.api.is_some();
+    let mut undelivered = Vec::new();
     if stopped {
         let client = context.client()?;
         client.get_text("/v1/status")?;
         // Only a refusal counts, since a node may end before it has replied.
-        let reply = client.post::<()>("/v1/stop", &json!({}));
+        let reply = client.post::<crate::node::Stopping>("/v1/stop", &json!({}));
+        let reply = reply.map(|stopping| undelivered = stopping.undelivered);
         if let Some(refusal) = reply.err().and_then(|error| error.downcast::<ApiError>().ok()) {
             ensure!(
                 !refusal.has_code("not_found"),
@@ -75,7 +77,12 @@ pub fn stop(context: &Context) -> anyhow::Result<()> {
         }
         wait_until("stopped", || Ok(!is_in_use(&folder)))?;
     }
-    context.show(&json!({ "stopped": stopped }), |_| match stopped {
+    context.show(&json!({ "stopped": stopped, "undelivered": undelivered }), |_| match stopped {
+        true if !undelivered.is_empty() => format!(
+            "The node has stopped, but no provider has confirmed that it has all of {}. That may not be \
+             mined, listed or ended until you start the node again.",
+            Vec::from_iter(undelivered.iter().map(|id| format!("item {id}"))).join(", ")
+        ),
         true => "The node has stopped.".into(),
         false => format!("No node is running in {}.", folder.display()),
     })

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use kestrel_node::{Config, Node};
-use tokio::sync::Notify;
+use kestrel_node::{Config, Market, Node};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -33,7 +36,7 @@ pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
     let stop_order = Arc::new(Notify::new());
     let node = Node::start_with(config, hooks, |setup| {
         let routes = OpenApiRouter::new().routes(routes!(stop));
-        setup.private_routes(routes.with_state(stop_order.clone()));
+        setup.private_routes(routes.with_state((setup.market(), stop_order.clone())));
         Ok(())
     })?;
     log_start(&node);
@@ -49,11 +52,24 @@ pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
 
 /// Stops a lite node, as Ctrl-C does.
 ///
-/// The node first waits for swaps under way, for 15 s at most. It may close the connection before it replies.
-#[utoipa::path(post, path = "/v1/stop", security(("token" = [])), responses((status = ACCEPTED)))]
-async fn stop(State(stop_order): State<Arc<Notify>>) -> StatusCode {
-    stop_order.notify_one();
-    StatusCode::ACCEPTED
+/// The node first waits for swaps under way, and for providers to take what the wallet has acknowledged. That
+/// takes 15 s at most. It may close the connection before it replies.
+#[utoipa::path(post, path = "/v1/stop", security(("token" = [])), responses((status = ACCEPTED, body = Stopping)))]
+async fn stop(
+    State((market, stop_order)): State<(Market, Arc<Notify>)>,
+) -> (StatusCode, Json<Stopping>) {
+    // A task of its own stops the node even if the client hangs up.
+    let (replied, reply) = oneshot::channel::<()>();
+    tokio::spawn(async move { reply.await.inspect_err(|_| stop_order.notify_one()) });
+    let undelivered = market.close().await;
+    drop(replied);
+    (StatusCode::ACCEPTED, Json(Stopping { undelivered }))
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+pub struct Stopping {
+    /// The items of which no provider has confirmed a transaction, the offer or its ending. The next start hands them over.
+    pub undelivered: Vec<u64>,
 }
 
 /// Reads the settings file, starts the log, and guards against bad sectors.

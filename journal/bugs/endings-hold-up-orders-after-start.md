@@ -1,20 +1,13 @@
 # endings-hold-up-orders-after-start: After a start, a seller's orders queue behind all of its offers' endings
 
-- **State:** open
-- **Test:** `tests/open-bugs/endings-hold-up-orders-after-start.py`, which is run by hand
+- **State:** fixed
+- **Test:** `crates/market/tests/market/trading/handover.rs::a_start_hands_many_endings_over_in_few_calls_and_leaves_room_for_orders`
 - **Found by:** a model that ran stress tests
 
-No fix has been tried.
+A seller with 640 lots that had ends restarted, and its next payment took 10 s to reach a full node. The start's processor time grew with the square of the lots.
 
-**Promise.** W21 (a pending transaction goes to every provider) and M37 (`end_held_by` says how many providers hold an ending). No limit on offers is stated.
+**Cause.** Each start made one call for each ending and each provider, all at once. A connection serves 16 calls in order, so a submission waited behind them all. The handover also searched lists for each ending.
 
-**Steps.** With 14 providers and a round trip of 0.3 s, place 80 limit sales of 8 lots, each with an end. Wait until every provider holds every ending. Restart the node, and make a payment 3 s later. The control's lots have no end.
+**Fix.** A call carries up to 32 endings, and a seller has at most 4 such calls open to a provider, with the newest deposits first. Deposits are kept in maps.
 
-**Got.** The payment reaches a full node after about 10 s. Before the restart, and in the control, it takes 0.3 s or less.
-
-The start's processor time grows with the square of the lots: 1 s for 256, 8 s for 1,000, 22 s for 2,000 and 49 s for 3,000, at a round trip of 0.08 s.
-With 3,744 lots on a busy machine, a core still spun after 190 s, and 3,333 lots read as held by no provider. That was seen once.
-
-**How often.** Every run.
-
-**Cause.** Each start hands every ending to every provider at once (`crates/market/src/trading/handover.rs:61`). Only 16 calls may be open on a connection, first come first served (`crates/protocol/src/net/calls.rs:51`), so a submission waits behind them all. `send` also scans every waiting call for each question and answer, and the 20 s deadline runs while a call waits.
+**Cost.** `Keep` and its answer have changed, within wire version 7.

@@ -1,13 +1,13 @@
 # joint-restart-empties-book: A restart of all providers together drops absent sellers' offers
 
-- **State:** open
-- **Test:** `tests/open-bugs/joint-restart-empties-book.py`
+- **State:** fixed
+- **Test:** `tests/market/absence.rs::offers_are_still_listed_after_all_who_carry_the_book_have_restarted`
 - **Found by:** a model that read public reports
 
-No fix has been tried.
+A seller listed an offer and left. The provider and the only other node restarted together, as a new wire version demands, and the book stayed empty.
 
-- **Promise:** Standing offers "sell while your laptop is shut" (`docs/trading.md`), and a listing lasts 10,000 blocks (`docs/market.md`). For a new wire version, the changelog and `docs/provider.md` have all providers upgrade together.
-- **Steps:** A seller lists a standing offer and stops. The only provider and the only other node stop cleanly, and start again. Three blocks are mined.
-- **Got:** The book is empty 30 s later. One real upgrade from 0.4.0 did the same, until the seller came back. Relays also carry the book, but after a change of the wire they must restart too. No page warns sellers.
-- **How often:** 3 of 3. The control passes.
-- **Cause:** Every start makes an empty book (`crates/node/src/market/mod.rs:72`). Providers save endings, and no offers.
+**Cause.** The book was only in memory.
+
+**Fix.** Each second, a provider saves the changes among the offers that it lists or expects. After a start it lists them again, through the same checks as any listing. An offer that has left the book gets a record too, so that no later fork lists what its seller was told had ended.
+
+**Cost.** The `offers-*` files take up to 10 MB. A provider of 0.5.0 has saved no offers, so the upgrade from it still empties the book until sellers return.

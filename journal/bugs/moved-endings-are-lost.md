@@ -1,13 +1,13 @@
 # moved-endings-are-lost: Copying `endings-*` onto a rebuilt provider silently loses the endings that it has taken since
 
-- **State:** open
-- **Test:** `tests/open-bugs/moved-endings-are-lost.py`
+- **State:** fixed
+- **Test:** `crates/provider/src/register.rs::files_that_are_copied_onto_another_folder_add_to_its_records`
 - **Found by:** a model that tested the operators' tools
 
-No fix has been tried.
+An operator rebuilt a provider, which then took an ending, and afterwards copied the old `endings-*` files in. The newer offer never ended, and nothing was logged.
 
-- **Promise:** M36; docs/provider.md: "Keep the `endings-*` files when you move or rebuild a provider", with no word on when.
-- **Steps:** A seller leaves an ending and goes away. Rebuild the provider in a new folder, where a second seller leaves one. Stop it, `cp old/endings-* new`, start it, and pass both ends.
-- **Got:** The second offer never ends, though its seller saw `end_held_by` 1. Nothing is logged.
-- **How often:** 2 of 2. Copied before the first start, both end.
-- **Cause:** Every provider's journal is named `endings-00000001.*` (crates/provider/src/endings.rs), so the operator's `cp` overwrites it, and there is no way to merge two sets.
+**Cause.** Every provider's journal had the same file names, so the copy overwrote it.
+
+**Fix.** Each start writes a journal with a name of its own, and moves every other journal of the kind into it. A running provider takes in copied files once they have stood still for a block. A damaged journal no longer keeps it from taking new endings.
+
+**Cost.** Each start writes the endings anew, which is at most 20 MB. Release 0.5.0 does not read the new names.

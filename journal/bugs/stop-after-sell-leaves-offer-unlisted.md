@@ -1,17 +1,14 @@
 # stop-after-sell-leaves-offer-unlisted: `sell` followed by `stop` leaves an offer that is never listed and never ends. So do a limit order's lots
 
-- **State:** open
-- **Test:** `tests/open-bugs/stop-after-sell-leaves-offer-unlisted.py`
+- **State:** fixed
+- **Test:** `crates/market/tests/market/trading/handover.rs::a_stop_waits_until_providers_have_a_new_offer_or_names_its_item`
 - **Found by:** a model that checked a record of clients' calls
 
-No fix has been tried.
+`kestrel sell --minutes 10 --yes && kestrel stop` mostly left an offer that was mined, but never listed and never ended.
 
-**Promise:** M54 (providers list a new offer even if its seller has left), M36, T3.
+**Cause.** A stop waited only for takers' swaps, and took about 30 ms. The handover began after 50 ms.
 
-**Steps:** No fault. Run `kestrel sell 100 --for 0.01 --minutes 10 --yes && kestrel stop`. Both succeed. Mine the opening. Later, mine 16 blocks past the end.
+**Fix.** A stopping node waits until every current provider has taken its offers and endings, or has refused them four times, and until each of the wallet's transactions has a verdict. That covers `cancel && stop` too.
+It waits for 10 s at most. `kestrel stop`, the reply to `POST /v1/stop` and the log name the items that no provider has confirmed.
 
-**Got:** The opening is mined and paid for, but the book does not have the offer. No provider holds its ending, so a buyer with the printed text takes it long after its end. With 3 s between the commands, it is listed and ends on time. The manual tells sellers to check the ending before they leave, but says no such thing of the listing.
-
-**How often:** Most tries. It is a race, which the script gives to six sellers.
-
-**Cause:** `crates/market/src/trading/handover.rs:54` waits 50 ms before it gives providers the offer and its ending, and longer after a refusal. A clean stop takes about 30 ms, and waits only for takers' swaps (`trading/counter.rs:108`), not for those deliveries.
+**Cost.** A stop just after an order takes a few round trips longer, and 10 s if a provider hangs just then.

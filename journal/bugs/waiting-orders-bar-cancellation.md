@@ -1,13 +1,11 @@
 # waiting-orders-bar-cancellation: With 50 unsigned orders waiting, an offer can't be cancelled
 
-- **State:** open
-- **Test:** `tests/open-bugs/waiting-orders-bar-cancellation.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/watching.rs::an_offer_can_be_cancelled_however_many_orders_wait`
 - **Found by:** a model that tested the operators' tools
 
-No fix has been tried.
+A watch-only wallet with 50 payments at its signer got 409 when it cancelled an offer.
 
-- **Promise:** X4. X5 states the limit of 50, so this is arguable.
-- **Steps:** In a watch-only wallet list an offer, order 50 payments, and cancel the offer.
-- **Got:** 409 "50 orders already wait". The owner must first discard a payment that may already be signed.
-- **How often:** 2 of 2. With 49 it works.
-- **Cause:** crates/wallet/src/outside/mod.rs, `place_or_prepare`, keeps no room for cancellations.
+**Cause.** The limit on unsigned orders kept no room for cancellations.
+
+**Fix.** Each item has room for one unsigned cancellation beyond the limit.

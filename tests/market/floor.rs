@@ -27,7 +27,7 @@ pub const COIN: i128 = 10_000_660;
 pub struct Floor {
     pub bench: Bench,
     provider: Mutex<Option<Node>>,
-    _relay: Node,
+    relay: Mutex<Option<Node>>,
 }
 
 pub struct Trader<'a> {
@@ -49,6 +49,8 @@ struct Laptop {
     /// It then misses the best rows that providers give too.
     misses_book: AtomicBool,
     sleeps: AtomicU32,
+    /// The seconds by which its wall clock is fast.
+    lead: AtomicU32,
 }
 
 impl Clock for Laptop {
@@ -57,7 +59,7 @@ impl Clock for Laptop {
     }
 
     fn wall(&self) -> Duration {
-        SystemClock.wall()
+        SystemClock.wall() + Duration::from_secs(self.lead.load(Ordering::SeqCst).into())
     }
 }
 
@@ -116,7 +118,7 @@ impl Floor {
     pub fn on(bench: Bench) -> Self {
         let (provider, relay) = (bench.provider(0), bench.relay("relay"));
         bench.expect_current(&relay);
-        Self { bench, provider: Some(provider).into(), _relay: relay }
+        Self { bench, provider: Some(provider).into(), relay: Some(relay).into() }
     }
 
     pub fn stop_provider(&self) {
@@ -127,6 +129,23 @@ impl Floor {
         self.stop_provider();
         let mut provider = self.provider.lock().unwrap();
         self.bench.expect_current(provider.insert(self.bench.provider(0)));
+    }
+
+    /// Leaves the provider as the only node that carries the book.
+    pub fn stop_relay(&self) {
+        self.bench.stop(self.relay.lock().unwrap().take().unwrap());
+    }
+
+    /// Waits until the provider's files of one `kind` name an offer's output.
+    pub fn await_saved(&self, kind: &str, item: &Activity) {
+        let txid = bitcoin::consensus::serialize(&item.offer.as_ref().unwrap().outpoint.txid);
+        eventually(|| {
+            let files = std::fs::read_dir(self.bench.config("p0").folder).unwrap().flatten();
+            let files = files.filter(|file| file.file_name().to_string_lossy().starts_with(kind));
+            let mut contents = files.filter_map(|file| std::fs::read(file.path()).ok());
+            let is_saved = contents.any(|bytes| bytes.windows(32).any(|it| it == txid));
+            is_saved.then_some(()).ok_or(format!("the provider has not saved item {}", item.id))
+        });
     }
 
     /// Its node has no wallet.
@@ -247,6 +266,13 @@ impl Trader<'_> {
             self.laptop.sleeps.fetch_add(1, Ordering::SeqCst);
         });
         self.bench.expect_current(self.node.as_ref().unwrap());
+    }
+
+    /// Starts its node again with a clock that is this many seconds fast.
+    pub fn restart_with_lead(&mut self, seconds: u32) {
+        self.stop();
+        self.laptop.lead.store(seconds, Ordering::SeqCst);
+        self.start();
     }
 
     pub fn stop(&mut self) {

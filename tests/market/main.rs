@@ -1,6 +1,7 @@
 //! The market from the command line, on nodes that talk over real sockets.
 #![cfg(feature = "lab")]
 
+mod absence;
 #[allow(dead_code)]
 #[path = "../../crates/provider/tests/together/bench.rs"]
 mod bench;

@@ -96,6 +96,11 @@ impl Expected {
         self.offers.iter().map(|it| it.offer.outpoint).collect()
     }
 
+    /// The versions that have not been withdrawn.
+    pub fn standing(&self) -> impl Iterator<Item = &Offer> {
+        self.offers.iter().filter(|it| !it.is_replaced).map(|it| &it.offer)
+    }
+
     /// Forgets the offers whose every version has its lot among these.
     pub fn forget(&mut self, lots: &BTreeSet<OutPoint>) {
         let standing = self.offers_with(|lot| !lots.contains(lot));

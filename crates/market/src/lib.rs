@@ -37,7 +37,7 @@ pub use crossing::BestRows;
 pub use draw::Draw;
 pub use gossip::{Gossip, Output, ShortlistDraft};
 pub use host::{Switchboard, Switched};
-pub use kestrel_wallet::is_valid_ending;
+pub use kestrel_wallet::{Offer, is_valid_ending};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
 pub use maker::{Maker, Settlement, Step};
 pub use price::{coins_each, fee_warning, price_warning};

@@ -25,6 +25,11 @@ pub(crate) const EXPECTED_OFFERS: usize = 4_096;
 /// A seller's pause before each try to give a provider such an offer.
 pub(crate) const HANDOVER_PAUSES: [Duration; 6] =
     [ms(50), ms(200), ms(500), ms(1_000), ms(3_000), ms(10_000)];
+/// The most calls that a seller has open to one provider for that. A connection has room for 16.
+pub const HANDOVER_CALLS: usize = 4;
+/// A stopping node waits for so many tries, and for this long in all.
+pub(crate) const HANDOVER_TRIES_AT_STOP: usize = 4;
+pub const HANDOVER_TIME: Duration = ms(10_000);
 /// How often a maker whose wallet is still searching looks whether it can trade again.
 pub(crate) const SEARCH_POLL: Duration = ms(1_000);
 /// How long a sheet of live quotes stays listed. Its maker renews it half-way.

@@ -89,5 +89,7 @@ pub const MAX_PROOF_PAGES: usize = 40;
 pub const MAX_STALE_TIPS: usize = 32;
 /// An offer's ending has one input and three outputs, which take about 230 bytes.
 pub(crate) const MAX_ENDING_BYTES: usize = 300;
+/// The most endings that one call leaves with a provider.
+pub const MAX_QUERY_ENDINGS: usize = 32;
 /// Characters kept of a provider's reason for refusing a transaction.
 pub const MAX_REASON_CHARS: usize = 120;

@@ -58,8 +58,8 @@ pub enum Query {
     Block(BlockHash),
     /// The tips of the abandoned branches whose blocks the provider has.
     StaleTips,
-    /// An offer's raw [`Ending`](crate::Ending), to send when it is due. `Accepted` says that it is on disk.
-    Keep(Vec<u8>),
+    /// Offers' raw [`Ending`](crate::Ending)s, to send when they are due.
+    Keep(Vec<Vec<u8>>),
     /// A transaction in the mempool.
     Unmined(Txid),
     /// A block's first transaction.
@@ -128,6 +128,8 @@ pub enum Answer {
     Unmined(Option<Vec<u8>>),
     Coinbase(Inclusion),
     Step(Reply),
+    /// For each ending, whether it is on disk.
+    Kept(Vec<bool>),
 }
 
 /// A query that a driver is to send.

@@ -147,6 +147,8 @@ pub struct ProviderReport {
     /// The elapsed time at which its latest statement was signed, unless that is too old to count.
     pub heard_at: Option<Duration>,
     pub heard_ms_ago: Option<u64>,
+    /// What its wall clock reads now, if it has answered a nonce.
+    pub clock: Option<Duration>,
     pub dissents: Vec<BlockId>,
     /// Work has overruled one of its dissents, so new ones don't count for now.
     pub overruled: bool,

@@ -117,6 +117,20 @@ impl BaseNode {
         self.outputs(outpoints, true)
     }
 
+    /// The same, with those that only the mempool spends.
+    pub fn recent_outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<TxOut>>, RpcError> {
+        let mined = self.outputs(outpoints, false)?;
+        let lacking = outpoints.iter().zip(&mined).filter(|(_, mined)| mined.is_none());
+        let txids = Vec::from_iter(lacking.map(|(at, _)| at.txid));
+        let mut unmined = self.raw_transactions(&txids)?.into_iter();
+        let mut unmined = |at: &OutPoint| {
+            let tx: bitcoin::Transaction =
+                bitcoin::consensus::deserialize(&unmined.next()??).ok()?;
+            tx.output.into_iter().nth(at.vout as usize)
+        };
+        Ok(outpoints.iter().zip(mined).map(|(at, mined)| mined.or_else(|| unmined(at))).collect())
+    }
+
     pub fn outspends(&self, query: &OutspendQuery) -> Result<Outspends, RpcError> {
         // No transaction has so many outputs, and the full node would fail a call for a higher index.
         let bounded = |at: &OutPoint| OutPoint::new(at.txid, at.vout.min(i32::MAX as u32));

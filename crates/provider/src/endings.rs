@@ -8,25 +8,23 @@ use itertools::Itertools;
 use kestrel_messages::Ending;
 use kestrel_messages::limits::MAX_PARCEL_TRANSACTIONS;
 use kestrel_node::{Market, Setup, blocking};
-use kestrel_store::Journal;
 
 use crate::BaseNode;
 use crate::limits::{ENDING_GRACE_BLOCKS, ENDING_TRIED_SECONDS, MAX_ENDINGS};
-
-const JOURNAL: &str = "endings";
+use crate::register::Register;
 
 /// Clones are cheap.
 #[derive(Clone)]
 pub struct Endings {
-    /// None if the journal can't be read. The provider then takes no ending, and serves all else.
+    /// None if the folder can't be read. The provider then takes no ending, and serves all else.
     shelf: Option<Arc<Mutex<Shelf>>>,
     market: Market,
 }
 
 struct Shelf {
-    journal: Journal,
-    /// How many of the journal's records have been dropped since it was last written anew.
-    dropped: usize,
+    register: Register,
+    /// At the last block. Endings with an earlier time are due.
+    median_time: u64,
     held: BTreeMap<OutPoint, Held>,
 }
 
@@ -39,16 +37,11 @@ struct Held {
 }
 
 pub fn attach(setup: &mut Setup, base: BaseNode) -> Endings {
-    let opened = Journal::open(setup.disk(), JOURNAL).inspect_err(|error| {
-        tracing::error!(%error, "cannot keep offers' endings; remove the `{JOURNAL}-*` files and restart")
-    });
-    let shelf = opened.ok().map(|(journal, records)| {
-        let endings = records.iter().filter_map(|raw| Ending::decode(raw));
-        // Until the ledger has been read, these outrank whatever comes new.
-        let held = endings.map(|ending| Held::new(ending, u64::MAX)).collect();
-        Arc::new(Mutex::new(Shelf { journal, dropped: 0, held }))
-    });
-    let (handle, endings) = (setup.handle(), Endings { shelf, market: setup.market() });
+    let handle = setup.handle();
+    let opened = Register::open(setup.disk(), "endings", handle.unix_time())
+        .inspect_err(|error| tracing::error!(%error, "cannot keep offers' endings"));
+    let shelf = opened.ok().map(|opened| Arc::new(Mutex::new(Shelf::new(opened))));
+    let endings = Endings { shelf, market: setup.market() };
     let sender = endings.clone();
     setup.spawn(async move {
         let mut last = None;
@@ -67,16 +60,17 @@ pub fn attach(setup: &mut Setup, base: BaseNode) -> Endings {
 }
 
 impl Endings {
-    /// Keeps an ending that its offer's owner has signed. None unless it is on disk.
-    pub async fn keep(&self, ending: Ending) -> Option<()> {
-        if self.with(|shelf| Some(shelf.held.len() >= MAX_ENDINGS)).await? {
+    /// Keeps endings that their offers' owners have signed, and says of each whether it is on disk.
+    pub async fn keep(&self, endings: Vec<Option<Ending>>) -> Option<Vec<bool>> {
+        let is_full = self.with(|shelf| Some(shelf.held.len() >= MAX_ENDINGS)).await?;
+        if is_full && endings.iter().any(Option::is_some) {
             let mut offered = self.market.offers().await;
             offered.extend(self.market.expected().await);
             return self
-                .with(move |shelf| shelf.make_room(&offered, MAX_ENDINGS / 16).add(ending))
+                .with(move |shelf| shelf.make_room(&offered, MAX_ENDINGS / 16).add(endings))
                 .await;
         }
-        self.with(|shelf| shelf.add(ending)).await
+        self.with(|shelf| shelf.add(endings)).await
     }
 
     /// What the full node refuses is sent again after the next block.
@@ -108,16 +102,41 @@ impl Held {
 }
 
 impl Shelf {
-    fn add(&mut self, ending: Ending) -> Option<()> {
-        // One for each output, so that each write to the disk has cost somebody a fee.
-        if let Some(held) = self.held.get(&ending.lot()) {
-            // Another signature of the same transaction is as good.
-            let [held, new] = [&held.ending, &ending].map(|it| it.transaction().compute_txid());
-            return (held == new).then_some(());
+    fn new((register, records): (Register, Vec<Vec<u8>>)) -> Self {
+        let mut shelf = Self { register, median_time: 0, held: BTreeMap::new() };
+        shelf.load(&records);
+        shelf
+    }
+
+    /// Of two endings for one output, the earlier counts.
+    fn load(&mut self, records: &[Vec<u8>]) {
+        for ending in records.iter().filter_map(|raw| Ending::decode(raw)) {
+            if self.held.get(&ending.lot()).is_none_or(|held| ending.time() < held.ending.time()) {
+                // Until the ledger has been read, these outrank whatever comes new.
+                self.held.extend([Held::new(ending, u64::MAX)]);
+            }
         }
-        self.journal.append(&ending.encode()).ok()?;
-        self.held.extend([Held::new(ending, 0)]);
-        Some(())
+    }
+
+    /// An output gets one ending, and another only if that is due at once. So each write to the disk has
+    /// cost somebody a fee.
+    fn add(&mut self, endings: Vec<Option<Ending>>) -> Option<Vec<bool>> {
+        let mut new = BTreeMap::new();
+        let takes = |ending: Option<Ending>| {
+            let Some(ending) = ending else { return false };
+            let held = new.get(&ending.lot()).or(self.held.get(&ending.lot()));
+            let is_due = |ending: &Ending| ending.time() < self.median_time;
+            match held.map(|held: &Held| &held.ending) {
+                Some(held) if held.time() <= ending.time() || is_due(held) => return true,
+                Some(_) if !is_due(&ending) => return false,
+                _ => new.extend([Held::new(ending, 0)]),
+            }
+            true
+        };
+        let taken = endings.into_iter().map(takes).collect();
+        self.register.append(&Vec::from_iter(new.values().map(|held| held.ending.encode())))?;
+        self.held.extend(new);
+        Some(taken)
     }
 
     /// Drops `count` endings whose outputs are not `offered`. The book is smaller than the shelf, so no
@@ -137,6 +156,9 @@ impl Shelf {
         median_time: u64,
         tokens_on: impl Fn(&OutPoint) -> Option<u64>,
     ) -> Vec<Vec<u8>> {
+        let copied = self.register.take_in_copies();
+        self.load(&copied);
+        self.median_time = median_time;
         self.retain(|lot, held| {
             held.tokens = tokens_on(lot).unwrap_or(0);
             held.absent_since = held.absent_since.or(Some(height)).filter(|_| held.tokens == 0);
@@ -149,15 +171,8 @@ impl Shelf {
     }
 
     fn retain(&mut self, keep: impl FnMut(&OutPoint, &mut Held) -> bool) {
-        let before = self.held.len();
         self.held.retain(keep);
-        self.dropped += before - self.held.len();
-        if self.dropped > self.held.len() / 4 {
-            self.dropped = 0;
-            let kept = Vec::from_iter(self.held.values().map(|held| held.ending.encode()));
-            // If this fails, the old records are read again at the next start, and dropped again.
-            let _ = self.journal.rewrite(&kept);
-        }
+        self.register.compact(self.held.values().map(|held| held.ending.encode()));
     }
 }
 
@@ -171,24 +186,47 @@ mod tests {
     const END: u64 = 1_800_000_000;
 
     fn ending(vout: u32) -> Ending {
+        ending_at(vout, END)
+    }
+
+    fn ending_at(vout: u32, time: u64) -> Ending {
         let previous_output = OutPoint { vout, ..OutPoint::null() };
         let input =
             vec![TxIn { previous_output, sequence: bitcoin::Sequence::ZERO, ..TxIn::default() }];
-        let lock_time = LockTime::from_consensus(END as u32);
+        let lock_time = LockTime::from_consensus(time as u32);
         let tx = Transaction { version: Version::TWO, lock_time, input, output: Vec::new() };
         Ending::new(tx).unwrap()
     }
 
-    fn shelf_with(endings: u32) -> Shelf {
-        let (journal, _) = Journal::open(Arc::new(MemoryDisk::default()), JOURNAL).unwrap();
-        let mut shelf = Shelf { journal, dropped: 0, held: BTreeMap::new() };
-        (0..endings).for_each(|vout| shelf.add(ending(vout)).unwrap());
-        shelf
+    fn start(disk: &MemoryDisk, second: u64) -> Shelf {
+        let time = std::time::Duration::from_secs(second);
+        Shelf::new(Register::open(Arc::new(disk.clone()), "endings", time).unwrap())
+    }
+
+    fn shelf_with(endings: u32) -> (Shelf, MemoryDisk) {
+        let disk = MemoryDisk::new();
+        let mut shelf = start(&disk, 1);
+        shelf.add((0..endings).map(|vout| Some(ending(vout))).collect()).unwrap();
+        (shelf, disk)
+    }
+
+    fn saved(disk: &MemoryDisk) -> Vec<Ending> {
+        start(disk, 2).held.into_values().map(|held| held.ending).collect()
+    }
+
+    #[test]
+    fn only_an_ending_that_is_due_takes_the_place_of_a_later_one() {
+        let (mut shelf, disk) = shelf_with(1);
+        shelf.review(1, END - 50, |_| Some(9));
+        let times = [END - 10, END - 60, END - 70, END];
+        let taken = shelf.add(times.map(|time| Some(ending_at(0, time))).into());
+        assert_eq!(taken.unwrap(), [false, true, true, true]);
+        assert_eq!(saved(&disk), [ending_at(0, END - 60)]);
     }
 
     #[test]
     fn an_ending_is_due_after_its_time_and_again_if_a_fork_reopens_its_offer() {
-        let mut shelf = shelf_with(1);
+        let (mut shelf, disk) = shelf_with(1);
         let mut due = |height, time, is_open: bool| {
             shelf.review(height, time, |_| is_open.then_some(9)).len()
         };
@@ -196,14 +234,14 @@ mod tests {
         assert_eq!([due(3, END + 2, false), due(9, END + 3, true)], [0, 1]);
         due(10, END + 4, false);
         due(10 + ENDING_GRACE_BLOCKS, END + 5, false);
-        assert!(shelf.journal.read().unwrap().is_empty());
+        assert_eq!(saved(&disk), []);
     }
 
     #[test]
     fn a_full_shelf_keeps_the_endings_of_listed_offers_and_then_of_large_ones() {
-        let mut shelf = shelf_with(4);
+        let (mut shelf, disk) = shelf_with(4);
         shelf.review(1, 0, |lot| Some([5, 1, 9, 7][lot.vout as usize]));
         shelf.make_room(&[ending(1).lot()].into(), 2);
-        assert_eq!(shelf.journal.read().unwrap(), [ending(1).encode(), ending(2).encode()]);
+        assert_eq!(saved(&disk), [ending(1), ending(2)]);
     }
 }

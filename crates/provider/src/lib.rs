@@ -13,7 +13,9 @@ mod metrics;
 mod naming;
 mod offers;
 mod proving;
+mod register;
 mod rpc;
+mod saved_offers;
 mod source;
 mod wallets;
 
@@ -41,6 +43,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         let index = index::attach(setup, base.clone());
         metrics::attach(setup, rpc_metrics, &index);
         offers::attach(setup, base.clone(), index.clone());
+        saved_offers::attach(setup, base.clone());
         let endings = endings::attach(setup, base.clone());
         wallets::attach(setup, base.clone(), index, endings, key);
         Ok(())

@@ -82,7 +82,7 @@ async fn pass_over_void(handle: Handle, market: Market, base: BaseNode) {
 
 /// The outputs that the full node has unspent, in its chain or its mempool, and those that it has
 /// not. Any that it gave no answer for are in neither.
-fn sort(base: &BaseNode, outputs: &[OutPoint]) -> (Vec<OutPoint>, BTreeSet<OutPoint>) {
+pub fn sort(base: &BaseNode, outputs: &[OutPoint]) -> (Vec<OutPoint>, BTreeSet<OutPoint>) {
     let (mut unspent, mut gone) = (Vec::new(), BTreeSet::new());
     for outputs in outputs.chunks(MAX_QUERY_OUTPUTS) {
         let Ok(found) = base.unspent(outputs) else { break };

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_messages::filter::{self, Indexed};
 use kestrel_messages::limits::{
-    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES, STAND_IN_RATE,
-    WAITING_STAND_INS,
+    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_ENDINGS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
+    STAND_IN_RATE, WAITING_STAND_INS,
 };
 use kestrel_messages::lookup::Lookup;
 use kestrel_messages::outspend::{OutspendQuery, Purpose};
@@ -151,7 +151,7 @@ impl Caller {
     async fn answer(&self, query: Query) -> Option<Answer> {
         match query {
             Query::Submit(transactions) => self.submit(transactions).await,
-            Query::Keep(ending) => self.keep(Ending::decode(&ending)?).await,
+            Query::Keep(endings) => self.keep(endings).await,
             Query::Outspends(query) => self.outspends(query).await,
             Query::Hashes(blocks) => {
                 let oldest = blocks.first().copied();
@@ -269,14 +269,23 @@ impl Caller {
         }
     }
 
-    /// None until the full node has the offer's opening, so that the seller tries again.
-    async fn keep(&self, ending: Ending) -> Option<Answer> {
+    /// An ending is refused until the full node has the offer's opening, and the seller then tries again.
+    async fn keep(&self, endings: Vec<Vec<u8>>) -> Option<Answer> {
+        let endings = Some(endings).filter(|endings| endings.len() <= MAX_QUERY_ENDINGS)?;
+        let endings: Vec<_> =
+            endings.iter().map(|raw| Ending::decode(raw)).collect::<Option<_>>()?;
+        let lots = Vec::from_iter(endings.iter().map(Ending::lot));
+        let listed = self.desk.market.outputs_of_offers(lots.clone()).await;
         let check = move |desk: &Desk| {
-            let lot = desk.base.unspent(&[ending.lot()]).ok()?.pop()??;
-            kestrel_market::is_valid_ending(&ending, lot).then_some(ending)
+            // A cancellation may have overtaken the ending that stands in for it.
+            let outputs = desk.base.recent_outputs(&lots).ok()?.into_iter().zip(listed);
+            let valid = endings.into_iter().zip(outputs).map(|(ending, (found, listed))| {
+                kestrel_market::is_valid_ending(&ending, found.or(listed)?).then_some(ending)
+            });
+            Some(valid.collect())
         };
-        let ending = self.in_turn(&self.desk.indexing, check).await?;
-        self.desk.endings.keep(ending).await.map(|()| Answer::Accepted)
+        let endings = self.in_turn(&self.desk.indexing, check).await?;
+        self.desk.endings.keep(endings).await.map(Answer::Kept)
     }
 
     async fn outspends(&self, query: OutspendQuery) -> Option<Answer> {

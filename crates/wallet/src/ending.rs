@@ -3,6 +3,9 @@
 //!
 //! It spends only the offer's output and pays the whole [reserve](crate::reserve), since nobody will be
 //! there to raise its fee. The wallet treats it as a transaction only once a block has it.
+//!
+//! A cancellation that a fork could undo has a *spare*, which is an ending that is due at once. Providers
+//! hold that too, so the offer stays cancelled whatever becomes of this wallet.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +21,7 @@ use crate::check::{Net, is_signed};
 use crate::draft::value_of;
 use crate::error::coin;
 use crate::graph::Made;
-use crate::limits::OFFER_SECONDS;
+use crate::limits::{CLOCK_TOLERANCE_SECONDS, OFFER_SECONDS, SPARE_BACKDATING_SECONDS};
 use crate::record::Record;
 use crate::reserve::Presigned;
 use crate::{Error, Ledger, Offer, Wallet, utc};
@@ -33,31 +36,28 @@ pub fn is_valid_ending(ending: &Ending, lot: TxOut) -> bool {
         && is_signed(&mut SighashCache::new(tx), 0, &[lot])
 }
 
-/// The end of an offer that lasts `seconds` from `time`.
-pub fn end_after(time: u64, seconds: u32) -> Result<u64, Error> {
-    if !OFFER_SECONDS.contains(&seconds) {
-        let days = OFFER_SECONDS.end() / 86_400;
-        return Err(Error::BadRequest(format!("an offer can last from 1 second to {days} days")));
-    }
-    let end = u32::try_from(time.saturating_add(seconds.into())).ok();
-    let end = end.filter(|&end| Ending::is_end(LockTime::from_consensus(end))).map(u64::from);
-    end.ok_or_else(|| {
-        Error::WrongState(format!("this computer's clock says {}; set it", utc(time)))
-    })
-}
-
 /// The endings that this wallet has signed, by their offers' outputs.
 #[derive(Clone, Default)]
 pub(crate) struct Endings {
     signed: BTreeMap<OutPoint, Presigned>,
-    /// How many providers have taken each since the start. It is not saved.
+    spares: BTreeMap<OutPoint, Presigned>,
+    /// How many providers of the roster have taken each since the start. It is not saved.
     holders: BTreeMap<OutPoint, usize>,
+    /// The seconds by which this computer's clock was last ahead of the providers'. It is not saved.
+    clock_lead: i64,
 }
 
 impl Endings {
     pub fn insert(&mut self, ending: Presigned) -> Option<()> {
         self.signed.insert(ending.tx.input.first()?.previous_output, ending);
         Some(())
+    }
+
+    /// Takes a cancellation that is kept back, if it has the form of an ending.
+    pub fn note_spare(&mut self, spare: &Presigned) {
+        if Ending::is_form_of(&spare.tx) {
+            self.spares.insert(spare.tx.input[0].previous_output, spare.clone());
+        }
     }
 
     fn get(&self, lot: &OutPoint) -> Option<Ending> {
@@ -76,19 +76,62 @@ impl Endings {
     /// Gives a transaction from the chain as it was signed, if it is an ending. It would otherwise pass
     /// for another copy's.
     pub fn recognise(&self, tx: &Transaction) -> Option<(Transaction, Option<Made>)> {
-        let signed = self.signed.get(&tx.input.first()?.previous_output)?;
-        let is_same = signed.tx.compute_txid() == tx.compute_txid();
-        is_same.then(|| (signed.tx.clone(), Some(signed.made.clone())))
+        let lot = &tx.input.first()?.previous_output;
+        let mut signed = self.signed.get(lot).into_iter().chain(self.spares.get(lot));
+        let same = signed.find(|signed| signed.tx.compute_txid() == tx.compute_txid())?;
+        Some((same.tx.clone(), Some(same.made.clone())))
     }
 }
 
 impl Wallet {
+    /// The end of an offer that lasts `seconds` from `time`. Full nodes go by their own clocks, so it
+    /// refuses if this computer's is wrong.
+    pub fn end_after(&self, time: u64, seconds: u32) -> Result<u64, Error> {
+        if !OFFER_SECONDS.contains(&seconds) {
+            let days = OFFER_SECONDS.end() / 86_400;
+            let why = format!("an offer can last from 1 second to {days} days");
+            return Err(Error::BadRequest(why));
+        }
+        let wrong = |more: String| {
+            Error::WrongState(format!("this computer's clock says {}{more}; set it", utc(time)))
+        };
+        let lead = self.endings.clock_lead;
+        if lead.unsigned_abs() > CLOCK_TOLERANCE_SECONDS {
+            let theirs = utc(time.saturating_add_signed(lead.saturating_neg()));
+            return Err(wrong(format!(
+                " and the providers' {theirs}, so the offer would not end on time"
+            )));
+        }
+        let end = u32::try_from(time.saturating_add(seconds.into())).ok();
+        let end = end.filter(|&end| Ending::is_end(LockTime::from_consensus(end)));
+        end.map(u64::from).ok_or_else(|| wrong(String::new()))
+    }
+
+    /// Says by how many seconds this computer's clock is ahead of the providers'.
+    pub fn set_clock_lead(&mut self, seconds: i64) {
+        self.endings.clock_lead = seconds;
+    }
+
     /// The endings that providers should hold: those of the offers that buyers can take, now or once
-    /// they are mined.
+    /// they are mined, and the spares of those whose cancellations are not final.
     pub fn open_endings(&self) -> Vec<Ending> {
         let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
         let open = items.filter(|item| item.state.is_some_and(is_on_offer));
-        open.filter_map(|item| self.endings.get(&self.listing(item)?.0)).collect()
+        let ends = open.filter_map(|item| self.endings.get(&self.listing(item)?.0));
+        let may_return =
+            |lot: &OutPoint| !self.graph.txs[&lot.txid].dead && !self.is_gone_for_good(*lot);
+        let spares = self.endings.spares.iter().filter(|(lot, spare)| {
+            // Providers send it while the ledger has the offer, so it must not outbid the cancellation.
+            may_return(lot)
+                && self.last_cancellation(lot).is_none_or(|(_, made)| made.fee > spare.made.fee)
+        });
+        ends.chain(spares.filter_map(|(_, spare)| Ending::new(spare.tx.clone()))).collect()
+    }
+
+    /// The item of the offer on `lot`, if that stands.
+    pub fn item_on_offer(&self, lot: &OutPoint) -> Option<u64> {
+        let id = *self.activities.listed.get(lot)?;
+        self.activities.get(id).ok()?.state.is_some_and(is_on_offer).then_some(id)
     }
 
     /// Says how many providers hold each ending, for the history to show.
@@ -130,11 +173,19 @@ impl Wallet {
     pub(crate) fn draft_ending(&self, offer: &Offer, end: u64) -> Result<Psbt, Error> {
         let draft =
             self.draft_to_self(vec![(self.input(offer.outpoint), offer.prevout())], offer.tokens.0);
-        let (mut psbt, _) =
-            self.pay_from_reserve(draft).ok_or(Error::BadOffer("it has no reserve"))?;
-        let tx = &mut psbt.unsigned_tx;
-        tx.lock_time = LockTime::from_consensus(end.try_into().map_err(Error::unsafe_because)?);
-        find_nonce(tx, self.network.mark).map_err(Error::unsafe_because)?;
+        let (psbt, _) = self.pay_from_reserve(draft).ok_or(Error::BadOffer("it has no reserve"))?;
+        self.locked_until(psbt, end.try_into().map_err(Error::unsafe_because)?)
+    }
+
+    /// Makes a spare of a cancellation that spends nothing but its offer's output.
+    pub(crate) fn draft_spare(&self, ledger: &dyn Ledger, psbt: Psbt) -> Option<Psbt> {
+        let time = ledger.recent_chain()?.median_time().checked_sub(SPARE_BACKDATING_SECONDS)?;
+        self.locked_until(psbt, time).ok().filter(|psbt| Ending::is_form_of(&psbt.unsigned_tx))
+    }
+
+    fn locked_until(&self, mut psbt: Psbt, time: u32) -> Result<Psbt, Error> {
+        psbt.unsigned_tx.lock_time = LockTime::from_consensus(time);
+        find_nonce(&mut psbt.unsigned_tx, self.network.mark).map_err(Error::unsafe_because)?;
         Ok(psbt)
     }
 

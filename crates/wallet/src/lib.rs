@@ -94,7 +94,7 @@ mod voucher;
 mod wallet;
 
 pub use amount::Asset;
-pub use ending::{end_after, is_valid_ending};
+pub use ending::is_valid_ending;
 pub use error::Error;
 pub use export::utc;
 pub use history::Selection;

@@ -42,6 +42,10 @@ pub(crate) const MAX_INPUTS: usize = 700;
 pub const MAX_SHARE_INPUTS: usize = 12;
 /// The parents that one query for ancestors names.
 pub(crate) const MAX_WANTED_ANCESTORS: usize = 1_000;
+/// An offer gets no end while this computer's clock is further than this from every provider's.
+pub(crate) const CLOCK_TOLERANCE_SECONDS: u64 = 120;
+/// A spare's lock time is this long before the chain's median time, which a fork may take back.
+pub(crate) const SPARE_BACKDATING_SECONDS: u32 = 86_400;
 /// A fork this many blocks before a signing, which is about a day, may have left an ancestor unmined.
 pub(crate) const TRACED_FORK_BLOCKS: u32 = 1_400;
 /// A wallet takes no more of one transaction's abandoned ancestors from a provider that has added

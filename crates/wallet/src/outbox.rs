@@ -95,6 +95,20 @@ impl Wallet {
         parcel
     }
 
+    /// The items with a transaction that the wallet sends, and that has had no verdict since the start.
+    pub fn unsent_items(&self) -> BTreeSet<u64> {
+        let unanswered = self.view().iter().filter(|(txid, open)| {
+            !open.is_withdrawn
+                && !self.verdicts.is_accepted(*txid)
+                && !self.verdicts.is_refused(*txid)
+        });
+        let known = unanswered.map(|(txid, _)| &self.graph.txs[&txid]);
+        known
+            .filter(|it| it.made.is_some() && it.is_complete())
+            .filter_map(|it| it.activity)
+            .collect()
+    }
+
     /// Saves the verdicts on what is no longer sent, since no start would learn them again.
     pub(crate) fn save_verdicts(&mut self) {
         let withdrawn = self.view().iter().filter(|(_, open)| open.is_withdrawn);

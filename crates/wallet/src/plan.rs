@@ -13,7 +13,7 @@ use crate::error::coin;
 use crate::keys::Branch;
 use crate::limits::{MAX_COIN, MAX_INPUTS};
 use crate::order::{Item, amount};
-use crate::{Action, Destination, Error, Ledger, Offer, Wallet, end_after};
+use crate::{Action, Destination, Error, Ledger, Offer, Wallet};
 
 pub(crate) struct Plan {
     pub item: Item,
@@ -61,7 +61,7 @@ impl Wallet {
             },
             Action::SendMany(payees) => self.plan_batch(payees, fee),
             Action::Sell { tokens, price, seconds } => {
-                let ends = seconds.map(|seconds| end_after(time, seconds)).transpose()?;
+                let ends = seconds.map(|seconds| self.end_after(time, seconds)).transpose()?;
                 let lot = (amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?);
                 let (coins, plan) =
                     (Coins::of(self), |funds| self.plan_sell(lot, ends, funds, fee));

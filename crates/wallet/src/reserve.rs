@@ -2,12 +2,13 @@
 //!
 //! A cancellation that spends nothing else is valid on every chain on which the offer is, so no race
 //! or fork can take its fee away. One that must pay more than the reserve adds a coin, and can be
-//! lost with that coin. The wallet then also signs one that pays just the reserve, and keeps it back.
+//! lost with that coin. The wallet then also signs one that pays just the reserve, and keeps it back as a
+//! [spare](crate::ending).
 
 use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
 use serde::{Deserialize, Serialize};
 
-use crate::activity::Role;
+use crate::activity::{Activity, Role};
 use crate::check::Net;
 use crate::coins::Coins;
 use crate::draft::{Draft, Fee, Funded, output};
@@ -110,17 +111,16 @@ impl Wallet {
         })
     }
 
-    /// The items with such an offer that [`Wallet::presign_cancellations`] has yet to cover.
+    /// Whether an item has such an offer that [`Wallet::presign_cancellations`] has yet to cover.
+    pub(crate) fn lacks_spare(&self, item: &Activity) -> bool {
+        let is_covered =
+            |lot: &OutPoint| item.presigned.iter().any(|it| it.tx.input[0].previous_output == *lot);
+        item.offers.iter().any(|(lot, _)| self.may_reopen(lot) && !is_covered(lot))
+    }
+
     pub fn offers_that_may_reopen(&self) -> Vec<u64> {
-        let is_covered = |lot: &OutPoint, id: u64| {
-            let mut kept = self.activities.get(id).into_iter().flat_map(|item| &item.presigned);
-            kept.any(|kept| kept.tx.input[0].previous_output == *lot)
-        };
-        let listed = self.activities.listed.iter();
-        listed
-            .filter(|(lot, id)| self.may_reopen(lot) && !is_covered(lot, **id))
-            .map(|(_, id)| *id)
-            .collect()
+        let lacks = |id: &u64| self.activities.get(*id).is_ok_and(|item| self.lacks_spare(item));
+        self.activities.listed.values().copied().filter(lacks).collect()
     }
 
     /// Sees to it that each output of a cancelled offer has a signed cancellation that outlasts the loss of a coin.
@@ -135,7 +135,10 @@ impl Wallet {
         let lots = item.offers.iter().map(|(lot, _)| *lot);
         let ended = lots.filter(|lot| self.may_reopen(lot) || may_return(lot));
         for lot in Vec::from_iter(open.chain(ended)) {
-            let reserve = self.spend_reserve(lot).map(|funded| vec![funded]);
+            let reserve = self.spend_reserve(lot).map(|funded| {
+                let psbt = self.draft_spare(ledger, funded.psbt.clone()).unwrap_or(funded.psbt);
+                vec![Funded { psbt, ..funded }]
+            });
             for funded in reserve.unwrap_or_else(|| self.spend_each_coin(lot)) {
                 // If the gate refuses it, the next order tries again.
                 let _ = self.presign(ledger, id, funded);
@@ -143,16 +146,19 @@ impl Wallet {
         }
     }
 
-    /// Does nothing if the wallet has signed a cancellation with the same inputs.
+    /// The last spend of an offer's output that this wallet has signed and sent.
+    pub(crate) fn last_cancellation(&self, lot: &OutPoint) -> Option<(&Transaction, &Made)> {
+        let sent = self.graph.spenders(lot).filter(|(_, known)| known.made.is_some());
+        let (_, known) = sent.max_by_key(|(_, known)| known.order)?;
+        Some((&known.tx, known.made.as_ref()?))
+    }
+
+    /// Does nothing if the wallet has kept back a cancellation with the same inputs, or its latest has them.
     fn presign(&mut self, ledger: &dyn Ledger, id: u64, funded: Funded) -> Result<(), Error> {
         let inputs = Vec::from_iter(spends(&funded.psbt.unsigned_tx));
-        let sent = self.graph.spenders(&inputs[0]).filter(|(_, known)| known.made.is_some());
+        let sent = self.last_cancellation(&inputs[0]).map(|(tx, _)| tx);
         let kept = self.activities.get(id)?.presigned.iter().map(|kept| &kept.tx);
-        if sent
-            .map(|(_, known)| &known.tx)
-            .chain(kept)
-            .any(|tx| spends(tx).eq(inputs.iter().copied()))
-        {
+        if sent.into_iter().chain(kept).any(|tx| spends(tx).eq(inputs.iter().copied())) {
             return Ok(());
         }
         // It may wait for a block, so its chain need have no room for it now.

@@ -118,6 +118,10 @@ impl Wallet {
             activity.offers.is_empty() && versions().all(|it| it.made.is_none() && it.was_mined);
         let is_unopposed = || !activity.is_cancel_asked(&self.graph) && !is_raced();
         Some(match self.check_unlocked() {
+            Err(Error::Locked) if threats.is_empty() && self.lacks_spare(activity) => {
+                "a reorganisation could undo its cancellation, which another copy of this wallet \
+                 made; unlock the wallet once, so that this copy can then cancel it anew"
+            }
             _ if threats.is_empty() || is_receipt => return None,
             Ok(()) if self.read(activity).has_lost_cancellation() => {
                 "its cancellation was lost, and is made again as soon as the wallet can sign and pay for one"

@@ -375,6 +375,7 @@ impl Wallet {
             }
             Record::Answered { txid, refusal } => self.verdicts.load(txid, refusal),
             Record::SignedAhead { id, cancellation } => {
+                self.endings.note_spare(&cancellation);
                 self.activities.edit(id)?.presigned.push(*cancellation)
             }
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,

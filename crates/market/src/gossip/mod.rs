@@ -18,7 +18,7 @@ mod shortlist;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, TxOut};
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
 use kestrel_wallet::{Ledger, Offer, Side};
@@ -327,13 +327,35 @@ impl Gossip {
         self.expected.forget(lots);
     }
 
+    /// The offers that it lists or expects, each with the last height of its listing.
+    pub fn standing_offers(&self) -> Vec<(Offer, u32)> {
+        let expected = self.expected.standing().map(|it| Listing::offer(it.clone(), self.height()));
+        let offers = self.book.all().map(|held| &held.listing);
+        let offers = offers.filter(|listing| matches!(listing, Listing::Offer { .. })).cloned();
+        let parts = |listing| match listing {
+            Listing::Offer { offer, until } => Some((offer, until)),
+            _ => None,
+        };
+        expected.chain(offers).filter_map(parts).collect()
+    }
+
+    /// The output that the book's offer on `lot` was signed for, even if a block has just spent it.
+    pub fn offered_output(&self, lot: &OutPoint) -> Option<TxOut> {
+        let Listing::Offer { offer, .. } = self.book.kept_at(lot)? else { return None };
+        Some(offer.prevout())
+    }
+
+    /// Lists another's listing that no peer has sent, if the ledger bears it out.
+    pub fn adopt(&mut self, listing: Listing, ledger: &dyn Ledger, now: Duration) {
+        let outpoint = listing.outpoint();
+        if self.book.admit(listing, false, ledger, now) == Ok(true) {
+            self.add_news(outpoint);
+        }
+    }
+
     fn list_expected(&mut self, ledger: &dyn Ledger, now: Duration) {
         for offer in self.expected.take_mined(ledger) {
-            let (outpoint, listing) =
-                (offer.outpoint, Listing::offer(offer, ledger.block().height));
-            if self.book.admit(listing, false, ledger, now) == Ok(true) {
-                self.add_news(outpoint);
-            }
+            self.adopt(Listing::offer(offer, ledger.block().height), ledger, now);
         }
     }
 

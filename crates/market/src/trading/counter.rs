@@ -105,6 +105,10 @@ impl Counter {
             let is_over = until.is_none_or(|until| turn.has_reached(until));
             is_over.then(|| turn.emit(Effect::Drained { waiter: *waiter })).is_none()
         });
+    }
+
+    /// Lets the node stop, once no swap is under way.
+    pub fn finish_closing(&mut self, turn: &mut Turn) {
         if let Some(waiters) = &mut self.closing
             && turn.has_reached(self.maker.all_over_at())
             && turn.has_reached(self.sending_until)

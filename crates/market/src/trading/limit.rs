@@ -5,7 +5,7 @@ use std::task::Poll;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Advice};
 use kestrel_wallet::limits::{MAX_LOTS, QUOTE_SECONDS};
-use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Terms, Ties, Wallet, end_after};
+use kestrel_wallet::{Error, Mandate, PreviewKey, Side, Terms, Ties, Wallet};
 
 use super::filling::Filling;
 use super::order::{Progress, STOPPING, Ticket};
@@ -74,7 +74,7 @@ pub(super) fn admit(
         }
         (_, _, lots) => (
             lots.or(Some(turn.wallet.usual_lots(terms, order.fee_rate)?)),
-            rest.seconds.map(|seconds| end_after(time, seconds)).transpose()?,
+            rest.seconds.map(|seconds| turn.wallet.end_after(time, seconds)).transpose()?,
         ),
     };
     let (fee_rate, allow_crossing) = (order.fee_rate, rest.allow_crossing);

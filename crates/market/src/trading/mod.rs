@@ -9,6 +9,7 @@
 mod canceller;
 mod chooser;
 mod counter;
+mod departure;
 mod filling;
 mod handover;
 mod hosts;
@@ -38,6 +39,8 @@ use rand_chacha::ChaCha20Rng;
 
 use self::canceller::Canceller;
 use self::counter::Counter;
+use self::departure::Departure;
+use self::handover::Handover;
 pub use self::order::OrderError;
 use self::order::Orders;
 pub use self::own::find_own;
@@ -94,6 +97,8 @@ pub struct Trading {
     counter: Counter,
     publisher: Publisher,
     canceller: Canceller,
+    handover: Handover,
+    departure: Departure,
     /// Whether the node is catching up after an absence.
     is_returning: bool,
 }
@@ -110,6 +115,8 @@ impl Trading {
             counter,
             publisher,
             canceller,
+            handover: Handover::default(),
+            departure: Departure::default(),
             is_returning: false,
         }
     }
@@ -137,10 +144,16 @@ impl Trading {
 
     /// Takes the quotes off the book, and starts a wait until the swaps under way are over. Call it
     /// before the node stops, since a taker whose signed swap gets no reply must pay to cancel it.
-    /// The node's own orders begin no further swap, and give their results within the wait.
+    /// The node's own orders begin no further swap, and give their results within the wait. It also lasts
+    /// until providers have the wallet's transactions, offers and endings.
     pub fn close(&mut self, waiter: u64) {
         self.agenda.wake_now();
         self.counter.close(waiter);
+    }
+
+    /// After a [close](Trading::close), the items that no provider is known to have whole.
+    pub fn undelivered(&self) -> Vec<u64> {
+        self.departure.undelivered.iter().copied().collect()
     }
 
     pub fn answered(&mut self, call: u64, body: Option<Vec<u8>>) {
@@ -190,7 +203,13 @@ impl Trading {
         // The last order's pings stay open only while they are polled.
         RollCall::inherit(turn).bequeath(turn);
         self.canceller.poll(turn);
-        self.publisher.poll(turn, &self.counter);
+        if !is_closing {
+            self.publisher.poll(turn, &self.counter);
+        }
+        self.handover.poll(turn);
+        if is_closing && self.departure.is_ready(turn, &self.handover) {
+            self.counter.finish_closing(turn);
+        }
     }
 
     /// Releases the outputs of a turn, given whether the wallet was saved after it. An error, also
@@ -200,6 +219,7 @@ impl Trading {
         if saved.is_err() {
             self.agenda.begin_turn();
             self.publisher.reset();
+            self.handover.reset();
             let harmless = effects.into_iter().filter_map(|effect| match effect {
                 Effect::Reply { caller, .. } => Some(Effect::Reply { caller, body: None }),
                 // A sheet commits its maker to nothing.

@@ -12,7 +12,6 @@ use kestrel_chain::BlockId;
 use kestrel_wallet::Quote;
 
 use super::counter::Counter;
-use super::handover::Handover;
 use super::hosts::Hosts;
 use super::{Effect, Turn, find_own};
 use crate::limits::{SEARCH_POLL, SHEET_BLOCKS};
@@ -22,7 +21,6 @@ use crate::{Listing, Sheet, Stall};
 pub(super) struct Publisher {
     stock: Option<Stock>,
     hosts: Hosts,
-    handover: Handover,
     /// The standing offers that this node's own book has no room for.
     left_out: BTreeSet<OutPoint>,
     /// The last sheet published.
@@ -70,13 +68,6 @@ impl Publisher {
     }
 
     pub fn poll(&mut self, turn: &mut Turn, counter: &Counter) {
-        if !counter.is_closing() {
-            self.list(turn, counter);
-        }
-        self.handover.poll(turn);
-    }
-
-    fn list(&mut self, turn: &mut Turn, counter: &Counter) {
         let is_closing = turn.is_about_to_lock();
         let basis = |turn: &Turn| {
             let locks = [turn.wallet.check_unlocked().is_err(), is_closing];
@@ -153,7 +144,6 @@ impl Publisher {
             }
             turn.emit(Effect::Publish(listing));
         }
-        self.handover.renew(turn);
         // A split that can't be made now is tried again after the next change.
         if !turn.is_about_to_lock() {
             let _ = turn.wallet.restock(turn.ledger, turn.time());

@@ -2,6 +2,7 @@
 
 mod faults;
 mod floor;
+mod handover;
 mod keys;
 mod limit_orders;
 mod losers;

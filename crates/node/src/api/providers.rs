@@ -127,6 +127,7 @@ mod tests {
                 tip: None,
                 replaying: false,
                 fork_height: Some(shared),
+                clock: None,
                 heard_ms_ago: None,
                 dissents: Vec::new(),
                 overruled: false,

@@ -22,6 +22,19 @@ impl Market {
         is_heard.then_some(()).ok_or_else(|| self.0.purse.refusal(Error::Unsynced))
     }
 
+    /// Tells the wallet how far this computer's clock is from the nearest provider's. Liars can then
+    /// stop no order whose clock is right.
+    pub(super) async fn compare_clocks(&self) {
+        let handle = &self.0.handle;
+        let providers = handle.report().await.map(|report| report.providers).unwrap_or_default();
+        let own = handle.unix_time().as_secs() as i64;
+        let clocks = providers.iter().filter(|it| it.is_current).filter_map(|it| it.clock);
+        let leads = clocks.map(|clock| own.saturating_sub_unsigned(clock.as_secs()));
+        let lead = leads.min_by_key(|lead| lead.unsigned_abs()).unwrap_or(0);
+        // The order itself reports a wallet that can't be used.
+        let _ = self.with_wallet(move |wallet, _, _| wallet.set_clock_lead(lead)).await;
+    }
+
     /// Waits for peers to show the best rows, and asks the providers if none does. So peers that withhold
     /// the book stop no listing.
     pub(super) async fn hear_book(&self) {

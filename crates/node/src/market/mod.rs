@@ -26,7 +26,7 @@ use kestrel_market::message::{Note, decode, encode};
 use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, api, find_own};
 use kestrel_messages::outspend::{OutspendQuery, Outspends};
 use kestrel_protocol::{Now, PeerId, Service};
-use kestrel_wallet::{Error, Ledger, Side, Wallet};
+use kestrel_wallet::{Error, Ledger, Offer, Side, Wallet};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -52,6 +52,8 @@ struct Shared {
     trading: mpsc::UnboundedSender<trading::Input>,
     trades: Mutex<trades::Cache>,
     under_way: under_way::UnderWay,
+    /// What a stopping node has not handed over.
+    closed: tokio::sync::OnceCell<Vec<u64>>,
     /// Only a provider has one.
     full_node: OnceLock<(Box<OutputLookup>, Turns)>,
 }
@@ -81,6 +83,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
         trading,
         trades: Mutex::default(),
         under_way: Default::default(),
+        closed: Default::default(),
         full_node: OnceLock::new(),
     }));
     let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
@@ -112,6 +115,26 @@ impl Market {
     /// The same, each with the output that it was signed for.
     pub async fn offered_outputs(&self) -> BTreeSet<(OutPoint, TxOut)> {
         self.0.gossip.lock().await.book().offered_outputs()
+    }
+
+    /// The same for some lots, whose offers a block may just have ended.
+    pub async fn outputs_of_offers(&self, lots: Vec<OutPoint>) -> Vec<Option<TxOut>> {
+        let gossip = self.0.gossip.lock().await;
+        lots.iter().map(|lot| gossip.offered_output(lot)).collect()
+    }
+
+    /// The offers that this provider lists or expects, each with the last height of its listing.
+    pub async fn standing_offers(&self) -> Vec<(Offer, u32)> {
+        self.0.gossip.lock().await.standing_offers()
+    }
+
+    /// Lists such offers again after a restart, as far as the ledger bears them out.
+    pub async fn relist(&self, offers: Vec<(Offer, u32)>) {
+        self.edit(|gossip, ledger, now| {
+            let listings = offers.into_iter().map(|(offer, until)| Listing::Offer { offer, until });
+            listings.for_each(|listing| gossip.adopt(listing, ledger, now));
+        })
+        .await;
     }
 
     /// Lets this provider's shortlists say which offers are unspent. `lookup` may block.

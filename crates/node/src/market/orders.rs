@@ -145,6 +145,9 @@ async fn send_many(desk: Desk, Body(body): Body<SendMany>) -> Result<Placed, Api
 async fn sell(desk: Desk, Body(body): Body<Sell>) -> Result<Placed, ApiError> {
     let action = Action::Sell { tokens: body.tokens, price: body.price, seconds: body.seconds };
     desk.market.0.purse.let_search_catch_up().await;
+    if body.seconds.is_some() {
+        desk.market.compare_clocks().await;
+    }
     // A preview warns of a crossing even if that is allowed.
     let is_compared = body.dry_run || !body.allow_crossing;
     let rows = if is_compared { Some(desk.market.best_rows().await) } else { None };

@@ -115,6 +115,9 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
         // Another run's key may have placed an order that this wallet can't show.
         purse.serve(move |wallet, _| wallet.require_verifiable_key(&key, run)).await?;
     }
+    if order.rest.is_some_and(|rest| rest.seconds.is_some()) {
+        market.compare_clocks().await;
+    }
     if order.rest.is_some() {
         market.hear_book().await;
     }

@@ -21,12 +21,14 @@ use crate::Call;
 type Outcome = Result<Box<Traded>, OrderError>;
 /// The way back to an order's client, and the order's place among those at work.
 type Reply = (oneshot::Sender<Outcome>, Slot);
+/// It is told which items a stopping node has not handed over.
+type Waiter = oneshot::Sender<Vec<u64>>;
 
 /// The orders' slots, the API's connections and the peers' open calls bound how many of these can wait.
 pub(super) enum Input {
     Order { side: Side, order: Order, key: Option<String>, reply: Reply },
-    Drain(oneshot::Sender<()>),
-    Close(oneshot::Sender<()>),
+    Drain(Waiter),
+    Close(Waiter),
     Delivered(Call, Vec<u8>),
     Answered(u64, Option<Bytes>),
 }
@@ -53,12 +55,26 @@ impl Market {
         let _ = over.await;
     }
 
-    /// Stops the node once the swaps that takers have begun with its quotes are over.
+    /// Readies the node to stop. It waits for the swaps that takers have begun with its quotes, and for
+    /// providers to take its transactions, offers and endings. It gives the items of which none has.
+    pub async fn close(&self) -> Vec<u64> {
+        let closing = async || {
+            let (reply, over) = oneshot::channel();
+            let _ = self.0.trading.send(Input::Close(reply));
+            // A disk that hangs must not keep the node from stopping.
+            timeout(SWAP_TIME, over).await.ok().and_then(Result::ok).unwrap_or_default()
+        };
+        self.0.closed.get_or_init(closing).await.clone()
+    }
+
     pub(crate) async fn wind_down(self) {
-        let (reply, over) = oneshot::channel();
-        let _ = self.0.trading.send(Input::Close(reply));
-        // A disk that hangs must not keep the node from stopping.
-        let _ = timeout(SWAP_TIME, over).await;
+        let items = self.close().await;
+        if !items.is_empty() {
+            tracing::warn!(
+                ?items,
+                "no provider has confirmed these items; start the node again to hand them over"
+            );
+        }
         self.0.handle.stop();
     }
 }
@@ -69,7 +85,7 @@ struct Driver {
     trading: Arc<Mutex<Trading>>,
     orders: BTreeMap<u64, Reply>,
     callers: BTreeMap<u64, Call>,
-    waiters: BTreeMap<u64, oneshot::Sender<()>>,
+    waiters: BTreeMap<u64, Waiter>,
     last_caller: u64,
 }
 
@@ -195,7 +211,8 @@ impl Driver {
                     }
                 }
                 Effect::Drained { waiter } => {
-                    _ = self.waiters.remove(&waiter).map(|it| it.send(()))
+                    let undelivered = lock(&self.trading).undelivered();
+                    _ = self.waiters.remove(&waiter).map(|it| it.send(undelivered))
                 }
                 Effect::WantHost => self.market.0.handle.want_host().await,
                 Effect::Publish(listing) => listings.push(listing),

@@ -47,6 +47,7 @@ pub(crate) fn rows(roster: &Roster, now: Duration, target: &Chain) -> Vec<Provid
             heard_at: watch.heard.filter(|_| watch.is_heard(now)),
             heard_ms_ago: watch.heard.map(|heard| (now - heard).as_millis() as u64),
             dissents: watch.named_dissents().map(Dissent::block).collect(),
+            clock: watch.clock(now),
             overruled: watch.record.is_overruled(),
             blame: watch.blame.as_deref().cloned(),
             conflicts: watch.record.conflicts.as_deref().cloned(),

@@ -27,7 +27,7 @@ use crate::limits::MAX_UNSIGNED_ORDERS;
 use crate::order::{Item, fee_rate};
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Error, Ledger, Offer, Order, Wallet};
+use crate::{Action, Error, Ledger, Offer, Order, Wallet};
 
 /// What returned PSBTs belong to.
 pub enum Returned {
@@ -70,7 +70,9 @@ impl Wallet {
         self.forget_carried_out();
         if let Some((stale, _)) = self.waiting.under(key) {
             self.record(Record::Unprepared(stale));
-        } else if self.unsigned_numbers().len() >= MAX_UNSIGNED_ORDERS {
+        } else if self.unsigned_numbers().len() >= MAX_UNSIGNED_ORDERS
+            && !self.is_first_cancellation(&order.action)
+        {
             return Err(Error::WrongState(format!(
                 "{MAX_UNSIGNED_ORDERS} orders already wait for their signatures; submit or discard some"
             )));
@@ -135,6 +137,13 @@ impl Wallet {
         let tagger = self.tagger(key?);
         let tagged = self.waiting.tags_of(key?).iter().find(|input| tagger.matches(input))?;
         Some(tagged.from).filter(|&coin| !self.is_gone_for_good(coin))
+    }
+
+    /// Each item has room for one, however many other orders wait.
+    fn is_first_cancellation(&self, action: &Action) -> bool {
+        let mut open = self.waiting.iter().filter(|(_, prepared)| !self.is_carried_out(prepared));
+        matches!(action, Action::Cancel(_))
+            && open.all(|(_, prepared)| prepared.subject() != prepared::subject(action))
     }
 
     fn unsigned_numbers(&self) -> Vec<u64> {

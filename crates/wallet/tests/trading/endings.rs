@@ -113,3 +113,18 @@ fn no_copy_of_an_ending_is_valid_that_differs_where_the_signature_does_not_reach
         assert!(!copy.is_some_and(|it| is_valid_ending(&it, lot.clone())));
     }
 }
+
+#[test]
+fn no_offer_gets_an_end_from_a_clock_that_differs_from_the_providers() {
+    for (lead, is_placed) in [(3_600, false), (-3_600, false), (100, true), (-100, true)] {
+        let (world, mut seller, _) = market();
+        seller.wallet.set_clock_lead(lead);
+        for dry_run in [true, false] {
+            let sell = Action::Sell { tokens: Units(1), price: Units(900), seconds: Some(300) };
+            match seller.wallet.place(&world.shown(), NOW, &Order { dry_run, ..sell.into() }) {
+                Ok(_) => assert!(is_placed),
+                Err(why) => assert!(!is_placed && why.to_string().contains("clock"), "{why}"),
+            }
+        }
+    }
+}

@@ -232,3 +232,19 @@ fn a_cancellation_that_is_made_anew_does_not_pay_for_all_that_rested_on_the_lost
     let item = seller.wallet.activity(id).unwrap();
     assert!(item.state == State::Cancelled && item.fee <= agreed, "{item:?} for {agreed:?}");
 }
+
+#[test]
+fn a_restored_wallet_asks_for_one_unlock_while_it_could_not_cancel_an_offer_anew() {
+    let (mut world, ..) = market();
+    let mut seller = Trader::lockable(&mut world, 3);
+    let (id, _) = seller.list(&mut world, 100, 9_000);
+    let mut copy = seller.backed_up(&world);
+    seller.place(&mut world, dear_cancel(id));
+    world.mine(1);
+    tend(&mut world, &mut copy);
+    assert!(copy.wallet.activity(id).unwrap().paused.unwrap().contains("unlock"));
+    copy.unlock();
+    tend(&mut world, &mut copy);
+    copy.wallet.lock();
+    assert_eq!(copy.wallet.activity(id).unwrap().paused, None);
+}

@@ -634,3 +634,18 @@ fn a_block_with_only_its_parent_leaves_a_signed_bump_or_cancellation_valid() {
         assert_eq!(watcher.submit(&mut world, &psbts).unwrap().id, payment.id);
     }
 }
+
+#[test]
+fn an_offer_can_be_cancelled_however_many_orders_wait() {
+    let (mut world, mut watcher, owner, mut other) = watched_market();
+    let unsigned = watcher.prepare(&world, sell(100, 9_000));
+    let psbts = owner.sign(&world, &unsigned);
+    let id = watcher.submit(&mut world, &psbts).unwrap().id;
+    wait(&mut world, &mut watcher, 1);
+    let to = other.wallet.receive(false).coin_address;
+    (0..MAX_UNSIGNED_ORDERS).for_each(|_| _ = watcher.prepare(&world, send(&to, 1_000)));
+    let cancellation = watcher.prepare(&world, Action::Cancel(id));
+    assert!(watcher.ask(&world, Action::Cancel(id)).is_err());
+    let psbts = owner.sign(&world, &cancellation);
+    assert_eq!(watcher.submit(&mut world, &psbts).unwrap().state, State::Cancelling);
+}

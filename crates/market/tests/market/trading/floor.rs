@@ -34,6 +34,8 @@ pub struct Node {
     /// A garbling one calls every coin unspent.
     pub providers: Vec<Habit>,
     pub provider_calls: usize,
+    /// The raw endings of each call in which it has given an honest provider some, with that one's number.
+    pub kept: Vec<(u8, Vec<Vec<u8>>)>,
     /// How many of the hosts it has dialled.
     pub dialled: u16,
     /// Whether it can dial over IPv4, and over IPv6.
@@ -120,6 +122,7 @@ impl Floor {
                 is_disk_full,
                 providers,
                 provider_calls,
+                kept: Vec::new(),
                 is_sending,
                 delay,
                 stays_at: None,
@@ -264,6 +267,19 @@ impl Floor {
             {
                 let is_held = self.provider.expect(offer, &self.world.shown(), self.now);
                 self.nodes[index].trading.answered(call, is_held.then(Vec::new));
+            }
+            Effect::Ask {
+                call,
+                to: Callee::Provider(provider),
+                service: Service::Wallet,
+                body,
+            } if let Some(Query::Keep(endings)) = query::decode(&body)
+                && self.nodes[index].providers[usize::from(provider)] == Habit::Honest =>
+            {
+                let (node, kept) =
+                    (&mut self.nodes[index], Answer::Kept(vec![true; endings.len()]));
+                node.kept.push((provider + node.first_key, endings));
+                node.trading.answered(call, Some(query::encode(&kept)));
             }
             Effect::Ask { call, service: Service::Market, body, .. }
                 if self.gives_shortlists

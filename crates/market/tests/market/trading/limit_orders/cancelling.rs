@@ -6,7 +6,7 @@ use kestrel_wallet::api::Payee;
 use super::*;
 
 impl Floor {
-    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+    pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
         let deadline = self.now + seconds(60.0);
         while !is_done(self) {
             assert!(self.now < deadline, "{:?}", self.results);

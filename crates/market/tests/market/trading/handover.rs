@@ -1,0 +1,110 @@
+//! What a seller leaves with the providers.
+
+use bitcoin::consensus::{deserialize, serialize};
+use kestrel_market::Effect;
+use kestrel_market::limits::{HANDOVER_CALLS, HANDOVER_TIME};
+use kestrel_messages::limits::MAX_QUERY_ENDINGS;
+use kestrel_wallet::api::Activity;
+
+use super::*;
+
+impl Floor {
+    /// The taker offers one token for ten minutes.
+    fn sell_with_end(&mut self) -> Activity {
+        let sell = Action::Sell { tokens: Units(1), price: Units(9_000), seconds: Some(600) };
+        self.nodes[TAKER].lead = Duration::from_secs(1_800_000_000);
+        self.nodes[TAKER].trader.place(&mut self.world, sell)
+    }
+
+    fn holders(&self, id: u64) -> Option<usize> {
+        self.nodes[TAKER].trader.wallet.activity(id).unwrap().offer.unwrap().end_held_by
+    }
+}
+
+#[test]
+fn a_new_roster_gets_the_endings_at_once_and_a_dropped_provider_no_longer_counts() {
+    for (habit, holders) in [(Habit::Silent, 0), (Habit::Honest, 1)] {
+        let mut floor = Floor::new();
+        let id = floor.sell_with_end().id;
+        floor.mine();
+        floor.run(seconds(1.0));
+        assert_eq!(floor.holders(id), Some(1));
+        (floor.nodes[TAKER].first_key, floor.nodes[TAKER].providers) = (1, vec![habit]);
+        floor.turn(TAKER);
+        floor.run(seconds(1.0));
+        assert_eq!(floor.holders(id), Some(holders));
+        assert_eq!(floor.nodes[TAKER].kept.iter().filter(|it| it.0 == 1).count(), holders);
+    }
+}
+
+#[test]
+fn a_stop_waits_until_providers_have_a_new_offer_or_names_its_item() {
+    for is_heard in [true, false] {
+        let mut floor = Floor::new();
+        let id = floor.sell_with_end().id;
+        let opening = serialize(floor.world.sent.last().unwrap());
+        floor.provider.note_accepted(&opening, floor.now);
+        floor.nodes[TAKER].delay = if is_heard { seconds(0.3) } else { seconds(60.0) };
+        floor.nodes[TAKER].trading.close(1);
+        floor.turn(TAKER);
+        let is_over = |floor: &Floor| {
+            floor.effects.values().any(|(_, effect)| matches!(effect, Effect::Drained { .. }))
+        };
+        floor.run_until(is_over);
+        assert!(floor.now <= HANDOVER_TIME);
+        let taken = (floor.provider.expected().len(), floor.nodes[TAKER].kept.len());
+        assert_eq!(taken, (is_heard.into(), is_heard.into()));
+        assert_eq!(
+            floor.nodes[TAKER].trading.undelivered(),
+            Vec::from_iter((!is_heard).then_some(id))
+        );
+    }
+}
+
+#[test]
+fn a_start_hands_many_endings_over_in_few_calls_and_leaves_room_for_orders() {
+    let (mut floor, calls) = (Floor::new(), HANDOVER_CALLS + 1);
+    for nth in 0..calls * MAX_QUERY_ENDINGS {
+        floor.sell_with_end();
+        if nth % 16 == 15 {
+            floor.world.mine(1);
+            floor.nodes[TAKER].trader.sync(&mut floor.world);
+        }
+    }
+    (floor.nodes[TAKER].trading, floor.nodes[TAKER].delay) = (Trading::new([9; 32]), seconds(0.3));
+    floor.turn(TAKER);
+    let mut most_open = 0;
+    for _ in 0..20 {
+        floor.run(seconds(0.1));
+        let open = floor.effects.values().filter(|(_, it)| matches!(it, Effect::Ask { .. }));
+        most_open = most_open.max(open.count());
+    }
+    assert_eq!((most_open, floor.nodes[TAKER].kept.len()), (HANDOVER_CALLS, calls));
+    let offers = floor.nodes[TAKER].trader.items().into_iter().filter_map(|item| item.offer);
+    assert_eq!(offers.filter(|it| it.end_held_by == Some(1)).count(), calls * MAX_QUERY_ENDINGS);
+}
+
+#[test]
+fn providers_can_end_a_cancelled_offer_whose_cancellation_a_fork_undoes() {
+    for is_bumped in [false, true] {
+        let mut floor = Floor::new();
+        let (world, seller) = (&mut floor.world, &mut floor.nodes[TAKER].trader);
+        let (id, _) = seller.list(world, 100, 9_000);
+        if is_bumped {
+            seller.place(world, Action::Cancel(id));
+        }
+        let action = if is_bumped { Action::Bump(id) } else { Action::Cancel(id) };
+        seller.place(world, kestrel_wallet::Order { fee_rate: Some(50.0), ..action.into() });
+        floor.turn(TAKER);
+        floor.run(seconds(1.0));
+        floor.mine();
+        floor.world.reorganise(1, Vec::new());
+        floor.world.base.forget_pending();
+        let (_, endings) = floor.nodes[TAKER].kept.pop().expect("the provider has a spare");
+        floor.world.send(deserialize(&endings[0]).unwrap()).unwrap();
+        floor.mine();
+        let seller = &mut floor.nodes[TAKER].trader;
+        assert_eq!((seller.state(id), seller.wallet.info().other_copy), (State::Cancelled, None));
+        seller.audit(&mut floor.world);
+    }
+}

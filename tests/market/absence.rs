@@ -1,0 +1,69 @@
+//! Standing offers are listed, end and stay cancelled while their sellers are away.
+
+use bitcoin::Txid;
+use kestrel_basechain::Order;
+use kestrel_traffic::{Load, Payment};
+use kestrel_wallet::api::{Activity, Addresses, State};
+use serde_json::{Value, json};
+
+use crate::floor::Floor;
+
+#[test]
+fn offers_are_still_listed_after_all_who_carry_the_book_have_restarted() {
+    let floor = Floor::new();
+    let [mut seller] = floor.traders(["seller"]);
+    let mined: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.mine(1);
+    seller.holdings();
+    let unmined: Activity = seller.run("sell 200 --for 0.003 --yes");
+    floor.await_handover(&unmined);
+    seller.stop();
+    [mined, unmined].iter().for_each(|item| floor.await_saved("offers-", item));
+    floor.stop_relay();
+    floor.restart_provider();
+    floor.await_listings(1);
+    floor.mine(1);
+    floor.newcomer("buyer").expect_book(&[(100, 100_000), (200, 300_000)], &[]);
+}
+
+#[test]
+fn a_fast_clock_gives_no_offer_and_no_lot_an_end() {
+    let floor = Floor::new();
+    let [mut seller] = floor.traders(["seller"]);
+    seller.restart_with_lead(200);
+    seller.holdings();
+    for kind in ["", "--rest", "--dry-run", "--rest --dry-run"] {
+        let refusal = seller.text(&format!("sell 100 --for 0.01 --minutes 5 --yes {kind}"));
+        assert!(refusal.as_ref().is_err_and(|why| why.contains("clock")), "{refusal:?}");
+    }
+    seller.run::<Activity>("sell 100 --for 0.01 --yes");
+}
+
+#[test]
+fn a_provider_sends_the_spare_of_a_cancellation_that_a_fork_has_undone() {
+    let floor = Floor::new();
+    let ([mut seller], base) = (floor.traders(["seller"]), floor.bench.base.client());
+    let item: Activity = seller.run("sell 100 --for 0.001 --yes");
+    floor.mine(1);
+    seller.holdings();
+    let to = floor.traders(["payee"])[0].run::<Addresses>("receive").coin_address;
+    seller.holdings();
+    seller.run::<Activity>(&format!("send {to} all --yes"));
+    floor.mine(1);
+    let script = seller.run::<Addresses>("receive").coin_script;
+    base.faucet(&[Payment { script, sats: 100_000, tokens: 0 }]).unwrap();
+    floor.mine(1);
+    seller.holdings();
+    let dear: Activity = seller.run(&format!("cancel {} --fee-rate 150 --yes", item.id));
+    floor.await_saved("endings-", &item);
+    seller.stop();
+    floor.mine(1);
+    floor.bench.mine(Order { cancel: true, ..Order::reorganise(2, Load::EMPTY, 0) });
+    floor.await_mempool(1);
+    let pending: Vec<Txid> = base.call("getrawmempool", json!([])).unwrap();
+    assert_ne!(Some(pending[0]), dear.txid);
+    floor.mine(1);
+    seller.start();
+    assert_eq!(seller.item(item.id).state, State::Cancelled);
+    assert_eq!(seller.get::<Value>("/v1/wallet").unwrap()["other_copy"], Value::Null);
+}
