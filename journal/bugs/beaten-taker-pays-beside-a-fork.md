@@ -1,14 +1,16 @@
 # beaten-taker-pays-beside-a-fork: a taker that lost a race paid for a cancellation, with both sides at work
 
-- **State:** open
-- **Test:** none is expected to fail yet. The audit's rule `no_fee_is_paid_for_nothing` showed it once, in `ladder` with seed 550101
+- **State:** fixed
+- **Test:** `crates/market/tests/market/live.rs::a_share_under_a_lowered_amount_conflicts_with_the_older_ones_that_could_use_it_up`
 - **Found by:** [the last check](../independent-check.md#the-last-check-050)
 
-Three takers sold 16, 22 and 19 KST to one bid of 40 within 0.3 s, just as the maker changed its ladder. The first two were filled. The third had signed, and was then told that the maker quoted 2 KST.
-A reorganisation of 2 blocks came at about that moment, and left 75 transactions in the mempool. After 3 s in which providers showed no spend of the maker's coin, the taker cancelled for 237 units. Its swap's fee was 852.
-The manual says that a lost race costs nothing. No balance was wrong.
+Three takers sold 16, 22 and 19 KST to one bid of 40 within 0.3 s, just as the maker changed its ladder and a fork of 2 blocks came. The first two were filled. The third had signed, was told that the maker quoted 2 KST, and paid 237 units to cancel.
 
-The cause is not established, since the record lacks the unsent swap's inputs. The code allows two:
+**Cause.** A lost race is free only if the winner's swap spends a coin of the loser's. The maker could give shares that lacked such a coin in two ways, and the record does not tell which it was:
 
-- `Maker::stand_by` ties a new share to the coin of each share that it displaces, and gives an untied one if the wallet can't make that. The beaten swap then stays valid, and only a cancellation ends it.
-- The shares were tied, and during the reorganisation `SpendWatch` got no majority for the spend in time. The rival was in the miner's mempool 1.7 s before the cancellation, so this is less likely.
+- After a change of the amount, it tested each older share against that share's own, larger amount. Fills of older shares count against the new amount too, so they could use up a newer share's.
+- After a fork, the displaced share's coin was unconfirmed and had no verdict yet. The new share then left it out, and nothing noticed. `no_share_displaces_another_without_the_coin_that_a_fork_has_left_unconfirmed` tests that.
+
+**Fix.** Shares that stay beside each other must fit the smallest of their amounts. A share must spend each displaced coin that is unspent, and its taker is told to wait while one can't be spent. Only a swap that would need more than 12 inputs goes untied, or a caller who never finishes could block a large quote.
+
+**Cost.** Just after a fork, a taker may wait for the providers' verdict on the maker's coin.

@@ -1,13 +1,11 @@
 # live-rest-cannot-be-taken: A limit order's live rest is listed for more than any taker can get
 
-- **State:** open
-- **Test:** `tests/open-bugs/live-rest-cannot-be-taken.py`
+- **State:** fixed
+- **Test:** `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_is_listed_for_what_one_swap_can_bring_beside_the_coin_of_its_line`
 - **Found by:** a model that tested the market
 
-No fix has been tried.
+A live rest was listed for 1,190 KST in 12 outputs. Whoever wanted all of it waited 12 s, and got nothing.
 
-- **Promise:** M17: quotes are listed "for no more than it could trade now". Also T4.
-- **Steps:** A seller's 1,200 KST are in 12 outputs, as the node's own split leaves them. It runs `sell 1200 --for 0.12 --rest --live`. A buyer takes 10. After a block, a buyer orders all that is left.
-- **Got:** The book and the preview show 1,190 KST. The order waits 12 s, buys nothing, and gets `no_match`: "the maker is busy". It happens again after later blocks. The seller's history shows no pause. A plain quote sells all 1,190.
-- **How often:** 3 of 3. The control passes.
-- **Cause:** After a fill, the order's line is on base coin, which each share must also spend (`crates/wallet/src/share.rs:140`). That makes 13 inputs, and 12 are allowed (line 227). The listing counts 12 outputs of stock all the same (`crates/wallet/src/stock.rs:85`), and the maker turns the error into `Wait` (`crates/market/src/maker.rs:188`).
+**Cause.** Each swap must also spend the coin of the order's line, which made 13 inputs where 12 are allowed. The listing did not count that coin.
+
+**Fix.** The listing and the share choose their outputs with one function, which begins with those that the swap must spend: the line's coin, and the outputs that shut out failed fills.

@@ -2,7 +2,7 @@
 
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{
-    Activity, Deposit, LimitOrder, Listed, LiveQuote, Payee, RefusedPart, State, Units,
+    Activity, Deposit, LimitOrder, LiveQuote, Payee, RefusedPart, State, Units,
 };
 use kestrel_wallet::limits::FINAL_DEPTH;
 use kestrel_wallet::{Asset, Side, utc};
@@ -58,13 +58,13 @@ fn order_state(item: &Activity, order: &LimitOrder) -> String {
     format!("{state}, {traded}{}", pause.unwrap_or_default())
 }
 
-fn end(offer: &Listed) -> Option<String> {
-    let holders = match offer.end_held_by? {
+fn end(ends: Option<u64>, held_by: Option<usize>) -> Option<String> {
+    let holders = match held_by? {
         0 => "no provider has yet said that it holds the cancellation".into(),
         1 => "1 provider holds the cancellation".into(),
         count => format!("{count} providers hold the cancellation"),
     };
-    Some(format!("about 7 blocks after {}; {holders}", utc(offer.ends?)))
+    Some(format!("about 7 blocks after {}; {holders}", utc(ends?)))
 }
 
 fn item_list(ids: &[u64]) -> Option<String> {
@@ -108,9 +108,11 @@ pub fn item(item: &Activity) -> String {
         ("tokens", Some(change(tokens, Asset::TOKEN))),
         ("coin", Some(change(coin, Asset::COIN))),
         ("fee", fee.map(|fee| fee.named(Asset::COIN))),
+        ("fee if mined", item.fee_if_mined.map(|fee| fee.named(Asset::COIN))),
         ("listed", order.and_then(|order| some(order.resting))),
         ("unplaced", order.and_then(|order| some(order.unplaced))),
-        ("ends", order.and_then(|order| order.ends.map(utc)).or(open_offer.and_then(end))),
+        ("ends", order.and_then(|it| end(it.ends, it.end_held_by).or(it.ends.map(utc)))),
+        ("ends", open_offer.and_then(|offer| end(offer.ends, offer.end_held_by))),
         ("parts", order.and_then(|order| item_list(&order.parts))),
         ("batch", item_list(&item.batch).filter(|_| item.batch.len() > 1)),
         ("part of", item.part_of.map(|order| format!("order {order}"))),

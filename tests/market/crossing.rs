@@ -111,3 +111,17 @@ fn bids_cross_a_lot_that_is_larger_than_each_of_them_until_it_is_taken() {
         maker.run::<Value>(&format!("{line} --yes"));
     }
 }
+
+#[test]
+fn a_makers_own_offer_that_is_taken_does_not_block_its_bid() {
+    let floor = Floor::new();
+    let [maker, buyer] = floor.traders(["maker", "buyer"]);
+    maker.run::<Activity>("sell 100 --for 0.01 --yes");
+    floor.mine(1);
+    [&maker, &buyer].iter().for_each(|it| _ = it.expect_book(&[(100, 1_000_000)], &[]));
+    let bid = "buy 100 --for 0.0105 --live --fee-budget 0";
+    assert_refused(&maker, bid, "over your own ask");
+    buyer.run::<Value>("buy 100 --for 0.01 --yes");
+    maker.expect_book(&[], &[]);
+    maker.run::<Activity>(&format!("{bid} --yes"));
+}

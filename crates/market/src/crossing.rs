@@ -10,16 +10,18 @@ use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Advice, Preview, Units};
 use kestrel_wallet::{Asset, Error, Relisting, Side, Terms, Wallet};
 
-use crate::limits::{BEST_LISTINGS, LIVE_VBYTES};
+use crate::limits::LIVE_VBYTES;
 use crate::row::{best_first, better};
 use crate::{Gossip, Row, coins_each};
 
 const UNKNOWN: &str = "The node has not heard the book yet, and can't compare your price with it.";
 
-/// Other traders' best rows on both sides, copied so that they can be used without the book's lock.
+/// Other traders' rows on both sides, copied so that they can be used without the book's lock.
 #[derive(Clone, Debug)]
 pub struct BestRows {
     levels: Vec<Level>,
+    /// The wallet's own standing offers in the book, each with whether providers say that it is taken.
+    own_offers: Vec<(Terms, bool)>,
     /// Whether a quorum of carriers have shown their rows, and whether any has.
     is_known: bool,
     is_heard: bool,
@@ -32,9 +34,15 @@ struct Level {
     least: Tokens,
     most: Tokens,
     is_own: bool,
+    /// If a block has just spent its sheet's stake, the time by which its maker should have listed again.
+    restaked_by: Option<Duration>,
 }
 
 impl Level {
+    fn own(rate: Terms) -> Self {
+        Self { rate, least: Tokens(1), most: rate.tokens, is_own: true, restaked_by: None }
+    }
+
     fn is_crossed_by(&self, terms: Terms) -> bool {
         self.rate.side != terms.side
             && self.rate.price > 0
@@ -104,20 +112,32 @@ impl BestRows {
         now: Duration,
         correct: impl Fn(Row<'a>) -> Option<Row<'a>>,
     ) -> Self {
+        let restaking = gossip.restaking(now);
         let side = |side| {
-            let rows = gossip.book().public_rows(side, now);
-            let open = rows.filter(|row| !row.is_own && !gossip.vetting.hides(row));
-            let mut rows = Vec::from_iter(open.filter_map(&correct));
-            rows.sort_unstable_by(best_first);
-            let best = rows.into_iter().take(BEST_LISTINGS);
-            best.map(|Row { rate, least, most, .. }| Level { rate, least, most, is_own: false })
+            let standing = gossip.book().public_rows(side, now).map(|row| (row, None));
+            let returning = restaking
+                .iter()
+                .flat_map(|&(held, until)| held.rows(side, now).map(move |row| (row, Some(until))));
+            let open = standing.chain(returning);
+            let open = open.filter(|(row, _)| !row.is_own && !gossip.vetting.hides(row));
+            let mut rows =
+                Vec::from_iter(open.filter_map(|(row, until)| Some((correct(row)?, until))));
+            rows.sort_unstable_by(|a, b| best_first(&a.0, &b.0));
+            rows.into_iter().map(|(Row { rate, least, most, .. }, restaked_by)| Level {
+                rate,
+                least,
+                most,
+                is_own: false,
+                restaked_by,
+            })
         };
         let levels = side(Side::Sell).chain(side(Side::Buy)).collect();
-        Self { levels, is_known: gossip.knows_best(1, now), is_heard: gossip.has_heard_book() }
+        let asks = gossip.book().public_rows(Side::Sell, now);
+        let own = asks.filter(|row| row.is_own && row.id.quote.is_none());
+        let own_offers = own.map(|row| (row.rate, gossip.vetting.hides(&row))).collect();
+        let (is_known, is_heard) = (gossip.knows_best(1, now), gossip.has_heard_book());
+        Self { levels, own_offers, is_known, is_heard }
     }
-
-    /// No other trader's rows, so that a price is compared with the wallet's own listings alone.
-    pub(crate) const NONE: Self = Self { levels: Vec::new(), is_known: true, is_heard: true };
 
     /// For an order that has heard of every row within its limit, if only from providers.
     pub(crate) fn known(self) -> Self {
@@ -130,8 +150,17 @@ impl BestRows {
 
     /// Whether a new bid crosses an ask, which may be an offer that is already taken.
     pub fn has_ask_under(&self, listed: &Relisting) -> bool {
-        let mut asks = self.levels.iter().filter(|level| level.rate.side == Side::Sell);
+        let own = self.own_offers.iter().map(|&(rate, _)| Level::own(rate));
+        let mut asks =
+            self.levels.iter().copied().chain(own).filter(|it| it.rate.side == Side::Sell);
         asks.any(|ask| listed.added.iter().any(|&bid| ask.is_crossed_by(bid)))
+    }
+
+    /// Until when to wait for makers to list again, if the last block has taken out rows that `new`
+    /// listings would cross. They may have been filled in that block.
+    pub fn settled_by(&self, new: &[Terms]) -> Option<Duration> {
+        let crossed = self.levels.iter().filter(|it| new.iter().any(|&new| it.is_crossed_by(new)));
+        crossed.filter_map(|level| level.restaked_by).max()
     }
 
     /// Refuses new listings that would give away more than a swap's fee, or that may do so unseen. A
@@ -163,10 +192,13 @@ impl BestRows {
 
     /// The row to which the `new` listings together give away most, alone or on top of the `old` ones.
     fn worst(&self, new: &[Terms], old: &[Terms]) -> Option<Crossing> {
+        let mut old = old.to_vec();
+        for (taken, _) in self.own_offers.iter().filter(|(_, is_taken)| *is_taken) {
+            old.iter().position(|kept| kept == taken).map(|place| old.swap_remove(place));
+        }
         let all = || old.iter().chain(new);
         // The book may not have the wallet's own listings yet, or may still have their old prices.
-        let own =
-            all().map(|&rate| Level { rate, least: Tokens(1), most: rate.tokens, is_own: true });
+        let own = all().map(|&rate| Level::own(rate));
         let crossings = self.levels.iter().copied().chain(own).filter_map(|level| {
             let terms = *level.crossers(new.iter()).first()?;
             let added = level.loss(all()).saturating_sub(level.loss(old.iter()));

@@ -180,10 +180,14 @@ impl Maker {
             let reserved = Reserved { taker: Some(bond.outpoint), ..reserved(kept, quote) };
             let displaced = self.displaced(wallet, (quote, terms), &reserved);
             let mut share = |reserved: &Reserved| {
-                wallet.share(ledger, now.unix.as_secs(), (quote, terms.tokens), reserved).ok()
+                wallet.share(ledger, now.unix.as_secs(), (quote, terms.tokens), reserved)
             };
-            let tied = (!displaced.is_empty()).then(|| Reserved { displaced, ..reserved.clone() });
-            tied.and_then(|it| share(&it)).or_else(|| share(&reserved))
+            let is_tied = !displaced.is_empty();
+            match share(&Reserved { displaced, ..reserved.clone() }) {
+                // Otherwise a caller who never finishes could keep a large quote from being taken whole.
+                Err(Error::TooManyInputs) if is_tied => share(&reserved).ok(),
+                share => share.ok(),
+            }
         });
         let (share, given) = (share.ok_or(Refusal::Wait)?, now.elapsed);
         let (reply, standing) = (Reply::Firm(share.clone().into()), Standing::New);
@@ -218,9 +222,14 @@ impl Maker {
             }
         }
         let mut taken = kept.tokens.saturating_add(terms.tokens.0);
+        // Shares from before a change of the quote's amount have another room. Any share may be filled last.
+        let mut room = wallet.room_in(quote);
         let left_out = rivals.into_iter().filter(|&(share, tokens)| {
-            let fits = taken.saturating_add(tokens) <= wallet.room_for(share).0;
-            taken += if fits { tokens } else { 0 };
+            let least = room.min(wallet.room_for(share));
+            let fits = taken.saturating_add(tokens) <= least.0;
+            if fits {
+                (taken, room) = (taken + tokens, least);
+            }
             !fits
         });
         left_out.map(|(share, _)| share.inputs[0].0).take(MAX_DISPLACED).collect()
@@ -342,6 +351,7 @@ fn reserved<'a>(firms: impl Iterator<Item = &'a Firm>, quote: u64) -> Reserved {
     let mut reserved = Reserved::default();
     for firm @ Firm { share, .. } in firms {
         reserved.outputs.extend(share.outpoints());
+        reserved.scripts.extend(share.outputs.iter().map(|(to, _)| to.script_pubkey.clone()));
         reserved.held.extend(share.outpoints().filter(|_| firm.is_held()));
         if share.quote == quote {
             reserved.tokens = reserved.tokens.saturating_add(share.terms.tokens.0);

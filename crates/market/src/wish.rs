@@ -36,7 +36,7 @@ pub struct Wish {
     /// The worst rate of those, as its maker sees it.
     worst: Option<Terms>,
     tried: BTreeSet<RowId>,
-    /// The sheets whose makers are silent, or have named a quote that does not fit.
+    /// The sheets whose makers are silent, keep changing, or have nothing within the limit.
     passed: BTreeSet<OutPoint>,
     /// The quotes that makers have named in place of listed ones, each alone in its stall.
     changed: Vec<(RowId, Stall)>,
@@ -268,22 +268,36 @@ impl Wish {
     }
 
     /// Takes the quote that a maker has named in place of the one in `fill`, to be weighed against
-    /// the other rows. False if it does not fit the order, which then calls that maker no more.
+    /// the other rows. False if it does not fit the order.
     pub fn follow(&mut self, fill: &Fill, quote: Quote) -> bool {
         let Source::Live(stall) = &fill.source else { return false };
         let id = RowId { quote: Some(quote.id), ..fill.row };
         let stall = Stall { quotes: vec![quote], ..stall.clone() };
-        let fits =
-            self.changes < MAX_CHANGES && self.agreed_fit(&changed_row(id, &stall)).is_some();
-        if fits {
-            self.changes += 1;
-            self.tried.insert(id);
-            self.changed.retain(|(its, _)| *its != id);
-            self.changed.push((id, stall));
-        } else {
+        self.changes += 1;
+        // In place of a quote that has ended, a maker names its best.
+        let is_best = id != fill.row;
+        if self.changes > MAX_CHANGES || is_best && !self.allows(quote.rate) {
             self.passed.insert(id.outpoint);
+            return false;
         }
+        let fits = self.agreed_fit(&changed_row(id, &stall)).is_some();
+        self.tried.insert(id);
+        self.changed.retain(|(its, _)| *its != id);
+        self.changed.extend(fits.then_some((id, stall)));
         fits
+    }
+
+    /// Lets the order go back to the row of a swap that it has made, for what that may have `left`.
+    pub(crate) fn revisit(&mut self, fill: &Fill, left: Quote) {
+        if let Source::Live(stall) = &fill.source {
+            self.changed.push((fill.row, Stall { quotes: vec![left], ..stall.clone() }));
+        }
+    }
+
+    /// Whether the order may still choose the row of this quote in the sheet of `fill`.
+    pub(crate) fn is_untried(&self, fill: &Fill, quote: &Quote, book: &Book) -> bool {
+        let listed = book.standing(&fill.row.outpoint).and_then(|it| it.stall()?.quote(quote.id));
+        listed.is_some() && self.is_new(RowId { quote: Some(quote.id), ..fill.row })
     }
 
     /// The maker's terms for as much of the row as is `wanted`, and the fee.

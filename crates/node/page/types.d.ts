@@ -188,6 +188,7 @@ interface Activity {
   tokens: Units | null;
   coin: Units | null;
   fee: Units | null;
+  fee_if_mined: Units | null;
   to: string | null;
   offer: {
     text: string | null;
@@ -273,6 +274,7 @@ interface LimitOrder {
   limit: Units;
   standing: boolean;
   ends: number | null;
+  end_held_by: number | null;
   traded: Units;
   confirmed: Units;
   price: Units | null;

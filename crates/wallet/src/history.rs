@@ -128,7 +128,13 @@ impl Wallet {
                 let into = activity.merged_into?;
                 Some(format!("it was another version of item {into}, which now stands for it"))
             });
-        Ok(api::Activity { paused, order: self.limit_order(id).map(Box::new), ..item })
+        let fee_if_mined = self.fee_if_mined(&item).filter(|fee| Some(*fee) != item.fee);
+        Ok(api::Activity {
+            paused,
+            fee_if_mined,
+            order: self.limit_order(id).map(Box::new),
+            ..item
+        })
     }
 
     /// An item without its `paused` and its `order`, which depend on many others.
@@ -208,6 +214,7 @@ impl Wallet {
                 .filter(|txid| is_current && self.graph.open.contains(txid))
                 .and_then(|txid| Some(self.verdicts.refusal(txid)?.reason.clone())),
             refusal,
+            fee_if_mined: None,
             paused: None,
             quote: activity.quote,
             live: self.live_quote(id),

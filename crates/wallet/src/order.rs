@@ -175,6 +175,14 @@ impl Wallet {
     /// The item that an order's key has already made, in this copy of the wallet or another.
     pub fn item_of_key(&self, order: &Order) -> Result<Option<u64>, Error> {
         let (key, action) = (order.key.as_deref(), order.action.tidied());
+        // The key of an offer's second taking names no coin, but is a preview's, and so holds at any fee rate.
+        if let (Action::Take(offer), Some(key)) = (&action, key)
+            && key.parse::<PreviewKey>().is_ok_and(|key| !key.names_coin())
+            && let Some(id) = self.item_under(key)
+            && self.graph.spenders(&offer.outpoint).any(|(_, it)| it.activity == Some(id))
+        {
+            return Ok(Some(id));
+        }
         let recall = |action: &Action| match order.dry_run {
             true => Ok(self.served(key, &(action, order.fee_rate)).unwrap_or(None)),
             false => self.recall(key, &(action, order.fee_rate)),

@@ -83,7 +83,18 @@ impl Wallet {
         time: u64,
         posting: &Posting,
     ) -> Result<u64, Error> {
-        let settings = self.plan_quote(ledger, time, posting)?;
+        self.quote_with_funds_for(ledger, time, posting, posting.terms.tokens)
+    }
+
+    /// The same for a wallet that need only have the funds for so many of its tokens.
+    pub(crate) fn quote_with_funds_for(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        posting: &Posting,
+        funded: Tokens,
+    ) -> Result<u64, Error> {
+        let settings = self.plan_quote(ledger, time, posting, funded)?;
         self.check_unlocked()?;
         let quote = self.open_activity(Some(posting.terms.kind()), time, None);
         self.post(quote, settings);
@@ -110,7 +121,7 @@ impl Wallet {
         time: u64,
         posting: &Posting,
     ) -> Result<Preview, Error> {
-        let settings = self.plan_quote(ledger, time, posting)?;
+        let settings = self.plan_quote(ledger, time, posting, posting.terms.tokens)?;
         let mut preview = self.describe_quote(ledger, &settings, posting.terms.tokens, 0)?;
         let mut all = Vec::from_iter(self.quotes(time).map(|quote| quote.rate.part(quote.most)));
         all.retain(|other| other.side == posting.terms.side);
@@ -223,8 +234,9 @@ impl Wallet {
         ledger: &dyn Ledger,
         time: u64,
         posting: &Posting,
+        funded: Tokens,
     ) -> Result<Settings, Error> {
-        let (settings, terms) = (self.settings_of(time, posting)?, posting.terms);
+        let (settings, terms) = (self.settings_of(time, posting)?, posting.terms.part(funded));
         self.check_has_keys()?;
         self.check_funds(ledger, terms)?;
         self.check_place(time)?;

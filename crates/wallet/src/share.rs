@@ -3,12 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, OutPoint, Sequence, TxIn, TxOut};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, TxIn, TxOut};
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
 use crate::coins::{Funds, Spendable};
 use crate::draft::{Draft, Fee, output, value_of};
+use crate::fills::Room;
 use crate::keys::Branch;
 use crate::limits::{FEE_RATE_KVB, LONGEST_CHAIN, MAX_CLUSTER, MAX_SHARE_INPUTS};
 use crate::lineage::Lineage;
@@ -60,6 +61,8 @@ pub struct Reserved {
     /// An output of each share whose part of the quote the new one takes. It spends these too, so
     /// that a slower taker's swap is shut out, and needs no cancellation.
     pub displaced: BTreeSet<OutPoint>,
+    /// The scripts that those other takers are to pay.
+    pub scripts: BTreeSet<ScriptBuf>,
 }
 
 impl Wallet {
@@ -106,11 +109,8 @@ impl Wallet {
             .iter()
             .filter(|it| is_on_chain(it) && it.worth(terms.side) >= self.cost_of(terms));
         if let Some(is_held) = enough.map(|output| reserved.held.contains(&output.outpoint)).min() {
-            let may_join = |output: &Spendable| {
-                is_held
-                    || self.has_refused_spender(&output.outpoint)
-                    || reserved.displaced.contains(&output.outpoint)
-            };
+            let may_join =
+                |output: &Spendable| is_held || self.has_refused_spender(&output.outpoint);
             let has_doubts = self.room(posted, posted.settings.quota).with(&[]).0
                 < tokens.0.saturating_add(reserved.tokens);
             stock.retain(|output| {
@@ -133,12 +133,17 @@ impl Wallet {
             it.chain + ahead.count() <= longest(it)
         });
         let needed = Tokens(tokens.0.saturating_add(reserved.tokens));
-        let mut tied = self.tied_outputs(posted, &stock, needed).ok_or_else(gone)?;
-        tied.retain(|it| !reserved.displaced.contains(&it.outpoint));
-        tied.extend(stock.iter().filter(|it| reserved.displaced.contains(&it.outpoint)));
-        let line = self.line_output(quote, &funds)?;
-        tied.extend(line.filter(|line| tied.iter().all(|it| it.outpoint != line.outpoint)));
-        let draft = self.draft_share(terms, &self.pick(terms, tied, stock, is_on_chain)?)?;
+        let room = self.room(posted, posted.settings.quota);
+        let mut tied = tied_outputs(&room, &stock, needed).ok_or_else(gone)?;
+        for output in self
+            .displaced_outputs(reserved, &funds)?
+            .into_iter()
+            .chain(self.line_output(quote, &funds)?)
+        {
+            tied.extend(tied.iter().all(|it| it.outpoint != output.outpoint).then_some(output));
+        }
+        let mut draft = self.draft_share(terms, &self.pick(terms, tied, stock, is_on_chain)?)?;
+        draft.outputs.iter_mut().for_each(|output| self.avoid_scripts(output, &reserved.scripts));
         let inputs = draft.inputs.iter().map(|(input, from)| (input.previous_output, from.clone()));
         Ok(Share {
             quote,
@@ -150,6 +155,34 @@ impl Wallet {
             tag: self.tag_of_quote(quote, draft.spends()),
             quota: posted.settings.quota,
         })
+    }
+
+    /// The displaced outputs that nothing has spent. It refuses if one can't be spent just now, since the
+    /// swap would then leave a slower taker's valid, with too little of the quote for it.
+    fn displaced_outputs(
+        &self,
+        reserved: &Reserved,
+        funds: &Funds,
+    ) -> Result<Vec<Spendable>, Error> {
+        let unspent = reserved.displaced.iter().filter(|at| {
+            self.graph.txs.get(&at.txid).is_some_and(|parent| !parent.dead)
+                && self.graph.spenders(at).all(|(_, spender)| spender.dead)
+        });
+        let free =
+            |at: &OutPoint| funds.coin.iter().chain(&funds.tokens).find(|it| it.outpoint == *at);
+        let busy = || Error::WrongState("another taker's share is in the way".into());
+        unspent.map(|at| free(at).copied().ok_or_else(busy)).collect()
+    }
+
+    /// Moves an output to a later key, if another taker is to pay its own. Asking for a share hands
+    /// out no key, since that costs a stranger nothing.
+    fn avoid_scripts(&self, output: &mut TxOut, taken: &BTreeSet<ScriptBuf>) {
+        let Some(key) = self.keys.owner(&output.script_pubkey) else { return };
+        let keys = (0..MAX_SHARE_INPUTS as u64).map(|nth| self.keys.upcoming(key.branch, nth));
+        let mut scripts = keys.map(|key| self.keys.script(key));
+        if let Some(script) = scripts.find(|script| !taken.contains(script)) {
+            output.script_pubkey = script;
+        }
     }
 
     /// Whether full nodes would take no swap that spends this coin of a taker's before the next block.
@@ -166,32 +199,6 @@ impl Wallet {
             it.confirmed || self.owed_for_parents([it.outpoint].into_iter(), rate) == 0
         });
         stock
-    }
-
-    /// The outputs that a swap must spend to trade `needed`, because they shut out failed fills.
-    /// None if the quote does not have that much left.
-    fn tied_outputs(
-        &self,
-        posted: &Posted,
-        stock: &[Spendable],
-        needed: Tokens,
-    ) -> Option<Vec<Spendable>> {
-        let limit = self.room(posted, posted.settings.quota);
-        let (mut tied, mut inputs, mut room) = (Vec::new(), Vec::new(), limit.with(&[]));
-        for output in stock {
-            if room >= needed {
-                break;
-            }
-            inputs.push(output.outpoint);
-            match limit.with(&inputs) {
-                more if more > room => {
-                    room = more;
-                    tied.push(*output);
-                }
-                _ => drop(inputs.pop()),
-            }
-        }
-        (room >= needed).then_some(tied)
     }
 
     /// Adds outputs to `chosen` until they cover the maker's side. The taker pays for each, so one is
@@ -217,8 +224,9 @@ impl Wallet {
             let is_stake = Some(it.outpoint) == stake;
             (!self.has_refused_spender(&it.outpoint), !is_on_takers_chain(it), is_stake, it.chain)
         });
-        for output in alone.map_or_else(|| self.largest(terms.side, stock.clone()), |it| vec![*it])
-        {
+        let largest =
+            || self.largest(terms.side, chosen.clone(), stock.clone()).split_off(chosen.len());
+        for output in alone.map_or_else(largest, |it| vec![*it]) {
             if short(&chosen) > 0 {
                 chosen.push(output);
             }
@@ -226,6 +234,7 @@ impl Wallet {
         match terms.side {
             _ if chosen.len() > MAX_SHARE_INPUTS => Err(Error::TooManyInputs),
             _ if short(&chosen) == 0 => Ok(chosen),
+            _ if spendable >= needed => Err(Error::TooManyInputs),
             Side::Buy => Err(self.short_of_coin(needed, spendable)),
             Side::Sell => Err(self.short_of_tokens(needed, spendable)),
         }
@@ -270,6 +279,12 @@ impl Wallet {
         room(share.quota).max(room(posted.settings.quota))
     }
 
+    /// The most that a new share in a quote could trade, whatever it spends.
+    pub fn room_in(&self, quote: u64) -> Tokens {
+        let room = |posted: &Posted| self.room(posted, posted.settings.quota).with(&[]);
+        self.postings.get(quote).map_or(Tokens::ZERO, room)
+    }
+
     /// Whether some shares of one side take at most half of the outputs that it trades from, by
     /// their number and by their worth.
     pub fn is_half_of_stock(&self, side: Side, outputs: &BTreeSet<OutPoint>) -> bool {
@@ -280,10 +295,15 @@ impl Wallet {
         taken.len() <= free.len() && worth(&taken) <= worth(&free)
     }
 
-    /// The largest of `outputs` that one share can bring together with all of their parents.
-    fn largest(&self, side: Side, mut outputs: Vec<Spendable>) -> Vec<Spendable> {
+    /// Adds to `chosen` the largest of `outputs` that one share can bring together with all of their parents.
+    fn largest(
+        &self,
+        side: Side,
+        mut chosen: Vec<Spendable>,
+        mut outputs: Vec<Spendable>,
+    ) -> Vec<Spendable> {
+        outputs.retain(|output| chosen.iter().all(|tied| tied.outpoint != output.outpoint));
         outputs.sort_by_key(|output| Reverse(output.worth(side)));
-        let mut chosen: Vec<Spendable> = Vec::new();
         // Looking further down would cost a walk for each of a busy maker's outputs.
         for output in outputs.into_iter().take(2 * MAX_SHARE_INPUTS) {
             let inputs: Vec<_> = chosen.iter().chain([&output]).map(|it| it.outpoint).collect();
@@ -297,22 +317,35 @@ impl Wallet {
 
     /// The most of a quote that one swap could trade now.
     pub(crate) fn tradable(&self, posted: &Posted, funds: &Funds) -> Tokens {
-        if self.line_output(posted.item, funds).is_err() {
-            return Tokens::ZERO;
-        }
+        let rate = posted.settings.quoted.rate;
+        let Some((room, tied)) = self.bounds_of(posted, funds) else { return Tokens::ZERO };
+        self.affordable(self.worth_in_one_swap(funds, rate.side, tied), rate).min(room)
+    }
+
+    /// The most that a quote has left for a swap from `funds`, and the outputs which that swap must
+    /// spend. None while its limit order's coin is not among them.
+    pub(crate) fn bounds_of(
+        &self,
+        posted: &Posted,
+        funds: &Funds,
+    ) -> Option<(Tokens, Vec<Spendable>)> {
+        let line = self.line_output(posted.item, funds).ok()?;
         let Settings { quoted, quota, .. } = posted.settings;
-        let outputs: Vec<_> =
-            funds.of_side(quoted.rate.side).iter().map(|it| it.outpoint).collect();
-        self.capacity(funds, quoted.rate).min(self.room(posted, quota).with(&outputs))
+        let (stock, room) = (funds.of_side(quoted.rate.side), self.room(posted, quota));
+        let most = room.with(&Vec::from_iter(stock.iter().map(|it| it.outpoint)));
+        let mut tied = tied_outputs(&room, &stock, most).unwrap_or_default();
+        tied.extend(line.filter(|line| tied.iter().all(|it| it.outpoint != line.outpoint)));
+        Some((most, tied))
     }
 
     /// The most tokens that one swap can trade at a rate.
     pub(crate) fn capacity(&self, funds: &Funds, rate: Terms) -> Tokens {
-        self.affordable(self.worth_in_one_swap(funds, rate.side), rate)
+        self.affordable(self.worth_in_one_swap(funds, rate.side, Vec::new()), rate)
     }
 
-    pub(crate) fn worth_in_one_swap(&self, funds: &Funds, side: Side) -> u64 {
-        self.largest(side, funds.of_side(side)).iter().map(|output| output.worth(side)).sum()
+    /// For a swap that must spend the `tied` outputs.
+    pub(crate) fn worth_in_one_swap(&self, funds: &Funds, side: Side, tied: Vec<Spendable>) -> u64 {
+        self.largest(side, tied, funds.of_side(side)).iter().map(|output| output.worth(side)).sum()
     }
 
     /// The most tokens that stock of this `worth` can trade at a rate.
@@ -334,4 +367,24 @@ impl Wallet {
     pub fn usual_least_fee_rate(&self) -> u64 {
         (self.fee_estimate() / 2).max(*FEE_RATE_KVB.start())
     }
+}
+
+/// The outputs that a swap must spend to trade `needed`, because they shut out failed fills.
+/// None if the quote does not have that much left.
+fn tied_outputs(limit: &Room, stock: &[Spendable], needed: Tokens) -> Option<Vec<Spendable>> {
+    let (mut tied, mut inputs, mut room) = (Vec::new(), Vec::new(), limit.with(&[]));
+    for output in stock {
+        if room >= needed {
+            break;
+        }
+        inputs.push(output.outpoint);
+        match limit.with(&inputs) {
+            more if more > room => {
+                room = more;
+                tied.push(*output);
+            }
+            _ => drop(inputs.pop()),
+        }
+    }
+    (room >= needed).then_some(tied)
 }

@@ -72,20 +72,21 @@ impl Wallet {
             let Quoted { rate, least, .. } = posted.settings.quoted;
             let taken = if rate.side == Side::Sell { &mut tokens_taken } else { &mut coin_taken };
             let alike = (rate.side == Side::Sell, posted.settings.least_fee_rate);
-            let (outputs, worth, in_one_swap, usable) = weighed.entry(alike).or_insert_with(|| {
+            let (worth, in_one_swap, usable) = weighed.entry(alike).or_insert_with(|| {
                 let usable = self.without_cheap_parents(&posted.settings, stock);
                 let outputs = usable.of_side(rate.side);
                 let worth: u64 = outputs.iter().map(|output| output.worth(rate.side)).sum();
-                let outputs = Vec::from_iter(outputs.iter().map(|output| output.outpoint));
-                (outputs, worth, self.worth_in_one_swap(&usable, rate.side), usable)
+                (worth, self.worth_in_one_swap(&usable, rate.side, Vec::new()), usable)
             });
-            if self.line_output(quote, usable).is_err() {
+            let Some((room, tied)) = self.bounds_of(posted, usable) else {
                 return (quote, Tokens::ZERO);
-            }
-            let free = worth.saturating_sub(*taken).min(*in_one_swap);
-            let most = self
-                .affordable(free, rate)
-                .min(self.room(posted, posted.settings.quota).with(outputs));
+            };
+            let in_one_swap = match tied.is_empty() {
+                true => *in_one_swap,
+                false => self.worth_in_one_swap(usable, rate.side, tied),
+            };
+            let most =
+                self.affordable(worth.saturating_sub(*taken).min(in_one_swap), rate).min(room);
             // A quote that gets less than its least part is not listed.
             if most > Tokens::ZERO
                 && most >= least.min(self.tally(posted, posted.settings.quota).left())

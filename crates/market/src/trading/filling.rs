@@ -453,7 +453,7 @@ impl Filling {
         match self.races.ties().replaces == Some(id) {
             true => drop(self.done.fills.pop()),
             false if let Some(mandate) = &ticket.mandate => {
-                let order = turn.wallet.add_to_order(self.races.ties().order, mandate, id)?;
+                let order = turn.wallet.add_to_order(self.races.ties(), mandate, id)?;
                 self.races.tie_to(order);
                 self.done.note_order(turn.wallet, ticket, order)?;
             }
@@ -485,7 +485,7 @@ impl Filling {
         if ticket.order.dry_run {
             self.remainders.note_planned(fill);
         } else if let Some(left) = self.remainders.note_swap(fill, turn.wallet.network().dust) {
-            self.wish.follow(fill, left);
+            self.wish.revisit(fill, left);
         }
     }
 
@@ -546,7 +546,9 @@ impl Filling {
             Err(Failure::Changed(quote)) if self.remainders.has(fill.row) => {
                 let left = Some(quote).filter(|quote| Some(quote.id) == fill.row.quote);
                 self.remainders.settle(fill.row, left);
-                self.wish.follow(fill, quote);
+                if !self.wish.is_untried(fill, &quote, turn.gossip.book()) {
+                    self.wish.follow(fill, quote);
+                }
             }
             Err(Failure::Changed(quote)) if self.wish.follow(fill, quote) => {}
             Err(failure) => {

@@ -11,7 +11,6 @@ use super::filling::Filling;
 use super::order::{Progress, STOPPING, Ticket};
 use super::unspent::Probe;
 use super::{OrderError, Turn};
-use crate::BestRows;
 use crate::api::{Fill, Rest, Resting, RowKind, Traded};
 use crate::limits::{LIVE_VBYTES, MAX_FILLS};
 
@@ -48,7 +47,7 @@ pub(super) fn recall(
     Ok((item, fills))
 }
 
-/// Refuses a new order that is malformed, or whose rest could not be listed.
+/// Refuses a new order that is malformed, or that the wallet could not leave in the book.
 pub(super) fn admit(
     turn: &mut Turn,
     Ticket { side, order, .. }: &Ticket,
@@ -80,9 +79,6 @@ pub(super) fn admit(
     let (fee_rate, allow_crossing) = (order.fee_rate, rest.allow_crossing);
     let mandate = Mandate { terms, fee_rate, max_fee, lots, ends, allow_crossing };
     turn.wallet.check_mandate(turn.ledger, time, &mandate)?;
-    if !allow_crossing {
-        BestRows::NONE.check(turn.wallet, &turn.wallet.listed_by_adding(terms))?;
-    }
     Ok(mandate)
 }
 
@@ -106,10 +102,14 @@ pub(super) fn preview(
     done.most_fee =
         done.most_fee.map(|most| most + most.div_ceil(rehearsed) * further.len() as u64);
     done.fills.extend(further.iter().map(|(fill, fee)| Fill::planned(fill, *fee)));
-    let sum = |of: fn(&Fill) -> i128| done.fills.iter().map(of).sum::<i128>().max(0) as u64;
-    let left = Tokens(mandate.terms.tokens.0 - sum(|fill| fill.tokens.0));
+    let sum = |of: fn(&Fill) -> i128| done.fills.iter().map(of).sum::<i128>();
+    let left = Tokens(mandate.terms.tokens.0 - sum(|fill| fill.tokens.0) as u64);
     let left = if turn.wallet.is_tradable(mandate, left) { left } else { Tokens::ZERO };
-    let proceeds = sum(|fill| fill.price.unwrap_or_default().0 - fill.fee.unwrap_or_default().0);
+    let price = sum(|fill| fill.price.unwrap_or_default().0);
+    // Each purchase also puts some coin with its tokens.
+    let carriers = i128::from(turn.wallet.network().dust) * done.fills.len() as i128;
+    let gain = if mandate.terms.side == Side::Sell { price } else { -price - carriers };
+    let gain = gain - sum(|fill| fill.fee.unwrap_or_default().0);
     let mut listed = turn.wallet.listed_by_adding(mandate.terms.part(left));
     listed.added.retain(|rest| rest.tokens > Tokens::ZERO);
     let rows = filling.rows_left(turn, &further);
@@ -118,7 +118,7 @@ pub(super) fn preview(
         Some(obstacle) => _ = done.note_obstacle(obstacle),
         None => {}
     }
-    let cost = turn.wallet.rest_cost(mandate, left, proceeds)?;
+    let cost = turn.wallet.rest_cost(mandate, left, gain)?;
     // The order keeps to its limit and not to these rows, so it may make as many swaps as any order.
     let more_vbytes = MAX_FILLS.saturating_sub(done.fills.len()) as u64 * LIVE_VBYTES;
     let more_fees = turn.wallet.fee_rate(mandate.fee_rate)? * more_vbytes / 1000;

@@ -32,7 +32,8 @@ impl Remainders {
         let Source::Live(stall) = &fill.source else { return None };
         let quote = *stall.quote(fill.row.quote?)?;
         let most = Tokens(quote.rate.tokens.0.saturating_sub(remainder.traded));
-        let left = Quote { least: quote.least.min(most), most, ..quote };
+        // The maker's least part shrinks with what is left, which only the maker knows.
+        let left = Quote { least: Tokens(1), most, ..quote };
         remainder.left = (quote.rate.part(most).price >= dust).then_some(left);
         remainder.left
     }

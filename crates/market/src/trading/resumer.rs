@@ -19,7 +19,7 @@ use crate::limits::SEARCH_POLL;
 #[derive(Default)]
 pub(super) struct Resumer {
     block: Option<BlockId>,
-    /// The coins with which orders have gone on at that block. Another try would end the same way.
+    /// The coins and the lots with which orders have gone on at that block. Another try would end the same way.
     tried: BTreeSet<(u64, OutPoint)>,
 }
 
@@ -47,13 +47,15 @@ impl Resumer {
     }
 
     fn ticket(&mut self, turn: &mut Turn, id: u64) -> Option<Ticket> {
-        let Unplaced { mandate, terms, max_fee, coin } = turn.wallet.unplaced(id)?;
-        if turn.wallet.ready_to_sign(turn.ledger).is_err() {
-            // No event tells when the search has caught up.
-            turn.has_reached(turn.now() + SEARCH_POLL);
-            return None;
+        if let Some(&(_, lot)) = turn.wallet.revived_lots(id).first()
+            && can_go_on(turn)
+            && self.tried.insert((id, lot))
+        {
+            let refusal = turn.wallet.reclaim_lots(turn.ledger, turn.time(), id).err();
+            turn.wallet.set_order_obstacle(id, refusal.map(|why| why.to_string()));
         }
-        if turn.is_about_to_lock() || !self.tried.insert((id, coin?)) {
+        let Unplaced { mandate, terms, max_fee, coin } = turn.wallet.unplaced(id)?;
+        if !can_go_on(turn) || !self.tried.insert((id, coin?)) {
             return None;
         }
         let order = Order {
@@ -72,4 +74,13 @@ impl Resumer {
             resumes: Some(id),
         })
     }
+}
+
+fn can_go_on(turn: &mut Turn) -> bool {
+    if turn.wallet.ready_to_sign(turn.ledger).is_err() {
+        // No event tells when the search has caught up.
+        turn.has_reached(turn.now() + SEARCH_POLL);
+        return false;
+    }
+    !turn.is_about_to_lock()
 }

@@ -480,3 +480,67 @@ fn a_row_that_fails_is_left_out_for_longer_each_time() {
         assert_eq!(next(&gossip).is_some(), is_shown);
     }
 }
+
+/// Whether one chain can't hold both shares' swaps.
+fn conflict(a: &Firm, b: &Firm) -> bool {
+    a.share.outpoints().any(|input| b.share.spends(&input))
+}
+
+#[test]
+fn a_share_under_a_lowered_amount_conflicts_with_the_older_ones_that_could_use_it_up() {
+    let mut table = Table::new(Side::Sell);
+    let callers = table.spread(6, 2);
+    let [first, second] = [0, 1].map(|nth| table.share_as(Some(&callers[nth]), 60).unwrap());
+    table.linger(false);
+    // The next share would rather take this output.
+    table.world.pay(&table.maker.wallet.receive(false).token_script, 546, 400);
+    table.world.pay(&table.maker.wallet.receive(false).token_script, 546, 500);
+    table.world.mine(1);
+    table.maker.sync(&mut table.world);
+    let change = Requote { tokens: Some(Units(130)), price: Units(13_000), ..Requote::default() };
+    table.maker.wallet.requote(&table.world.shown(), 0, table.quote, &change).unwrap();
+    let third = table.share(50).unwrap();
+    assert!(!conflict(&first, &second) && (conflict(&third, &first) || conflict(&third, &second)));
+}
+
+#[test]
+fn no_share_displaces_another_without_the_coin_that_a_fork_has_left_unconfirmed() {
+    let mut table = Table::new(Side::Sell);
+    let pocket = table.maker.wallet.receive(false).token_script;
+    table.world.pay(&pocket, 546, 300);
+    table.world.mine(1);
+    table.maker.sync(&mut table.world);
+    let split = Action::Split { asset: Holding::Tokens, output: None, parts: 2 };
+    let split = table.maker.place(&mut table.world, split).txid.unwrap();
+    table.world.mine(1);
+    [&mut table.maker, &mut table.taker].into_iter().for_each(|it| it.sync(&mut table.world));
+    let slow = table.share(300).unwrap();
+    assert!(slow.share.outpoints().any(|input| input.txid == split));
+    table.linger(false);
+    // The wallet forgets the providers' verdict on the split.
+    table.world.mine(1);
+    table.maker.sync(&mut table.world);
+    table.world.reorganise(2, Vec::new());
+    table.maker.observe(&table.world, &table.world.shown());
+    table.maker.search(&table.world, crate::trader::HONEST, true);
+    assert_eq!(table.share(300).err(), Some(Reply::Refused(Refusal::Wait)));
+    table.maker.sync(&mut table.world);
+    assert!(conflict(&table.share(300).unwrap(), &slow));
+}
+
+#[test]
+fn takers_who_come_together_pay_different_keys() {
+    for side in [Side::Sell, Side::Buy] {
+        let mut table = Table::new(side);
+        let split = Action::Split { asset: Holding::Coin, output: None, parts: 4 };
+        table.maker.place(&mut table.world, split);
+        table.world.mine(1);
+        table.maker.sync(&mut table.world);
+        let callers = table.spread(4, 3);
+        let shares = callers.iter().map(|caller| table.share_as(Some(caller), 20).unwrap().share);
+        let outputs = Vec::from_iter(shares.flat_map(|share| share.outputs));
+        let keys =
+            std::collections::BTreeSet::from_iter(outputs.iter().map(|it| &it.0.script_pubkey));
+        assert_eq!((outputs.len(), keys.len()), (6, 6));
+    }
+}

@@ -5,7 +5,7 @@ use kestrel_market::BestRows;
 use kestrel_market::limits::VETTING_TIMEOUT;
 use kestrel_market::message::{Call, decode, encode};
 use kestrel_protocol::{Callee, Service};
-use kestrel_wallet::{Error, Relisting};
+use kestrel_wallet::{Error, Relisting, Terms};
 use tokio::time::timeout;
 
 use super::Market;
@@ -59,17 +59,26 @@ impl Market {
         self.read(|gossip, _, now| BestRows::read(gossip, now)).await
     }
 
-    /// The rows that a new offer's price is compared with.
-    pub(super) async fn best_rows(&self) -> BestRows {
+    /// The rows that the prices of `new` listings are compared with.
+    pub(super) async fn best_rows(&self, new: &[Terms]) -> BestRows {
         self.hear_book().await;
-        // The order itself reports a wallet that can't be used.
-        let _ = self.with_wallet(|wallet, _, gossip| gossip.book_mut().mark_own(wallet)).await;
-        self.rows_at_hand().await
+        let (mut standing, mut deadline) = (self.0.standing.subscribe(), None);
+        loop {
+            // The order itself reports a wallet that can't be used.
+            let _ = self.with_wallet(|wallet, _, gossip| gossip.book_mut().mark_own(wallet)).await;
+            let rows = self.rows_at_hand().await;
+            // A further block does not prolong the wait.
+            let until = rows.settled_by(new).map(|until| *deadline.get_or_insert(until));
+            match until.and_then(|until| until.checked_sub(self.now().elapsed)) {
+                Some(pause) => _ = timeout(pause, standing.changed()).await,
+                None => return rows,
+            }
+        }
     }
 
     /// The same for quotes. Providers are asked whether the asks that those would cross are taken.
     pub(super) async fn rows_against(&self, listed: &Relisting) -> BestRows {
-        let rows = self.best_rows().await;
+        let rows = self.best_rows(&listed.added).await;
         if !rows.has_ask_under(listed) {
             return rows;
         }

@@ -150,7 +150,8 @@ async fn sell(desk: Desk, Body(body): Body<Sell>) -> Result<Placed, ApiError> {
     }
     // A preview warns of a crossing even if that is allowed.
     let is_compared = body.dry_run || !body.allow_crossing;
-    let rows = if is_compared { Some(desk.market.best_rows().await) } else { None };
+    let terms = Vec::from_iter(Terms::new(Side::Sell, body.tokens, body.price));
+    let rows = if is_compared { Some(desk.market.best_rows(&terms).await) } else { None };
     Desk { rows, ..desk }
         .place(
             action,

@@ -72,7 +72,8 @@ async fn signed(
     purse.admit_key(order.key.clone(), Some(order.action.clone())).await?;
     let compared = match order.action {
         Action::Sell { tokens, price, .. } if !may_cross => {
-            Some((market.best_rows().await, Terms::new(Side::Sell, tokens, price)?))
+            let terms = Terms::new(Side::Sell, tokens, price)?;
+            Some((market.best_rows(&[terms]).await, terms))
         }
         _ => None,
     };

@@ -82,6 +82,8 @@ pub struct Activity {
     pub coin: Option<Units>,
     /// What this wallet has paid, or is about to pay, in fees. Null if it is part of `coin`, or if that is null.
     pub fee: Option<Units>,
+    /// If `fee` is 0 because the item is not expected to be mined, what it pays if it is mined after all.
+    pub fee_if_mined: Option<Units>,
     pub to: Option<String>,
     /// The label of the address in `to`.
     pub to_label: Option<String>,
@@ -135,6 +137,8 @@ pub struct LimitOrder {
     pub standing: bool,
     /// When its rest ends, in Unix seconds.
     pub ends: Option<u64>,
+    /// The fewest providers that hold the ending of any of its open lots. Null if no such lot has an end.
+    pub end_held_by: Option<usize>,
     /// The tokens in swaps that are mined or expected to be, and in those that are mined.
     pub traded: Units,
     pub confirmed: Units,

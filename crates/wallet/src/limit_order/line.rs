@@ -11,11 +11,12 @@ use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_ledger::Tokens;
 
 use crate::activity::Role;
+use crate::api::Kind;
 use crate::coins::{Coins, Funds, Spendable};
 use crate::graph::{Known, spends};
 use crate::postings::Posted;
 use crate::versions::amounts;
-use crate::{Error, Wallet};
+use crate::{Error, Side, Wallet};
 
 const COIN_IS_BUSY: Error = Error::OrderHeld("its coin is in a transaction that waits for a block");
 
@@ -33,8 +34,23 @@ pub(crate) type Tips = BTreeMap<u64, Option<Link>>;
 /// What a transaction on a line does to it.
 struct Step {
     /// The order that it is a part of, and how much of that it uses. None if that is not known.
-    part_of: Option<(u64, Option<Tokens>)>,
+    part_of: Option<(u64, Option<i128>)>,
+    /// Its item and side, if it is a trade that had failed.
+    failed: Option<(u64, Side)>,
     coin: OutPoint,
+}
+
+impl Step {
+    /// What an order has left after it, from `left` before. None if the order's line ends here.
+    fn leaves(&self, (order, side): (u64, Side), left: Tokens) -> Option<Tokens> {
+        let used = match self.part_of {
+            Some((its, used)) if its == order => used?,
+            // The order may have been placed to repeat that trade.
+            _ if self.failed.is_some_and(|(item, its)| item < order && its == side) => return None,
+            _ => 0,
+        };
+        (i128::from(left.0) - used).try_into().ok().map(Tokens)
+    }
 }
 
 impl Wallet {
@@ -58,24 +74,39 @@ impl Wallet {
     fn step_of(&self, (txid, known): (Txid, &Known)) -> Option<Step> {
         known.made.as_ref()?;
         let (item, role) = self.activities.purpose(txid, known)?;
+        let activity = self.activities.get(item).ok()?;
         // A payload's first amount is what a buyer gets, or what a lot holds. Unlike a replay's amounts,
         // it rests on no ledger that could be withdrawn.
+        let first = |known: &Known| Some(i128::from(amounts(known).first()?.1.0));
         let used = || match role {
-            Role::Deal | Role::Split if !self.activities.get(item).ok()?.is_restock => {
-                Some(amounts(known).first()?.1)
+            _ if activity.is_restock => Some(0),
+            Role::Deal | Role::Split => first(known),
+            // A lot that it takes back is never sold on this path.
+            Role::Cancel => {
+                let lots = activity.offers.iter().filter(|(lot, _)| known.input_of(lot).is_some());
+                Some(-lots.filter_map(|(lot, _)| first(&self.graph.txs[&lot.txid])).sum::<i128>())
             }
-            _ => Some(Tokens::ZERO),
         };
-        let coin = known.outpoints(txid).filter(|output| self.is_base_coin(output)).last()?;
-        Some(Step { part_of: self.limit_orders.order_of(item).map(|order| (order, used())), coin })
+        let side = match activity.kind.filter(|_| activity.has_ended && role != Role::Cancel) {
+            Some(Kind::Buy) => Some(Side::Buy),
+            Some(Kind::Sell) => Some(Side::Sell),
+            _ => None,
+        };
+        Some(Step {
+            part_of: self.limit_orders.order_of(item).map(|order| (order, used())),
+            failed: side.map(|side| (item, side)),
+            coin: known.outpoints(txid).filter(|output| self.is_base_coin(output)).last()?,
+        })
+    }
+
+    fn left_after(&self, step: &Step, order: u64, left: Tokens) -> Option<Tokens> {
+        step.leaves((order, self.limit_orders.get(order).ok()?.mandate.terms.side), left)
     }
 
     /// None if the line ends at this spender of `link`.
     fn next_link(&self, order: u64, link: Link, spender: (Txid, &Known)) -> Option<Link> {
-        let Step { part_of, coin } = self.step_of(spender)?;
-        let own = part_of.filter(|(its, _)| *its == order);
-        let left = own.map_or(Some(link.left), |(_, used)| link.left.checked_sub(used?))?;
-        Some(Link { coin, left })
+        let step = self.step_of(spender)?;
+        Some(Link { coin: step.coin, left: self.left_after(&step, order, link.left)? })
     }
 
     /// The end of the path that is mined or expected to be. None if that path has no coin to go on with.
@@ -107,13 +138,16 @@ impl Wallet {
                 tips.extend(orders.into_iter().map(|(it, left)| (it, Some(Link { coin, left }))));
                 continue;
             };
-            let Some(Step { part_of, coin }) = self.step_of(spender) else { continue };
-            if let Some((order, used)) = part_of
-                && let Some(left) = orders.remove(&order).and_then(|left| left.checked_sub(used?))
-            {
-                orders.insert(order, left);
+            let Some(step) = self.step_of(spender) else { continue };
+            let affected: Vec<_> = match step.failed {
+                Some(_) => orders.keys().copied().collect(),
+                None => step.part_of.iter().map(|(order, _)| *order).collect(),
+            };
+            for order in affected {
+                let left = orders.remove(&order).and_then(|it| self.left_after(&step, order, it));
+                orders.extend(left.map(|left| (order, left)));
             }
-            walking.entry(place(coin)).or_default().append(&mut orders);
+            walking.entry(place(step.coin)).or_default().append(&mut orders);
         }
         tips
     }

@@ -6,6 +6,7 @@
 
 mod cancel;
 mod line;
+mod reclaim;
 mod rest;
 mod status;
 
@@ -19,7 +20,7 @@ pub use self::rest::RestCost;
 pub use self::status::Unplaced;
 use crate::api::Kind;
 use crate::record::Record;
-use crate::{Error, Terms, Wallet};
+use crate::{Error, Terms, Ties, Wallet};
 
 /// What a trader has ordered.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -103,18 +104,20 @@ impl LimitOrders {
 }
 
 impl Wallet {
-    /// Makes the item of a transaction that was just signed a part of `order`, or else of a new order.
+    /// Makes the item of a transaction that was just signed a part of the order in `ties`, or else of a new order.
     /// Call it before the save that holds the item. It gives the order.
     pub fn add_to_order(
         &mut self,
-        order: Option<u64>,
+        ties: &Ties,
         mandate: &Mandate,
         part: u64,
     ) -> Result<u64, Error> {
         let txs = self.activities.get(part)?.txs.iter();
         let inputs = txs.flat_map(|(txid, _)| self.graph.txs[txid].spends());
-        let root = self.best_root(inputs.filter(|from| self.own_key(from).is_some()));
-        self.add_part(order, mandate, root.ok_or(Error::NotFound(part))?, part)
+        let own = Vec::from_iter(inputs.filter(|from| self.own_key(from).is_some()));
+        let root = ties.root.filter(|root| own.contains(root));
+        let root = root.or_else(|| self.best_root(own.into_iter()));
+        self.add_part(ties.order, mandate, root.ok_or(Error::NotFound(part))?, part)
     }
 
     fn add_part(

@@ -15,7 +15,7 @@ use crate::lineage::too_long_chain;
 use crate::pending::cluster;
 use crate::plan::Plan;
 use crate::rehearsal::made_up;
-use crate::{Error, FeeLimit, Ledger, Posting, Terms, Ties, Wallet};
+use crate::{Error, FeeLimit, Ledger, Posting, Side, Terms, Ties, Wallet};
 
 /// An opening with two inputs, its lot, the payload and both kinds of change.
 const OPENING_VBYTES: u64 = 290;
@@ -26,6 +26,9 @@ const QUOTE_WARNING: &str = "Others can take any part of the rest at your limit,
 
 const STAKE_WARNING: &str = " Your coin came in a transaction that is too large to prove in a listing. \
     So your node first makes a small payment to you, and lists the rest once that is mined.";
+
+const SHORT_WARNING: &str = " After the fees, the wallet can't pay for all of the rest. It bids for as \
+    much as it can, and for more when it has more coin.";
 
 /// What it takes to leave some of an order in the book.
 #[derive(Clone, Debug, Default)]
@@ -85,21 +88,27 @@ impl Wallet {
     }
 
     /// What leaving `tokens` in the book would cost. It refuses if the wallet's coin would not pay for
-    /// that, with the `proceeds` of swaps that are yet to be made.
+    /// that, with the `gain` in coin from swaps that are yet to be made.
     pub fn rest_cost(
         &self,
         mandate: &Mandate,
         tokens: Tokens,
-        proceeds: u64,
+        gain: i128,
     ) -> Result<RestCost, Error> {
         let Some(most_lots) = mandate.lots else {
             let most_fee = self.fee_for_stake();
             let fee = if tokens > Tokens::ZERO { most_fee } else { 0 };
-            let warning = [QUOTE_WARNING, if fee > 0 { STAKE_WARNING } else { "" }].concat();
+            let free = Coins::of(self).free_soon().coin.iter().map(|it| it.value).sum::<u64>();
+            let is_short = mandate.terms.side == Side::Buy
+                && tokens > Tokens::ZERO
+                && i128::from(free) + gain < self.cost_of(mandate.terms.part(tokens)).into();
+            let notes =
+                [(true, QUOTE_WARNING), (fee > 0, STAKE_WARNING), (is_short, SHORT_WARNING)];
+            let warning = notes.into_iter().filter_map(|(is, text)| is.then_some(text)).collect();
             return Ok(RestCost { lots: 0, fee, most_fee, warning });
         };
         let (rate, funds) = (self.fee_rate(mandate.fee_rate)?, Coins::of(self).for_trade());
-        let lots = mandate.lots_for(tokens);
+        let (lots, proceeds) = (mandate.lots_for(tokens), gain.try_into().unwrap_or(0));
         let fee = match self.rehearse_lots(&lots, funds.clone(), proceeds, rate) {
             Err(Error::InsufficientCoin { needed, spendable, .. }) => {
                 let each = Fee::at(rate).of(OPENING_VBYTES) + self.offer_output().value.to_sat();
@@ -192,7 +201,14 @@ impl Wallet {
             };
             let fee = self.fee_for_stake();
             self.fee_limit(ties, mandate).check(fee)?;
-            let quote = self.quote(ledger, time, &mandate.posting(time, tokens, fee))?;
+            // Its swaps' fees may have left too little for all of it, and a quote is listed for what there is.
+            let funded = ties.order.map_or(tokens, |_| Tokens(1));
+            let quote = self.quote_with_funds_for(
+                ledger,
+                time,
+                &mandate.posting(time, tokens, fee),
+                funded,
+            )?;
             ties.order = Some(self.add_part(ties.order, mandate, root, quote)?);
             return Ok(());
         }
@@ -201,7 +217,7 @@ impl Wallet {
             for lot in mandate.lots_for(tokens) {
                 let plan = wallet.plan_lot(&tied, mandate, lot)?;
                 let part = wallet.carry_out(ledger, time, plan)?;
-                tied.order = Some(wallet.add_to_order(tied.order, mandate, part)?);
+                tied.order = Some(wallet.add_to_order(&tied, mandate, part)?);
             }
             Ok(())
         })

@@ -134,6 +134,7 @@ impl Wallet {
         let Mandate { terms, lots, ends, .. } = saved.mandate;
         let (mut traded, mut confirmed, mut resting, mut price) = (0, 0, 0, Some(0));
         let mut unplaced = i128::from(self.unplaced_tokens(order).unwrap_or_default().0);
+        let mut holders = Vec::new();
         for item in saved.parts.iter().filter_map(|&part| self.figures(part).ok()) {
             let tokens = item.tokens.map_or(0, |tokens| tokens.0.abs());
             let is_mined = matches!(item.state, State::Confirmed | State::Final);
@@ -145,6 +146,7 @@ impl Wallet {
                 _ if !is_mined && let Some(lot) = item.offer => {
                     let tokens =
                         if self.is_mined_or_leading(lot.outpoint.txid) { tokens } else { 0 };
+                    holders.extend(lot.end_held_by.filter(|_| tokens > 0));
                     match self.why_unlisted(item.id) {
                         Some(_) => unplaced += tokens,
                         None => resting += tokens,
@@ -164,6 +166,7 @@ impl Wallet {
             limit: terms.price.into(),
             standing: lots.is_some(),
             ends,
+            end_held_by: holders.into_iter().min(),
             traded: Units(traded),
             confirmed: Units(confirmed),
             price: price.map(Units),
@@ -178,7 +181,9 @@ impl Wallet {
     pub(crate) fn pause_of_order(&self, order: u64, stock: &SharedStock) -> Option<String> {
         let saved = self.limit_orders.get(order).ok()?;
         let locked = || self.check_unlocked().err().map(|error| error.to_string());
-        let own = self.unplaced_tokens(order).and_then(|_| locked().or(saved.obstacle.clone()));
+        let has_work =
+            self.unplaced_tokens(order).is_some() || !self.revived_lots(order).is_empty();
+        let own = has_work.then(|| locked().or(saved.obstacle.clone())).flatten();
         let mut open = saved.parts.iter().filter(|part| self.activities.unsettled.contains(part));
         let pause =
             |&part| self.why_unlisted(part).or_else(|| Some(self.pause_of(part, stock)?.into()));
@@ -190,9 +195,14 @@ impl Wallet {
         let part = self.activities.get(id).ok().filter(|it| it.state.is_some_and(is_on_offer))?;
         let (lot, _) = self.listing(part).filter(|(lot, _)| self.is_mined_or_leading(lot.txid))?;
         if part.has_ended {
+            let remedy = match self.limit_orders.order_of(id).is_some_and(|it| self.is_working(it))
+            {
+                true => "the order takes it back once it is mined, and places it anew",
+                false => "cancel the order, and order its rest anew",
+            };
             return Some(format!(
                 "a reorganisation has brought back the lot in item {id}, which had ended and is not \
-                 listed again; cancel the order, and order its rest anew"
+                 listed again; {remedy}"
             ));
         }
         let unmined = ancestry(&self.graph, [lot.txid]);

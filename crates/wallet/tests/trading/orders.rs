@@ -314,3 +314,19 @@ fn other_software_with_the_seed_can_sign_a_previews_psbt() {
     world.mine(1);
     assert_eq!(payee.audit(&mut world).0, 1_005);
 }
+
+#[test]
+fn the_key_of_an_offers_second_taking_holds_at_any_fee_rate() {
+    let (mut world, mut seller, mut buyer) = market();
+    let [offer, other] = [100, 200].map(|tokens| seller.list(&mut world, tokens, 9_000).1);
+    buyer.sync(&mut world);
+    let id = buyer.place(&mut world, Action::Take(offer.clone())).id;
+    let key = preview(&mut buyer, &world, Action::Take(offer.clone())).unwrap().key;
+    let key = key.map(|key| key.issued([1; 8], [2; 8]).to_string());
+    let mut take = |offer: &kestrel_wallet::Offer, fee_rate| {
+        let order = Order { key: key.clone(), fee_rate, ..Action::Take(offer.clone()).into() };
+        buyer.order(&mut world, order).map(|item| item.id)
+    };
+    assert_eq!([None, Some(7.0)].map(|rate| take(&offer, rate)), [Ok(id), Ok(id)]);
+    assert_eq!(take(&other, None), Err(Error::KeyReused));
+}

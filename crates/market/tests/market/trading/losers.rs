@@ -475,9 +475,11 @@ fn a_refused_swap_that_can_still_be_mined_shows_the_fee_that_it_would_pay() {
     floor.outrun(hundred_for(8_000), None, &offers[0]);
     let lost = floor.unsent_swap();
     let traded = floor.deliver();
+    let refused = floor.nodes[TAKER].trader.items().remove(0);
     floor.world.mine_only(vec![lost]);
     floor.settle();
     let item = floor.nodes[TAKER].trader.items().remove(0);
     assert_eq!((traded.undecided, item.state), (Units(100), State::Confirmed));
+    assert_eq!((refused.fee_if_mined, item.fee_if_mined), (item.fee, None));
     assert_eq!(traded.fee, item.fee);
 }

@@ -1,5 +1,7 @@
 //! What a limit order does before it lists its rest, and what its preview and its reply say of that.
 
+use kestrel_market::BestRows;
+
 use super::*;
 
 /// Each side with each form of rest.
@@ -155,4 +157,128 @@ fn a_failed_purchase_and_the_limit_order_that_repeats_it_are_never_both_mined() 
         let spent = floor.world.inputs(swap);
         assert!(lost.input.iter().any(|input| spent.contains(&input.previous_output)), "{limit}");
     }
+}
+
+#[test]
+fn a_limit_order_ends_if_a_fork_mines_the_failed_purchase_that_it_repeats() {
+    for limit in [10_000, 9_000] {
+        let (mut floor, offers) = floor_with(&[(100, 8_000)]);
+        let failed = Order { rest: None, ..limit_order(100, 8_000) };
+        let preview =
+            floor.place_order(TAKER, Side::Buy, Order { dry_run: true, ..failed.clone() });
+        let key = preview.unwrap().key.map(|key| key.issued([1; 8], [2; 8]).to_string());
+        floor.outrun(failed, key, &offers[0]);
+        let lost = floor.unsent_swap();
+        floor.deliver();
+        floor.mine();
+        let placed = floor.place_order(TAKER, Side::Buy, limit_order(100, limit)).unwrap();
+        floor.world.reorganise(1, vec![lost]);
+        floor.settle();
+        floor.run(seconds(20.0));
+        floor.rival_trades(Side::Sell, 100, limit);
+        assert_eq!(floor.tokens()[1], 1_100, "{limit}");
+        assert_eq!(floor.nodes[TAKER].trader.state(placed.order.unwrap().id), State::Cancelled);
+    }
+}
+
+impl Floor {
+    fn post_ask(&mut self, node: usize, (tokens, each): (u64, u64), least: u64) -> u64 {
+        let ask = Terms { side: Side::Sell, tokens: Tokens(tokens), price: tokens * each };
+        let posting =
+            Posting { fee_budget: Some(Units(0)), ..Posting::new(ask, Tokens(least), 600) };
+        self.nodes[node].trader.wallet.quote(&self.world.shown(), 0, &posting).unwrap()
+    }
+
+    /// Takes the maker's first quote away, and gives the rival an offer at 1,350 for each of 90 tokens.
+    fn with_dear_offer() -> Self {
+        let mut floor = floor_with_bid();
+        floor.nodes[MAKER].trader.wallet.withdraw_all();
+        floor.nodes[RIVAL].trader.list(&mut floor.world, 90, 121_500);
+        floor
+    }
+
+    fn change_ask(&mut self, id: u64, change: Requote) {
+        self.nodes[MAKER].trader.wallet.requote(&self.world.shown(), 0, id, &change).unwrap();
+    }
+}
+
+#[test]
+fn an_order_that_has_used_up_a_quote_goes_on_with_its_makers_others() {
+    let mut floor = Floor::with_dear_offer();
+    floor.post_ask(MAKER, (500, 1_000), 100);
+    floor.post_ask(MAKER, (400, 1_010), 1);
+    floor.mine();
+    assert_eq!(floor.rival_trades(Side::Buy, 300, 300_000), 300);
+    floor.mine();
+    let traded = floor.place_order(TAKER, Side::Buy, limit_order(290, 391_500)).unwrap();
+    assert_eq!((traded.price, traded.skipped), (Some(Units(290_900)), vec![]));
+
+    let mut floor = Floor::with_dear_offer();
+    for nth in 0..8 {
+        let (id, per) = (floor.post_ask(MAKER, (90, 1_000), 1), Some(Units(1_000)));
+        let price = Units(1_000_000 + nth * 1_000);
+        floor.change_ask(id, Requote { price, per, ..Requote::default() });
+    }
+    floor.mine();
+    let traded = floor.place_order(TAKER, Side::Buy, limit_order(720, 972_000)).unwrap();
+    assert_eq!(traded.price, Some(Units(90 * 8_028)));
+}
+
+#[test]
+fn one_quote_that_has_passed_the_limit_does_not_hide_its_makers_others() {
+    let mut floor = Floor::with_dear_offer();
+    let [first, _] = [1_000, 1_010].map(|each| floor.post_ask(MAKER, (90, each), 1));
+    floor.mine();
+    floor.is_gossiping = false;
+    floor.change_ask(
+        first,
+        Requote { price: Units(2_000), per: Some(Units(1)), ..Requote::default() },
+    );
+    let order = Order { rest: None, ..limit_order(90, 121_500) };
+    assert_eq!(floor.place_order(TAKER, Side::Buy, order).unwrap().price, Some(Units(90_900)));
+}
+
+#[test]
+fn the_wallets_own_ask_holds_back_only_a_rest() {
+    let (mut floor, _) = floor_with(&[]);
+    floor.nodes[TAKER].trader.list(&mut floor.world, 300, 33_000);
+    floor.settle();
+    for dry_run in [true, false] {
+        let order = Order { dry_run, ..limit_order(300, 60_000) };
+        assert_eq!(floor.place_order(TAKER, Side::Buy, order).unwrap().tokens, Units(300));
+    }
+}
+
+impl Floor {
+    /// Whether the taker would be refused a new listing on these terms.
+    fn is_crossed(&self, side: Side, tokens: u64, price: u64) -> bool {
+        let (taker, terms) = (&self.nodes[TAKER], Terms { side, tokens: Tokens(tokens), price });
+        let (rows, wallet) = (BestRows::read(&taker.gossip, self.now), &taker.trader.wallet);
+        matches!(rows.check(wallet, &wallet.listed_by_adding(terms)), Err(Error::Crossed(_)))
+    }
+}
+
+#[test]
+fn no_ladder_of_small_bids_hides_a_large_one_from_a_new_ask() {
+    let mut floor = floor_with_bid();
+    for nth in 0..64 {
+        let bid = Terms { side: Side::Buy, tokens: Tokens(1), price: 1_001 + nth };
+        let posting = Posting { fee_budget: Some(Units(0)), ..Posting::new(bid, Tokens(1), 600) };
+        floor.nodes[RIVAL].trader.wallet.quote(&floor.world.shown(), 0, &posting).unwrap();
+    }
+    floor.settle();
+    assert_eq!(floor.nodes[TAKER].gossip.book().rows(Side::Buy, floor.now).len(), 65);
+    assert!(floor.is_crossed(Side::Sell, 100, 90_000));
+}
+
+#[test]
+fn a_maker_whose_stake_the_last_block_has_spent_still_counts_against_a_new_bid() {
+    let (mut floor, _) = floor_with(&[]);
+    assert_eq!(floor.rival_trades(Side::Buy, 10, 1_000), 10);
+    floor.is_gossiping = false;
+    floor.mine();
+    assert!(floor.nodes[TAKER].gossip.book().rows(Side::Sell, floor.now).is_empty());
+    assert!(floor.is_crossed(Side::Buy, 100, 20_000));
+    floor.run(seconds(5.0));
+    assert!(!floor.is_crossed(Side::Buy, 100, 20_000));
 }

@@ -54,6 +54,17 @@ fn the_most_that_a_sale_with_an_end_can_cost_includes_the_endings_of_its_lots() 
 }
 
 #[test]
+fn an_order_says_how_many_providers_hold_the_endings_of_its_lots() {
+    let mut floor = floor_with_coins(&[1_000_000]);
+    floor.nodes[TAKER].lead = Duration::from_secs(1_800_000_000);
+    floor.nodes[TAKER].providers = vec![Habit::Honest, Habit::Honest, Habit::Silent];
+    let rest = lots(4).rest.map(|rest| Rest { seconds: Some(600), ..rest });
+    let placed = floor.place_order(TAKER, Side::Sell, Order { rest, ..lots(4) }).unwrap();
+    assert_eq!(placed.order.unwrap().order.unwrap().end_held_by, Some(0));
+    assert_eq!(floor.own_order().order.unwrap().end_held_by, Some(2));
+}
+
+#[test]
 fn lots_that_providers_refuse_do_not_read_as_listed() {
     let mut floor = floor_with_coins(&[1_000_000]);
     floor.rest_sale(lots(4));
@@ -80,6 +91,7 @@ fn an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain
     floor.world.reorganise(30, vec![rival]);
     floor.nodes[TAKER].trader.skip(&floor.world);
     floor.nodes[TAKER].trader.wallet.follow(&floor.world.shown());
+    floor.nodes[TAKER].trader.flush(&mut floor.world);
     let Activity { state, order, .. } = floor.nodes[TAKER].trader.wallet.activity(id).unwrap();
     let figures = order.map(|order| [order.traded.0, order.resting.0, order.unplaced.0]);
     assert_eq!((state, figures), (State::Final, Some([100, 0, 0])));
@@ -113,15 +125,15 @@ fn coin_from_a_batch_that_is_too_large_to_prove_can_place_a_limit_purchase() {
     }
 }
 
-/// An order has made up for a swap that its maker replaced, and a fork then mines the swap and the first lots.
-fn floor_with_revived_lots() -> Floor {
+/// An order has made up for a swap that its maker replaced. After `wait`, a fork mines the swap and the first lots.
+fn floor_with_revived_lots(wait: Duration) -> Floor {
     let mut floor = floor_with_bid();
     floor.place_order(TAKER, Side::Sell, limit_order(500, 450_000)).unwrap();
     let (first, maker) = (floor.mempool(), &mut floor.nodes[MAKER].trader);
     let back_out = Action::Cancel(maker.items()[0].id).into();
     maker.place(&mut floor.world, kestrel_wallet::Order { fee_rate: Some(200.0), ..back_out });
     floor.mine();
-    floor.run(seconds(20.0));
+    floor.run(seconds(20.0) + wait);
     floor.world.reorganise(1, first);
     floor.settle();
     floor.run(seconds(20.0));
@@ -131,7 +143,7 @@ fn floor_with_revived_lots() -> Floor {
 
 #[test]
 fn lots_that_a_fork_has_brought_back_do_not_read_as_listed() {
-    let mut floor = floor_with_revived_lots();
+    let mut floor = floor_with_revived_lots(Duration::from_secs(WORKING_SECONDS));
     assert_eq!(floor.nodes[TAKER].trader.wallet.open_offers(), []);
     assert_eq!(floor.progress(), (State::Negotiating, [100, 0, 400]));
     assert!(floor.own_order().paused.unwrap().contains("reorganisation"));
@@ -141,9 +153,46 @@ fn lots_that_a_fork_has_brought_back_do_not_read_as_listed() {
 }
 
 #[test]
-#[should_panic(expected = "the rest is not listed")]
 fn an_order_makes_up_for_lots_that_a_fork_has_brought_back() {
-    let offers = floor_with_revived_lots().nodes[TAKER].trader.wallet.open_offers();
-    let listed = offers.iter().map(|offer| offer.tokens.0).sum::<u64>();
-    assert_eq!(listed, 400, "the rest is not listed");
+    let mut floor = floor_with_revived_lots(Duration::ZERO);
+    let offers = floor.nodes[TAKER].trader.wallet.open_offers();
+    assert_eq!(offers.iter().map(|offer| offer.tokens.0).sum::<u64>(), 400);
+    assert_eq!(floor.progress(), (State::Negotiating, [100, 400, 0]));
+    assert_eq!(floor.rival_trades(Side::Buy, 800, 720_000), 400);
+    floor.mine();
+    assert_eq!(floor.progress(), (State::Confirmed, [500, 0, 0]));
+    floor.nodes[TAKER].trader.audit(&mut floor.world);
+}
+
+#[test]
+fn a_live_rest_is_listed_for_what_one_swap_can_bring_beside_the_coin_of_its_line() {
+    let mut floor = floor_with_bid();
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    let split = Action::Split { asset: Holding::Tokens, output: None, parts: 12 };
+    floor.nodes[TAKER].trader.place(&mut floor.world, split);
+    floor.mine();
+    let rest = Some(Rest { kind: Some(RowKind::Live), ..Rest::default() });
+    floor.place_order(TAKER, Side::Sell, Order { rest, ..limit_order(1_000, 100_000) }).unwrap();
+    assert_eq!(floor.rival_trades(Side::Buy, 10, 1_000), 10);
+    floor.mine();
+    floor.run(seconds(5.0));
+    let listed = floor.nodes[TAKER].trader.wallet.open_quotes(0)[0].most.0;
+    assert_eq!(floor.rival_trades(Side::Buy, 2_000, 200_000), listed.into());
+    assert!(listed > 900);
+}
+
+#[test]
+fn a_purchase_for_nearly_all_of_the_coin_bids_for_what_it_can_still_pay() {
+    let (mut floor, _) = floor_with(&[(10, 90_000); 5]);
+    floor.nodes[MAKER].trader.wallet.withdraw_all();
+    floor.settle();
+    let coin = floor.nodes[TAKER].trader.balance(&floor.world).coin.spendable.0 as u64;
+    let order = limit_order(coin / 9_000, coin / 9_000 * 9_000);
+    let preview = floor.place_order(TAKER, Side::Buy, Order { dry_run: true, ..order.clone() });
+    let Traded { rest, advice, .. } = *preview.unwrap();
+    assert!(advice.warnings.iter().any(|it| it.contains("can't pay for all")), "{advice:?}");
+    floor.place_order(TAKER, Side::Buy, order).unwrap();
+    assert_eq!(floor.progress().1, [50, rest.unwrap().tokens.0, 0]);
+    floor.mine();
+    assert_eq!(floor.rival_trades(Side::Sell, 40, 360_000), 40);
 }

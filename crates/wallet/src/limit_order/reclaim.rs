@@ -1,0 +1,50 @@
+//! Taking back the lots that a fork has revived.
+//!
+//! An item that has ended is never listed again. So a working order cancels such a lot with a coin of its
+//! [line](super::line), which gives the line the lot's tokens back, and then places them as any others.
+
+use bitcoin::OutPoint;
+use kestrel_ledger::Tokens;
+
+use crate::activity::{Activity, Role, is_on_offer};
+use crate::coins::Coins;
+use crate::draft::Fee;
+use crate::order::Item;
+use crate::plan::Plan;
+use crate::{Error, FeeLimit, Ledger, Wallet};
+
+impl Wallet {
+    /// The parts of a working order that have such a lot.
+    pub fn revived_lots(&self, order: u64) -> Vec<(u64, OutPoint)> {
+        let lot = |part: &Activity| {
+            let is_revived = part.has_ended && part.state.is_some_and(is_on_offer);
+            let (lot, _) = is_revived.then(|| self.listing(part)).flatten()?;
+            (self.is_in_ledger(lot) == Some(true) && self.is_working(order)).then_some(*lot)
+        };
+        self.parts(order).filter_map(|(id, part)| Some((id, lot(part)?))).collect()
+    }
+
+    /// Cancels all of them or none, within the order's fees.
+    pub fn reclaim_lots(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        order: u64,
+    ) -> Result<(), Error> {
+        self.ready_to_sign(ledger)?;
+        let rate = self.limit_orders.get(order)?.mandate.fee_rate;
+        self.atomically(|wallet| {
+            for (id, lot) in wallet.revived_lots(order) {
+                let key_coin = Some(wallet.line_coin(order)?);
+                let fee = Fee { key_coin, ..Fee::at(wallet.fee_rate(rate)?) };
+                let coins = Coins::of(wallet).for_trade().coin;
+                let funded = wallet.fund(wallet.draft_withdrawal(lot), coins, fee)?;
+                FeeLimit { rate, most: wallet.fees_left(order) }.check(funded.fee)?;
+                wallet.check_line(Some(order), &funded.psbt.unsigned_tx, Tokens::ZERO)?;
+                wallet.carry_out(ledger, time, Plan::of(Item::Old(id), Role::Cancel, funded))?;
+                wallet.restate();
+            }
+            Ok(())
+        })
+    }
+}
