@@ -63,7 +63,7 @@ async def watch_wallet(host: Host) -> None:
 
 async def follow_events(host: Host) -> None:
     """Reads one wallet's events from the first, across restarts."""
-    last = "0"
+    last, read = "0", 0
     while True:
         headers = Client(host).authorization() | {"Last-Event-ID": last}
         opened = time.time()
@@ -72,7 +72,8 @@ async def follow_events(host: Host) -> None:
                 async for line in lines:
                     if line.startswith(b"data:") and line.endswith(b"\n"):
                         data = json.loads(line.removeprefix(b"data:"))
-                        host.world.recorder.add(Event(host.name, opened, time.time(), data))
-                        # An older build's events have only their numbers.
-                        last = data.get("cursor", str(data["number"]))
+                        # An older build's events have no cursor, so its streams begin anew.
+                        if last != "0" or data["number"] > read:
+                            host.world.recorder.add(Event(host.name, opened, time.time(), data))
+                            last, read = data.get("cursor", "0"), data["number"]
         await asyncio.sleep(0.2)

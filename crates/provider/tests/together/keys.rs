@@ -234,11 +234,14 @@ fn a_stream_of_events_does_not_resume_on_a_restored_wallet() {
     let _provider = bench.provider(0);
     let old = Trader::funded(&bench, "old", &MemoryDisk::new(), "");
     let (words, backup) = (old.ok("/words", json!({ "passphrase": "" })), old.get("/backup"));
+    let first = old.events(&json!(0), 1).next().unwrap();
+    let after_first = format!("/events?after={}", first["cursor"].as_str().unwrap());
+    assert_eq!((&first["number"], old.status_of(&after_first)), (&json!(1), 200));
     for (way, text) in [("words", &words["words"]), ("backup", &backup["backup"])] {
         let new = Trader::start(&bench, way, &MemoryDisk::new());
         new.ok("/restore", json!({ way: text, "passphrase": "" }));
         new.expect(|balance| balance.coin.total.is_some());
         assert_eq!(new.events(&json!(0), 2).count(), 2);
-        assert_eq!(new.status_of("/events?after=1"), 410);
+        assert_eq!(new.status_of(&after_first), 410);
     }
 }

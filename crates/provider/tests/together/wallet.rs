@@ -59,7 +59,7 @@ fn a_final_swap_survives_power_loss_and_a_rebuilt_ledger_and_events_resume() {
     let sale = seller.ok("/sell", json!({ "tokens": "400", "price": "50000" }));
     seller.confirm(&sale);
     buyer.balance();
-    let start = buyer.get("/history")["event"].take();
+    let start = buyer.get("/history")["cursor"].take();
     let live = buyer.events(&start, 6);
     let purchase = buyer.ok("/take", json!({ "offer": sale["offer"]["text"] }));
     buyer.confirm(&purchase);
@@ -86,13 +86,11 @@ fn a_final_swap_survives_power_loss_and_a_rebuilt_ledger_and_events_resume() {
     }
     let buyer = Trader::start(&bench, "buyer", &disk);
     assert_eq!((buyer.balance(), buyer.get("/history")), (balance, history));
-    for form in ["number", "cursor"] {
-        assert_eq!(buyer.events(&live[1][form], 4).collect::<Vec<_>>(), live[2..]);
-    }
+    assert_eq!(buyer.events(&live[1]["cursor"], 4).collect::<Vec<_>>(), live[2..]);
     let resumed = |after: &str| buyer.status_of(&format!("/events?after={after}"));
     assert_eq!(resumed(buyer.get("/history")["cursor"].as_str().unwrap()), 200);
     assert_eq!(resumed(&format!("{}-{:016x}", live[1]["number"], 1)), 410);
-    assert_eq!(resumed("7-x"), 400);
+    assert_eq!([resumed("7-x"), resumed(&live[1]["number"].to_string())], [400; 2]);
 
     // Client generators keep only a plain object.
     let described = &call(&buyer.node, "/v1/openapi.json", &[]).1["components"]["schemas"]["Event"];

@@ -555,3 +555,16 @@ fn a_later_part_that_is_found_before_its_parent_joins_its_list_once_that_is_foun
     assert_eq!(times_paid(&world, &payees), [1; 30]);
     assert_tells_of_all(&world, &third, &reply, &payees);
 }
+
+#[test]
+fn a_list_of_release_0_5_0_gives_no_items_while_a_fork_could_move_its_payees() {
+    let (mut world, mut third, order, payees, [ours, theirs]) = rival_lists([true; 2]);
+    world.mine_only(ours);
+    third.sync(&mut world);
+    fork(&mut world, &mut third, 1, theirs);
+    let refusal = third.order(&mut world, order.clone()).unwrap_err();
+    assert!(matches!(&refusal, Error::PartlyPlaced(why) if why.contains("once they are final")));
+    wait(&mut world, &mut third, FINAL_DEPTH);
+    let reply = third.place(&mut world, order);
+    assert_tells_of_all(&world, &third, &reply, &payees);
+}
