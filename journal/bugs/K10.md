@@ -15,3 +15,8 @@ A node whose providers are all paused or overloaded now refuses that much sooner
 
 **No fix possible.** A cut line gives no bytes, just as the time between two heartbeats does, so a status can lag by a heartbeat and a visit. Frozen providers keep a node synced for 13 intervals. In one world every provider is frozen while miners go on, and in the other no block has been found. The node has the same bytes, and a gap of 12 intervals is a valid chain's own.
 A shorter limit would only move the line, and refuse more honest pauses. The first test named above is the expected failure.
+
+## With monitors
+
+A monitor that has a full node tells those worlds apart. It passes on the headers that the frozen providers lack, and a node that gets them is unsynced after 3 blocks. The fault now needs those monitors to be missing or cut off as well.
+A monitor without a full node sees only what the nodes see. A limit of 7 intervals would refuse about 0.1% of honest time and one of 3 about 5%, and either leaves a frozen tip `synced` for more than 2 blocks, so the limit stays.

@@ -16,7 +16,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::disk::{Appender, Disk, discard};
 use crate::error::{During, Result};
-use crate::limits::{LOG_INDEXED_SEGMENTS, LOG_SEGMENT_BLOCKS, LOG_SEGMENT_BYTES};
+use crate::files::map_with_retries;
+use crate::limits::{LOG_INDEXED_SEGMENTS, LOG_SEGMENT_BLOCKS, LOG_SEGMENT_BYTES, OPEN_TRIES};
 use crate::lock;
 
 /// The last byte is the format's version.
@@ -168,7 +169,8 @@ impl BundleLog {
             let (at, slot) = state.find(block)?;
             let segment = &mut state.segments[at];
             let mut wire = vec![0; slot.wire_bytes as usize];
-            if state.disk.read_at(&segment.name, slot.offset, &mut wire).is_ok()
+            if (0..OPEN_TRIES)
+                .any(|_| state.disk.read_at(&segment.name, slot.offset, &mut wire).is_ok())
                 && XxHash3_64::oneshot(&wire) == slot.wire_sum
             {
                 return Some(wire.into());
@@ -420,7 +422,7 @@ pub(crate) fn parse_name(name: &str) -> Option<(u64, Option<RangeInclusive<u32>>
 
 /// The bundles in a segment, up to the first frame that is torn or damaged.
 fn scan(disk: &dyn Disk, name: &str) -> io::Result<Vec<Slot>> {
-    let file = disk.map(name)?;
+    let file = map_with_retries(disk, name)?;
     let (mut slots, mut rest) = (Vec::new(), &file[..]);
     while slots.len() < LOG_SEGMENT_BLOCKS
         && let Ok((frame, after)) = Frame::ref_from_prefix(rest)

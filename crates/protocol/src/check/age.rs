@@ -2,8 +2,8 @@
 //! signed.
 //!
 //! The age comes from the time in the block's header, which no provider can change. Frozen
-//! providers can set their clocks back, though, so their clocks never overrule the node's about a
-//! block that was there before it looked, unless that builds on one which it saw arrive. They then
+//! providers can set their clocks back, though, so their clocks never make younger a
+//! block that was there before the node looked, unless that builds on one which it saw arrive. They then
 //! correct its clock by no more than they did for that one, and never to before a block was mined.
 
 use std::time::Duration;
@@ -53,6 +53,8 @@ pub(super) struct TipAge {
     /// The last new block that the node showed, and when. A replay shows old ones again.
     newest: Option<Chain>,
     shown_at: Duration,
+    /// It came while the node was following the chain.
+    saw_arrive: bool,
     /// Until when the providers' clocks make that block recent.
     vouched_until: Option<Duration>,
     followed: Option<Followed>,
@@ -82,7 +84,7 @@ impl TipAge {
             (left <= quiet).then(|| Followed { block, until: now.elapsed + left, ahead, at: now })
         });
         let (newest, shown_at, vouched_until, unsaved) = Default::default();
-        Self { quiet, newest, shown_at, vouched_until, followed, unsaved }
+        Self { quiet, newest, shown_at, saw_arrive: false, vouched_until, followed, unsaved }
     }
 
     pub fn take_unsaved(&mut self) -> Option<RecentBlock> {
@@ -106,6 +108,7 @@ impl TipAge {
         }
         let now = time.elapsed;
         (self.newest, self.shown_at, self.vouched_until) = (Some(block.clone()), now, None);
+        self.saw_arrive = is_next;
         if let Some(clock) = providers_clock(now, roster).filter(|_| is_next) {
             let left = self.time_left(block, clock).min(self.quiet);
             self.vouched_until = Some(now + left);
@@ -158,9 +161,9 @@ impl TipAge {
     /// The elapsed time from which the block is too old.
     pub fn recent_until(&self, now: Now, block: &Chain, roster: &Roster) -> Duration {
         let mut clock = now.unix;
-        if clock + MINER_CLOCK_SLACK < mined_at(block) {
-            // The node's clock is slow, and would call any block recent. It takes the providers'
-            // earliest, so that liars can't make the block look old.
+        if !self.saw_arrive || clock + MINER_CLOCK_SLACK < mined_at(block) {
+            // The node's clock may be slow, and would then call an old block recent. It takes the
+            // providers' earliest, so that liars can't make the block look old.
             let earliest = roster.current().filter_map(|watch| watch.clock(now.elapsed)).min();
             clock = clock.max(earliest.unwrap_or_default());
         }

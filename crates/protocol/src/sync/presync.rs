@@ -20,7 +20,7 @@ struct Branch {
     end: Option<Chain>,
     /// A block that it shares with the target. It is no rival until the ledger is there.
     shared: Option<BlockId>,
-    /// It grows with each batch, so that an endless branch costs ever less.
+    /// It grows with each batch of a rival branch, so that an endless branch costs ever less.
     pause: Duration,
     due: Duration,
 }
@@ -87,7 +87,51 @@ impl Presync {
         let branch = self.branches.entry(provider).or_default();
         branch.shared = fork.filter(|fork| lies_ahead(*fork, target, applied));
         branch.end = branch.shared.is_none().then(|| end.trimmed(0));
+        // A long catch-up probes an honest provider hundreds of times.
+        if branch.shared.is_some() {
+            branch.pause = Duration::ZERO;
+        }
         branch.pause += PRESYNC_PAUSE_STEP * count as u32 / MAX_HEADERS as u32;
         branch.due = now + branch.pause;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::Network;
+    use bitcoin::constants::genesis_block;
+    use kestrel_chain::{Checkpoint, CompactTarget, Header, Params};
+
+    use super::*;
+
+    fn grow(parent: &Chain, count: u32, nonce: u32) -> Chain {
+        let params = Params::simulated(63, 10_000);
+        (0..count).fold(parent.clone(), |tip, _| {
+            let (prev_blockhash, time) = (tip.hash(), tip.header().time + 63);
+            let header = Header { prev_blockhash, time, nonce, ..*tip.header() };
+            tip.extend_trusted(&params, &header).unwrap()
+        })
+    }
+
+    #[test]
+    fn only_a_rival_branch_lengthens_its_providers_pause() {
+        let first = Header {
+            bits: CompactTarget::from_consensus(Params::simulated(63, 10_000).limit_bits),
+            ..genesis_block(Network::Regtest).header
+        };
+        let genesis = Chain::from_checkpoint(Checkpoint::genesis(first));
+        let (target, rival) = (grow(&genesis, HEADERS_AHEAD, 0), grow(&genesis, 1, 1));
+        let (mut presync, now) = (Presync::default(), Duration::ZERO);
+        for _ in 0..100 {
+            presync.follow(now, &target, &genesis);
+            for (provider, end) in [(0, &target), (1, &rival)] {
+                presync.advance(now, provider, (end, MAX_HEADERS), (&target, &genesis));
+            }
+            presync.follow(now, &target, &target);
+        }
+        assert_eq!(
+            [0, 1].map(|it| presync.due(it)),
+            [PRESYNC_PAUSE_STEP, PRESYNC_PAUSE_STEP * 100]
+        );
     }
 }

@@ -101,12 +101,23 @@ fn a_node_whose_providers_are_all_frozen_says_so_within_three_intervals() {
     assert_ne!(bench.shows(), Ok("a1"), "open bug K10");
 }
 
+#[test]
+fn a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger() {
+    for heard in [3, 1] {
+        let mut bench = Bench::starting_after(3, 6_000);
+        bench.clock_error_s = -6_000;
+        bench.providers[heard..].iter_mut().for_each(|script| script.mute = true);
+        bench.wait(30);
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet), "{heard} heard");
+    }
+}
+
 /// `journal/bugs/N6.md` says why no node can do this.
 #[test]
 #[should_panic(expected = "open bug N6")]
-fn a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger() {
+fn a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it() {
     let mut bench = Bench::starting_after(3, 6_000);
-    bench.clock_error_s = -6_000;
+    (bench.clock_error_s, bench.providers[0].clock_error_s) = (-6_000, -6_000);
     bench.wait(1);
     assert_eq!(bench.shows(), Err(Reason::ChainQuiet), "open bug N6");
 }

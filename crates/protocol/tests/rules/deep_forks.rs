@@ -34,6 +34,10 @@ struct Fleet {
     withheld: bool,
     /// This provider serves no bundles.
     pruned: Option<ProviderId>,
+    /// That provider dissents from this block.
+    lacked: Option<BlockId>,
+    /// The other providers neither answer nor speak.
+    is_alone: bool,
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,
     now: Duration,
@@ -73,6 +77,8 @@ impl Fleet {
             headers_withheld: false,
             withheld: false,
             pruned: None,
+            lacked: None,
+            is_alone: false,
             links: BTreeMap::new(),
             inputs: VecDeque::new(),
             now: START,
@@ -123,6 +129,9 @@ impl Fleet {
     /// Everyone names its tip, and no time passes.
     fn speak(&mut self) {
         for (peer, provider) in self.links.clone() {
+            if self.is_mute(provider) {
+                continue;
+            }
             let tip = self.tips[usize::from(provider)].id();
             let messages = match self.tips.len() {
                 1 => vec![Message::Tip { tip, headers: Vec::new() }],
@@ -137,17 +146,22 @@ impl Fleet {
         self.settle();
     }
 
+    fn is_mute(&self, provider: ProviderId) -> bool {
+        self.is_alone && self.pruned != Some(provider)
+    }
+
     fn sign(&mut self, provider: ProviderId, nonce: Option<Nonce>) -> Statement {
         let block = self.tips[usize::from(provider)].id();
         self.signed_ms = (at(self.now).unix.as_millis() as u64).max(self.signed_ms + 1);
         let (ledger, time_ms) = (Some(true_ledger(block)), self.signed_ms);
+        let lacked = self.lacked.filter(|_| self.pruned == Some(provider));
         let claim = Claim {
             provider,
             block,
             ledger,
             time_ms,
             boot: 1,
-            dissents: Vec::new(),
+            dissents: Vec::from_iter(lacked.map(|it| Dissent::new(it, Ground::Lacking))),
             nonce,
             annex: None,
         };
@@ -200,6 +214,7 @@ impl Fleet {
     fn reply(&mut self, provider: ProviderId, message: Message) -> Vec<Message> {
         let tip = self.tips[usize::from(provider)].clone();
         match message {
+            _ if self.is_mute(provider) => vec![],
             Message::Hello(hello) => {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let (admission, referrals) = (Admission::Needed, Vec::new());
@@ -499,6 +514,28 @@ fn a_long_branch_whose_blocks_do_not_come_is_overtaken() {
     fleet.tips[..2].fill(fleet.blocks["a8500"].clone());
     fleet.wait(60);
     assert_eq!(fleet.shown(), Some(fleet.tips[0].id()));
+}
+
+#[test]
+fn a_long_branch_is_overtaken_although_its_provider_dissents_and_the_others_were_absent() {
+    for (alone_s, length) in [2, 15, 60].into_iter().flat_map(|it| [(it, 8_300), (it, 8_900)]) {
+        let mut fleet = Fleet::new(Role::Leaf, 4, 100);
+        fleet.blocks.fork("a", "a200", length);
+        fleet.tips.fill(fleet.blocks[&format!("a{}", 200 + length)].clone());
+        (fleet.tips[3], fleet.pruned) = (fleet.fork(200, 6_700), Some(3));
+        (fleet.lacked, fleet.is_alone) = (Some(fleet.blocks["a201"].id()), true);
+        fleet.now += Duration::from_secs(2_000);
+        fleet.inputs.push_back(Input::Woke);
+        fleet.wait(alone_s);
+        fleet.is_alone = false;
+        fleet.wait(120);
+        assert_eq!(
+            fleet.shown(),
+            Some(fleet.tips[0].id()),
+            "{alone_s} s, {length}: {:?}",
+            fleet.status
+        );
+    }
 }
 
 #[test]

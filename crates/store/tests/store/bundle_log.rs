@@ -32,6 +32,18 @@ fn empty_blocks(count: u32) -> (World, Chain) {
 }
 
 #[test]
+fn one_failed_read_loses_no_bundle() {
+    let ((_, main), disk) = (empty_blocks(3), MemoryDisk::new());
+    append(&open(&disk, None), &main, 0);
+    // The first call reads the segment's frames, and the second the bundle.
+    for call in 0..2 {
+        let log = open(&disk, None);
+        disk.fail_calls(disk.calls() + call..disk.calls() + call + 1, 5);
+        assert_eq!(log.read(main.id()).as_deref(), Some(&wire(&main)[..]), "call {call}");
+    }
+}
+
+#[test]
 fn a_restart_finds_the_longest_branch_and_the_later_of_two_equal_ones() {
     let (mut world, main) = empty_blocks(300);
     let (longer, equal) =
