@@ -522,7 +522,7 @@ fn a_long_branch_is_overtaken_although_its_provider_dissents_and_the_others_were
         let mut fleet = Fleet::new(Role::Leaf, 4, 100);
         fleet.blocks.fork("a", "a200", length);
         fleet.tips.fill(fleet.blocks[&format!("a{}", 200 + length)].clone());
-        (fleet.tips[3], fleet.pruned) = (fleet.fork(200, 6_700), Some(3));
+        (fleet.tips[3], fleet.pruned) = (fleet.fork(200, 6_200), Some(3));
         (fleet.lacked, fleet.is_alone) = (Some(fleet.blocks["a201"].id()), true);
         fleet.now += Duration::from_secs(2_000);
         fleet.inputs.push_back(Input::Woke);
