@@ -50,5 +50,4 @@ It can't tell whether a seller's output has its tokens, and says so with each pu
 
 - The spare cancellations that a wallet with a seed signs ahead. They are planned from the state after the first is recorded, and which ones are needed changes with later orders.
 - Market orders. A live swap gives its taker 15 s. A purchase from several standing offers could be prepared as a chain, but each `offer take` does the same.
-- `SIGHASH_ALL`. It is as safe as the default, but one byte longer than the fee was worked out for.
 - Any hardware wallet, and QR codes.

@@ -13,7 +13,10 @@ Copying one data folder over another overwrites the segments that share a number
 
 A chain is no candidate if a chain in higher segments replaced it or starts with all its records. Of the rest, the one whose marker is a copy opens, provided that the folder also has an original marker.
 Otherwise the node refuses, and names the files of both. That covers a folder moved in with `mv`, two copies over each other, and file systems with no times of birth.
-It also refuses [a put-back that is undone before a start](bugs/undone-put-back-opens-wrong-wallet.md), if the original marker has been written over.
+
+A marker that both folders have is overwritten in place, and stays an original. So the markers alone misjudged [an undone put-back](bugs/undone-put-back-opens-wrong-wallet.md) and [a folder's own mirror](bugs/own-mirror-revives-replaced-wallet.md).
+`NAME-newest` has a fixed name, so every copy brings its own, and the journal that it names counts as put back too. It never decides alone, since a tool that skips newer files leaves the old note.
+A marker's suffix says that its folder had a note. Without that, the folder's own note would contest every copy from 0.5.0.
 
 The first draft marked the new segment before it set the loser aside. A power cut between the two would have left two original markers. The orphans now go first.
 

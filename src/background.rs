@@ -99,10 +99,11 @@ pub fn show_log(context: &Context) -> anyhow::Result<()> {
     })
 }
 
-fn take_turn(folder: &Path) -> io::Result<File> {
+fn take_turn(folder: &Path) -> io::Result<Option<File>> {
     kestrel_store::Folder::open(folder)?;
-    let lock = open_private(&folder.join(START_LOCK))?;
-    lock.lock().map(|()| lock)
+    // A read-only disk must not keep its owner from the wallet. The node has a lock of its own.
+    let lock = open_private(&folder.join(START_LOCK)).ok();
+    lock.map(|lock| lock.lock().map(|()| lock)).transpose()
 }
 
 /// Waits for a node that is starting.
@@ -120,7 +121,19 @@ fn launch(args: &Args, context: &Context, folder: &Path) -> anyhow::Result<()> {
     if fs::metadata(&log).is_ok_and(|log| log.len() > LOG_BYTES) {
         let _open_elsewhere = file::rename(&log, &folder.join(OLD_LOG_FILE));
     }
-    let output = open_private(&log).with_context(|| format!("cannot write {}", log.display()))?;
+    let (output, log) = match open_private(&log) {
+        Ok(output) => (output, log),
+        Err(error) => {
+            let spare = spare_file(".log")
+                .with_context(|| format!("cannot write {}: {error}", log.display()))?;
+            eprintln!(
+                "warning: cannot write {} ({error}), so the log is in {}",
+                log.display(),
+                spare.1.display()
+            );
+            spare
+        }
+    };
     let earlier_bytes = output.metadata()?.len() as usize;
 
     let mut command =
@@ -158,6 +171,12 @@ fn wait_until(
         std::thread::sleep(POLL);
     }
     Ok(())
+}
+
+/// A new private file among the temporary ones, for when the data folder takes none.
+pub fn spare_file(suffix: &str) -> io::Result<(File, PathBuf)> {
+    let create = |path: &Path| file::create_new(path, Readers::Owner);
+    Ok(tempfile::Builder::new().prefix("kestrel-").suffix(suffix).make(create)?.keep()?)
 }
 
 /// Opens a file for appending, and makes it if need be.

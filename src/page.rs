@@ -1,6 +1,6 @@
 //! `kestrel page` and `kestrel open`: the ways to the node's web page.
 
-use std::io;
+use std::io::{self, Write as _};
 use std::path::Path;
 
 use anyhow::Context as _;
@@ -51,7 +51,11 @@ fn link(context: &Context) -> anyhow::Result<String> {
 fn show_in_browser(path: &Path, html: &str) -> io::Result<()> {
     let page = format!("<!doctype html><meta charset=\"utf-8\"><title>Kestrel</title>{html}\n");
     match file::write_whole(path, page.as_bytes(), Readers::Owner, true) {
-        Err(file::WriteError::Unwritten(error)) => Err(error),
+        Err(file::WriteError::Unwritten(_)) => {
+            let (mut spare, path) = background::spare_file(".html")?;
+            spare.write_all(page.as_bytes())?;
+            open::that_detached(path)
+        }
         _ => open::that_detached(std::path::absolute(path)?),
     }
 }

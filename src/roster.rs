@@ -7,7 +7,7 @@ use kestrel_network::{Monitor, Network, Provider, Roster, Signed};
 use kestrel_node::api::{ProvidersReply, PublishedRoster};
 use kestrel_protocol::limits::MONITORS_NEEDED;
 
-use crate::cli::Context;
+use crate::cli::{ApiError, Context};
 use crate::maintainer::{Files, signing_key};
 
 #[derive(clap::Subcommand)]
@@ -117,9 +117,14 @@ fn change(
         "{} is older than roster {newest}, which the node has; name the newest file with --network",
         files.network.display()
     );
-    let reply = client.post("/v1/roster", &signed)?;
-    network.write(&files.network)?;
-    show(&reply, context)
+    let reply = client.post("/v1/roster", &signed);
+    let is_unsaved = |error: &anyhow::Error| {
+        error.downcast_ref::<ApiError>().is_some_and(|it| it.has_code("not_saved"))
+    };
+    if reply.as_ref().err().is_none_or(is_unsaved) {
+        network.write(&files.network).context("the node has passed the new roster to its peers, but the file still has the old one; repeat the command")?;
+    }
+    show(&reply?, context)
 }
 
 fn show(reply: &PublishedRoster, context: &Context) -> anyhow::Result<()> {

@@ -40,8 +40,12 @@ struct Identity {
 pub struct Server(pub &'static str);
 
 impl Server {
-    /// The kind of server whose key is in a data folder, if any.
+    /// The kind of server whose key is in a data folder, unless that also holds a wallet.
     pub fn of_folder(folder: &std::path::Path) -> Option<Self> {
+        let mut files = folder.read_dir().ok()?.flatten();
+        if files.any(|file| file.file_name().to_string_lossy().starts_with("wallet-")) {
+            return None;
+        }
         [Self("provider"), Self("monitor")]
             .into_iter()
             .find(|it| folder.join(it.key_file()).exists())

@@ -29,7 +29,7 @@ pub fn trusted_network(
     let file = named.or_else(newer).or(kept).or_else(network_file).context(
         "found no network file; name your node's folder with --data-dir, or a file that you trust with --network",
     )?;
-    Ok(Network::read(&file)?)
+    Ok(kestrel_node::with_noted_signatures(Network::read(&file)?, &folder))
 }
 
 /// The shipped file, if the folder is new or its own copy is older. An error says why the shipped file is

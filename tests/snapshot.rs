@@ -327,6 +327,16 @@ fn revoke_refuses_a_mistyped_pin_and_says_which_release_stays_pinned() {
 }
 
 #[test]
+fn a_build_leaves_a_snapshot_with_a_like_name_alone() {
+    let root = tempfile::tempdir().unwrap();
+    node(&root.path().join("a"), 420, Limits::default(), None);
+    for name in ["release.snapshot.new", "release.snapshot"] {
+        snapshot(root.path(), &format!("build --data-dir a --out {name}")).unwrap();
+    }
+    assert!(root.path().join("release.snapshot.new").exists());
+}
+
+#[test]
 fn revoke_takes_an_earlier_pin_only_as_it_was_pinned() {
     let root = tempfile::tempdir().unwrap();
     let (root, file) = (root.path(), root.path().join("network.toml"));

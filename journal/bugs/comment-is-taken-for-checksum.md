@@ -1,13 +1,9 @@
 # comment-is-taken-for-checksum: A `#` note after a descriptor is taken for its checksum
 
-- **State:** open
-- **Test:** `tests/open-bugs/comment-is-taken-for-checksum.py`
+- **State:** fixed
+- **Test:** `crates/wallet/src/descriptor.rs::descriptors_are_read_as_people_keep_them`
 - **Found by:** a model that checked outside systems
 
-No fix has been tried.
+**Cause.** Lines are joined, so the next note's `#` stood straight after a descriptor.
 
-- **Promise:** docs/outside-signers.md:25-26: descriptors may stand among notes, and a checksum is checked only if it is there.
-- **Steps:** Save the five descriptors without checksums, each under a line such as `# Tokens`. Run `kestrel wallet watch`.
-- **Got:** "descriptor 1 does not match its checksum, so it is mistyped or cut short". Notes without `#` work.
-- **How often:** 3 of 3 on 9d3468a4; the control passed.
-- **Cause:** crates/wallet/src/descriptor.rs:49 joins the lines, so line 112 finds the next note's `#` straight after the bracket.
+**Fix.** A `#` begins a checksum only if eight of a checksum's letters follow it with no space.

@@ -1,13 +1,9 @@
 # long-label-stops-import: One label of 256 characters keeps out a whole BIP329 file
 
-- **State:** open
-- **Test:** `tests/open-bugs/long-label-stops-import.py`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/labels.rs::an_import_shortens_a_long_label_and_joins_those_of_one_subject`
 - **Found by:** a model that checked outside systems
 
-No fix has been tried.
+**Cause.** A long label counted as a bad line.
 
-- **Promise:** docs/shops.md:53: an import takes a BIP329 file's `addr` and `tx` records. That format has no limit on a label, and lets the importer shorten one.
-- **Steps:** Import three address labels, of which one has 256 characters.
-- **Got:** "line 2 of the labels: a label has at most 255 characters", and none comes in.
-- **How often:** 3 of 3 on 9d3468a4; the control passed.
-- **Cause:** crates/wallet/src/labels.rs:180 takes a long label for a bad line.
+**Fix.** An import shortens it, as BIP329 allows, and ends it with an ellipsis.

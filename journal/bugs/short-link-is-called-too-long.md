@@ -1,13 +1,9 @@
 # short-link-is-called-too-long: A link's limit of 4,096 bytes is not measured on the link
 
-- **State:** open
-- **Test:** `tests/open-bugs/short-link-is-called-too-long.py`
+- **State:** fixed
+- **Test:** `crates/wallet/src/link.rs::a_pasted_link_reads_like_a_clean_one`, `a_link_that_could_pay_the_wrong_thing_is_refused`
 - **Found by:** a model that tested the wallet
 
-No fix has been tried.
+**Cause.** The limit was measured on the link as Kestrel would write it.
 
-- **Promise:** H9.
-- **Steps:** Preview a payment to a link of 1,454 bytes with an unescaped Chinese message, and to one of 6,076 bytes with a long `lightning` parameter.
-- **Got:** The first is refused as "over the limit of 4096 bytes", and the second is taken.
-- **How often:** 3 of 3. Links with an ASCII message are judged rightly.
-- **Cause:** `crates/wallet/src/link.rs:58` measures the link that it has rebuilt.
+**Fix.** A link that is read is measured as it was given.

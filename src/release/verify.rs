@@ -42,7 +42,9 @@ pub fn run(Args { file, trusted }: Args, context: &Context) -> anyhow::Result<()
     );
     let data = context.folder()?;
     let saved = stored_announcement(&data, network.into())?.filter(|it| it.serial > serial);
-    let unsaved = (unsaved_serial(&data) > Some(serial)).then(|| "another release".to_owned());
+    let unsaved =
+        unsaved_serial(&data).with_context(|| format!("cannot list {}", data.display()))?;
+    let unsaved = (unsaved > Some(serial)).then(|| "another release".to_owned());
     if let Some(later) = saved.map(|it| format!("release {}", it.version)).or(unsaved) {
         anyhow::bail!(
             "{shown} was signed as release {version}, but the maintainer has since signed {later}; \

@@ -70,7 +70,7 @@ fn rebuild(
         let built = workshop.build(height, heights, base, (workshop.scratch(), "own.snapshot"))?;
         anyhow::Ok((built.block(), built.nearest_pin(claimed), built.ledger_hash()))
     };
-    let heights = workshop.undo_heights(height)?;
+    let heights = workshop.undo_heights(height, base.as_ref().ok())?;
     let logged = &heights[..heights.partition_point(|at| workshop.reaches(*at))];
     if workshop.reaches(height) {
         let built @ (_, pin, _) = build(logged, base.as_ref().ok())?;

@@ -42,7 +42,7 @@ pub fn build(args: &Args, context: &Context) -> anyhow::Result<(Release, Option<
 
     let workshop = Workshop::open(&context.folder()?, pin_in.as_deref().zip(next.as_ref()))?;
     let height = height.unwrap_or(workshop.usual_height());
-    let mut heights = workshop.undo_heights(height)?;
+    let mut heights = workshop.undo_heights(height, None)?;
     heights.retain(|at| undo_blocks.is_none_or(|most| height - at <= most));
     if heights.extract_if(.., |at| !workshop.reaches(*at)).count() > 0 {
         let depth = heights.last().map_or(0, |lowest| height - lowest);

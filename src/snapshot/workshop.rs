@@ -96,8 +96,15 @@ impl Workshop {
     }
 
     /// The heights that the undo steps of a release at `height` should lead to, highest first.
-    pub fn undo_heights(&self, height: u32) -> anyhow::Result<Vec<u32>> {
-        let (tip, genesis) = (self.tip.block().height, self.genesis());
+    pub fn undo_heights(&self, height: u32, base: Option<&BaseNode>) -> anyhow::Result<Vec<u32>> {
+        // A node that logs no blocks has its ledger on disk only as of its newest snapshot.
+        let (saved, genesis) = (self.tip.block(), self.genesis());
+        let on_top = base.and_then(|base| base.confirmations(saved.hash).ok()?);
+        let tip = saved.height
+            + on_top
+                .and_then(|it| u32::try_from(it - 1).ok())
+                .filter(|_| height <= saved.height)
+                .unwrap_or(0);
         ensure!(height >= genesis, "the ledger begins at block {genesis}");
         ensure!(
             tip.checked_sub(height).is_some_and(|depth| depth >= RELEASE_DEPTH_BLOCKS),

@@ -30,7 +30,10 @@ pub fn run(Args { fresh, only, label }: Args, context: &Context) -> anyhow::Resu
     let request = Receive { fresh, only, label };
     let addresses: Addresses = context.client()?.post("/v1/wallet/receive", &request)?;
     context.show(&addresses, |to| {
-        let mut text = format!("KST        {}\nbase coin  {}", to.token_address, to.coin_address);
+        let lines = [("KST      ", &to.token_address), ("base coin", &to.coin_address)];
+        let lines = lines.iter().filter(|(_, address)| !address.is_empty());
+        let mut text =
+            Vec::from_iter(lines.map(|(kind, address)| format!("{kind}  {address}"))).join("\n");
         let kinds = [(AddressKind::Token, to.token_reused), (AddressKind::Coin, to.coin_reused)];
         for (kind, _) in kinds.into_iter().filter(|&(_, is_reused)| is_reused) {
             text += &format!(

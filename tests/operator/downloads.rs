@@ -222,3 +222,12 @@ fn a_package_from_before_a_revocation_is_not_signed_as_the_correction() {
     fs::rename(site.path(PACKAGE), named).unwrap();
     text(signing.output().unwrap()).unwrap();
 }
+
+#[test]
+fn no_package_is_called_good_while_the_nodes_notices_cannot_be_read() {
+    let site = Site::new();
+    site.sign("9.1.0", "network.toml", "");
+    fs::create_dir_all(site.path("t/roster.notices")).unwrap();
+    site.network.write(&site.path("t/network.toml")).unwrap();
+    refuses(&mut site.command(&verify(PACKAGE)), "roster.notices");
+}

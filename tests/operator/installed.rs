@@ -263,3 +263,22 @@ fn deleting_the_tokens_file_changes_the_token_and_locks_no_command_out() {
     created.unwrap();
     assert_eq!(laptop.json("stop")["stopped"], true);
 }
+
+#[test]
+fn a_wallet_starts_although_its_folder_has_a_providers_key() {
+    let laptop = Laptop::new(&Site::new().network);
+    for line in ["start", "wallet create --no-passphrase", "stop", "provider init", "start"] {
+        laptop.json(line);
+    }
+}
+
+#[test]
+fn the_page_opens_although_the_folder_takes_no_lock_log_or_link() {
+    let laptop = Laptop::new(&Site::new().network);
+    for name in ["start.lock", "node.log", "page.html"] {
+        fs::create_dir_all(laptop.data(name)).unwrap();
+    }
+    json(laptop.command("open").env("TMPDIR", laptop.path("")).output().unwrap()).unwrap();
+    assert!(laptop.opened_page().contains(laptop.json("page")["link"].as_str().unwrap()));
+    assert_eq!(fs::metadata(laptop.path("opened")).unwrap().permissions().mode() & 0o077, 0);
+}

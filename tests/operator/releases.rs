@@ -32,3 +32,47 @@ fn a_provider_that_has_dropped_old_blocks_signs_with_those_of_its_full_node() {
         site.json("snapshot build --data-dir p --height 300 --undo-blocks 0 --pin-in network.toml");
     assert_eq!(site.json(attest)["pin"], shallow["pin"]);
 }
+
+#[test]
+fn a_provider_that_logs_no_blocks_signs_a_release_between_its_snapshots() {
+    let site = Site::new();
+    site.base.client().mine(&Order::extend(340, Load::new(5, 5))).unwrap();
+    let provider = site.start("provider run --data-dir p", "provider.log");
+    eventually(|| kestrel(site.folder.path(), "status --data-dir p --wait"));
+    let built = site.json("snapshot build --data-dir p --height 250 --pin-in network.toml");
+    drop(provider);
+    for file in fs::read_dir(site.path("p")).unwrap().map(Result::unwrap) {
+        if file.path().extension().is_some_and(|it| it == "log") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    assert_eq!(site.json("provider attest network.toml --data-dir p")["pin"], built["pin"]);
+}
+
+#[test]
+fn a_release_whose_signatures_came_from_other_nodes_counts_as_installed() {
+    let site = Site::new();
+    site.base.client().mine(&Order::extend(200, Load::new(5, 5))).unwrap();
+    let provider = site.start("provider run --data-dir p", "provider.log");
+    eventually(|| kestrel(site.folder.path(), "status --data-dir p --wait"));
+    site.json("snapshot build --data-dir p --height 100 --pin-in network.toml");
+    drop(provider);
+    let mut unsigned = kestrel_network::Network::read(&site.path("network.toml")).unwrap();
+    unsigned.signatures.clear();
+    unsigned.write(&site.path("unsigned.toml")).unwrap();
+    let version = env!("CARGO_PKG_VERSION");
+    fs::create_dir(site.path("dist")).unwrap();
+    fs::write(site.path(&format!("dist/kestrel-{version}-setup.exe")), version).unwrap();
+    site.json("release sign dist --network network.toml --key maintainer.key");
+
+    let _node = site.start("node --data-dir t --network unsigned.toml", "node.log");
+    eventually(|| kestrel(site.folder.path(), "release publish dist --data-dir t"));
+    let status = || {
+        let mut status = site.command("status --data-dir t --json");
+        serde_json::from_slice::<serde_json::Value>(&status.output().unwrap().stdout).unwrap()
+    };
+    assert_eq!(status()["update"]["installed"], version);
+    let _provider = site.start("provider run --data-dir p --network network.toml", "provider.log");
+    eventually(|| Some(status()).filter(|it| it["update"].is_null()).ok_or("an update is shown"));
+    assert_eq!(site.json("release version --data-dir t")["version"], format!("{version}+100"));
+}

@@ -68,12 +68,6 @@ pub fn id(_: &Path) -> Option<u64> {
     None
 }
 
-/// When a file's contents, name or attributes were last written, in Unix nanoseconds. No program can set it.
-pub fn last_change(file: &std::fs::Metadata) -> Option<u128> {
-    use std::os::unix::fs::MetadataExt;
-    (i128::from(file.ctime()) * 1_000_000_000 + i128::from(file.ctime_nsec())).try_into().ok()
-}
-
 /// The signals that ask this process to end. A closed terminal's is one, unless the process was
 /// started with `nohup`, whose order to ignore it a handler would undo.
 #[allow(unsafe_code)]

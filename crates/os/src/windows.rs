@@ -90,10 +90,6 @@ pub fn id(path: &Path) -> Option<u64> {
     is_lasting.then_some(winapi_util::file::information(&file).ok()?.file_index())
 }
 
-pub fn last_change(_: &std::fs::Metadata) -> Option<u128> {
-    None
-}
-
 pub fn machine_memory() -> u64 {
     win32::physical_memory().unwrap_or(0)
 }

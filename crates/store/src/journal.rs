@@ -8,6 +8,7 @@ mod batch;
 mod chain;
 mod choice;
 mod marker;
+mod newest;
 mod segment;
 
 use std::collections::BTreeSet;
@@ -42,6 +43,9 @@ pub struct Journal {
     is_fragile: bool,
     /// The segments that the next write sets aside, since they don't follow from the records.
     orphans: BTreeSet<u32>,
+    /// The same, which a write has failed to set aside. Until they go, the marker must still show which
+    /// journal was put back.
+    unmoved: BTreeSet<u32>,
     /// The marker that the next write moves on.
     marked: Option<Marker>,
     /// The markers of acknowledged batches that the records lack.
@@ -111,6 +115,7 @@ impl Journal {
             open: None,
             is_fragile: chain.is_fragile,
             orphans,
+            unmoved: BTreeSet::new(),
             marked,
             lost,
             is_copy,
@@ -225,39 +230,42 @@ impl Journal {
     fn restart(&mut self, records: &[impl AsRef<[u8]>], old: &[Bytes]) -> Result<()> {
         self.open.take_if(|open| open.acknowledged_bytes > 0);
         let id = self.write_batch(records, true)?;
-        // Until the orphans are gone, the marker must still show which journal was put back.
-        let cleared = self.set_orphans_aside();
+        self.unmoved.extend(&self.orphans);
         self.mark(id);
         let replaced = old.iter().map(|record| &record[..]).collect();
-        if let Err(error) = cleared.and_then(|()| self.retire(&replaced)) {
+        if self.unmoved.is_empty()
+            && let Err(error) = self.retire(&replaced)
+        {
             tracing::warn!(%error, "could not clear away the journal's older files");
         }
         (self.is_fragile, self.orphans, self.lost) = Default::default();
         Ok(())
     }
 
-    fn set_orphans_aside(&self) -> Result<()> {
-        if self.orphans.is_empty() {
+    fn set_orphans_aside(&mut self) -> Result<()> {
+        if self.unmoved.is_empty() {
             return Ok(());
         }
         let mut segments = segment::list(&*self.disk, &self.name)?;
-        segments.retain(|number, _| self.orphans.contains(number) && *number < self.current());
-        segments.values().flatten().for_each(|file| self.set_aside(&file.name, ORPHAN));
-        self.disk.sync_names().during("set aside the orphans of", &self.name)
+        segments.retain(|number, _| self.unmoved.contains(number) && *number < self.current());
+        (segments.values().flatten().try_for_each(|file| self.set_aside(&file.name, ORPHAN)))
+            .and_then(|()| self.disk.sync_names())
+            .during("set aside the orphans of", &self.name)?;
+        self.unmoved.clear();
+        Ok(())
     }
 
     /// Gives a file a name that no journal reads.
-    fn set_aside(&self, file: &str, suffix: &str) {
+    fn set_aside(&self, file: &str, suffix: &str) -> io::Result<()> {
         let renamed = self.disk.list().and_then(|listed| {
             let mut names = (1..).map(|count| format!("{file}.{count}.{suffix}"));
             let aside = names.find(|name| listed.iter().all(|it| it.name != *name));
             let aside = aside.expect("files are few");
             self.disk.rename(file, &aside).map(|()| aside)
         });
-        match renamed {
-            Ok(aside) => tracing::warn!(file = aside, "set a file of the journal aside"),
-            Err(error) => tracing::warn!(file, %error, "could not set a file aside"),
-        }
+        renamed
+            .map(|aside| tracing::warn!(file = aside, "set a file of the journal aside"))
+            .inspect_err(|error| tracing::warn!(file, %error, "could not set a file aside"))
     }
 
     /// The number of the segment being written.
@@ -272,7 +280,7 @@ impl Journal {
         for marker in lost.map(|it| it.file_name(&self.name)) {
             if self.orphans.is_empty() {
                 // It is the only trace of the loss.
-                self.set_aside(&marker, ORPHAN);
+                let _ = self.set_aside(&marker, ORPHAN);
             } else {
                 discard(&*self.disk, &marker);
             }
@@ -288,7 +296,7 @@ impl Journal {
                 if is_removable && file.bytes.is_some() {
                     discard(&*self.disk, &file.name);
                 } else {
-                    self.set_aside(&file.name, UNUSED);
+                    let _ = self.set_aside(&file.name, UNUSED);
                 }
             }
         }
@@ -310,6 +318,9 @@ impl Journal {
             copy.sync()
         });
         if written.is_ok() {
+            if open.acknowledged_bytes == 0 {
+                newest::write(&*self.disk, &self.name, id);
+            }
             open.acknowledged_bytes += bytes.len() as u64;
             (self.open, self.last, self.is_in_doubt) = (Some(open), Some(id), false);
         } else if let Err(error) = open.take_back() {
@@ -325,6 +336,9 @@ impl Journal {
     fn mark(&mut self, last: BatchId) {
         let was_copy = std::mem::take(&mut self.is_copy);
         self.copied_at = None;
+        if let Err(error) = self.set_orphans_aside() {
+            return tracing::warn!(%error, "could not mark the journal's last write");
+        }
         let marked = Marker::advance(&*self.disk, &self.name, self.marked, last).and_then(|it| {
             self.marked = Some(it);
             // A power cut must not make it a copy again.

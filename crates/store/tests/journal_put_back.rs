@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
-use kestrel_store::{Disk, Journal, MemoryDisk, Result};
+use kestrel_store::{Disk, Error, Journal, MemoryDisk, Result};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -171,29 +171,95 @@ fn whatever_is_put_back_opens_whole_in_any_order_of_copies_and_folds() {
     }
 }
 
-#[cfg(unix)]
-#[test]
-fn a_put_back_that_is_undone_before_a_start_opens_neither_journal() {
-    let root = tempfile::tempdir().unwrap();
-    let open = |name: &str| {
-        let folder = kestrel_store::Folder::open(root.path().join(name)).unwrap();
-        Journal::open_choosing(Arc::new(folder), "wallet", |_, _| false, |_| Ok(false))
-    };
-    let copy = |from: &str, to: &str| {
-        // File systems read a coarse clock.
-        std::thread::sleep(std::time::Duration::from_millis(50));
-        let mut cp = std::process::Command::new("cp");
-        assert!(cp.args(["-pR", from, to]).current_dir(root.path()).status().unwrap().success());
-    };
-    for (name, starts) in [("funded", 20), ("empty", 1)] {
-        (0..starts).for_each(|_| open(name).unwrap().0.append(name.as_bytes()).unwrap());
+/// As `cp` and `rsync` do, it keeps the birth of a marker that both folders have.
+fn copy_in_place(from: &MemoryDisk, to: &MemoryDisk) {
+    let (from, present) = (from.fork(), to.list().unwrap());
+    let markers = present.iter().filter(|file| file.name.starts_with("wallet-last-"));
+    markers.for_each(|file| drop(from.remove(&file.name)));
+    copy(&from, to);
+}
+
+/// What a folder opens after an empty wallet's was copied over it, and its own saved copy over that.
+fn after_undone_put_back(age: impl Fn(&MemoryDisk)) {
+    let mut owner = Owner::default();
+    let (funded, empty) = (owner.folder(20), owner.folder(1));
+    let saved = owner.copy_of(&funded);
+    age(&saved);
+    copy_in_place(&empty, &funded);
+    copy_in_place(&saved, &funded);
+    match open(&funded) {
+        Ok((_, found)) => assert!(found == records(&saved), "the empty wallet has opened"),
+        Err(refusal) => assert!(matches!(refusal, Error::TwoJournals { .. }), "{refusal}"),
     }
-    copy("funded", "saved");
-    copy("empty/.", "funded");
-    assert_eq!(open("funded").unwrap().1, [b"empty"]);
-    copy("saved/.", "funded");
-    let refusal = open("funded").map(drop).unwrap_err();
-    assert!(matches!(refusal, kestrel_store::Error::TwoJournals { .. }), "{refusal}");
+}
+
+/// Makes a folder look as release 0.5.0 left it.
+fn as_of_last_release(disk: &MemoryDisk) {
+    let _ = disk.remove("wallet-newest");
+    for file in disk.list().unwrap() {
+        file.name.strip_suffix(".2").inspect(|name| disk.rename(&file.name, name).unwrap());
+    }
+}
+
+#[test]
+fn a_put_back_that_is_undone_before_a_start_does_not_open() {
+    after_undone_put_back(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "the empty wallet has opened")]
+fn nor_does_one_that_a_copy_from_the_last_release_has_undone() {
+    after_undone_put_back(|saved| drop(saved.remove("wallet-newest")));
+}
+
+#[test]
+fn a_copy_from_the_last_release_opens_over_a_newer_wallet() {
+    let mut owner = Owner::default();
+    let (saved, disk) = (owner.folder(20), owner.folder(1));
+    as_of_last_release(&saved);
+    copy_in_place(&saved, &disk);
+    assert_eq!(records(&disk), records(&saved));
+}
+
+#[test]
+fn a_folders_own_mirror_does_not_bring_back_the_journal_that_was_replaced() {
+    for later_starts in [0, 18] {
+        let mut owner = Owner::default();
+        let disk = owner.folder(1);
+        let (mirror, replaced) = (owner.copy_of(&disk), records(&disk));
+        owner.start(&disk, 1);
+        open(&disk).unwrap().0.rewrite(&[b"another wallet"]).unwrap();
+        copy_in_place(&disk, &mirror);
+        owner.start(&disk, later_starts);
+        let present = records(&disk);
+        copy_in_place(&mirror, &disk);
+        let was_replaced = |records: &[Bytes]| Ok(records == replaced);
+        assert_eq!(
+            Journal::open_choosing(Arc::new(disk), "wallet", |_, _| false, was_replaced).unwrap().1,
+            present
+        );
+    }
+}
+
+#[test]
+fn no_single_fault_in_the_first_write_undoes_the_choice() {
+    let mut owner = Owner::default();
+    for (saved_starts, starts) in [(20, 3), (3, 20)] {
+        let (saved, whole) = (owner.folder(saved_starts), owner.folder(starts));
+        copy(&saved, &whole);
+        for call in 0..200 {
+            let disk = whole.fork();
+            let (mut journal, _) = open(&disk).unwrap();
+            disk.fail_calls(call..call + 1, 5);
+            let mut expected = records(&saved);
+            for record in [b"one", b"two"] {
+                expected.extend(journal.append(record).map(|()| record.to_vec()));
+            }
+            disk.fail_calls(0..0, 0);
+            let found = open(&disk.fork()).map(|it| it.1).map_err(|it| it.to_string());
+            assert_eq!(found, Ok(expected), "call {call}");
+        }
+    }
 }
 
 #[test]

@@ -47,7 +47,7 @@ impl Wallet {
         {
             return Err(Error::NoFreshAddress { kind, count: self.network.ring_keys });
         }
-        let addresses = self.hand_out(is_fresh);
+        let addresses = self.hand_out(is_fresh, only);
         for kind in renewed().filter(|_| !label.is_empty()) {
             let script = match kind {
                 AddressKind::Token => &addresses.token_script,
@@ -69,14 +69,23 @@ impl Wallet {
 
     /// The same for a caller that can do with a repeated address if no fresh one is left.
     pub fn receive(&mut self, fresh: bool) -> Addresses {
-        self.hand_out(|_| fresh)
+        self.hand_out(|_| fresh, None)
     }
 
-    fn hand_out(&mut self, is_fresh: impl Fn(AddressKind) -> bool) -> Addresses {
+    fn hand_out(
+        &mut self,
+        is_fresh: impl Fn(AddressKind) -> bool,
+        only: Option<AddressKind>,
+    ) -> Addresses {
         let [token, coin] = KINDS.map(|kind| {
             let branch = kind.branch();
             let ring = self.keys.ring(branch);
-            if (is_fresh(kind) || self.is_newest_labelled(kind) || !ring.awaits_payment())
+            let is_used = self.is_newest_labelled(kind) || !ring.awaits_payment();
+            if is_used && only.is_some_and(|only| only != kind) {
+                // A key that goes to no payer is never paid, and so never comes free.
+                return Default::default();
+            }
+            if (is_fresh(kind) || is_used)
                 && let Some(index) = self.free_key(kind)
             {
                 self.record(Record::HandedOut(KeyId { branch, index }));

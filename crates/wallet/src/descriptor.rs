@@ -1,5 +1,6 @@
 //! Output descriptors, with which another node or other software can watch the wallet.
 
+use bitcoin::bech32::Fe32;
 use bitcoin::bip32::{Fingerprint, KeySource, Xpub};
 use miniscript::descriptor::checksum::Engine;
 use miniscript::descriptor::{DescriptorPublicKey, Wildcard};
@@ -59,7 +60,8 @@ type Chain = (Xpub, Option<KeySource>, Xpub);
 /// Fewer would give a wrong balance, so they are refused.
 pub(crate) fn read(text: &str, coin_type: u32) -> Result<PublicKeys, String> {
     // Editors curl apostrophes, and some JSON writers escape slashes.
-    let text = unwrapped(text).replace('’', "'").replace("\\/", "/");
+    // A note's `#` would follow the last descriptor once the lines are joined.
+    let text = unwrapped(&text.replace("# ", "")).replace('’', "'").replace("\\/", "/");
     let mut chains = Vec::new();
     for (rest, number) in text.split("tr(").skip(1).zip(1..) {
         if number > MAX_DESCRIPTORS {
@@ -125,7 +127,10 @@ fn chains_in(text: &str) -> Result<Vec<Chain>, &'static str> {
         return Err("holds a private key, which should never reach a watching node");
     }
     let sum = checksum(&format!("tr({key})")).ok_or(MISTYPED)?;
-    if after.strip_prefix('#').is_some_and(|given| given.get(..CHECKSUM_CHARS) != Some(&sum)) {
+    let given = after.strip_prefix('#').and_then(|given| given.get(..CHECKSUM_CHARS));
+    let is_checksum =
+        |text: &&str| text.chars().all(|c| !c.is_uppercase() && Fe32::from_char(c).is_ok());
+    if given.filter(is_checksum).is_some_and(|given| given != sum) {
         return Err("does not match its checksum, so it is mistyped or cut short");
     }
     let chain = |key| match key {
@@ -184,6 +189,7 @@ mod tests {
             lines.concat().repeat(2),
             mailed.collect(),
             by_account.join("\n"),
+            by_account.join("\n# payments\n") + "\n#Tokens and offers",
         ] {
             assert_eq!(read(&text, 1), Ok(keys), "{text}");
         }

@@ -197,7 +197,7 @@ impl Wallet {
             coin: legs.coin.map(Units),
             fee: fees.sum::<Option<i128>>().filter(|_| !lacks_fee).map(Units),
             to: activity.to.clone(),
-            to_label: activity.to.as_ref().and_then(|to| self.label_of_address(to)),
+            to_label: self.labels_of(activity.to.iter().chain(payees.iter().map(|it| &it.to))),
             received: payment.map_or(Vec::new(), |txid| self.deposits(txid, kind)),
             payees,
             batch,

@@ -1,6 +1,6 @@
 //! The owner's labels for addresses and items, and their exchange as BIP329.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Script, ScriptBuf, Txid};
 use kestrel_chain::BlockId;
@@ -110,6 +110,12 @@ pub(crate) fn read_label(text: &str) -> Result<String, String> {
         .ok_or_else(|| format!("a label has at most {MAX_LABEL_CHARS} characters"))
 }
 
+/// BIP329 has no limit on a label, and lets a reader shorten one.
+fn shortened(text: &str) -> String {
+    let cut = |_| String::from_iter(one_line(text).chars().take(MAX_LABEL_CHARS - 1).chain(['…']));
+    read_label(text).unwrap_or_else(cut)
+}
+
 impl Wallet {
     /// Sets or removes a label, and gives it as it is kept.
     pub fn set_label(&mut self, Label { address, item, label }: Label) -> Result<Label, Error> {
@@ -139,8 +145,15 @@ impl Wallet {
         })
     }
 
-    pub(crate) fn label_of_address(&self, address: &str) -> Option<String> {
-        self.labels.get(&self.labelled_address(address).ok()?.0)
+    pub(crate) fn labels_of<'a>(
+        &self,
+        addresses: impl Iterator<Item = &'a String>,
+    ) -> Option<String> {
+        // Reading an address takes a while, and most wallets have no labels.
+        let addresses = addresses.take_while(|_| !self.labels.texts.is_empty());
+        let labels = addresses.filter_map(|it| self.labels.get(&self.labelled_address(it).ok()?.0));
+        let labels = Vec::from_iter(BTreeSet::from_iter(labels));
+        (!labels.is_empty()).then(|| labels.join(", "))
     }
 
     /// Those of addresses come first.
@@ -206,21 +219,25 @@ impl Wallet {
             self.read_record(line)
                 .map_err(|cause| Error::BadRequest(format!("line {number} of the labels: {cause}")))
         });
-        let mut counts = ImportedLabels::default();
+        let (mut counts, mut texts) = (ImportedLabels::default(), BTreeMap::<_, Text>::new());
         for record in records.collect::<Result<Vec<_>, _>>()? {
-            let (subject, text) = match record {
-                Some(Record::Labelled { subject, text }) => (subject, text),
+            match record {
+                // Some programs write a line for each of a transaction's tags.
+                Some(Record::Labelled { subject, text }) => {
+                    let Text { label, .. } = texts.entry(subject).or_insert(text.clone());
+                    if *label != text.label && !label.split(", ").any(|it| it == text.label) {
+                        *label = shortened(&format!("{label}, {}", text.label));
+                    }
+                }
                 Some(Record::EarlierPayers { script, payers }) => {
                     if !self.labels.earlier.contains_key(&script) {
                         self.record(Record::EarlierPayers { script, payers });
                     }
-                    continue;
                 }
-                _ => {
-                    counts.skipped += 1;
-                    continue;
-                }
-            };
+                _ => counts.skipped += 1,
+            }
+        }
+        for (subject, text) in texts {
             match self.labels.get(&subject) {
                 Some(own) if own != text.label => counts.conflicting += 1,
                 Some(_) => counts.imported += 1,
@@ -251,14 +268,13 @@ impl Wallet {
         if let (Some((Labelled::Script(script), _)), None, [_, ..]) =
             (&named, &label, &earlier_payers[..])
         {
-            let read = |EarlierPayer { until, label }| {
-                Ok(EarlierPayer { until, label: label.as_deref().map(read_label).transpose()? })
-            };
-            let payers = earlier_payers.into_iter().map(read).collect::<Result<_, String>>()?;
+            let read =
+                |it: EarlierPayer| EarlierPayer { label: it.label.as_deref().map(shortened), ..it };
+            let payers = earlier_payers.into_iter().map(read).collect();
             return Ok(Some(Record::EarlierPayers { script: script.clone(), payers }));
         }
         let Some(((subject, token_address), label)) = named.zip(label) else { return Ok(None) };
-        let label = read_label(&label)?;
+        let label = shortened(&label);
         Ok((!label.is_empty())
             .then_some(Record::Labelled { subject, text: Text { label, token_address } }))
     }

@@ -30,7 +30,7 @@ impl Network {
             Destination::Tokens(_) => (AddressKind::Token, TOKEN_SCHEME, u64::MAX),
             Destination::Coin(_) => (AddressKind::Coin, self.coin_scheme(), MAX_COIN),
         };
-        if scheme.is_some_and(|scheme| scheme != own_scheme) {
+        if scheme.as_ref().is_some_and(|scheme| scheme != own_scheme) {
             return Err(bad_link(&format!(
                 "must start {own_scheme}: to pay a {} address",
                 kind.name()
@@ -55,7 +55,10 @@ impl Network {
                 separator = '&';
             }
         }
-        if link.len() > MAX_LINK_BYTES {
+        // Escaping may lengthen a link that has been read.
+        let is_read = scheme.is_some() && request.label.is_none() && request.message.is_none();
+        if trim_paste(&request.to).len() > MAX_LINK_BYTES || !is_read && link.len() > MAX_LINK_BYTES
+        {
             return Err(bad_link(&format!("is over the limit of {MAX_LINK_BYTES} bytes")));
         }
         Ok(PaymentLink { qr: qr_rows(&link), link, address, asset: kind, amount, label, message })
@@ -109,7 +112,9 @@ fn read_link(network: &Network, text: &str) -> Result<LinkRequest, Error> {
             return Err(bad_link(&format!("gives its {name} twice")));
         }
     }
-    let amount = amount.map(|text| read_amount(text.trim(), asset)).transpose()?;
+    // An empty amount, or one of zero, leaves that to the payer.
+    let amount = amount.as_deref().map(str::trim).filter(|text| !text.is_empty());
+    let amount = amount.map(|text| read_amount(text, asset)).transpose()?.filter(|it| it.0 != 0);
     Ok(LinkRequest { to, amount, label, message })
 }
 
@@ -200,6 +205,7 @@ mod tests {
         }
         let quoted = read(&format!("kestrel://<{}>?amount=5", address("kst"))).unwrap();
         assert_eq!(quoted.amount, Some(Units(5)));
+        read(&format!("bitcoin:{ADDRESS}?message={}", "茶".repeat(480))).unwrap();
         let hostile = read(&format!("bitcoin:{ADDRESS}?label=a%1B[2J%0D%0Ab%E2%80%AE")).unwrap();
         assert_eq!(hostile.label.unwrap(), "a [2J b");
     }
@@ -211,7 +217,8 @@ mod tests {
             (format!("bitcoin:{ADDRESS}?amount=1&amount=2"), "twice"),
             (format!("bitcoin:{ADDRESS}?amount=1,5"), "only digits"),
             (format!("bitcoin:{ADDRESS}?amount=1e3"), "only digits"),
-            (format!("bitcoin:{ADDRESS}?amount=0"), "more than zero"),
+            (format!("bitcoin:{ADDRESS}?amount=."), "only digits"),
+            (format!("bitcoin:{ADDRESS}?lightning={}", "x".repeat(5_000)), "over the limit"),
             (format!("bitcoin:{ADDRESS}?amount=0.000000001"), "too fine"),
             (format!("bitcoin:{ADDRESS}?req-pop=x"), "requires"),
             (format!("bitcoin:{ADDRESS}?label={}", "x".repeat(9_000)), "over the limit"),
@@ -240,7 +247,13 @@ mod tests {
                 other => panic!("{other:?}"),
             }
         };
-        for (query, amount) in [("?amount=5", None), ("?amount=5", Some(5)), ("", Some(5))] {
+        for (query, amount) in [
+            ("?amount=5", None),
+            ("?amount=5", Some(5)),
+            ("", Some(5)),
+            ("?amount=", Some(5)),
+            ("?amount=0", Some(5)),
+        ] {
             assert_eq!(pay(query, amount, false), Some(Some(Units(5))));
             assert_eq!(pay(query, amount, true), None);
         }

@@ -52,16 +52,26 @@ impl Wallet {
         Ok(chosen)
     }
 
-    /// The free coins that the keys of cancelled or conflicted orders name, those for `subject` first and
-    /// then the newest. Another copy could still carry such an order out. The owner may now be ordering it
-    /// anew, so the new order spends that coin if it gives that asset, and at most one of the two is mined.
+    /// The free coins of cancelled or conflicted orders. Those that keys name come first, those for `subject`
+    /// before others, and then the newest. A fork or another copy could still carry such an order out. The owner may now
+    /// be ordering it anew, so the new order spends that coin if it gives that asset, and at most one of the two is mined.
     fn coins_of_ended_orders(&self, subject: &impl Serialize) -> Vec<OutPoint> {
         let (funds, subject) = (Coins::of(self).for_trade(), self.hash_subject(subject));
         let named = funds.coin.iter().chain(&funds.tokens).filter_map(|output| {
-            let (binding, id) = self.requests.last_on_coin(&output.outpoint)?;
-            let has_ended = self.activities.get(id).ok()?.has_ended;
-            let is_same = binding.subject == subject;
-            (has_ended && may_name(output, is_same)).then_some((is_same, id, binding.coin))
+            let coin = output.outpoint;
+            let keyed =
+                self.requests.last_on_coin(&coin).map(|(it, id)| (Some(it.subject == subject), id));
+            // No key names the coin of a market order's later swap, or of an order with a bare key or none.
+            let unkeyed = self.graph.spenders(&coin).filter_map(|(_, known)| {
+                let may_return =
+                    known.made.is_some() && !known.spends().any(|from| self.is_gone_for_good(from));
+                Some((None, known.activity.filter(|_| may_return)?))
+            });
+            let ended = keyed.into_iter().chain(unkeyed).filter(|&(is_same, id)| {
+                self.activities.get(id).is_ok_and(|it| it.has_ended)
+                    && may_name(output, is_same == Some(true))
+            });
+            ended.max().map(|(is_same, id)| (is_same, id, coin))
         });
         let mut named = Vec::from_iter(named);
         named.sort_unstable();

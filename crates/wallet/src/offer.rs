@@ -78,7 +78,7 @@ impl Offer {
     ) -> Option<Self> {
         let (tx, prevouts) = (&self.alone(network), &[self.prevout()]);
         let request = Unsigned { tx, prevouts, inputs: vec![(0, key)], sighash: SIGHASH };
-        let signature = signer.sign_inputs(&request).ok()?.pop()?.serialize();
+        let signature = signer.sign_inputs(&request).ok()?.pop()?.signature.serialize();
         self.signature.as_flattened_mut().copy_from_slice(&signature);
         Some(self)
     }

@@ -184,7 +184,7 @@ impl Wallet {
             return Ok(Some(id));
         }
         let recall = |action: &Action| match order.dry_run {
-            true => Ok(self.served(key, &(action, order.fee_rate)).unwrap_or(None)),
+            true => self.served(key, &(action, order.fee_rate)),
             false => self.recall(key, &(action, order.fee_rate)),
         };
         // A saved key may stand for the address as it was typed.

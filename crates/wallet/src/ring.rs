@@ -89,7 +89,11 @@ impl Ring {
 
     /// Call it once for each payment, in roughly the order of the chain.
     pub fn mark_paid(&mut self, index: u32) {
-        self.paid = self.past(self.paid, index).unwrap_or(self.paid);
+        // No second lap begins while the first has keys left.
+        let is_lap_over = self.issued.max(self.paid) >= u64::from(self.size);
+        if is_lap_over || u64::from(index) >= self.paid {
+            self.paid = self.past(self.paid, index).unwrap_or(self.paid);
+        }
     }
 
     /// Notes a payment whose time is unknown, and which so can't tell one lap from another.

@@ -12,7 +12,7 @@ use crate::{Error, Seed};
 /// Whatever holds the wallet's private keys.
 pub(crate) trait Sign {
     /// A key-path signature for each of the request's inputs, in order.
-    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<schnorr::Signature>, Error>;
+    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>, Error>;
 
     /// Signs the digest of a voucher or a bond, which can spend nothing.
     fn sign_message(&self, key: KeyId, digest: &Message) -> Result<schnorr::Signature, Error>;
@@ -29,11 +29,14 @@ pub(crate) struct Unsigned<'a> {
 }
 
 impl Unsigned<'_> {
+    fn typed(&self, signature: schnorr::Signature) -> taproot::Signature {
+        taproot::Signature { signature, sighash_type: self.sighash }
+    }
+
     /// The transaction with a witness on each of the inputs.
     pub fn signed_by(&self, signer: &dyn Sign) -> Result<Transaction, Error> {
         let mut signed = self.tx.clone();
         for (&(index, _), signature) in self.inputs.iter().zip(signer.sign_inputs(self)?) {
-            let signature = taproot::Signature { signature, sighash_type: self.sighash };
             signed.input[index].witness = Witness::p2tr_key_spend(&signature);
         }
         Ok(signed)
@@ -44,9 +47,13 @@ impl Unsigned<'_> {
 pub(crate) struct Blank;
 
 impl Sign for Blank {
-    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<schnorr::Signature>, Error> {
+    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>, Error> {
         let digest = Message::from_digest([0; 32]);
-        request.inputs.iter().map(|&(_, key)| self.sign_message(key, &digest)).collect()
+        request
+            .inputs
+            .iter()
+            .map(|&(_, key)| Ok(request.typed(self.sign_message(key, &digest)?)))
+            .collect()
     }
 
     fn sign_message(&self, _: KeyId, _: &Message) -> Result<schnorr::Signature, Error> {
@@ -109,12 +116,13 @@ impl Drop for Signer {
 }
 
 impl Sign for Signer {
-    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<schnorr::Signature>, Error> {
+    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>, Error> {
         let (mut hasher, prevouts) =
             (SighashCache::new(request.tx), Prevouts::All(request.prevouts));
         let sign = |&(index, key): &(usize, KeyId)| {
             let digest = hasher.taproot_key_spend_signature_hash(index, &prevouts, request.sighash);
-            self.sign_message(key, &digest.map_err(Error::unsafe_because)?.into())
+            Ok(request
+                .typed(self.sign_message(key, &digest.map_err(Error::unsafe_because)?.into())?))
         };
         request.inputs.iter().map(sign).collect()
     }

@@ -222,7 +222,10 @@ impl Wallet {
     /// wallet's next one may replace it.
     pub(crate) fn require_unlisted(&self, key: &str) -> Result<(), Error> {
         let tagger = self.tagger(key);
-        self.listed_inputs().find(|input| tagger.matches(input)).map_or(Ok(()), |input| {
+        // A signer may have sent one of this copy's own orders.
+        let mut foreign =
+            self.listed_inputs().filter(|it| self.waiting.with_transaction(&it.txid).is_empty());
+        foreign.find(|input| tagger.matches(input)).map_or(Ok(()), |input| {
             let cause =
                 format!("another copy's transaction {} has it, and is not yet mined", input.txid);
             Err(Error::KeyUndecided(cause.into()))

@@ -88,12 +88,7 @@ impl Disk for Folder {
         let Ok(metadata) = fs::metadata(&path) else { return FileOrigin::default() };
         let [birth, last_write] = [metadata.created(), metadata.modified()]
             .map(|time| Some(time.ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos()));
-        FileOrigin {
-            birth,
-            last_write,
-            last_change: file::last_change(&metadata),
-            id: file::id(&path),
-        }
+        FileOrigin { birth, last_write, id: file::id(&path) }
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

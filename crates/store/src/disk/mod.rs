@@ -61,15 +61,13 @@ pub struct FileInfo {
     pub bytes: u64,
 }
 
-/// What tells a file from a copy of it, as far as the file system says. A rename changes only `last_change`.
+/// What tells a file from a copy of it, as far as the file system says. A rename keeps all of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FileOrigin {
     /// When the file was made, in Unix nanoseconds. On Windows and macOS a copy may keep that.
     pub birth: Option<u128>,
     /// When it was last written, in the same way. Any copy may keep that.
     pub last_write: Option<u128>,
-    /// When it was last renamed, or had a copy written over it. Only Unix tells.
-    pub last_change: Option<u128>,
     /// No copy keeps this. It is given only where the birth is not enough.
     pub id: Option<u64>,
 }

@@ -7,8 +7,10 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
+use super::batch::BatchId;
 use super::chain::{self, Chain};
 use super::marker::Marker;
+use super::newest;
 use super::segment::{self, Segment};
 use crate::disk::Disk;
 use crate::error::{Error, Result};
@@ -31,6 +33,8 @@ struct Candidate {
     markers: Vec<Marker>,
     /// The markers of chains that hold nothing more than it does.
     past: Vec<Marker>,
+    /// The folder's note names it, or its past.
+    is_noted: bool,
 }
 
 pub(super) fn choose(
@@ -42,18 +46,15 @@ pub(super) fn choose(
     is_superseded: impl Fn(&[Bytes]) -> Result<bool>,
 ) -> Result<Choice> {
     let (chains, mut orphans) = chain::all(name, segments)?;
-    let mut candidates = candidates(chains, markers, continues);
+    let mut candidates = candidates(chains, markers, newest::read(disk, name), continues);
     // In a folder that was copied as a whole, every marker is a copy and none stands out.
     let was_used_here = markers.iter().any(|it| it.is_original(disk, name));
     let came_in = |marker: &Marker| was_used_here && marker.is_copy(disk, name);
-    let copies =
-        Vec::from_iter(candidates.iter().flat_map(|it| &it.markers).copied().filter(came_in));
-    // `cp` keeps the birth of a file that it overwrites, so an original may have come back since.
-    let came_back = |marker: &Marker| {
-        !copies.is_empty() && copies.iter().all(|&copy| marker.has_changed_since(copy, disk, name))
+    // A marker that both folders had stays an original, so only the note shows that its journal came too.
+    let note_came_in = markers.iter().any(|it| it.has_note && came_in(it));
+    let was_put_back = |candidate: &Candidate| {
+        candidate.markers.iter().any(came_in) || note_came_in && candidate.is_noted
     };
-    let was_put_back =
-        |candidate: &Candidate| candidate.markers.iter().any(|it| came_in(it) || came_back(it));
     let any_was_put_back = candidates.iter().any(was_put_back);
 
     let mut wanted = (candidates.iter().enumerate())
@@ -67,7 +68,7 @@ pub(super) fn choose(
             return Err(Error::TwoJournals { one, other });
         }
     }
-    let Candidate { chain, markers: own, past } =
+    let Candidate { chain, markers: own, past, .. } =
         first.map(|index| candidates.remove(index)).unwrap_or_default();
 
     orphans.extend(candidates.iter().flat_map(|other| &other.chain.segments));
@@ -88,6 +89,7 @@ pub(super) fn choose(
 fn candidates(
     chains: Vec<Chain>,
     markers: &[Marker],
+    note: Option<BatchId>,
     continues: impl Fn(&[Bytes], &[Bytes]) -> bool,
 ) -> Vec<Candidate> {
     let mut found = Vec::<Candidate>::new();
@@ -96,15 +98,18 @@ fn candidates(
         let replaces = |later: &Chain| {
             chain.is_left_over_by(later) && markers.iter().all(|it| later.starts_after(it.last))
         };
+        let is_noted = note.is_some_and(|it| chain.has(it));
         let holds = |later: &Chain| {
             later.records.starts_with(&chain.records) || continues(&later.records, &chain.records)
         };
         if let Some(later) = found.iter_mut().find(|it| replaces(&it.chain)) {
             later.markers.extend(markers);
+            later.is_noted |= is_noted;
         } else if let Some(later) = found.iter_mut().find(|it| holds(&it.chain)) {
             later.past.extend(markers);
+            later.is_noted |= is_noted;
         } else {
-            found.push(Candidate { chain, markers, past: Vec::new() });
+            found.push(Candidate { chain, markers, past: Vec::new(), is_noted });
         }
     }
     found

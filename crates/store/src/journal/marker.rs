@@ -17,7 +17,11 @@ pub(super) struct Marker {
     birth: Option<u128>,
     /// Only beside a birth. Earlier releases named none, and their markers go by the birth alone.
     id: Option<u64>,
+    /// Its folder also had a [note of its newest segment](super::newest). Release 0.5.0 wrote none.
+    pub has_note: bool,
 }
+
+const NOTE_SUFFIX: &str = ".2";
 
 fn prefix(journal: &str) -> String {
     format!("{journal}-last-")
@@ -27,18 +31,21 @@ impl Marker {
     pub fn file_name(self, journal: &str) -> String {
         let birth = self.birth.map(|birth| format!("-{birth}")).unwrap_or_default();
         let id = self.id.map(|id| format!("-{id}")).unwrap_or_default();
-        format!("{}{}-{:016x}{birth}{id}", prefix(journal), self.last.number, self.last.sum)
+        let note = if self.has_note { NOTE_SUFFIX } else { "" };
+        format!("{}{}-{:016x}{birth}{id}{note}", prefix(journal), self.last.number, self.last.sum)
     }
 
     /// Copying folders over each other leaves several.
     pub fn list(disk: &dyn Disk, journal: &str) -> io::Result<Vec<Self>> {
         let parse = |file: &str| {
+            let (has_note, file) =
+                (file.ends_with(NOTE_SUFFIX), file.trim_end_matches(NOTE_SUFFIX));
             let mut parts = file.strip_prefix(&prefix(journal))?.splitn(4, '-');
             let (number, sum) = (parts.next()?, parts.next()?);
             let (number, sum) = (number.parse().ok()?, u64::from_str_radix(sum, 16).ok()?);
             let birth = parts.next().map(str::parse).transpose().ok()?;
             let id = parts.next().map(str::parse).transpose().ok()?;
-            Some(Self { last: BatchId { number, sum }, birth, id })
+            Some(Self { last: BatchId { number, sum }, birth, id, has_note })
         };
         Ok(disk.list()?.iter().filter_map(|file| parse(&file.name)).collect())
     }
@@ -52,12 +59,6 @@ impl Marker {
     /// Whether it is known to be the very file that a journal has marked.
     pub fn is_original(self, disk: &dyn Disk, journal: &str) -> bool {
         self.birth.is_some() && !self.is_copy(disk, journal)
-    }
-
-    /// Whether this file has been touched since the `other` one was, as when its own copy is written over it.
-    pub fn has_changed_since(self, other: Self, disk: &dyn Disk, journal: &str) -> bool {
-        let [own, other] = [self, other].map(|it| disk.origin(&it.file_name(journal)).last_change);
-        own.zip(other).is_some_and(|(own, other)| own > other)
     }
 
     /// When this copy was made, in Unix nanoseconds. One that has kept its original's time of birth
@@ -78,7 +79,7 @@ impl Marker {
         let rename = |from: Self| {
             let from = from.file_name(journal);
             let FileOrigin { birth, id, .. } = disk.origin(&from);
-            let marker = Self { last, birth, id: birth.and(id) };
+            let marker = Self { last, birth, id: birth.and(id), has_note: true };
             let to = marker.file_name(journal);
             if from == to { Ok(marker) } else { disk.rename(&from, &to).map(|()| marker) }
         };
@@ -87,7 +88,7 @@ impl Marker {
             Some(renamed) => return renamed,
             None => {}
         }
-        let fresh = Self { last, birth: None, id: None };
+        let fresh = Self { last, birth: None, id: None, has_note: true };
         disk.create(&fresh.file_name(journal))?;
         rename(fresh)
     }
@@ -107,7 +108,7 @@ mod tests {
 
     impl Disk for WithId {
         fn origin(&self, _: &str) -> FileOrigin {
-            FileOrigin { birth: Some(3), id: Some(self.1), ..FileOrigin::default() }
+            FileOrigin { birth: Some(3), last_write: None, id: Some(self.1) }
         }
         fn list(&self) -> io::Result<Vec<FileInfo>> {
             self.0.list()

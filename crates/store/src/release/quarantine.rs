@@ -12,8 +12,13 @@ const PREFIX: &str = "unsigned-";
 pub struct Quarantine<'a>(pub &'a dyn Disk);
 
 impl Quarantine<'_> {
+    /// What a file of that release is called meanwhile.
+    pub fn file_name(pin: Pin, name: &str) -> String {
+        format!("{PREFIX}{pin}-{name}")
+    }
+
     pub(super) fn admit(&self, pin: Pin, name: &str) -> Result<()> {
-        self.rename(name, &hidden_name(pin, name))
+        self.rename(name, &Self::file_name(pin, name))
     }
 
     /// Gives the files of the `signed` releases their names back. A store may be open meanwhile, so no
@@ -21,15 +26,15 @@ impl Quarantine<'_> {
     pub fn restore(&self, signed: impl Fn(Pin) -> bool) -> Result<()> {
         let present = self.names()?;
         self.files(signed)?.iter().try_for_each(|(pin, name)| match present.contains(name) {
-            true => self.remove(&hidden_name(*pin, name)),
-            false => self.rename(&hidden_name(*pin, name), name),
+            true => self.remove(&Self::file_name(*pin, name)),
+            false => self.rename(&Self::file_name(*pin, name), name),
         })
     }
 
     /// Removes the files of the releases that are not `kept`.
     pub fn discard(&self, kept: impl Fn(Pin) -> bool) -> Result<()> {
         let files = self.files(|pin| !kept(pin))?;
-        files.iter().rev().try_for_each(|(pin, name)| self.remove(&hidden_name(*pin, name)))
+        files.iter().rev().try_for_each(|(pin, name)| self.remove(&Self::file_name(*pin, name)))
     }
 
     /// Each file's release and own name, lowest first.
@@ -55,8 +60,4 @@ impl Quarantine<'_> {
     fn remove(&self, name: &str) -> Result<()> {
         self.0.remove(name).and_then(|()| self.0.sync_names()).during("remove", name)
     }
-}
-
-fn hidden_name(pin: Pin, name: &str) -> String {
-    format!("{PREFIX}{pin}-{name}")
 }

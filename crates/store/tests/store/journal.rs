@@ -154,7 +154,7 @@ fn an_unreadable_copy_is_mended_only_from_a_whole_twin() {
     let disk = MemoryDisk::new();
     assert!(update_until_failure(&disk, 9).is_none());
     let (saved, files) = (open(&disk).unwrap().1, names(&disk));
-    for (index, name) in files.iter().enumerate().filter(|(_, name)| !name.contains("-last-")) {
+    for (index, name) in files.iter().enumerate().filter(|(_, name)| name.contains("-0000000")) {
         let (disk, twin) = (disk.fork(), &files[index ^ 1]);
         disk.make_unreadable(name).unwrap();
 

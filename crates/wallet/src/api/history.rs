@@ -85,7 +85,7 @@ pub struct Activity {
     /// If `fee` is 0 because the item is not expected to be mined, what it pays if it is mined after all.
     pub fee_if_mined: Option<Units>,
     pub to: Option<String>,
-    /// The label of the address in `to`.
+    /// The label of the address in `to`, or those of its `payees` with commas between them.
     pub to_label: Option<String>,
     /// What it pays to the wallet's addresses, change aside. One transaction may pay several.
     #[serde(default)]

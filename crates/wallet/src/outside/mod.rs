@@ -77,6 +77,12 @@ impl Wallet {
                 "{MAX_UNSIGNED_ORDERS} orders already wait for their signatures; submit or discard some"
             )));
         }
+        self.issue_paid_keys(prepared.transaction());
+        if let Some(payee) =
+            prepared.offer.as_ref().and_then(|it| self.keys.owner(&it.payout().script_pubkey))
+        {
+            self.issue(payee);
+        }
         self.record(Record::Prepared(prepared.into()));
         self.unsigned_order(ledger, time, self.waiting.newest()).map(Placement::Unsigned)
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::bip32::KeySource;
 use bitcoin::sighash::SighashCache;
 use bitcoin::{
-    Psbt, Script, TapLeafHash, TapSighashType, Transaction, TxOut, Txid, XOnlyPublicKey, taproot,
+    Psbt, Script, TapLeafHash, TapSighashType, Transaction, TxOut, Txid, XOnlyPublicKey,
 };
 use kestrel_chain::is_marked;
 use kestrel_ledger::{Owner, Payload};
@@ -115,8 +115,7 @@ impl Signer {
         let Inputs { prevouts, own, sighash } = self.inputs(psbt)?;
         let request = Unsigned { tx: &psbt.unsigned_tx, prevouts: &prevouts, inputs: own, sighash };
         for (&(at, _), signature) in request.inputs.iter().zip(self.sign_inputs(&request)?) {
-            psbt.inputs[at].tap_key_sig =
-                Some(taproot::Signature { signature, sighash_type: sighash });
+            psbt.inputs[at].tap_key_sig = Some(signature);
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use crate::keys::{KeyId, Keychain};
 use crate::signing::{Sign, Unsigned};
 
 /// By transaction and input. It stands in for the wallet's keys while one order is placed.
-pub(crate) struct Signatures(BTreeMap<(Txid, usize), schnorr::Signature>);
+pub(crate) struct Signatures(BTreeMap<(Txid, usize), taproot::Signature>);
 
 impl Signatures {
     /// A good signature for each of the wallet's inputs in the PSBTs that were `asked` for. Several of the
@@ -58,13 +58,20 @@ impl Signatures {
                 let signature = signature
                     .ok_or_else(|| altered("is not this wallet's for this transaction"))?;
                 let wanted = psbt.inputs[at].taproot_hash_ty().unwrap_or(TapSighashType::Default);
-                if signature.sighash_type != wanted {
+                // Both cover the whole transaction, but one is a byte longer.
+                if (wanted, signature.sighash_type)
+                    == (TapSighashType::Default, TapSighashType::All)
+                {
+                    if psbt.fee().is_ok_and(|fee| fee.to_sat() < tx.vsize() as u64) {
+                        return Err(Error::BadPsbt("its SIGHASH_ALL makes the transaction too long for the least fee that full nodes take; order it at a higher fee rate".into()));
+                    }
+                } else if signature.sighash_type != wanted {
                     return Err(altered(&format!(
                         "is {}, and {wanted} was asked for",
                         signature.sighash_type
                     )));
                 }
-                signatures.insert((txid, at), signature.signature);
+                signatures.insert((txid, at), signature);
             }
         }
         Ok(Self(signatures))
@@ -116,7 +123,7 @@ fn difference(own: &Transaction, given: &Transaction) -> Option<String> {
 }
 
 impl Sign for Signatures {
-    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<schnorr::Signature>, Error> {
+    fn sign_inputs(&self, request: &Unsigned) -> Result<Vec<taproot::Signature>, Error> {
         let txid = request.tx.compute_txid();
         let signature =
             |&(at, _): &(usize, KeyId)| self.0.get(&(txid, at)).copied().ok_or(Error::WatchOnly);

@@ -163,3 +163,27 @@ fn an_earlier_payers_deposit_keeps_that_payers_label_when_the_address_goes_to_th
         );
     }
 }
+
+#[test]
+fn payers_of_each_kind_in_turn_get_every_address_of_both_rings() {
+    let mut world = World::new();
+    let mut shop = Trader::new(&mut world, 1);
+    for turn in 0..2 * world.network.ring_keys {
+        let only = Some([AddressKind::Token, AddressKind::Coin][turn as usize % 2]);
+        shop.wallet.addresses(Receive { fresh: true, only, label: Some("payer".into()) }).unwrap();
+    }
+}
+
+#[test]
+fn an_early_payers_deposit_costs_none_of_the_last_addresses() {
+    let mut world = World::new();
+    let (mut shop, coin) = (Trader::new(&mut world, 1), Some(AddressKind::Coin));
+    let given =
+        Vec::from_iter((5..world.network.ring_keys).map(|_| fresh(&mut shop, coin).unwrap()));
+    for payer in [given.last().unwrap(), &given[0]] {
+        world.pay(&payer.coin_script, 5_000, 0);
+        world.mine(1);
+        shop.sync(&mut world);
+    }
+    assert_eq!((0..9).map_while(|_| fresh(&mut shop, coin).ok()).count(), 5);
+}

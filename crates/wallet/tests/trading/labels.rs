@@ -76,8 +76,8 @@ fn an_import_replaces_no_label_and_a_bad_file_adds_none() {
     ]
     .concat();
     let before = shop.wallet.labels();
-    for bad in ["a,b".into(), line("addr", &payee, &"x".repeat(256))] {
-        let refusal = shop.wallet.import_labels(&(file.clone() + &bad)).unwrap_err();
+    for bad in ["a,b", r#"{"type":"addr"}"#] {
+        let refusal = shop.wallet.import_labels(&(file.clone() + bad)).unwrap_err();
         assert!(refusal.to_string().contains("line 6"), "{refusal}");
         assert_eq!(shop.wallet.labels(), before);
     }
@@ -111,4 +111,36 @@ fn an_import_past_the_limit_of_a_file_is_refused() {
     let most = " ".repeat(kestrel_wallet::limits::MAX_LABELS_FILE_BYTES);
     shop.wallet.import_labels(&most).unwrap();
     assert!(shop.wallet.import_labels(&(most + " ")).unwrap_err().to_string().contains("8 MiB"));
+}
+
+#[test]
+fn an_import_shortens_a_long_label_and_joins_those_of_one_subject() {
+    let (_, mut shop, mut other) = market();
+    let [long, twice] = [(); 2].map(|()| other.wallet.receive(true).coin_address);
+    let line =
+        |to, label: &str| format!("{{\"type\":\"addr\",\"ref\":\"{to}\",\"label\":\"{label}\"}}\n");
+    let file = line(&twice, "invoice")
+        + &line(&long, &"é".repeat(256))
+        + &line(&twice, "Order 7").repeat(2);
+    for _ in 0..2 {
+        let counts = shop.wallet.import_labels(&file);
+        assert_eq!(counts, Ok(ImportedLabels { imported: 2, conflicting: 0, skipped: 0 }));
+    }
+    let mut labels = Vec::from_iter(shop.wallet.labels().into_iter().map(|it| it.label));
+    labels.sort();
+    assert_eq!(labels, ["invoice, Order 7".into(), "é".repeat(254) + "…"]);
+}
+
+#[test]
+fn a_list_shows_its_payees_labels() {
+    let (mut world, mut shop, mut other) = market();
+    let payees = ["Bob", "", "Ann"].map(|label| {
+        let to = other.wallet.receive(true).coin_address;
+        shop.wallet
+            .set_label(Label { address: Some(to.clone()), item: None, label: label.into() })
+            .unwrap();
+        kestrel_wallet::api::Payee { to, amount: Units(5_000) }
+    });
+    let item = shop.place(&mut world, Action::SendMany(payees.into()));
+    assert_eq!(item.caption().as_deref(), Some("Ann, Bob"));
 }

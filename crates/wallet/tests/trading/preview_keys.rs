@@ -607,3 +607,22 @@ fn an_offer_takes_no_price_for_an_opening_that_shares_only_a_bare_key() {
     let item = seller.wallet.activity(first.id).unwrap();
     assert_eq!((item.state, item.coin), (State::Signed, None));
 }
+
+#[test]
+fn an_order_anew_shuts_out_a_failed_transaction_whose_coin_no_key_names() {
+    let (mut world, mut payer, mut payee) = market();
+    let to = payee.wallet.receive(false).token_address;
+    let rival = payer.copied(&world).place(&mut world, send(&to, 1));
+    let rival = signed(&world, &rival);
+    world.base.forget_pending();
+    let own = small_deposit(&mut world, &mut payer).compute_txid();
+    let failed = payer.place(&mut world, send(&to, 50));
+    world.mine_only(vec![rival]);
+    deposit(&mut world, &mut payer, COIN / 4);
+    assert_eq!(payer.state(failed.id), State::Conflicted);
+    let anew = with_key(&world, &mut payer, send(&to, 50));
+    let anew = payer.place(&mut world, anew);
+    for item in [failed, anew] {
+        assert!(world.inputs(item.txid.unwrap()).iter().any(|from| from.txid == own));
+    }
+}

@@ -830,3 +830,26 @@ fn strangers_tags_that_fill_every_list_hold_up_no_key() {
         (Line::to([crowded(), crowded()]), keyed("rent", send(&stranger(1).0, 9_000)));
     assert_eq!(check(&world, &mut line, &mut payer, &rent), (Ok(()), 1));
 }
+
+#[test]
+fn an_order_that_its_signer_has_sent_is_not_taken_for_another_copys() {
+    let (mut world, owner, _) = market();
+    let (mut watcher, mut line) = (owner.watched(&mut world), Line::to([Provider::honest()]));
+    watcher.wallet.declare_only_copy(&world.shown()).unwrap();
+    let order = keyed("march", send(&stranger(1).0, 9_000));
+    let Ok(kestrel_wallet::api::Placement::Unsigned(unsigned)) = watcher.ask(&world, order.clone())
+    else {
+        panic!()
+    };
+    world.send(crate::watching::finished(&owner.sign(&world, &unsigned)[0])).unwrap();
+    assert_eq!(check(&world, &mut line, &mut watcher, &order).0, Ok(()));
+}
+
+#[test]
+fn a_dry_run_refuses_a_used_bare_key_as_its_order_would() {
+    let (mut world, mut payer, _) = market();
+    let order = keyed("march", send(&stranger(1).0, 9_000));
+    payer.place(&mut world, order.clone());
+    let again = Order { fee_rate: Some(7.0), dry_run: true, ..order };
+    assert_eq!(payer.wallet.place(&world.shown(), 0, &again), Err(Error::KeyReused));
+}

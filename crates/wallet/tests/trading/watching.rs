@@ -649,3 +649,28 @@ fn an_offer_can_be_cancelled_however_many_orders_wait() {
     let psbts = owner.sign(&world, &cancellation);
     assert_eq!(watcher.submit(&mut world, &psbts).unwrap().state, State::Cancelling);
 }
+
+#[test]
+fn orders_that_wait_together_have_their_own_change_addresses() {
+    let (mut world, mut watcher, mut owner, mut other) = watched_market();
+    deposit(&mut world, &mut owner, COIN);
+    watcher.sync(&mut world);
+    let change = [(); 2].map(|()| {
+        let order = watcher.prepare(&world, send(&other.wallet.receive(true).coin_address, 5_000));
+        psbts_of(&order)[0].unsigned_tx.output.last().unwrap().script_pubkey.clone()
+    });
+    assert!(owner.scripts().contains(&change[0]) && change[0] != change[1]);
+}
+
+#[test]
+fn a_signer_may_use_sighash_all_where_the_psbt_names_no_type() {
+    let (mut world, mut watcher, owner, mut other) = watched_market();
+    let to = other.wallet.receive(true);
+    let mut psbts = psbts_of(&watcher.prepare(&world, send(&to.coin_address, 5_000)));
+    psbts[0].inputs[0].sighash_type = Some(TapSighashType::All.into());
+    let master = Xpriv::new_master(NetworkKind::Test, &*owner.seed().bytes()).unwrap();
+    psbts[0].sign(&master, &Secp256k1::new()).unwrap();
+    watcher.submit(&mut world, &psbts).unwrap();
+    world.mine(1);
+    assert_eq!(world.payments_to(&to.coin_script), 1);
+}

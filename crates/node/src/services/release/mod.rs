@@ -22,7 +22,7 @@ use crate::limits::SNAPSHOT_PATIENCE;
 use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
 
 pub use standing::Standing;
-pub use trust::Trust;
+pub use trust::{Trust, with_noted_signatures};
 pub use verdict::refuse_if_false;
 
 /// It must run before the ledger is opened.

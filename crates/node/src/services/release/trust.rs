@@ -171,6 +171,16 @@ impl Trust {
     }
 }
 
+/// A network file with the signatures of its release that a data folder has had from other nodes.
+pub fn with_noted_signatures(mut network: Network, folder: &std::path::Path) -> Network {
+    if let Some(Ok(noted)) =
+        network.release.map(|it| std::fs::read(folder.join(signed_note(Pin(it.hash)))))
+    {
+        network.add_signatures_from(&noted);
+    }
+    network
+}
+
 pub(super) fn signed_note(pin: Pin) -> String {
     format!("{SIGNED_PREFIX}{pin}")
 }

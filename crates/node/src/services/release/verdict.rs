@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kestrel_store::{Disk, Pin, Release, replace_file};
+use kestrel_store::{Disk, Pin, Quarantine, Release, replace_file};
 
 use crate::Error;
 
@@ -33,8 +33,11 @@ impl Verdict {
             (text == encode(found) || text == format!("{found}\n")).then_some(found)
         });
         // Release 5b2e521 knew no undo steps, so its replay gave a true release's pin without them.
-        let without_steps =
-            || Release::open(disk, &pin.file_name(), Some(pin)).ok().map(|it| it.pin_with_steps(0));
+        let without_steps = || {
+            let open = |name: String| Release::open(disk, &name, Some(pin)).ok();
+            let names = [pin.file_name(), Quarantine::file_name(pin, &pin.file_name())];
+            names.into_iter().find_map(open).map(|it| it.pin_with_steps(0))
+        };
         Ok(Some(match found {
             Some(found) if found == pin || Some(found) == without_steps() => Verdict::True,
             Some(found) => Verdict::False { found },

@@ -8,6 +8,7 @@ pub mod book;
 mod publish;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use crate::api::Update;
 use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, ROSTER_SAVE_RETRY, STRANDED_AFTER};
 use crate::platform::random;
+use crate::services::release::with_noted_signatures;
 use crate::{Error, Handle, Mail, Mailbox, Setup, blocking};
 use book::{Book, Forged, Notices};
 
@@ -45,9 +47,16 @@ pub fn stored_announcement(
 }
 
 /// The highest serial of any notice of a release that the node of a data folder could not save.
-pub fn unsaved_serial(folder: &Path) -> Option<u64> {
-    let names = std::fs::read_dir(folder).ok()?.flatten().map(|entry| entry.file_name());
-    names.filter_map(|name| name.to_str()?.strip_prefix(UNSAVED_PREFIX)?.parse().ok()).max()
+pub fn unsaved_serial(folder: &Path) -> io::Result<Option<u64>> {
+    let entries = match std::fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        entries => entries?,
+    };
+    let names = entries.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    Ok(names
+        .iter()
+        .filter_map(|name| name.to_str()?.strip_prefix(UNSAVED_PREFIX)?.parse().ok())
+        .max())
 }
 
 fn save(disk: &dyn Disk, notices: &[u8], serial: Option<u64>) -> std::io::Result<()> {
@@ -92,7 +101,8 @@ fn book_of(file: std::io::Result<impl AsRef<[u8]>>, network: Arc<Network>) -> Re
 /// Only a later release is shown, so no notice leads anyone to an older one.
 fn show_update(handle: &Handle, book: &Book) {
     let Some(Announcement { version, text, .. }) = book.announcement() else { return };
-    let installed = handle.network().release_version(program_version());
+    let network = with_noted_signatures(handle.network().clone(), &handle.config().folder);
+    let installed = network.release_version(program_version());
     let update = (*version > installed).then(|| {
         tracing::warn!(%version, %installed, "the maintainer has announced a later release");
         let (version, installed) = (version.to_string(), installed.to_string());
@@ -118,6 +128,7 @@ pub fn attach(setup: &mut Setup) -> Result<(), Error> {
     let mailbox = setup.mailbox(Service::Roster);
     setup.spawn(keeper.clone().take_mail(mailbox));
     setup.spawn(keeper.clone().finish_learning());
+    setup.spawn(keeper.clone().follow_release());
     setup.spawn(keeper.clone().compare_with_peers());
     setup.spawn(keeper.clone().ask_when_stranded());
     setup.spawn(keeper.clone().ask_when_told(keeper.handle.events()));
@@ -171,6 +182,14 @@ impl Keeper {
         let saved = blocking(move || save(&*disk, &encoded, serial)).await;
         state.saved = saved.is_ok();
         Ok(saved.inspect_err(|error| tracing::warn!(%error, "cannot save the roster")))
+    }
+
+    /// Signatures that come later raise the number of the node's own release.
+    async fn follow_release(self: Arc<Self>) {
+        let mut standing = self.handle.0.release_standing.subscribe();
+        while standing.changed().await.is_ok() {
+            show_update(&self.handle, &self.state.lock().await.book);
+        }
     }
 
     fn spread(&self, roster: Roster, news: &Notices) {

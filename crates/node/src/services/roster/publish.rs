@@ -52,7 +52,6 @@ async fn publish_roster(
         .learn(Notices { roster: Some(signed.clone()), ..Notices::default() })
         .await
         .map_err(forged)?;
-    saved.map_err(not_saved)?;
 
     let number = keeper.handle.newest_roster().number;
     let state = keeper.state.lock().await;
@@ -61,6 +60,7 @@ async fn publish_roster(
     {
         return Err(refusal());
     }
+    saved.map_err(not_saved)?;
     Ok(Json(PublishedRoster { roster: number, peers: keeper.handle.peers().borrow().len() }))
 }
 
@@ -104,5 +104,7 @@ async fn publish_notice(
 }
 
 fn not_saved(cause: std::io::Error) -> ApiError {
-    ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "not_saved", cause)
+    let message =
+        format!("the node has taken it and passed it to its peers, but cannot save it: {cause}");
+    ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "not_saved", message)
 }

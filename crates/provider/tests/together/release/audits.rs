@@ -107,6 +107,18 @@ fn the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node() {
 }
 
 #[test]
+fn nor_does_it_once_that_release_has_waited_for_its_signatures() {
+    let mut bench = Bench::new(1);
+    let (release, verdict) = audited_folder(&mut bench);
+    std::fs::write(verdict, format!("{}\n", release.pin_with_steps(0))).unwrap();
+    let signatures = std::mem::take(&mut bench.network.signatures);
+    drop(bench.node("wary"));
+    bench.network.signatures = signatures;
+    let _provider = archive(&bench);
+    bench.expect_current(&bench.node("wary"));
+}
+
+#[test]
 fn a_damaged_verdict_is_reached_anew() {
     let mut bench = Bench::new(1);
     let (_, verdict) = audited_folder(&mut bench);
