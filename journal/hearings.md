@@ -31,4 +31,4 @@ A rebuild costs a wallet that needs the missing blocks two minutes, once. A prov
 ## What is left
 
 - A silent provider with a true commitment is still answered for by openings. By the table in [the older entry](unhelpful-providers.md#a-mondays-openings), those pass 10 MB in a restore of about a year.
-- If every helper has pruned the start of the part in question, nothing can be compared. A provider that answers only its first step then holds the total.
+- If every helper has pruned the start of the part in question, nothing can be compared. A provider that answers only its first step then [holds the total](bugs/pruned-helpers-cannot-answer-for-silent-provider.md).

@@ -20,6 +20,7 @@ mod rice;
 mod submitter;
 pub mod tags;
 mod verdict;
+mod waste;
 
 pub use addendum::Addendum;
 pub use ancestors::{Ancestors, fit_one_answer, highest_tips};
@@ -29,6 +30,7 @@ pub use ending::Ending;
 pub use submitter::{Call, Submitter};
 pub use tags::Tagged;
 pub use verdict::{Cause, Refusal, Verdict};
+pub use waste::Waste;
 
 /// Tells providers apart across restarts and rosters.
 pub type ProviderKey = [u8; 32];

@@ -93,3 +93,9 @@ pub(crate) const MAX_ENDING_BYTES: usize = 300;
 pub const MAX_QUERY_ENDINGS: usize = 32;
 /// Characters kept of a provider's reason for refusing a transaction.
 pub const MAX_REASON_CHARS: usize = 120;
+/// The bytes of no use that a provider may send in a run. Each further one delays its next call by as
+/// long as it takes at the second rate, in bytes a second.
+pub(crate) const FREE_WASTE: usize = 2_000_000;
+pub(crate) const WASTE_RATE: usize = 1_000;
+/// Only a few kinds of answer are ever larger.
+pub(crate) const SMALL_ANSWER_BYTES: usize = 100_000;

@@ -77,10 +77,6 @@ pub(crate) const LONGEST_ROUND: Duration = Duration::from_secs(30);
 
 /// Strangers' hits in a listing past this many delay the provider's next lookup, by a second for each as many.
 pub(crate) const FREE_DECOYS: usize = 2_000;
-/// The bytes of rejected answers and of strangers' hits that a provider may send in a run. Each further
-/// one delays its next call by as long as it takes at the second rate, in bytes a second.
-pub(crate) const FREE_WASTE: usize = 2_000_000;
-pub(crate) const WASTE_RATE: usize = 1_000;
 /// Lookups' answers that are held for each provider while the ledger catches up: four years' worth.
 pub(crate) const MAX_PAGES: usize = 32;
 /// Blocks whose proofs one provider is asked for at once.

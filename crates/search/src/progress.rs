@@ -519,10 +519,11 @@ impl Search {
         self.failed.insert(provider);
     }
 
-    /// Notes a payment in the block at `height`. Those that have passed that block hid it, and don't
+    /// Notes a payment in the block at `height`. Those that had that block and have passed it hid it, and don't
     /// count among the providers that answer until the others have reached the tip.
     pub fn found_payment(&mut self, height: u32) {
-        let passed = self.answering.iter().filter(|key| self.cursor(key) >= height);
+        let had_it = |key| self.pruned.get(key).is_none_or(|&first| first <= height);
+        let passed = self.answering.iter().filter(|key| self.cursor(key) >= height && had_it(*key));
         self.hiding.extend(passed.copied().collect::<Vec<_>>());
         self.answering.retain(|key| !self.hiding.contains(key));
     }
@@ -584,10 +585,23 @@ impl Search {
     }
 
     /// Moves each pruned provider on to its first block, once the others have been searched that
-    /// far. If most are pruned and no other answers, the search goes on without those blocks.
-    fn skip_pruned(&mut self, providers: &[ProviderKey], answering: &[ProviderKey]) {
+    /// far. If most are pruned and no other answers or is a witness, the search goes on without those blocks.
+    fn skip_pruned(
+        &mut self,
+        providers: &[ProviderKey],
+        answering: &[ProviderKey],
+        witnesses: &Witnesses,
+    ) {
         let stuck: Vec<_> = providers.iter().filter(|key| self.lacks_next(key)).collect();
         let below = self.pruned_below(answering).filter(|_| 2 * stuck.len() > providers.len());
+        // One whose call has failed may still have them. It is excused if it never shows them.
+        let may_have = |key: &ProviderKey| {
+            let has_more = witnesses.stuck.get(key).is_some_and(|&last| self.cursor(key) < last);
+            (witnesses.present.contains(key) || has_more) && !self.lacks_next(key)
+        };
+        let below = below.filter(|&below| {
+            !providers.iter().any(|key| may_have(key) && self.cursor(key) + 1 < below)
+        });
         let reached = self.searched().max(below.map_or(0, |below| below - 1));
         // Providers that join or return lower the seen height, but what was whole has been searched.
         let searched = self.coverage().seen.max(self.once_whole);
@@ -619,6 +633,7 @@ impl Search {
         blamed: &[ProviderKey],
         awaited: &[ProviderKey],
         overdue: u32,
+        witnesses: &Witnesses,
     ) -> Option<u32> {
         let credible = |provider: &&ProviderKey| !blamed.contains(provider);
         let answering = awaited
@@ -628,7 +643,7 @@ impl Search {
         let mut answering: Vec<_> = answering.copied().collect();
         self.findings.skipped.retain(|key, _| providers.contains(key));
         self.revisiting.retain(|key, _| providers.contains(key));
-        self.skip_pruned(providers, &answering);
+        self.skip_pruned(providers, &answering, witnesses);
         if self.pruned_below(&answering).is_none() {
             answering.retain(|key| !self.lacks_next(key));
         }

@@ -294,7 +294,7 @@ impl Subject for Wallet {
     ) -> Option<u32> {
         let (before, corroborated) = (self.search.front(), self.coverage().corroborated());
         let lost_below = self.search.lost_below();
-        let lead = self.search.advance(providers, blamed, awaited, overdue);
+        let lead = self.search.advance(providers, blamed, awaited, overdue, witnesses);
         if self.search.lost_below() != lost_below {
             self.search.known_before_loss = self.graph.txs.len();
             // What providers have refused so far must be judged again in this light.

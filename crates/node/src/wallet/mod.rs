@@ -19,9 +19,9 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_network::Roster;
-use kestrel_protocol::{Callee, ProviderId, ProviderReport, Service};
+use kestrel_protocol::{ProviderId, ProviderReport, Service};
 use kestrel_store::LedgerView;
-use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::query::{self, Answer};
 use kestrel_wallet::searcher::{Recipient, Request};
 use kestrel_wallet::{
     Action, Error, Ledger, Network, Parcel, PreviewKey, ProviderKey, Releases, RunId, Wallet,
@@ -58,6 +58,8 @@ struct Shared {
     /// Takes the search's questions to the service that fetches filters from the swarm. The search
     /// has only a few open for each provider.
     swarm: mpsc::UnboundedSender<relay::Question>,
+    /// What each provider has sent that was malformed or padded.
+    waste: Mutex<std::collections::BTreeMap<ProviderKey, kestrel_messages::Waste>>,
     /// The number of the newest saved event. None while there is no wallet.
     progress: watch::Sender<Option<u64>>,
     /// If the wallet can sign, the elapsed time until which its owner has unlocked it. `Duration::MAX` is
@@ -114,6 +116,7 @@ pub(crate) fn attach(setup: &mut Setup, releases: Releases) -> Result<Purse, cra
         applied: AtomicU32::default(),
         unread: Mutex::default(),
         swarm,
+        waste: Mutex::default(),
         progress: watch::Sender::new(None),
         least_fee_rate: watch::Sender::new(0),
         unlocked: watch::Sender::new(None),
@@ -484,12 +487,17 @@ impl Purse {
             self.0.swarm.send((query, reply)).ok()?;
             return answer.await.ok();
         }
-        self.ask(callee(to, &keys_of(&self.0.handle.roster()))?, &query).await
-    }
-
-    async fn ask(&self, callee: Callee, question: &Query) -> Option<Answer> {
-        let body = query::encode(question).into();
-        query::decode(&self.0.handle.ask(callee, Service::Wallet, body).await?)
+        let Shared { handle, waste, .. } = &*self.0;
+        let waste = || waste.lock().expect("nothing panics under this lock");
+        if let Recipient::Provider(key) = to
+            && waste().get(&key).is_some_and(|it| handle.clock().elapsed() < it.rests_until())
+        {
+            return None;
+        }
+        let callee = callee(to, &keys_of(&handle.roster()))?;
+        let body = handle.ask(callee, Service::Wallet, query::encode(&query).into()).await?;
+        let Recipient::Provider(key) = to else { return query::decode(&body) };
+        waste().entry(key).or_default().read(&query, &body, handle.clock().elapsed())
     }
 }
 

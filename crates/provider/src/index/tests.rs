@@ -122,6 +122,31 @@ fn providers_commit_to_the_same_whatever_forks_restarts_and_damage_they_have_see
 }
 
 #[test]
+fn a_provider_answers_steps_for_64_blocks_and_only_about_blocks_that_it_has() {
+    use kestrel_messages::commitment::{Bisection, Part, Step};
+    let (index, mut chain) = (Arc::new(open(&MemoryDisk::new())), Forks(vec![0; 700]));
+    let tries = tries(&index, &chain);
+    let signed = tries.commitment(chain.height()).unwrap();
+    let parts = |chain: &Forks| {
+        signed.parts_in(GENESIS, &tries.step(Step::Parts { last: signed.last }, chain)?)
+    };
+    let own = parts(&chain).unwrap();
+    for blocks in [64, 8] {
+        assert_eq!(parts(&chain).as_ref(), Some(&own));
+        let other = Vec::from_iter(own.iter().map(|&part| Part { root: [0; 16], ..part }));
+        let bisection = Bisection::between([&own, &other]).unwrap();
+        assert!(bisection.is_met_by(0, &tries.step(bisection.step(), &chain).unwrap()));
+        chain.0.resize(chain.0.len() + blocks, 0);
+        build(&index, &chain).unwrap();
+        tries.renew(tries.wanted(&chain));
+    }
+    assert_eq!(parts(&chain), None);
+    index.set_floor(chain.height() - 200);
+    let kept = tries.commitment(chain.height()).unwrap();
+    assert_eq!(kept.last + 1 - kept.first, 128);
+}
+
+#[test]
 fn a_dead_fork_is_never_served_and_costs_a_few_times_its_depth() {
     for depth in [1, 2, 7, 30, 77, 200] {
         let (index, mut chain) = (open(&MemoryDisk::new()), Forks(vec![0; 700]));

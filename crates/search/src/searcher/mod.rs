@@ -16,12 +16,13 @@ mod pages;
 mod patience;
 mod pool;
 mod stand_in;
-mod waste;
+mod weight;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
+use kestrel_messages::Waste;
 use kestrel_poll::Presence;
 
 use self::addenda::Addenda;
@@ -35,7 +36,7 @@ use self::pages::{NEAR_BLOCKS, Pages};
 use self::patience::Patience;
 use self::pool::Pool;
 use self::stand_in::{Helper, StandIn};
-use self::waste::Waste;
+use self::weight::Weight;
 use crate::commitment::Commitment;
 use crate::limits::{
     DEAD_PROVIDER_GRACE, EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH,
@@ -431,7 +432,7 @@ impl Lane {
             pace.is_quiet &= answer.is_none();
             self.silent_since.take_if(|_| answer.is_some());
             let is_probe = matches!(purpose, Purpose::Probe);
-            let weight = Waste::weigh(&purpose, answer.as_ref());
+            let weight = Weight::of(&purpose, answer.as_ref());
             let outcome = match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => {
                     let is_awaited = !std::mem::replace(&mut pace.has_had_its_turn, true);
@@ -442,7 +443,8 @@ impl Lane {
                 (Purpose::Pages(call), answer) => self.pages.take(call, answer, context),
                 _ => Ok(()),
             };
-            self.waste.note(weight, outcome.is_ok() && !is_probe, context.situation.now);
+            let wasted = if outcome.is_ok() { weight.junk } else { weight.all };
+            self.waste.add(wasted, context.situation.now);
             outcome?;
             if !is_probe {
                 self.patience.answered();
@@ -454,7 +456,7 @@ impl Lane {
         if listed.annex.is_some() {
             context.estimated(listed.fee_rate);
         }
-        if context.waits_until(self.waste.rests_until) {
+        if context.waits_until(self.waste.rests_until()) {
             return Ok(());
         }
         self.probe(context);

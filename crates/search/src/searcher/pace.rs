@@ -120,7 +120,8 @@ impl Pace {
             }
             _ => None,
         };
-        let has_stand_in = if is_far { signed.is_some() } else { self.may_read_blocks() };
+        let has_stand_in = !field.ahead.is_empty()
+            && if is_far { signed.is_some() } else { self.may_read_blocks() };
         let is_overdue = self.wait.patience.has_run_out(SILENT_PATIENCE)
             && self.wait.patience.stretch() >= LEAST_PATIENCE;
         match verdict {

@@ -253,14 +253,15 @@ fn a_provider_that_was_excused_still_shows_what_liars_hide_in_new_blocks_and_lat
     );
 }
 
-#[test]
-fn helpers_that_are_pruned_open_the_newest_parts_of_a_commitment() {
+/// A wallet that has missed this many of 640 blocks, beside two providers that have pruned the first 300
+/// and one that answers only steps.
+fn beside_pruned_helpers(blocks: u32) -> (World, Trader, Line) {
     let (mut world, mut trader, _) = market();
-    world.mine(600);
+    world.mine(640 - blocks);
     trader.skip(&world);
     pass(&mut Line::to([(); 3].map(|()| Provider::honest())), &world, &mut trader, ALL, 5);
     world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
-    world.mine(40);
+    world.mine(blocks);
     trader.skip(&world);
     let pruned = || {
         Provider::new(|world, query| match (query, world.answer(query)?) {
@@ -273,7 +274,22 @@ fn helpers_that_are_pruned_open_the_newest_parts_of_a_commitment() {
         })
     };
     let steps = answering(|it| matches!(it, Query::Step { .. } | Query::Excerpt { .. }));
-    let mut line = signing(&world, [pruned(), pruned(), steps]);
+    let line = signing(&world, [pruned(), pruned(), steps]);
+    (world, trader, line)
+}
+
+#[test]
+#[should_panic(expected = "open bug pruned-helpers-cannot-answer-for-silent-provider")]
+fn pruned_helpers_answer_for_blocks_below_their_oldest_part() {
+    let (world, mut trader, mut line) = beside_pruned_helpers(320);
+    pass(&mut line, &world, &mut trader, ALL, BOUND_SECONDS);
+    let ends = is_current(&world, &mut trader);
+    assert!(ends, "open bug pruned-helpers-cannot-answer-for-silent-provider");
+}
+
+#[test]
+fn helpers_that_are_pruned_open_the_newest_parts_of_a_commitment() {
+    let (world, mut trader, mut line) = beside_pruned_helpers(40);
     assert!(wait_for_total(&mut line, &world, &mut trader) < 10);
     assert_eq!((whole_blocks(&line), trader.balance(&world).coin.unheard_providers), (0, 0));
 }

@@ -79,6 +79,34 @@ fn a_provider_that_is_far_behind_is_searched_for_the_blocks_that_the_others_have
 }
 
 #[test]
+fn a_frozen_provider_beside_pruned_ones_leaves_no_gap_and_exposes_nobody() {
+    for is_heard_at_first in [true, false] {
+        let (mut world, mut trader) = missed(false, 100);
+        world.pay(&trader.wallet.receive(true).coin_script, 5_000, 0);
+        world.mine(100);
+        trader.skip(&world);
+        let archive = Provider { stuck_at: None, ..frozen(150) };
+        let mut line = Line::to([Provider::pruned(130), Provider::pruned(130), archive]);
+        // The node takes a while to find it stuck, and its listings fall short until then.
+        for _ in 0..15 {
+            pass(
+                &mut line,
+                &world,
+                &mut trader,
+                &[0, 1, 2][..2 + usize::from(is_heard_at_first)],
+                1,
+            );
+            assert!(!is_heard_at_first || trader.wallet.info().gaps.is_empty());
+        }
+        let annex =
+            Some(kestrel_wallet::Annex { block: world.block_at(150).unwrap(), digest: [0; 16] });
+        line.providers[2] = Provider { annex, ..frozen(150) };
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 30);
+        assert!(is_current(&world, &mut trader), "{is_heard_at_first}");
+    }
+}
+
+#[test]
 fn a_provider_that_has_only_some_of_the_pruned_blocks_starts_no_rescan() {
     let (mut world, trader, _) = market();
     world.mine(100);
