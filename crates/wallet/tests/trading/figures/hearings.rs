@@ -133,6 +133,19 @@ fn a_provider_that_answers_only_steps_keeps_its_say_against_liars() {
 }
 
 #[test]
+#[should_panic(expected = "open bug unanswered-steps-cost-honest-provider-its-say")]
+fn a_provider_that_is_heard_and_answers_no_call_keeps_its_say_against_liars() {
+    let (world, mut trader) = missed(false, 100);
+    let mut line = signing(&world, [failing()]);
+    line.providers.extend([(); 2].map(|()| false_index(&world, Vec::clear, Provider::hiding())));
+    listen(&mut line, &world, &mut trader, BOUND_SECONDS);
+    let coin = trader.balance(&world).coin;
+    let held = crate::truth::Truth::of(&world, &trader).holdings(coin.block.height).1;
+    let is_right = coin.total.is_none_or(|total| total == held);
+    assert!(is_right, "open bug unanswered-steps-cost-honest-provider-its-say");
+}
+
+#[test]
 fn liars_that_give_up_each_hearing_take_no_say_from_a_slow_provider() {
     let (world, mut trader) = missed(false, 100);
     let liar = || {

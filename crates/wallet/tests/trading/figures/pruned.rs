@@ -96,7 +96,7 @@ fn a_frozen_provider_beside_pruned_ones_leaves_no_gap_and_exposes_nobody() {
                 &[0, 1, 2][..2 + usize::from(is_heard_at_first)],
                 1,
             );
-            assert!(!is_heard_at_first || trader.wallet.info().gaps.is_empty());
+            assert!(!is_heard_at_first || trader.balance(&world).coin.total.is_some());
         }
         let annex =
             Some(kestrel_wallet::Annex { block: world.block_at(150).unwrap(), digest: [0; 16] });
