@@ -13,7 +13,8 @@ The aim is that one provider costs a wallet at most 10 minutes and 10 MB. [The m
 | When does time count? | Only in a round that the rival has answered | A deadline on the clock, which the node's own outage would use up |
 | What clears a debt? | A deeper step than any before against that rival | Any answer, since a liar would sign a new commitment and begin again. A limit on the whole hearing, since lying rivals would use it up by giving up in turn |
 | How does a step travel? | Directly, and through one relay | Only directly, which dismisses a provider that the node hears only through relays. In statements, which have no room for a wallet's question |
-| What becomes of a provider that fails? | It counts as pruned. That is saved, and it keeps its say on new blocks | It lapses. That would cost each start two minutes |
+| Is a provider excused in a short search? | No. Up to 1,024 blocks are read whole, which keeps promise 1 and misses the 10 MB | Yes, and after 16 whole blocks at the tip. That was built first, and testers showed wrong totals beside a busy honest provider |
+| What becomes of a provider that fails in a long one? | It counts as pruned. That is saved, and it keeps its say on new blocks | It lapses. That would cost each start two minutes |
 | Does a provider without an index sign ledger hashes? | Not after 40 s. It then counts as one that replays, which promise 1 allows for | Yes, which was built first. It kept its say on new blocks, but a provider that looked current could then be excused |
 | Does a total go back when a provider returns? | Yes, as before, for a bounded time | It stays until a hit is proven. A wrong total would then outlast the honest provider's return |
 | Must helpers open their own commitments for an excused provider? | No | Yes. Liars can commit to a false index, so it adds 22 MB to a restore and no safety |
@@ -22,7 +23,7 @@ A liar can make a bucket too large for one step. The walk then goes down a level
 
 ## What it costs
 
-**Liars can hide a payment in old blocks from a wallet that has excused every honest provider.** That takes an honest provider that is building its index, which says so by signing no ledger hash, or [one that can't be called](bugs/unanswered-steps-cost-honest-provider-its-say.md).
+**Liars can hide a payment in old blocks from a wallet that has excused every honest provider, in a search of over 1,024 blocks.** That takes an honest provider that is building its index, which says so by signing no ledger hash, or [one that can't be called](bugs/long-search-can-excuse-honest-provider.md).
 Whole blocks found such a payment before, if some liar gave them, and otherwise the wallet waited. The node gets the same bytes from that provider as from a silent liar, so no rule can bound the one wait and keep the other.
 The total counts the provider in `unheard_providers`, and is corrected when the provider answers.
 
@@ -30,6 +31,5 @@ A rebuild costs a wallet up to two minutes. Nodes also lose that provider's chec
 
 ## What is left
 
-- A silent provider with a true commitment is still answered for by openings. By the table in [the older entry](unhelpful-providers.md#a-mondays-openings), those pass 10 MB in a restore of about a year.
-- A liar can pad the replies to all calls that are open when its first one arrives. That cost one wallet 25 MB, once.
-- If every helper has pruned the start of the part in question, nothing can be compared. A provider that answers only its first step then [holds the total](bugs/pruned-helpers-cannot-answer-for-silent-provider.md).
+- One silent provider can still [cost a wallet over 10 MB](bugs/silent-provider-costs-whole-blocks.md).
+- In a long search, if every helper has pruned the start of the part in question, nothing can be compared. A provider that answers only its first step then [holds the total](bugs/pruned-helpers-cannot-answer-for-silent-provider.md).

@@ -10,4 +10,4 @@ Two providers were pruned, and the third had the older blocks and had frozen. Re
 
 **Fix.** No block is lost while a provider that the figures wait for may have it. A provider that lacked a block has hidden nothing in it.
 
-**Cost.** If most providers are pruned and a heard one is silent, a gap opens only once that one is [excused](../hearings.md), after two minutes. The wallet does not sign meanwhile.
+**Cost.** If most providers are pruned and a heard one is silent, a gap opens only after two minutes. The wallet does not sign meanwhile.

@@ -5,6 +5,6 @@
 - **Found by:** a model, while it built [hearings](../hearings.md)
 
 A pruned provider commits only to whole parts, so it has some blocks below its oldest part. A wallet that needs those searches them with the pruned providers, but none can open or dispute an unpruned provider's commitment to them.
-If that one answers its first step and no lookup, the base-coin total waits until it answers, the others prune those blocks, or the maintainer drops it. No figure is wrong.
+In a search of over 1,024 blocks, if that one answers its first step and no lookup, the base-coin total waits until it answers, the others prune those blocks, or the maintainer drops it. No figure is wrong.
 
 To excuse it would let liars dismiss an honest provider by claiming to be pruned. A fix needs parts that a pruned provider can match down to its first block.

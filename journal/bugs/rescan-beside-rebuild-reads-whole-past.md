@@ -8,4 +8,4 @@ A rescan downloaded 13.6 MB of a chain of 14.2 MB, while one honest provider reb
 
 **Cause.** A rescan or a restore could read any number of blocks whole for a provider without a commitment.
 
-**Fix.** Whole blocks stand in only for the newest 16. [Hearings](../hearings.md) has the rule and its cost.
+**Fix.** A provider without its index signs no ledger hash, and so lapses before any whole block is due. No search reads over 1,024 blocks whole. [Hearings](../hearings.md) has the rule and its cost.

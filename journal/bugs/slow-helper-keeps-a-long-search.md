@@ -8,4 +8,4 @@ One liar made a wallet read every block whole, and a second gave each block afte
 
 **Cause.** A wallet kept its helper until a call failed.
 
-**Fix.** There are [no long searches by whole blocks](../hearings.md) any more. In a search by openings, a helper that takes over 5 s hands its pages to another that has not failed in the last minute.
+**Fix.** There are [no long searches by whole blocks](../hearings.md) any more. In any other search, a helper that takes over 5 s hands its work to another that has not failed in the last minute.

@@ -49,17 +49,19 @@ pub(crate) const REPORT_PATIENCE: Duration = Duration::from_secs(4);
 /// A helper that takes longer over an answer gives way to one that has not failed for this long.
 pub(crate) const SLOW_HELPER: Duration = Duration::from_secs(5);
 pub(crate) const FAILED_HELPER_REST: Duration = Duration::from_secs(60);
-/// How long a provider may trail in the newest blocks before the wallet reads them whole. Each wallet
+/// How long a provider may trail with nothing that others can prove before the wallet reads them whole. Each wallet
 /// adds up to as much again, which spreads the fleet.
 pub(crate) const WHOLE_BLOCK_PATIENCE: Duration = Duration::from_secs(60);
 /// The further time that it gets while it is unheard or stuck. One that stays so lapses sooner.
 pub(crate) const LAPSE_PATIENCE: Duration = Duration::from_secs(120);
 /// The most whole blocks that are asked for at once.
 pub(crate) const WHOLE_BLOCK_CALLS: u32 = 4;
-/// Whole blocks with nothing of the wallet's that one provider can make it read in a run: about 5 MB.
-pub(crate) const FRUITLESS_BLOCKS: u32 = 16;
-/// A provider for which no helper can answer is excused once it has been silent for the first time, or
-/// has held the figures for the second. After a return it gets the third in any case.
+/// The further time that it gets for older blocks. An honest provider without its index lapses in it.
+pub(crate) const INDEX_PATIENCE: Duration = Duration::from_secs(45);
+/// A search of more blocks is *long*, and reads none whole. They are 18 hours', or about 300 MB.
+pub(crate) const MOST_WHOLE_BLOCKS: u32 = 1_024;
+/// In a long search, a provider for which no helper can answer is excused once it has been silent for
+/// the first time, or has held the figures for the second. After a return it gets the third in any case.
 pub(crate) const SILENT_PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) const ANSWERING_PATIENCE: Duration = Duration::from_secs(360);
 pub(crate) const LEAST_PATIENCE: Duration = Duration::from_secs(10);

@@ -142,6 +142,8 @@ pub struct Search {
     hindmost: Vec<ProviderKey>,
     /// Providers that have not moved on since a search with them failed.
     failed: BTreeSet<ProviderKey>,
+    /// Providers that are too slow with blocks which most others have pruned. A gap does not wait for them.
+    dawdling: BTreeSet<ProviderKey>,
     /// Providers that were searched past a payment which another then proved.
     hiding: BTreeSet<ProviderKey>,
     /// The first block that each pruned provider still has.
@@ -149,7 +151,7 @@ pub struct Search {
     /// The fingerprints that each filter read so far has matched.
     matched: BTreeMap<(BlockId, FilterHash), Vec<Fingerprint>>,
     /// The providers that are searched over blocks which they lacked, each with the first of those.
-    /// Nothing waits for them, so a false claim to have those blocks holds nothing up.
+    /// The figures don't go back with them, so a false claim to have those blocks undoes nothing.
     revisiting: BTreeMap<ProviderKey, u32>,
 }
 
@@ -513,10 +515,17 @@ impl Search {
     pub fn passed(&mut self, provider: ProviderKey, height: u32) {
         self.position.cursors.insert(provider, height);
         self.failed.remove(&provider);
+        if self.tip().is_some_and(|tip| height >= tip.height) {
+            self.dawdling.remove(&provider);
+        }
     }
 
     pub fn failed(&mut self, provider: ProviderKey) {
         self.failed.insert(provider);
+    }
+
+    pub(crate) fn dawdled(&mut self, provider: ProviderKey) {
+        self.dawdling.insert(provider);
     }
 
     /// Notes a payment in the block at `height`. Those that had that block and have passed it hid it, and don't
@@ -569,6 +578,7 @@ impl Search {
     /// the height to rescan from.
     pub fn revisited(&mut self, provider: &ProviderKey) -> Option<u32> {
         let (from, cursor) = (self.revisiting.remove(provider)?, self.cursor(provider));
+        self.dawdling.remove(provider);
         let lost = self.findings.lost.take_if(|it| from <= it.start && it.end <= cursor + 1)?;
         self.position.first = self.position.first.min(Some(lost.start));
         Some(lost.end)
@@ -594,10 +604,12 @@ impl Search {
     ) {
         let stuck: Vec<_> = providers.iter().filter(|key| self.lacks_next(key)).collect();
         let below = self.pruned_below(answering).filter(|_| 2 * stuck.len() > providers.len());
-        // One whose call has failed may still have them. It is excused if it never shows them.
+        // One whose call has failed may still have them.
         let may_have = |key: &ProviderKey| {
             let has_more = witnesses.stuck.get(key).is_some_and(|&last| self.cursor(key) < last);
-            (witnesses.present.contains(key) || has_more) && !self.lacks_next(key)
+            (witnesses.present.contains(key) || has_more)
+                && !self.lacks_next(key)
+                && !self.dawdling.contains(key)
         };
         let below = below.filter(|&below| {
             !providers.iter().any(|key| may_have(key) && self.cursor(key) + 1 < below)
@@ -636,10 +648,9 @@ impl Search {
         witnesses: &Witnesses,
     ) -> Option<u32> {
         let credible = |provider: &&ProviderKey| !blamed.contains(provider);
-        let answering = awaited
-            .iter()
-            .filter(credible)
-            .filter(|key| !self.failed.contains(*key) && !self.hiding.contains(*key));
+        let answering = awaited.iter().filter(credible).filter(|key| {
+            [&self.failed, &self.hiding, &self.dawdling].iter().all(|it| !it.contains(*key))
+        });
         let mut answering: Vec<_> = answering.copied().collect();
         self.findings.skipped.retain(|key, _| providers.contains(key));
         self.revisiting.retain(|key, _| providers.contains(key));

@@ -265,7 +265,12 @@ impl Searcher {
             provider.stuck_at = lane.fork.bound(provider.stuck_at);
             provider.is_blamed |= lane.has_lied;
             if wallet.progress().is_revisiting(&provider.key) {
-                provider.presence = Presence::Lapsed;
+                // With a gap there is no total to guard. Otherwise it keeps its say on new blocks.
+                provider.presence = match provider.presence {
+                    _ if wallet.progress().lost_below().is_some() => Presence::Lapsed,
+                    Presence::Present => Presence::Expected,
+                    other => other,
+                };
             }
         }
         situation
@@ -435,7 +440,11 @@ impl Lane {
             let weight = Weight::of(&purpose, answer.as_ref());
             let outcome = match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => {
-                    let is_awaited = !std::mem::replace(&mut pace.has_had_its_turn, true);
+                    let is_awaited = !pace.was_excused;
+                    if pace.was_excused {
+                        // Or it could hold new blocks again as soon as it is next excused.
+                        self.probe.0 = context.situation.now + IDLE_SEARCH;
+                    }
                     context.wallet.progress_mut().regained(context.provider, is_awaited);
                     Ok(())
                 }
@@ -580,7 +589,7 @@ impl<'a> Context<'a> {
         self.wallet.pruned(self.provider, first).ok_or(Setback::Failed)
     }
 
-    /// Gives a provider that has regained blocks its say again, once it has caught up. If that closes
+    /// Ends the revisit of a provider that has regained blocks, once it has caught up. If that closes
     /// a gap, the others search for what it has turned up.
     fn end_revisit(&mut self) {
         let (cursor, front) = (self.cursor(), self.wallet.progress().front());

@@ -1,9 +1,9 @@
 //! Judges a provider that trails the others: when it gets a [stand-in](super::stand_in), and when the
 //! figures go on without it.
 //!
-//! A provider has a say on older blocks for as long as it stands by its commitment to them. If it
-//! has none, or defaults in its [hearing](super::hearing), it is *excused*: it counts as lacking those
-//! blocks, as a pruned provider does, and keeps its say on the newest.
+//! Helpers can't answer for a provider that has no commitment, or defaults in its [hearing](super::hearing).
+//! The wallet then reads its blocks whole. If those are too many, the provider is *excused*: it counts as
+//! lacking them, as a pruned provider does, and keeps its say on the newest.
 
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ use super::patience::Patience;
 use crate::ProviderKey;
 use crate::commitment::Commitment;
 use crate::limits::{
-    FRUITLESS_BLOCKS, LAPSE_PATIENCE, LEAST_PATIENCE, REPORT_PATIENCE, SILENT_PATIENCE,
-    STALE_COMMITMENT_BLOCKS, STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
+    INDEX_PATIENCE, LAPSE_PATIENCE, LEAST_PATIENCE, MOST_WHOLE_BLOCKS, REPORT_PATIENCE,
+    SILENT_PATIENCE, STALE_COMMITMENT_BLOCKS, STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
 };
 
 #[derive(Default)]
@@ -28,10 +28,7 @@ pub(super) struct Pace {
     pub matched_at: Option<u32>,
     /// A helper was quicker last time, and the provider has answered nothing since.
     pub is_quiet: bool,
-    /// The whole blocks that were read for it in this run, and held nothing of the wallet's.
-    pub fruitless_blocks: u32,
-    /// It has been excused in this run, or has said that it has pruned blocks again.
-    pub has_had_its_turn: bool,
+    pub was_excused: bool,
     pub wait: Wait,
 }
 
@@ -52,6 +49,8 @@ pub(super) struct Wait {
     signed: Option<Commitment>,
     /// The newest parts of that, if a helper has only those.
     agreed: Option<Commitment>,
+    /// Its hearing has left nothing that a helper could open.
+    is_unprovable: bool,
 }
 
 /// How the others stand to one provider.
@@ -68,6 +67,10 @@ pub(super) struct Field {
 pub(super) fn is_near(context: &Context) -> bool {
     context.is_ready
         && context.ledger.block().height.saturating_sub(context.cursor()) <= NEAR_BLOCKS
+}
+
+fn is_long(context: &Context) -> bool {
+    context.ledger.block().height.saturating_sub(context.cursor()) > MOST_WHOLE_BLOCKS
 }
 
 fn covers_next(commitment: &Commitment, context: &Context) -> bool {
@@ -107,21 +110,18 @@ impl Pace {
         }
         let mut signed = context.listed().commitment.into_iter().chain(wait.signed);
         wait.signed = signed.find(|it| covers_next(it, context) && is_comparable(it, context));
-        let signed = wait.signed.filter(|_| is_held && is_far && !field.ahead.is_empty());
+        let is_open = wait.agreed.is_none_or(|it| !covers_next(&it, context))
+            && (is_long(context) || !wait.is_unprovable);
+        let signed =
+            wait.signed.filter(|_| is_held && is_far && is_open && !field.ahead.is_empty());
         let verdict = match (&mut wait.hearing, signed) {
-            (Some(hearing), Some(signed))
-                if wait.agreed.is_none_or(|it| !covers_next(&it, context)) =>
-            {
-                hearing.advance(signed, &field.ahead, context)
-            }
+            (Some(hearing), Some(signed)) => hearing.advance(signed, &field.ahead, context),
             (Some(hearing), _) => {
                 hearing.adjourn(context);
                 None
             }
             _ => None,
         };
-        let has_stand_in = !field.ahead.is_empty()
-            && if is_far { signed.is_some() } else { self.may_read_blocks() };
         let is_overdue = self.wait.patience.has_run_out(SILENT_PATIENCE)
             && self.wait.patience.stretch() >= LEAST_PATIENCE;
         match verdict {
@@ -129,9 +129,16 @@ impl Pace {
                 context.shared.calls.wake_at(context.situation.now);
                 return liars.into_iter().flatten().collect();
             }
-            Some(Verdict::Agreed(commitment)) => self.wait.agreed = Some(commitment),
-            Some(Verdict::Defaulted) => self.excuse(None, context),
-            None if is_overdue && !has_stand_in => {
+            Some(Verdict::Agreed(commitment)) => {
+                self.wait.is_unprovable = !covers_next(&commitment, context);
+                self.wait.agreed = Some(commitment);
+            }
+            Some(Verdict::Defaulted) if is_long(context) => self.excuse(None, context),
+            Some(Verdict::Defaulted) => self.wait.is_unprovable = true,
+            None if is_overdue && field.ahead.is_empty() => {
+                context.wallet.progress_mut().dawdled(context.provider)
+            }
+            None if is_overdue && is_long(context) && self.wait.signed.is_none() => {
                 self.excuse(context.listed().commitment, context)
             }
             None => {}
@@ -147,18 +154,11 @@ impl Pace {
     fn excuse(&mut self, kept: Option<Commitment>, context: &mut Context) {
         let (next, tip) = (context.cursor() + 1, context.ledger.block().height);
         let kept = kept.filter(|it| it.first > next && is_comparable(it, context));
-        let first = match is_near(context) {
-            true => tip + 1,
-            // The newest half leaves room for blocks that come meanwhile.
-            false => kept.map_or(u32::MAX, |it| it.first).min(tip + 1 - NEAR_BLOCKS / 2),
-        };
+        // The newest half leaves room for blocks that come meanwhile.
+        let first = kept.map_or(u32::MAX, |it| it.first).min(tip + 1 - NEAR_BLOCKS / 2);
         context.wallet.progress_mut().pruned(context.provider, first);
         context.drop_calls(|call| call.is_own());
-        self.has_had_its_turn = true;
-    }
-
-    fn may_read_blocks(&self) -> bool {
-        self.fruitless_blocks < FRUITLESS_BLOCKS
+        self.was_excused = true;
     }
 
     fn spread(&mut self, context: &Context) -> Duration {
@@ -166,7 +166,7 @@ impl Pace {
         *self.wait.spread.get_or_insert(WHOLE_BLOCK_PATIENCE * share / 1_000)
     }
 
-    /// Whether the provider has had all its time, so that the wallet may read the newest blocks whole.
+    /// Whether the provider has had all its time, so that the wallet may read its blocks whole.
     pub fn are_blocks_due(&self, context: &Context) -> bool {
         // A provider that is down or late will lapse, which costs the others nothing. But a liar can
         // stay on the point of lapsing for ever.
@@ -174,7 +174,12 @@ impl Pace {
             Presence::Present => Duration::ZERO,
             _ => LAPSE_PATIENCE,
         };
-        self.has_waited(further) && self.may_read_blocks() && is_near(context)
+        if is_near(context) {
+            return self.has_waited(further);
+        }
+        let is_uncommitted =
+            self.wait.signed.is_none() && self.has_waited(further.max(INDEX_PATIENCE));
+        context.is_ready && !is_long(context) && (is_uncommitted || self.wait.is_unprovable)
     }
 
     fn has_waited(&self, further: Duration) -> bool {

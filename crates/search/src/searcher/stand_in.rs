@@ -1,7 +1,7 @@
 //! Searches for a provider that is heard and does not answer, by asking another, the *helper*.
 //!
 //! Nothing rests on the helper's word. A lookup must prove against the commitment that the overdue
-//! provider has signed, and one of the newest blocks against its header. The provider's own lane goes on
+//! provider has signed, and a whole block against its header. The provider's own lane goes on
 //! meanwhile, so helpers that lie or stall can't take a slow honest provider's say.
 
 use std::collections::BTreeMap;
@@ -162,7 +162,7 @@ impl StandIn {
 }
 
 impl Job {
-    fn advance(&mut self, pace: &mut Pace, context: &mut Context) -> Outcome {
+    fn advance(&mut self, pace: &Pace, context: &mut Context) -> Outcome {
         let now = context.situation.now;
         if context.waits_until(self.paused_until) {
             return Ok(());
@@ -175,7 +175,7 @@ impl Job {
             match call {
                 Purpose::HelpedPages(call) => self.pages.take(call, answer, context)?,
                 Purpose::Block(block) => {
-                    self.read_block(block, answer, pace, context).ok_or(Setback::Failed)?
+                    self.read_block(block, answer, context).ok_or(Setback::Failed)?
                 }
                 _ => {}
             }
@@ -185,7 +185,10 @@ impl Job {
             helper = if now - since > SLOW_HELPER { self.relieve(helper, now) } else { helper };
             self.helper = Some((helper, now));
         }
-        if self.look_up(helper, pace, context)? {
+        if pace.are_blocks_due(context) {
+            (self.pages, self.commitment) = Default::default();
+            context.drop_calls(|call| matches!(call, Purpose::HelpedPages(_)));
+        } else if self.look_up(helper, pace, context)? {
             return Ok(());
         }
         let (next, are_due) = (context.cursor() + 1, pace.are_blocks_due(context));
@@ -230,12 +233,10 @@ impl Job {
         &mut self,
         block: BlockId,
         answer: Option<Answer>,
-        pace: &mut Pace,
         context: &mut Context,
     ) -> Option<()> {
         let Answer::Block(raw) = answer? else { return None };
         let (whole, mut asked) = (Indexed::fetched(&raw, block.hash)?, Vec::new());
-        let mut is_fruitless = true;
         // What the block shows may make the wallet watch more, or set its search back.
         while context.is_ready
             && context.cursor() + 1 == block.height
@@ -243,15 +244,11 @@ impl Job {
         {
             let watched = watched(block.height, context);
             if watched.iter().all(|it| asked.binary_search(it).is_ok()) {
-                let is_own_fault = is_fruitless && !has_common_match(pace, context);
-                pace.fruitless_blocks += u32::from(is_own_fault);
                 self.streak += 1;
                 self.pass(block.height - 1, block.height, |_| true, context);
                 break;
             }
-            let proofs = whole.all_proofs(&watched);
-            is_fruitless &= proofs.transactions.is_empty();
-            context.wallet.found(context.ledger, block, proofs)?;
+            context.wallet.found(context.ledger, block, whole.all_proofs(&watched))?;
             asked = watched;
         }
         Some(())

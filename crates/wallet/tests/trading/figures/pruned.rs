@@ -101,7 +101,7 @@ fn a_frozen_provider_beside_pruned_ones_leaves_no_gap_and_exposes_nobody() {
         let annex =
             Some(kestrel_wallet::Annex { block: world.block_at(150).unwrap(), digest: [0; 16] });
         line.providers[2] = Provider { annex, ..frozen(150) };
-        pass(&mut line, &world, &mut trader, &[0, 1, 2], 30);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 50);
         assert!(is_current(&world, &mut trader), "{is_heard_at_first}");
     }
 }

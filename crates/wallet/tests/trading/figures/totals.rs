@@ -18,7 +18,6 @@ fn liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away() {
             [(slow, &[0, 1, 2][..], 18), (failing(), &[0, 1, 2], 300), (failing(), &[0, 1], 40)]
         {
             let (world, mut trader) = missed(is_spend, blocks);
-            let honest = Provider { commitment: world.commitment(), ..honest };
             let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]);
             pass(&mut line, &world, &mut trader, heard, seconds);
             assert!(trader.wallet.history(None, 1, false).incomplete_from.is_some());

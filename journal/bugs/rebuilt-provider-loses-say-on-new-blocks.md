@@ -1,0 +1,13 @@
+# rebuilt-provider-loses-say-on-new-blocks: A provider that was excused loses its say on new blocks once its index is back
+
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_was_excused_keeps_its_say_on_new_blocks_and_is_searched_once_it_answers`
+- **Found by:** a model that tried to break a fix; no release had it
+
+An excused honest provider had its index again, and was slow over the old blocks. Two liars hid a deposit in the newest block meanwhile.
+
+**Cause.** Nothing waited for a provider while it revisited old blocks.
+
+**Fix.** The total stays at its block until that provider has caught up, or is excused again.
+
+**Cost.** A liar can so hold new blocks' totals for up to six minutes in every ten.

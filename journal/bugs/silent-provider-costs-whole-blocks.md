@@ -1,0 +1,16 @@
+# silent-provider-costs-whole-blocks: One silent provider can cost a wallet far over 10 MB
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`
+- **Found by:** a model, while it built [hearings](../hearings.md)
+
+No figure is wrong in any of these cases.
+
+| The provider signs a ledger hash, and | The wallet downloads |
+|---|---|
+| Gives no filters, or signs false ones | Each new block whole |
+| Has no commitment, or does not defend it, in a search of up to 1,024 blocks | Those blocks whole: up to 300 MB, which can take over ten minutes |
+| Has a true commitment and answers no lookup | Openings, which by arithmetic pass 10 MB in a restore of about a year |
+| Pads its replies | A full message for each call that is open when the first arrives. That was 25 MB in one run |
+
+The first two were bounded by excusing the provider, which [gave wrong totals](whole-block-ration-hides-new-deposit.md) and was taken out. The last needs a bound on a reply that the transport enforces for each call.
