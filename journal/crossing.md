@@ -12,4 +12,4 @@ There is now one check, `BestRows::check`. It takes the rows that others can tra
 | No peer shows the book | The node asks the providers, and refuses if none answers | Refusing at once, which lets lying peers stop a sale. Going ahead after a wait, which crosses |
 | Orders that wait for a provider's new statement | Trades and new listings | Payments, whose previews' keys are promised to wait for no provider. Cancellations and prices that back off, which must never be held up |
 
-A quote that is paused is in nobody's book, so nothing is compared with it. If it returns over a newer listing, the book is crossed as it is by any later listing.
+A quote that is paused is in nobody's book, so nothing is compared with it. If it returns over a newer listing, the book is crossed as it is by any later listing. Its owner is no worse off than without the pause, in which a taker would have had the same price. The wallet's own newer listings are compared with it, also while it is paused, unless it must be resumed, and then the resumption is checked.

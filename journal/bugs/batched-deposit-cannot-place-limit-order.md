@@ -1,7 +1,7 @@
 # batched-deposit-cannot-place-limit-order: a trader funded by a large batch can't place a limit purchase
 
-- **State:** fixed
-- **Test:** `crates/market/tests/market/trading/limit_orders/resting.rs::coin_from_a_batch_that_is_too_large_to_prove_can_place_a_limit_purchase`
+- **State:** open
+- **Test:** `crates/market/tests/market/trading/limit_orders/resting.rs::a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch`
 - **Found by:** a model that tested the market
 
 A wallet whose only coin came in a transaction with 250 outputs got "no quote can be posted", even when nothing would rest.
@@ -10,4 +10,4 @@ A wallet whose only coin came in a transaction with 250 outputs got "no quote ca
 
 **Fix.** The quote's budget is the fee of that payment, if the wallet needs one. The preview shows it, and `max_fee` bounds it.
 
-**Cost.** Such a wallet's first live rest costs one fee, and is listed a block later.
+**What remains.** Such a wallet's first live rest or bid costs one fee, and is listed a block later, where the promise is that it costs nothing. The fix left to try is to list a sheet by its stake's outpoint, and have carriers fetch the long proof once. That changes the wire.

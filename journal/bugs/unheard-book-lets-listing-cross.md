@@ -12,3 +12,4 @@ The first fix refused every listing until a quorum had shown the book. `one_hone
 The second let an offer go ahead after 15 s, so it could still cross. Asking the providers keeps both promises.
 
 **Cost.** The market has a new call, `Best`. A provider of 0.5.0 refuses it.
+A standing offer keeps asking for 15 s, since a busy provider refuses too. It is then refused, where release 0.5.0 made it unchecked.

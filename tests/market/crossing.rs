@@ -60,6 +60,8 @@ fn an_unheard_book_stops_a_listing_unless_it_may_cross() {
         assert!(seller.run::<Activity>(allowed).offer.unwrap().text.is_some());
         let quote: Activity = seller.run(&format!("{allowed} --live --fee-budget 0"));
         assert!(quote.live.is_some());
+        let order: Value = seller.run(&format!("{allowed} --rest"));
+        assert_eq!(order["order"]["order"]["resting"], "100");
     });
 }
 
@@ -124,4 +126,16 @@ fn a_makers_own_offer_that_is_taken_does_not_block_its_bid() {
     buyer.run::<Value>("buy 100 --for 0.01 --yes");
     maker.expect_book(&[], &[]);
     maker.run::<Activity>(&format!("{bid} --yes"));
+}
+
+#[test]
+fn a_standing_offer_asks_again_for_a_book_that_nobody_has_shown() {
+    let floor = Floor::new();
+    let [seller] = floor.traders(["seller"]);
+    seller.miss_news_during(|| {
+        seller.miss_best_rows(2);
+        let item: Activity =
+            seller.post("/v1/wallet/sell", json!({"tokens": "100", "price": "300000"}));
+        assert!(item.offer.is_some());
+    });
 }

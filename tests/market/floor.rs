@@ -46,8 +46,8 @@ pub struct Trader<'a> {
 #[derive(Default)]
 struct Laptop {
     is_asleep: AtomicBool,
-    /// It then misses the best rows that providers give too.
-    misses_book: AtomicBool,
+    /// How many more times it misses the best rows that providers give.
+    misses_book: AtomicU32,
     sleeps: AtomicU32,
     /// The seconds by which its wall clock is fast.
     lead: AtomicU32,
@@ -78,8 +78,10 @@ impl Tap for Deaf {
             return;
         }
         if let Input::Received { message: Message::Answer { body: Some(body), .. }, .. } = &input
-            && self.3.misses_book.load(Ordering::SeqCst)
             && let Some(Note::Best { .. }) = decode(body)
+            && (self.3.misses_book)
+                .try_update(Ordering::SeqCst, Ordering::SeqCst, |left| left.checked_sub(1))
+                .is_ok()
         {
             return;
         }
@@ -255,9 +257,13 @@ impl Trader<'_> {
     }
 
     pub fn miss_book_during(&self, events: impl FnOnce()) {
-        self.laptop.misses_book.store(true, Ordering::SeqCst);
+        self.miss_best_rows(u32::MAX);
         self.miss_news_during(events);
-        self.laptop.misses_book.store(false, Ordering::SeqCst);
+        self.miss_best_rows(0);
+    }
+
+    pub fn miss_best_rows(&self, times: u32) {
+        self.laptop.misses_book.store(times, Ordering::SeqCst);
     }
 
     pub fn sleep_during(&self, events: impl FnOnce()) {

@@ -1,8 +1,10 @@
 //! The rules that every kind of order keeps, by the commands and by the API.
 
+use kestrel_basechain::Order;
 use kestrel_wallet::api::{Activity, Addresses};
 use serde_json::{Value, json};
 
+use crate::bench::LOAD;
 use crate::floor::{Floor, Trader};
 
 struct Kind {
@@ -146,4 +148,40 @@ fn a_node_that_has_just_lost_its_providers_trades_and_lists_nothing() {
         }
     });
     assert_eq!(ordered(trader), items);
+}
+
+#[test]
+fn a_repeat_gives_the_same_items_after_a_stop_a_power_cut_and_a_fork() {
+    let floor = Floor::new();
+    let [maker, mut trader] = floor.traders(["maker", "trader"]);
+    let orders = Vec::from_iter(trades(&maker, &trader).into_iter().map(|kind| {
+        let mut preview = kind.body.clone();
+        preview["dry_run"] = true.into();
+        let preview: Value = trader.post(&kind.path, preview);
+        let key = preview["key"].as_str().unwrap().to_string();
+        let placed: Value = trader.post_with_key(&kind.path, Some(&key), kind.body.clone());
+        assert_eq!(placed["message"], Value::Null);
+        (kind, key)
+    }));
+    let items = ordered(&trader);
+    for fault in ["stop", "power cut", "fork"] {
+        match fault {
+            "stop" => trader.stop(),
+            "power cut" => trader.lose_power(),
+            _ => {
+                floor.bench.mine(Order::extend(1, LOAD));
+                trader.holdings();
+                floor.bench.mine(Order::reorganise(1, LOAD, 0));
+                trader.holdings();
+                trader.stop();
+            }
+        }
+        trader.start();
+        trader.holdings();
+        for (Kind { path, body, .. }, key) in &orders {
+            let repeated: Value = trader.post_with_key(path, Some(key), body.clone());
+            assert_eq!(repeated["message"], Value::Null, "{path} after a {fault}");
+        }
+        assert_eq!(ordered(&trader), items, "after a {fault}");
+    }
 }

@@ -174,3 +174,39 @@ fn the_keys_that_dry_runs_print_hold_in_a_restored_copy() {
     copy.text("wallet only-copy").unwrap();
     assert_ne!(copy.run::<Activity>(&bare).txid, paid.txid);
 }
+
+#[test]
+fn a_node_that_lacks_the_blocks_of_recent_swaps_still_warns_of_a_bad_price() {
+    use kestrel_store::Disk;
+
+    let floor = Floor::new();
+    let [seller, mut buyer] = floor.traders(["seller", "buyer"]);
+    let offer = seller.run::<Activity>("sell 100 --for 0.02 --yes").offer.unwrap().text.unwrap();
+    floor.mine(1);
+    buyer.holdings();
+    buyer.run::<Activity>(&format!("offer take {offer} --yes"));
+    floor.mine(1);
+    let swapped = u64::from(floor.bench.tip().height);
+    floor.bench.mine(kestrel_basechain::Order::extend(200, kestrel_traffic::Load::EMPTY));
+    buyer.holdings();
+    crate::bench::eventually(|| {
+        let status: serde_json::Value = buyer.get("/v1/status")?;
+        let saved = status["snapshot"]["height"].as_u64();
+        (saved > Some(swapped)).then_some(()).ok_or(status.to_string())
+    });
+    buyer.stop();
+    for file in buyer.disk.list().unwrap() {
+        if file.name.starts_with("bundles-") || file.name.ends_with(".run") {
+            buyer.disk.remove(&file.name).unwrap();
+        }
+    }
+    buyer.start();
+    buyer.holdings();
+    let trades: kestrel_market::api::Trades = buyer.get("/v1/market/trades").unwrap();
+    assert_eq!((trades.trades.len(), trades.lacks_below.is_some()), (0, true));
+    let preview = crate::bench::eventually(|| {
+        let preview = buyer.text("sell 100 --for 0.0002 --dry-run")?;
+        if preview.contains("could not get") { Err(preview) } else { Ok(preview) }
+    });
+    assert!(preview.contains("99% below that of recent swaps"), "{preview}");
+}

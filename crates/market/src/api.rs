@@ -462,6 +462,8 @@ pub struct Trades {
     pub block: BlockId,
     /// False if the node has older blocks still to read. Ask again for more.
     pub complete: bool,
+    /// If the node lacks older blocks, as after a start from a release, the lowest height that it has read.
+    pub lacks_below: Option<u32>,
     /// Newest first.
     pub trades: Vec<Trade>,
 }

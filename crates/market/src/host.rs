@@ -28,6 +28,8 @@ pub enum Switched {
     Taken { caller: u64, salt: u64 },
     /// A provider replies with [`Gossip::providers_best`](crate::Gossip::providers_best), and any other node refuses.
     Best { caller: u64 },
+    /// A provider replies with [proofs](crate::Trade::prove) of the latest swaps, and any other node refuses.
+    Swaps { caller: u64 },
 }
 
 /// A peer has one slot, so the table is no larger than the node's connections.
@@ -77,6 +79,7 @@ impl Switchboard {
                 self.outputs.push_back(Switched::Taken { caller, salt })
             }
             (Some(Call::Best), _) => self.outputs.push_back(Switched::Best { caller }),
+            (Some(Call::Swaps), _) => self.outputs.push_back(Switched::Swaps { caller }),
             _ => self.refuse([caller]),
         }
     }

@@ -245,3 +245,6 @@ pub(crate) const LIVE_VBYTES: u64 = 350;
 /// A price that is this much worse than the median of this many latest swaps is likely a slip.
 pub(crate) const ODD_PRICE_SHARE: f64 = 0.1;
 pub const LATEST_SWAPS: usize = 25;
+/// How long a new standing offer waits for the book, and the pause before it asks providers again.
+pub const OFFER_BOOK_WAIT: Duration = ms(15_000);
+pub const BOOK_RETRY: Duration = ms(1_000);

@@ -85,6 +85,8 @@ pub enum Call {
     Taken(u64),
     /// Trader to provider, if no peer shows it the book. The answer is a [`Note::Best`].
     Best,
+    /// Trader to provider, if it lacks recent blocks. The answer has a `SpendProof` for each of the latest swaps.
+    Swaps,
 }
 
 /// The offers in a provider's book that it leaves out of its shortlists.

@@ -1,9 +1,9 @@
 //! Swaps as the chain shows them, for prices.
 
 use bitcoin::{Script, Sequence, Txid};
-use kestrel_chain::{TokenBlock, Tx};
-use kestrel_ledger::{Payload, Tokens};
-use kestrel_wallet::Offer;
+use kestrel_chain::{Bundle, TokenBlock, Tx, is_marked};
+use kestrel_ledger::{Payload, SpendProof, Tokens};
+use kestrel_wallet::{Ledger, Network, Offer};
 
 /// A mined transaction in the shape of a swap. Anyone can trade with itself, so it proves no price.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +18,18 @@ impl Trade {
     /// A block's trades, in its order. `carrier` is the coin that wallets put with tokens.
     pub fn all_in(block: impl Into<TokenBlock>, carrier: u64) -> Vec<Self> {
         block.into().marked().filter_map(|tx| Self::read(tx, carrier)).collect()
+    }
+
+    /// The proof that a trade is in the block of `bundle`.
+    pub fn prove(txid: Txid, height: u32, bundle: &Bundle) -> Option<SpendProof> {
+        let tx = bundle.marked().find(|tx| tx.txid() == txid)?;
+        SpendProof::new(height, bundle, &tx.to_transaction())
+    }
+
+    /// The trade that a proof shows to be on the ledger's chain.
+    pub fn proven(proof: &SpendProof, ledger: &dyn Ledger, network: &Network) -> Option<Self> {
+        let tx = proof.verify(ledger.merkle_root(proof.height)?)?;
+        Self::read(tx, network.dust).filter(|trade| is_marked(trade.txid, network.mark))
     }
 
     /// In a swap, output 0 pays the seller and output 1 has the buyer's tokens. In a wallet's other

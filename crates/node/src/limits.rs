@@ -265,6 +265,8 @@ pub const MAX_TRADES: usize = 10_000;
 /// How far back trades are read, and for how long in one call.
 pub const TRADE_BLOCKS: u32 = 1_440;
 pub const TRADE_READING: Duration = Duration::from_millis(200);
+/// A preview waits for about so many such calls.
+pub const TRADE_READINGS: usize = 10;
 
 /// How long a call for the book waits to hear whether its offers can still be taken.
 pub(crate) const VETTING_WAIT: Duration = Duration::from_millis(250);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, TxOut};
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockId, Bundle};
 use kestrel_market::WholeBlock;
 use kestrel_messages::filter::spend_fingerprint;
 use kestrel_messages::limits::{LOOKUP_BLOCKS, MAX_QUERY_OUTPUTS};
@@ -22,6 +22,10 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
     let (handle, market) = (setup.handle(), setup.market());
     let full_node = base.clone();
     market.check_offers_with(Box::new(move |query| full_node.outspends(query).ok()));
+    let (full_node, mark) = (base.clone(), handle.network().mark);
+    market.read_bundles_with(Box::new(move |block| {
+        Bundle::from_block(&full_node.raw_block(block.hash).ok()?, mark).ok()
+    }));
     setup.spawn(pass_over_void(handle.clone(), market.clone(), base.clone()));
     setup.spawn(async move {
         let (mut view, mut checked) = (handle.view(), BTreeSet::new());

@@ -1,12 +1,13 @@
 //! What the node makes sure of before it signs a trade or lists a price.
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use kestrel_market::BestRows;
-use kestrel_market::limits::VETTING_TIMEOUT;
+use kestrel_market::limits::{BOOK_RETRY, OFFER_BOOK_WAIT, VETTING_TIMEOUT};
 use kestrel_market::message::{Call, decode, encode};
 use kestrel_protocol::{Callee, Service};
 use kestrel_wallet::{Error, Relisting, Terms};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Market;
 use crate::api::ApiError;
@@ -43,16 +44,38 @@ impl Market {
         if !handle.view().is_synced() || self.read(|gossip, _, _| gossip.has_heard_book()).await {
             return;
         }
-        let calls = (0..).take(handle.roster().providers.len()).map(|provider| {
-            let body = encode(&Call::Best).into();
-            timeout(VETTING_TIMEOUT, handle.ask(Callee::Provider(provider), Service::Market, body))
-        });
-        let answers = join_all(calls).await;
+        let answers = self.ask_providers(&Call::Best).await;
         self.edit(move |gossip, ledger, now| {
-            let notes = answers.into_iter().flatten().flatten().filter_map(|body| decode(&body));
+            let notes = answers.into_iter().filter_map(|body| decode(&body));
             notes.for_each(|note| gossip.take_providers_best(note, ledger, now));
         })
         .await;
+    }
+
+    /// The answers that come in time.
+    pub(super) async fn ask_providers(&self, call: &Call) -> Vec<Bytes> {
+        let handle = &self.0.handle;
+        let calls = (0..).take(handle.roster().providers.len()).map(|provider| {
+            let body = encode(call).into();
+            timeout(VETTING_TIMEOUT, handle.ask(Callee::Provider(provider), Service::Market, body))
+        });
+        join_all(calls).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// The rows for a standing offer that is to be signed. It keeps asking for the book, since a busy
+    /// provider refuses.
+    pub(super) async fn rows_for_offer(&self, new: &[Terms]) -> BestRows {
+        let deadline = self.now().elapsed + OFFER_BOOK_WAIT;
+        loop {
+            let rows = self.best_rows(new).await;
+            if rows.is_heard()
+                || !self.0.handle.view().is_synced()
+                || self.now().elapsed >= deadline
+            {
+                return rows;
+            }
+            sleep(BOOK_RETRY).await;
+        }
     }
 
     pub(super) async fn rows_at_hand(&self) -> BestRows {

@@ -26,6 +26,10 @@ pub(super) async fn run(
     let (mut callers, mut last_caller) = (BTreeMap::<u64, Call>::new(), 0);
     let (peers, mut calls) = (handle.peers(), JoinSet::new());
     let shortlists = fair::Tasks::new(SHORTLIST_CALLS);
+    // Any other node refuses a call by dropping it.
+    let for_provider = |callers: &mut BTreeMap<u64, Call>, caller| {
+        callers.remove(&caller).filter(|_| handle.config().provider_key.is_some())
+    };
     loop {
         let now = handle.clock().elapsed();
         let pause = switchboard.advance(now).map(|due| due.saturating_sub(now));
@@ -43,8 +47,7 @@ pub(super) async fn run(
                     }
                 }
                 Switched::Shortlist { caller, tokens, draw } => {
-                    let call = callers.remove(&caller).expect("a call gets one reply");
-                    if handle.config().provider_key.is_some() {
+                    if let Some(call) = for_provider(&mut callers, caller) {
                         shortlists.spawn(
                             call.origin,
                             1,
@@ -53,21 +56,23 @@ pub(super) async fn run(
                     }
                 }
                 Switched::Expect { caller, offer } => {
-                    let call = callers.remove(&caller).expect("a call gets one reply");
-                    if handle.config().provider_key.is_some() {
+                    if let Some(call) = for_provider(&mut callers, caller) {
                         shortlists.spawn(call.origin, 1, market.clone().expect(call, offer));
                     }
                 }
                 Switched::Taken { caller, salt } => {
-                    let call = callers.remove(&caller).expect("a call gets one reply");
-                    if handle.config().provider_key.is_some() {
+                    if let Some(call) = for_provider(&mut callers, caller) {
                         shortlists.spawn(call.origin, 1, market.clone().name_taken(call, salt));
                     }
                 }
                 Switched::Best { caller } => {
-                    let call = callers.remove(&caller).expect("a call gets one reply");
-                    if handle.config().provider_key.is_some() {
+                    if let Some(call) = for_provider(&mut callers, caller) {
                         shortlists.spawn(call.origin, 1, market.clone().name_best(call));
+                    }
+                }
+                Switched::Swaps { caller } => {
+                    if let Some(call) = for_provider(&mut callers, caller) {
+                        shortlists.spawn(call.origin, 1, market.clone().prove_swaps(call));
                     }
                 }
                 Switched::Deliver { caller, sealed, .. } => {

@@ -4,13 +4,12 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use kestrel_wallet::api::{Activity, Ladder, LadderOutcome, Preview, Rungs};
 use kestrel_wallet::{Error, Relisting, Wallet};
-use serde::Serialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
-use super::quoting::{Moment, Quoting};
+use super::quoting::{Call, Moment, Quoting};
 use crate::wallet::{Body, Keyed, Refusal, Reply, idempotency_key};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
@@ -32,7 +31,9 @@ async fn set_ladder(
     if !ladder.quotes.is_empty() {
         market.0.purse.let_search_catch_up().await;
     }
-    let (is_dry_run, reply) = (ladder.dry_run, market.quote(ladder, key).await?);
+    let is_dry_run = ladder.dry_run;
+    let call = Call { key, is_dry_run, allows_crossing: ladder.allow_crossing };
+    let reply = market.quote(ladder, call, |items| json!(Rungs { items })).await?;
     if !is_dry_run {
         market.drain().await;
     }
@@ -40,14 +41,6 @@ async fn set_ladder(
 }
 
 impl Quoting for Ladder {
-    fn is_dry_run(&self) -> bool {
-        self.dry_run
-    }
-
-    fn allows_crossing(&self) -> bool {
-        self.allow_crossing
-    }
-
     fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
         Ok(wallet.served(Some(key), &self.identity())?.is_some())
     }
@@ -68,9 +61,5 @@ impl Quoting for Ladder {
         key: Option<&str>,
     ) -> Result<Vec<Activity>, Error> {
         Ok(wallet.set_ladder(ledger, time, (self, key))?.items)
-    }
-
-    fn reply(items: Vec<Activity>) -> impl Serialize {
-        Rungs { items }
     }
 }

@@ -6,6 +6,7 @@ mod clearance;
 mod exchange;
 mod ladder;
 mod orders;
+mod proven_swaps;
 mod quotes;
 mod quoting;
 mod routes;
@@ -51,6 +52,7 @@ struct Shared {
     stir: Notify,
     trading: mpsc::UnboundedSender<trading::Input>,
     trades: Mutex<trades::Cache>,
+    swaps: proven_swaps::ProvenSwaps,
     under_way: under_way::UnderWay,
     /// What a stopping node has not handed over.
     closed: tokio::sync::OnceCell<Vec<u64>>,
@@ -82,6 +84,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
         stir: Notify::new(),
         trading,
         trades: Mutex::default(),
+        swaps: Default::default(),
         under_way: Default::default(),
         closed: Default::default(),
         full_node: OnceLock::new(),

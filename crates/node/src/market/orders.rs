@@ -148,10 +148,13 @@ async fn sell(desk: Desk, Body(body): Body<Sell>) -> Result<Placed, ApiError> {
     if body.seconds.is_some() {
         desk.market.compare_clocks().await;
     }
-    // A preview warns of a crossing even if that is allowed.
-    let is_compared = body.dry_run || !body.allow_crossing;
     let terms = Vec::from_iter(Terms::new(Side::Sell, body.tokens, body.price));
-    let rows = if is_compared { Some(desk.market.best_rows(&terms).await) } else { None };
+    let rows = match (body.dry_run, body.allow_crossing) {
+        // A preview warns of a crossing even if that is allowed.
+        (true, _) => Some(desk.market.best_rows(&terms).await),
+        (false, false) => Some(desk.market.rows_for_offer(&terms).await),
+        (false, true) => None,
+    };
     Desk { rows, ..desk }
         .place(
             action,

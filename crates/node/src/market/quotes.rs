@@ -6,14 +6,13 @@ use axum::http::HeaderMap;
 use kestrel_market::api::{OpenQuotes, Quote, Resume, Resumed, Withdrawn};
 use kestrel_wallet::api::{Activity, Nothing, Outcome, Preview, Requote};
 use kestrel_wallet::{Error, PreviewKey, Relisting, Wallet};
-use serde::Serialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
 use super::orders::Id;
-use super::quoting::{Moment, Quoting};
+use super::quoting::{Call, Moment, Quoting};
 use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
@@ -55,18 +54,11 @@ async fn quote(
     quote.posting()?;
     purse.let_search_catch_up().await;
     purse.admit_key(key.clone().filter(|_| !quote.dry_run), None).await?;
-    market.quote(quote, key).await
+    let call = Call { key, is_dry_run: quote.dry_run, allows_crossing: quote.allow_crossing };
+    market.quote(quote, call, |items| json!(items.first())).await
 }
 
 impl Quoting for Quote {
-    fn is_dry_run(&self) -> bool {
-        self.dry_run
-    }
-
-    fn allows_crossing(&self) -> bool {
-        self.allow_crossing
-    }
-
     fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
         let served = wallet.served(Some(key), &self.identity_without_fees());
         Ok(served.or_else(|_| wallet.served(Some(key), &self.identity()))?.is_some())
@@ -97,10 +89,6 @@ impl Quoting for Quote {
         };
         Ok(vec![item?])
     }
-
-    fn reply(mut items: Vec<Activity>) -> impl Serialize {
-        items.pop()
-    }
 }
 
 /// Changes a live quote in one step. A swap that is under way completes at the old price.
@@ -116,7 +104,8 @@ async fn change(
 ) -> Reply<Value> {
     let (id, key) = (id.map_err(bad_request)?.0, idempotency_key(&headers)?);
     market.0.purse.let_search_catch_up().await;
-    market.quote(Change { id, to: change }, key).await
+    let call = Call { key, is_dry_run: change.dry_run, allows_crossing: change.allow_crossing };
+    market.quote(Change { id, to: change }, call, |items| json!(items.first())).await
 }
 
 #[derive(Clone)]
@@ -126,14 +115,6 @@ struct Change {
 }
 
 impl Quoting for Change {
-    fn is_dry_run(&self) -> bool {
-        self.to.dry_run
-    }
-
-    fn allows_crossing(&self) -> bool {
-        self.to.allow_crossing
-    }
-
     fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error> {
         Ok(wallet.served(Some(key), &(self.id, self.to.identity()))?.is_some())
     }
@@ -154,10 +135,6 @@ impl Quoting for Change {
     ) -> Result<Vec<Activity>, Error> {
         let change = |wallet: &mut Wallet| wallet.requote(ledger, time, self.id, &self.to);
         Ok(vec![wallet.once(key, &(self.id, self.to.identity()), change)?])
-    }
-
-    fn reply(mut items: Vec<Activity>) -> impl Serialize {
-        items.pop()
     }
 }
 

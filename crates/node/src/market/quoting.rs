@@ -3,8 +3,7 @@
 use axum::Json;
 use kestrel_wallet::api::{Activity, Advice, Preview};
 use kestrel_wallet::{Error, Ledger, PreviewKey, Relisting, Side, Wallet};
-use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::Market;
 use crate::api::with_key;
@@ -13,9 +12,15 @@ use crate::wallet::Reply;
 /// The ledger and the Unix time at which an order is worked out.
 pub(super) type Moment<'a> = (&'a dyn Ledger, u64);
 
+/// What every such order comes with.
+pub(super) struct Call {
+    pub key: Option<String>,
+    pub is_dry_run: bool,
+    pub allows_crossing: bool,
+}
+
+/// What differs between the kinds of order.
 pub(super) trait Quoting: Clone + Send + Sync + 'static {
-    fn is_dry_run(&self) -> bool;
-    fn allows_crossing(&self) -> bool;
     /// Whether `key` has placed this order. It refuses the key of another.
     fn is_placed(&self, wallet: &Wallet, key: &str) -> Result<bool, Error>;
     /// It refuses an order that has a fault of its own.
@@ -28,7 +33,6 @@ pub(super) trait Quoting: Clone + Send + Sync + 'static {
         at: Moment,
         key: Option<&str>,
     ) -> Result<Vec<Activity>, Error>;
-    fn reply(items: Vec<Activity>) -> impl Serialize;
 }
 
 enum Outcome {
@@ -51,8 +55,14 @@ fn plan(
 }
 
 impl Market {
-    pub(super) async fn quote<Q: Quoting>(&self, order: Q, key: Option<String>) -> Reply<Value> {
-        let (purse, is_dry_run) = (&self.0.purse, order.is_dry_run());
+    /// `reply` gives the reply for the items of a placed order.
+    pub(super) async fn quote(
+        &self,
+        order: impl Quoting,
+        Call { key, is_dry_run, allows_crossing }: Call,
+        reply: fn(Vec<Activity>) -> Value,
+    ) -> Reply<Value> {
+        let purse = &self.0.purse;
         let (draft, given, run, time) = (order.clone(), key.clone(), purse.run(), purse.time());
         let planned = purse.reply_to_order(key.clone(), move |wallet, ledger| {
             given.iter().try_for_each(|key| wallet.require_verifiable_key(key, run))?;
@@ -64,7 +74,7 @@ impl Market {
         if weighed.is_some() && !is_dry_run {
             self.hear_provider().await?;
         }
-        let rows = match weighed.filter(|_| is_dry_run || !order.allows_crossing()) {
+        let rows = match weighed.filter(|_| is_dry_run || !allows_crossing) {
             Some(listed) => self.rows_against(listed).await,
             None => self.rows_at_hand().await,
         };
@@ -78,7 +88,7 @@ impl Market {
                     rows.advise(wallet, &listed, &mut preview);
                     return Ok(Outcome::Preview(preview.into()));
                 }
-                Some(listed) if !order.allows_crossing() => rows.check(wallet, &listed)?,
+                Some(listed) if !allows_crossing => rows.check(wallet, &listed)?,
                 _ => {}
             }
             let items = order.place(wallet, at, key)?;
@@ -88,7 +98,7 @@ impl Market {
             })
         });
         Ok(Json(match outcome.await?.0 {
-            Outcome::Placed(items) => json!(Q::reply(items)),
+            Outcome::Placed(items) => reply(items),
             Outcome::Preview(mut preview) => {
                 purse.issue_key(&mut preview.key);
                 if let Some(listed) = planned {

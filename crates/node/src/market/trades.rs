@@ -12,7 +12,10 @@ use kestrel_wallet::api::{Advice, Outcome};
 use kestrel_wallet::{Ledger, Side};
 
 use super::{Market, lock};
-use crate::limits::{MAX_TRADES, TRADE_BLOCKS, TRADE_READING};
+use crate::limits::{MAX_TRADES, TRADE_BLOCKS, TRADE_READING, TRADE_READINGS};
+
+const UNCOMPARED: &str =
+    "The node could not get all of the recent swaps, and so may not warn you of a bad price.";
 
 /// The trades of each block read so far.
 #[derive(Default)]
@@ -37,20 +40,35 @@ impl Market {
 
     pub(super) async fn advise(&self, side: Side, advice: &mut Advice) {
         let (Some(unit_price), market) = (advice.unit_price, self.clone()) else { return };
-        let read = move || market.0.purse.with_ledger(|it| market.recent_trades(it, LATEST_SWAPS));
-        let recent = crate::blocking(read).await.trades;
-        let recent = recent.iter().map(|trade| trade.unit_price).collect();
+        let own = crate::blocking(move || market.latest_trades()).await;
+        let mut recent = Vec::from_iter(own.trades.iter().map(|trade| trade.unit_price));
+        let older = match own.lacks_below {
+            Some(height) => self.prices_below(height).await,
+            None => own.complete.then(Vec::new),
+        };
+        match older {
+            Some(older) => recent.extend(older.into_iter().take(LATEST_SWAPS - recent.len())),
+            None => advice.warn(UNCOMPARED.into()),
+        }
         if let Some(warning) = price_warning(side, unit_price, recent) {
             advice.warn(warning);
         }
     }
 
+    /// Those that a price is compared with. It blocks.
+    pub(super) fn latest_trades(&self) -> Trades {
+        let read = || self.0.purse.with_ledger(|ledger| self.recent_trades(ledger, LATEST_SWAPS));
+        let mut reads = std::iter::repeat_with(read).take(TRADE_READINGS);
+        reads.find(|trades| trades.complete).unwrap_or_else(read)
+    }
+
     /// Blocks while it reads bundles, but not for long.
     pub(super) fn recent_trades(&self, ledger: &dyn Ledger, limit: usize) -> Trades {
-        let (reader, started) = (self.0.handle.reader(), Instant::now());
         let (tip, Cache(cache)) = (ledger.block(), &mut *lock(&self.0.trades));
+        let (reader, started) = (self.0.handle.reader(), Instant::now());
         let oldest = tip.height.saturating_sub(TRADE_BLOCKS);
-        let mut reply = Trades { block: tip, complete: true, trades: Vec::new() };
+        let mut reply =
+            Trades { block: tip, complete: true, lacks_below: None, trades: Vec::new() };
         for height in (oldest + 1..=tip.height).rev() {
             let Some(header) = ledger.header(height).filter(|_| reply.trades.len() < limit) else {
                 break;
@@ -62,7 +80,11 @@ impl Market {
                     .as_ref()
                     .filter(|_| reply.complete)
                     .and_then(|reader| reader.token_block(block));
-                let Some(bundle) = bundle else { break };
+                let Some(bundle) = bundle else {
+                    let is_lacking = reply.complete && height > ledger.genesis_height();
+                    reply.lacks_below = is_lacking.then_some(height + 1);
+                    break;
+                };
                 place.insert(Trade::all_in(&bundle, self.0.purse.network().dust));
             }
             reply.trades.extend(

@@ -73,7 +73,7 @@ async fn signed(
     let compared = match order.action {
         Action::Sell { tokens, price, .. } if !may_cross => {
             let terms = Terms::new(Side::Sell, tokens, price)?;
-            Some((market.best_rows(&[terms]).await, terms))
+            Some((market.rows_for_offer(&[terms]).await, terms))
         }
         _ => None,
     };

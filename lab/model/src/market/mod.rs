@@ -356,6 +356,8 @@ impl Marketplace {
                     let taken = is_provider.then(|| encode(&self.gossip.taken_offers(salt, now)));
                     commands.push((TURN_TIME, self.reply(caller, taken)));
                 }
+                // No simulated node lacks recent blocks.
+                Switched::Swaps { caller } => commands.push((TURN_TIME, self.reply(caller, None))),
                 Switched::Best { caller } => {
                     let best = is_provider.then(|| self.gossip.providers_best(ledger, now));
                     commands.push((TURN_TIME, self.reply(caller, best.flatten())));

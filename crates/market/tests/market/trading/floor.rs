@@ -53,6 +53,8 @@ pub struct Node {
     pub locks_at: Option<Duration>,
     /// How far ahead its clock is.
     pub lead: Duration,
+    /// It has no turn until then.
+    pub paused_until: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -76,6 +78,8 @@ pub struct Floor {
     /// The provider's book, and the makers' sheets that it has heard of.
     pub provider: Gossip,
     pub sheets: Gossip,
+    /// Whether that book hears of each opening that the mempool has taken.
+    pub tells_provider: bool,
     /// Whether providers answer a buyer with a shortlist of those sheets.
     pub gives_shortlists: bool,
     /// A further maker, behind a host of its own, and its reply to everything.
@@ -131,6 +135,7 @@ impl Floor {
                 first_key: 0,
                 locks_at: None,
                 lead: Duration::ZERO,
+                paused_until: Duration::ZERO,
             }
         };
         let nodes = traders.into_iter().map(node).collect();
@@ -141,6 +146,7 @@ impl Floor {
             provider: Gossip::new(Book::new(world.network, 100), true),
             sheets: Gossip::new(Book::new(world.network, 100), true),
             gives_shortlists: false,
+            tells_provider: false,
             world,
             nodes,
             hosts,
@@ -164,6 +170,9 @@ impl Floor {
     }
 
     pub fn turn(&mut self, index: usize) {
+        if self.now < self.nodes[index].paused_until {
+            return;
+        }
         let Node {
             trader,
             trading,
@@ -234,7 +243,10 @@ impl Floor {
                 self.carry_out(index, effect);
             }
             (0..self.hosts.len()).for_each(|host| self.switch(host));
-            let due = |index: usize| Some((self.nodes[index].trading.deadline()?, Some(index)));
+            let due = |index: usize| {
+                let node = &self.nodes[index];
+                Some((node.trading.deadline()?.max(node.paused_until), Some(index)))
+            };
             let arrival = self.effects.keys().next().map(|(at, _)| (*at, None));
             match (0..self.nodes.len()).filter_map(due).chain(arrival).min() {
                 Some((at, index)) if at <= end => {
@@ -265,6 +277,11 @@ impl Floor {
             Effect::Ask { call, to: Callee::Provider(_), service: Service::Market, body }
                 if let Some(Call::Expect(offer)) = decode(&body) =>
             {
+                for sent in self.world.sent.iter().filter(|_| self.tells_provider) {
+                    if sent.compute_txid() == offer.outpoint.txid {
+                        self.provider.note_accepted(&bitcoin::consensus::serialize(sent), self.now);
+                    }
+                }
                 let is_held = self.provider.expect(offer, &self.world.shown(), self.now);
                 self.nodes[index].trading.answered(call, is_held.then(Vec::new));
             }

@@ -4,6 +4,7 @@ mod cancelling;
 mod checks;
 mod random;
 mod resting;
+mod table;
 
 use kestrel_market::api::{Rest, RowKind};
 use kestrel_wallet::Selection;

@@ -100,18 +100,24 @@ fn an_order_counts_its_amount_once_while_the_history_is_held_on_a_replaced_chain
     assert_eq!(floor.progress(), (State::Negotiating, [0, 100, 0]));
 }
 
+/// The taker's only coin has come in a transaction that is too large to prove in a listing.
+fn floor_with_batched_coin() -> Floor {
+    let (mut floor, _) = floor_with(&[]);
+    let mut buyer = Trader::new(&mut floor.world, 9);
+    let payee = |to, amount| Payee { to, amount: Units(amount) };
+    let banker = &mut floor.nodes[RIVAL].trader;
+    let mut payees = vec![payee(banker.wallet.receive(false).coin_address, 330); 220];
+    payees.push(payee(buyer.wallet.receive(false).coin_address, 300_000));
+    banker.place(&mut floor.world, Action::SendMany(payees));
+    floor.nodes[TAKER].trader = buyer;
+    floor.mine();
+    floor
+}
+
 #[test]
 fn coin_from_a_batch_that_is_too_large_to_prove_can_place_a_limit_purchase() {
     for (limit, traded) in [(10_000, 100), (9_000, 0)] {
-        let (mut floor, _) = floor_with(&[]);
-        let mut buyer = Trader::new(&mut floor.world, 9);
-        let payee = |to, amount| Payee { to, amount: Units(amount) };
-        let banker = &mut floor.nodes[RIVAL].trader;
-        let mut payees = vec![payee(banker.wallet.receive(false).coin_address, 330); 220];
-        payees.push(payee(buyer.wallet.receive(false).coin_address, 300_000));
-        banker.place(&mut floor.world, Action::SendMany(payees));
-        floor.nodes[TAKER].trader = buyer;
-        floor.mine();
+        let mut floor = floor_with_batched_coin();
         let dry_run = Order { dry_run: true, ..limit_order(100, limit) };
         let Traded { max_fee, rest, .. } = *floor.place_order(TAKER, Side::Buy, dry_run).unwrap();
         floor.place_order(TAKER, Side::Buy, Order { max_fee, ..limit_order(100, limit) }).unwrap();
@@ -195,4 +201,12 @@ fn a_purchase_for_nearly_all_of_the_coin_bids_for_what_it_can_still_pay() {
     assert_eq!(floor.progress().1, [50, rest.unwrap().tokens.0, 0]);
     floor.mine();
     assert_eq!(floor.rival_trades(Side::Sell, 40, 360_000), 40);
+}
+
+#[test]
+#[should_panic(expected = "the rest is not free")]
+fn a_live_rest_costs_nothing_even_if_its_coin_came_in_a_large_batch() {
+    let order = Order { dry_run: true, ..limit_order(100, 9_000) };
+    let preview = floor_with_batched_coin().place_order(TAKER, Side::Buy, order).unwrap();
+    assert_eq!(preview.rest.unwrap().fee, Units(0), "the rest is not free");
 }
