@@ -27,7 +27,7 @@ A liar can make a bucket too large for one step. The walk then goes down a level
 Whole blocks found such a payment before, if some liar gave them, and otherwise the wallet waited. The node gets the same bytes from that provider as from a silent liar, so no rule can bound the one wait and keep the other.
 The total counts the provider in `unheard_providers`, and is corrected when the provider answers.
 
-A rebuild costs a wallet up to two minutes. Nodes also lose that provider's check of their ledgers meanwhile. So that a new network can start, a provider goes on signing while no other commits to more blocks. A provider keeps eight more sets of small tries, which take about 16 MB by arithmetic.
+A rebuild costs a wallet up to two minutes. Nodes also lose that provider's check of their ledgers meanwhile. So that a new network can start, a provider goes on signing while no other commits to more blocks. Wallets excuse it only beside one that does. A provider keeps eight more sets of small tries, which take about 16 MB by arithmetic.
 
 ## What is left
 

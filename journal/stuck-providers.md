@@ -18,7 +18,7 @@ A provider lapses 45 s after the node finds it stuck. It was still searched then
 | Option | Outcome |
 |---|---|
 | Wait for as long as it is heard | Not built. Nobody can open its old commitment, so one hung provider would send every restore for whole blocks |
-| Wait while it makes progress | Used, with 45 s for each answer and six minutes in all, since a liar can give 12 blocks at a time |
+| Wait while it makes progress | Used, with 45 s for each answer and four minutes in all, since a liar can give 12 blocks at a time |
 | Wait 45 s from when the wallet needs its blocks, and as long again after each 65,536 blocks | Replaced. One lookup with its proofs can take a slow provider longer |
 
 The wait holds only blocks that are not yet whole. A provider that has run out gets no more until it has shown all that it has. It is still searched, but the total may come first.

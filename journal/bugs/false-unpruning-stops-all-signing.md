@@ -8,4 +8,4 @@ A wallet had a gap of pruned blocks. One provider claimed to have them, and then
 
 **Cause.** The claim alone began a rescan, in which the liar was the only provider that could move.
 
-**Fix.** The claim takes only that provider back, and nothing waits for it. The gap closes, and the others are searched again, once it has been searched up to the present. In a restore, a sole provider of the older blocks gets six minutes, and the wallet then goes on with a gap.
+**Fix.** The claim takes only that provider back, and nothing waits for it. The gap closes, and the others are searched again, once it has been searched up to the present. In a restore, a sole provider of the older blocks gets four minutes, and the wallet then goes on with a gap.

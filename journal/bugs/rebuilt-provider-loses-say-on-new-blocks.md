@@ -10,4 +10,4 @@ An excused honest provider had its index again, and was slow over the old blocks
 
 **Fix.** The total stays at its block until that provider has caught up, or is excused again.
 
-**Cost.** A liar can so hold new blocks' totals for up to six minutes in every ten.
+**Cost.** A liar can so hold new blocks' totals for up to four minutes in every ten.

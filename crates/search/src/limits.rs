@@ -1,6 +1,6 @@
 //! Every limit of the search.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 pub(crate) use kestrel_messages::limits::*;
@@ -63,12 +63,12 @@ pub(crate) const MOST_WHOLE_BLOCKS: u32 = 1_024;
 /// In a long search, a provider for which no helper can answer is excused once it has been silent for
 /// the first time, or has held the figures for the second. After a return it gets the third in any case.
 pub(crate) const SILENT_PATIENCE: Duration = Duration::from_secs(120);
-pub(crate) const ANSWERING_PATIENCE: Duration = Duration::from_secs(360);
+pub(crate) const ANSWERING_PATIENCE: Duration = Duration::from_secs(240);
 pub(crate) const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 /// How often those times are read.
 pub(crate) const PATIENCE_TICK: Duration = Duration::from_secs(5);
-/// A commitment that ends further below the tip counts as none. Helpers make the tries of no older one.
-pub(crate) const STALE_COMMITMENT_BLOCKS: u32 = 19;
+/// How far below the tip a commitment must end to count. Helpers make the tries of no other.
+pub(crate) const COMMITMENT_DEPTHS: RangeInclusive<u32> = 2..=19;
 /// How long a provider may owe one step of its hearing.
 pub(crate) const STEP_PATIENCE: Duration = Duration::from_secs(60);
 /// So many steps have that time each. Only a bucket that someone has stuffed takes more.

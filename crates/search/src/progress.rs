@@ -676,7 +676,8 @@ impl Search {
 
     /// Moves the whole height, up or down, to where all `witnesses` have been searched.
     pub fn complete(&mut self, witnesses: &Witnesses) {
-        let present = witnesses.present.iter().map(|key| self.cursor(key));
+        let floor = |key| if self.is_revisiting(key) { self.completeness.whole } else { 0 };
+        let present = witnesses.present.iter().map(|key| self.cursor(key).max(floor(key)));
         let unfinished = witnesses.stuck.iter().filter(|(key, last)| self.cursor(key) < **last);
         let others = Vec::from_iter(witnesses.expected.iter().chain(unfinished.map(|it| it.0)));
         let expected = others.iter().map(|key| self.cursor(key).max(self.completeness.whole));

@@ -273,7 +273,10 @@ impl Wallet {
             .filter_map(|it| reports.entry(it).or_default().first_list.awaited_until(situation))
             .min();
         let mut answered = witnesses.present.iter().chain(&witnesses.expected);
+        // The key's order may be in a held block, which the dissenter's list says nothing of.
+        let is_read = |provider| self.survey.held_block(provider, ledger).is_none();
         self.survey.is_done = awaited_until.is_none()
+            && witnesses.present.iter().all(is_read)
             && answered.any(|provider| self.survey.shown_at(provider, ledger).is_some());
         awaited_until
     }

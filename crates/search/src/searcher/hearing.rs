@@ -27,7 +27,7 @@ pub(super) enum Verdict {
     Convicted([Option<ProviderKey>; 2]),
     /// The accused has not answered its steps.
     Defaulted,
-    /// The accused has signed this too, as the newest parts of its commitment, and the rival can open it.
+    /// The rival can open this, which is a commitment of the accused's or the newest parts of one.
     Agreed(Commitment),
 }
 
@@ -181,7 +181,8 @@ impl Hearing {
         case.stage = match (&case.stage, &own, &rivals) {
             (Stage::Compare, _, Answer::Step(reply)) => {
                 if Commitment::to(&case.parts(reply, context)?) == Some(case.commitment) {
-                    return self.next_rival(None);
+                    let agreed = Verdict::Agreed(case.commitment);
+                    return self.next_rival(Some(agreed));
                 }
                 self.next_round = now;
                 case.stage = Stage::Parts;

@@ -264,13 +264,10 @@ impl Searcher {
             let lane = self.lanes.entry(provider.key).or_default();
             provider.stuck_at = lane.fork.bound(provider.stuck_at);
             provider.is_blamed |= lane.has_lied;
-            if wallet.progress().is_revisiting(&provider.key) {
-                // With a gap there is no total to guard. Otherwise it keeps its say on new blocks.
-                provider.presence = match provider.presence {
-                    _ if wallet.progress().lost_below().is_some() => Presence::Lapsed,
-                    Presence::Present => Presence::Expected,
-                    other => other,
-                };
+            // With a gap there is no total to guard, so nothing waits for a provider that may close it.
+            let progress = wallet.progress();
+            if progress.is_revisiting(&provider.key) && progress.lost_below().is_some() {
+                provider.presence = Presence::Lapsed;
             }
         }
         situation

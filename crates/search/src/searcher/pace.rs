@@ -16,8 +16,8 @@ use super::patience::Patience;
 use crate::ProviderKey;
 use crate::commitment::Commitment;
 use crate::limits::{
-    INDEX_PATIENCE, LAPSE_PATIENCE, LEAST_PATIENCE, MOST_WHOLE_BLOCKS, REPORT_PATIENCE,
-    SILENT_PATIENCE, STALE_COMMITMENT_BLOCKS, STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
+    COMMITMENT_DEPTHS, INDEX_PATIENCE, LAPSE_PATIENCE, LEAST_PATIENCE, MOST_WHOLE_BLOCKS,
+    REPORT_PATIENCE, SILENT_PATIENCE, STAND_IN_PATIENCE, WHOLE_BLOCK_PATIENCE,
 };
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ pub(super) struct Wait {
     hearing: Option<Hearing>,
     /// The last commitment that the provider has signed to its next block, in time.
     signed: Option<Commitment>,
-    /// The newest parts of that, if a helper has only those.
+    /// What of that a helper has said that it can open. It stands whatever the provider signs next.
     agreed: Option<Commitment>,
     /// Its hearing has left nothing that a helper could open.
     is_unprovable: bool,
@@ -80,7 +80,7 @@ fn covers_next(commitment: &Commitment, context: &Context) -> bool {
 /// Whether honest helpers would have the same parts.
 fn is_comparable(commitment: &Commitment, context: &Context) -> bool {
     let depth = context.ledger.block().height.checked_sub(commitment.last);
-    depth.is_some_and(|depth| (1..=STALE_COMMITMENT_BLOCKS).contains(&depth))
+    depth.is_some_and(|depth| COMMITMENT_DEPTHS.contains(&depth))
         && commitment.is_well_formed(context.ledger.genesis_height())
 }
 
@@ -91,8 +91,8 @@ impl Pace {
         all.into_iter().flatten().find(|it| covers_next(it, context))
     }
 
-    pub fn opening_failed(&mut self) {
-        self.wait.agreed = None;
+    pub fn opening_failed(&mut self, commitment: Commitment) {
+        self.wait.agreed.take_if(|agreed| *agreed == commitment);
         self.wait.hearing.get_or_insert_default();
     }
 
@@ -138,7 +138,7 @@ impl Pace {
             None if is_overdue && field.ahead.is_empty() => {
                 context.wallet.progress_mut().dawdled(context.provider)
             }
-            None if is_overdue && is_long(context) && self.wait.signed.is_none() => {
+            None if is_overdue && is_long(context) && self.is_alone_uncommitted(field, context) => {
                 self.excuse(context.listed().commitment, context)
             }
             None => {}
@@ -148,6 +148,14 @@ impl Pace {
             self.wait = Wait::default();
         }
         Vec::new()
+    }
+
+    /// Whether it has no commitment to its next block, and one that is ahead has. An honest provider
+    /// without its index then signs no ledger hash, and so has lapsed before it could be excused.
+    fn is_alone_uncommitted(&self, field: &Field, context: &Context) -> bool {
+        let ahead = context.situation.providers.iter().filter(|it| field.ahead.contains(&it.key));
+        let mut commitments = ahead.filter_map(|it| it.commitment);
+        self.wait.signed.is_none() && commitments.any(|it| covers_next(&it, context))
     }
 
     /// Counts the provider as lacking the blocks below `kept`, or else below those that filters cover.

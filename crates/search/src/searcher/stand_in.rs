@@ -276,8 +276,8 @@ impl Job {
     fn fail(&mut self, pace: &mut Pace, context: &mut Context) {
         let now = context.situation.now;
         context.shared.calls.retain(|_, call| !call.is_stand_in());
-        if self.commitment.take().is_some() {
-            pace.opening_failed();
+        if let Some(commitment) = self.commitment.take() {
+            pace.opening_failed(commitment);
             context.shared.calls.wake_at(now);
         }
         self.failed_at.extend(self.helper.take().map(|(helper, _)| (helper, now)));

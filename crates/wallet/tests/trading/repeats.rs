@@ -853,3 +853,28 @@ fn a_dry_run_refuses_a_used_bare_key_as_its_order_would() {
     let again = Order { fee_rate: Some(7.0), dry_run: true, ..order };
     assert_eq!(payer.wallet.place(&world.shown(), 0, &again), Err(Error::KeyReused));
 }
+
+#[test]
+fn a_dissenters_list_ends_no_survey_before_the_held_block_is_read() {
+    let (mut world, mut payer, _) = market();
+    let (mut image, shown) = (payer.copied(&world), world.shown());
+    let (rent, tip) = (keyed("rent", send(&stranger(1).0, 9_000)), shown.block());
+    image.observe(&world, &shown);
+    payer.place(&mut world, rent.clone());
+    world.mine(1);
+    let dissenter = Provider::new(move |world, query| match query {
+        Query::Tags(_) => Some(Answer::Tags { tip, tags: Vec::new() }),
+        _ => world.answer(query),
+    });
+    let mut line = Line::to([Provider::honest(), Provider::honest(), dissenter]);
+    let goal = image.wallet.begin_key_check(&shown, "rent", Some(&rent.action), line.now);
+    let (goal, mut checked) = (goal.unwrap().unwrap(), Ok(()));
+    for _ in 0..30 {
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+        line.run((&world, &shown), &mut image.wallet, Duration::from_millis(900), |_| {});
+        line.providers[..2].iter_mut().for_each(|it| it.delay = Duration::from_secs(19));
+        checked = image.wallet.check_key("rent", goal);
+        assert!(checked.is_err());
+    }
+    assert!(matches!(checked, Err(Error::KeyUndecided(_))), "{checked:?}");
+}

@@ -97,19 +97,25 @@ fn one_block_convicts_a_false_index() {
     }
 }
 
+/// It answers each step of its false index as late as it may.
+fn dragging(world: &World, lie: Falsehood, other: Provider) -> Provider {
+    let (mut liar, mut calls) = (false_index(world, lie, other), 0u32);
+    let mut answer = liar.behaviour;
+    // A round has two calls, of which one goes by a relay.
+    liar.behaviour = Box::new(move |world, query| {
+        let is_step = matches!(query, Query::Step { .. });
+        calls += u32::from(is_step);
+        answer(world, query).filter(|_| !is_step || calls.is_multiple_of(8))
+    });
+    Provider { delay: 19 * SECOND, ..liar }
+}
+
 #[test]
 fn a_liar_that_draws_out_each_step_holds_no_restore() {
     for lie in FALSEHOODS {
         let (world, lost) = missed(false, 1_100);
         let mut trader = lost.restored_unsynced(&world, 0);
-        let (mut liar, mut calls) = (false_index(&world, lie, hanging()), 0u32);
-        let mut answer = liar.behaviour;
-        // A round has two calls, of which one goes by a relay.
-        liar.behaviour = Box::new(move |world, query| {
-            calls += u32::from(matches!(query, Query::Step { .. }));
-            answer(world, query).filter(|_| calls.is_multiple_of(6))
-        });
-        liar.delay = 19 * SECOND;
+        let liar = dragging(&world, lie, hanging());
         assert!(wait_for_total(&mut beside_two_honest(&world, liar), &world, &mut trader) > 60);
     }
 }
@@ -219,6 +225,50 @@ fn a_provider_that_trickles_junk_holds_no_restore_and_fills_no_line() {
 }
 
 #[test]
+fn a_true_commitment_that_is_signed_for_a_moment_is_opened() {
+    let (world, mut trader) = missed(false, 1_100);
+    let mut liar = false_index(&world, Vec::clear, failing());
+    let (mut answer, false_one) = (liar.behaviour, liar.commitment);
+    liar.behaviour = Box::new(move |world, query| {
+        answer(world, query)
+            .filter(|_| matches!(query, Query::Step { step: Step::Parts { .. }, .. }))
+    });
+    let (mut line, true_one) = (beside_two_honest(&world, liar), world.commitment());
+    for _ in 0..3_000 {
+        // It signs the true one while it owes a deeper step, and takes it back once it has failed that.
+        let asked = &mut line.providers[2].asked;
+        let owes =
+            asked.drain(..).any(|it| matches!(it, Query::Step { step: Step::Node { .. }, .. }));
+        line.providers[2].commitment = if owes { true_one } else { false_one };
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+        line.run((&world, &world.shown()), &mut trader.wallet, SECOND / 10, |_| {});
+    }
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
+fn a_liar_that_commits_late_and_draws_out_its_hearing_holds_no_restore() {
+    for late in [220, 340] {
+        let (world, mut trader) = missed(false, 1_500);
+        let liar = dragging(&world, Vec::clear, trickling(8_200));
+        let mut line = beside_two_honest(&world, liar);
+        let commitment = line.providers[2].commitment.take();
+        pass(&mut line, &world, &mut trader, ALL, late);
+        line.providers[2].commitment = commitment;
+        let seconds = late + wait_for_total(&mut line, &world, &mut trader);
+        assert!(seconds < BOUND_SECONDS, "{late}: {seconds}");
+    }
+}
+
+#[test]
+fn a_provider_without_a_commitment_keeps_its_say_while_the_others_have_none() {
+    let (world, mut trader) = missed(false, 1_100);
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), failing()]);
+    pass(&mut line, &world, &mut trader, ALL, BOUND_SECONDS);
+    assert!(!is_current(&world, &mut trader));
+}
+
+#[test]
 fn a_provider_that_keeps_lapsing_and_returning_holds_no_total() {
     let (world, mut trader) = missed(false, 100);
     let mut line = beside_two_honest(&world, failing());
@@ -248,6 +298,7 @@ fn a_provider_that_was_excused_keeps_its_say_on_new_blocks_and_is_searched_once_
     trader.skip(&world);
     let rebuilding = answering(|it| !matches!(it, Query::Lookup(_)));
     let mut line = Line::to([Provider::hiding(), Provider::hiding(), rebuilding]);
+    line.providers[0].commitment = world.commitment();
     pass(&mut line, &world, &mut trader, ALL, 125);
     assert_eq!(trader.balance(&world).coin.unheard_providers, 1);
     world.pay(&trader.wallet.receive(true).coin_script, 700, 0);

@@ -429,6 +429,7 @@ fn a_provider_that_joins_or_returns_has_no_long_past_read_whole() {
             trader.restart(&world);
         }
         let mut line = roster();
+        line.providers[0].commitment = world.commitment();
         pass(&mut line, &world, &mut trader, ALL, 400);
         assert!(whole_blocks(&line) <= 8, "{joins} {restarts}");
         assert!(is_current(&world, &mut trader));
@@ -452,6 +453,7 @@ fn a_long_absence_is_searched_though_the_silent_provider_trailed_before_it() {
     for (blocks, heard) in [(40, &[0, 1][..]), (1_100, ALL)] {
         world.mine(blocks);
         trader.skip(&world);
+        line.providers[0].commitment = world.commitment();
         pass(&mut line, &world, &mut trader, heard, 400);
         assert!(is_current(&world, &mut trader), "{blocks}");
     }
@@ -465,6 +467,7 @@ fn first_total_beside_a_silent_provider(seconds: u32) -> Option<(bool, i128)> {
     let mut trader = lost.restored_unsynced(&world, 0);
     let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
     let mut line = Line::to([slow, Provider::hiding(), Provider::hiding(), failing()]);
+    line.providers[1].commitment = world.commitment();
     (0..seconds).find_map(|second| {
         listen(&mut line, &world, &mut trader, 1);
         Some((second > 60, unsearched_total(&mut trader, &world)?))
@@ -673,6 +676,7 @@ fn a_silent_provider_that_is_always_about_to_lapse_holds_no_search() {
     for blocks in [100, 1_100] {
         let (world, mut trader) = missed(false, blocks);
         let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+        line.providers[0].commitment = world.commitment();
         for turn in 0..10 {
             line.providers[2].stuck_at = None;
             line.run((&world, &world.shown()), &mut trader.wallet, SECOND / 20, |_| {});
