@@ -6,4 +6,4 @@
 
 **Cause.** The snapshot was renamed into place before the network file was written.
 
-**Fix.** The writes go first. If a rename then fails, the earlier network file is written back.
+**Fix.** Both files are written under passing names, and then renamed. A first fix wrote the network file in place before the snapshot's rename, which brought [an older bug](killed-build-spoils-last-release.md) back.

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use kestrel_network::{Network, Revoked, SigningKey};
+use kestrel_os::file;
 use kestrel_store::{Disk, Folder, Release, map_file};
 
 use super::pins::PinLog;
@@ -58,19 +59,19 @@ pub fn build(args: &Args, context: &Context) -> anyhow::Result<(Release, Option<
     let key =
         || anyhow::Ok(PROVIDER.stored_key(context)?.filter(|_| !workshop.has_unknown_origin()));
     let pinned = pin_in.as_deref().map(|path| pin(&release, path, key()?)).transpose()?;
-    // A write can fail for lack of room, so it goes before the renames.
-    if let (Some(path), Some(earlier), Some(network)) = (pin_in, &next, &pinned) {
-        let mut log = PinLog::read(earlier, path)?;
-        log.add(release.pin());
-        log.write()?;
-        network.write(path)?;
-    }
-    if let Err(error) = draft.publish(name, !heights.is_empty()) {
-        if let Some((earlier, path)) = next.as_ref().zip(pin_in.as_ref()) {
-            earlier.write(path).with_context(|| format!("{error:#}, and the new pin stays"))?;
-        }
-        return Err(error);
-    }
+    let (Some(path), Some(earlier), Some(network)) = (pin_in, &next, &pinned) else {
+        return draft.publish(name, !heights.is_empty()).map(|()| (release, None));
+    };
+    // A write can fail for lack of room, so all writes go before the renames.
+    let mut log = PinLog::read(earlier, path)?;
+    log.add(release.pin());
+    log.write()?;
+    let staged = tempfile::TempPath::try_from_path(path.with_added_extension("draft"))?;
+    network.write(&staged)?;
+    draft.publish(name, !heights.is_empty())?;
+    file::rename(&staged, path)
+        .and_then(|()| file::sync_folder(file::folder_of(path)))
+        .with_context(|| format!("cannot write {}; build again", path.display()))?;
     Ok((release, pinned))
 }
 
@@ -85,7 +86,7 @@ impl Draft<'_> {
         let names = [self.name.as_str(), name];
         let undo = has_undo.then(|| names.map(Release::undo_file_name));
         for [from, to] in undo.into_iter().chain([names.map(String::from)]) {
-            kestrel_os::file::make_public(&self.folder.path().join(&from))
+            file::make_public(&self.folder.path().join(&from))
                 .and_then(|()| self.folder.rename(&from, &to))
                 .with_context(|| format!("cannot write {to}"))?;
         }

@@ -41,7 +41,7 @@ fn remove_or_set_aside(path: &Path, unlink: impl Fn(&Path) -> io::Result<()>) ->
     }
 }
 
-pub(crate) fn folder_of(file: &Path) -> &Path {
+pub fn folder_of(file: &Path) -> &Path {
     file.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

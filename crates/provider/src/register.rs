@@ -91,14 +91,8 @@ impl Register {
     }
 }
 
-/// The name of the journal of which a file is a segment or a marker.
-fn journal_of(FileInfo { name, .. }: &FileInfo) -> Option<&str> {
-    let parts = match name.rsplit_once('.') {
-        Some((stem, "journal" | "mirror")) => stem.rsplit_once('-'),
-        Some(_) => None,
-        None => name.split_once("-last-"),
-    };
-    parts.map(|(journal, _)| journal)
+fn journal_of(file: &FileInfo) -> Option<&str> {
+    Journal::name_in(&file.name)
 }
 
 #[cfg(test)]
@@ -147,5 +141,15 @@ mod tests {
             [1, 2].map(|second| open(&disk, second).1),
             [[vec![7]].into(), [vec![7]].into()]
         );
+    }
+
+    #[test]
+    fn a_start_leaves_no_file_of_the_earlier_ones() {
+        let disk = MemoryDisk::new();
+        let counts = [1, 2, 3].map(|second| {
+            open(&disk, second).0.append(&[vec![second as u8]]).unwrap();
+            disk.list().unwrap().len()
+        });
+        assert_eq!(counts, [counts[0]; 3]);
     }
 }

@@ -141,6 +141,16 @@ impl Journal {
         firsts.pop_first().filter(|_| firsts.is_empty()).map(|record| record.to_vec())
     }
 
+    /// The name of the journal to which a file belongs, unless it has been set aside.
+    pub fn name_in(file: &str) -> Option<&str> {
+        let parts = match file.trim_end_matches(marker::NOTE_SUFFIX).rsplit_once('.') {
+            Some((stem, "journal" | "mirror")) => stem.rsplit_once('-'),
+            Some(_) => None,
+            None => file.split_once("-last-"),
+        };
+        parts.map(|(journal, _)| journal).or(file.strip_suffix(newest::SUFFIX))
+    }
+
     /// The names of the files that were set aside because they did not fit the records.
     pub fn orphans(disk: &dyn Disk, name: &str) -> io::Result<Vec<String>> {
         let names = disk.list()?.into_iter().map(|file| file.name);

@@ -21,7 +21,7 @@ pub(super) struct Marker {
     pub has_note: bool,
 }
 
-const NOTE_SUFFIX: &str = ".2";
+pub(super) const NOTE_SUFFIX: &str = ".2";
 
 fn prefix(journal: &str) -> String {
     format!("{journal}-last-")

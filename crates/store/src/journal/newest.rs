@@ -6,8 +6,10 @@
 use super::batch::BatchId;
 use crate::disk::{Disk, discard};
 
+pub(super) const SUFFIX: &str = "-newest";
+
 fn file_name(journal: &str) -> String {
-    format!("{journal}-newest")
+    format!("{journal}{SUFFIX}")
 }
 
 pub(super) fn read(disk: &dyn Disk, journal: &str) -> Option<BatchId> {
