@@ -38,6 +38,14 @@ Errors had the same fault. Each refusal now records the fact that it rests on, s
 changes, when its form is edited, or when the trader leaves the view. A timer alone would also hide an error that still holds.
 What became of a confirmed order is another matter, and stays ([G12](bugs/G12.md)).
 
+## One place for receipts
+
+Each order once made its own receipt from the node's reply, and the Wallet view made another for outside signers. Those went stale or had the wrong title ([G34](bugs/G34.md)).
+Now `receipts.js` has them all, as functions of the order's items. `Attempt` in `unsettled.js` holds every order's doubt, and `legs` in `views/states.js` words every order's figures.
+Where the page had guessed a figure, the wallet now gives it. Working out the carriers from a list's payees would have been wrong for a payee that is the wallet itself.
+
+The demo mines by itself, so a test beside it can't hold a transaction back or choose a fork. Those tests each start `litecoind` and a new token instead, which takes about 15 s.
+
 ## A dialog that opens under the pointer
 
 | Way | Why not |

@@ -1,9 +1,7 @@
-# G28: a fault of the page
+# G28: a list's payouts of base coin read as the coin that carries its tokens
 
-- **State:** open
-- **Test:** none yet
+- **State:** fixed
+- **Test:** `tests/page/rough-chain.js::accounts for a mixed list of several transactions, through a fork`
 - **Found by:** a model that tested the page
 
-- **Steps:** Preview a list that pays both KST and 0.001 coin
-- **Expected:** The payout and the carriers apart
-- **Got:** "Coin that carries them −0.0010033", also in receipts (`legs` in `views/states.js`)
+A list that paid KST and 0.001 coin showed "Coin that carries them −0.0010033". **Cause.** The page guessed from the signs of the two legs. **Fix.** The wallet gives `carriers` in previews, items and unsigned orders, and `legs` shows them apart.

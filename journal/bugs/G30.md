@@ -1,9 +1,7 @@
-# G30: a fault of the page
+# G30: one crossed quote keeps all quotes paused
 
-- **State:** open
-- **Test:** none yet
+- **State:** fixed
+- **Test:** `tests/page/figures.js::resumes an ask although the bid beside it now crosses`
 - **Found by:** a model that tested the page
 
-- **Steps:** Restart with a bid and an ask, of which the bid now crosses. Press "Resume quotes"
-- **Expected:** The ask resumes
-- **Got:** Both stay paused, with advice to use a flag that the page lacks
+After a restart, "Resume quotes" resumed nothing and advised a flag of the command line. **Cause.** The API resumes all quotes or none. **Fix.** On that refusal the page resumes them one by one. Its receipt names those that cross, and offers to list them all the same. No message on the page names the flag.

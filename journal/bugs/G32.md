@@ -1,9 +1,7 @@
-# G32: a fault of the page
+# G32: the lines of a second fee raise do not add up
 
-- **State:** open
-- **Test:** none yet
+- **State:** fixed
+- **Test:** `tests/page/figures.js::adds up the fees of a payment that children pay for`
 - **Found by:** a model that tested the page
 
-- **Steps:** Raise a payment's fee by a child twice
-- **Expected:** Lines that add up
-- **Got:** "Fee so far" leaves out the first child
+**Cause.** "Fee so far" was the item's own fee, and the total also counted its children. **Fix.** It counts the children too, and a line says what a replacement takes back.

@@ -174,7 +174,10 @@ fn describe(review: &Review) -> String {
     }
 }
 
-fn output_line(Paid { address, tokens, coin, own }: &Paid) -> (&'static str, Option<String>) {
+fn output_line(
+    Paid { address, tokens, coin, returned, own }: &Paid,
+) -> (&'static str, Option<String>) {
+    let coin = Units(coin.0 - returned.0);
     let amount = match *tokens {
         Units(0) => coin.named(Asset::COIN),
         tokens => format!("{} and {}", tokens.named(Asset::TOKEN), coin.named(Asset::COIN)),

@@ -22,6 +22,7 @@ fn kestrel_signs_on_a_machine_with_no_network() {
     });
     for line in [
         "PAYS       40 KST and",
+        "PAYS       0.02 coin to",
         "sells      100 KST",
         "for        0.01 coin",
         "not before",

@@ -152,6 +152,56 @@ export class Tab {
     return within.getByText(text).filter({ visible: true }).first().waitFor();
   }
 
+  /** Previews the order form. A busy machine can make a maker or a provider seem absent for a moment. */
+  async preview() {
+    const refusal = this.region("Order").locator(":not([aria-busy=true]) > .bad[role=alert]");
+    await eventually(async () => {
+      await this.press("Preview");
+      await this.dialog.or(refusal).first().waitFor();
+      return this.dialog.isVisible();
+    });
+  }
+
+  /** @param {string} name */
+  titled(name) {
+    return this.dialog.getByRole("heading", { name, exact: true }).waitFor();
+  }
+
+  /**
+   * The amounts that the dialog first gives under these names, in the smallest units.
+   * @param {string[]} names
+   */
+  facts(...names) {
+    const read = async (/** @type {string} */ name) => {
+      const term = this.dialog.getByRole("term").and(this.page.getByText(name, { exact: true }));
+      const text = await term.first().locator("+ dd").innerText();
+      const [whole, fraction = ""] = text.replace(/[^\d.]/g, "").split(".");
+      const units = BigInt(text.endsWith("coin") ? whole + fraction.padEnd(8, "0") : whole);
+      return text.includes("−") ? -units : units;
+    };
+    return Promise.all(names.map(read));
+  }
+
+  /**
+   * @param {string} name
+   * @param {bigint} units
+   */
+  seesFact(name, units) {
+    return eventually(async () => (await this.facts(name))[0] === units);
+  }
+
+  /**
+   * Lets the next call reach the node, and drops its reply.
+   * @param {string} url
+   */
+  loseReply(url) {
+    const lose = async (/** @type {import("playwright-core").Route} */ route) => {
+      await eventually(async () => (await route.fetch()).ok());
+      await route.abort();
+    };
+    return this.page.route(url, lose, { times: 1 });
+  }
+
   /**
    * The texts of a list, once it is there. The page hides words and figures while its node is slow to answer.
    * @param {import("playwright-core").Locator} items

@@ -33,8 +33,6 @@ export function consent(world, browser) {
 
   /** @returns {Promise<Activity>} */
   const newestItem = async () => (await node.call("/v1/wallet/history")).items[0];
-  const titled = (/** @type {string} */ name) =>
-    tab.dialog.getByRole("heading", { name, exact: true }).waitFor();
   const preview = () => tab.press("Preview", tab.dialog);
 
   /** @param {Record<string, string>} values */
@@ -56,7 +54,7 @@ export function consent(world, browser) {
     await tab.press(`Sell up to 20 KST for ${Number(price) / 1e8} coin`);
     await tab.dialog.getByLabel("Amount").fill("10");
     await preview();
-    await titled("Sell 10 KST");
+    await tab.titled("Sell 10 KST");
     return quote;
   };
 
@@ -112,7 +110,7 @@ export function consent(world, browser) {
     await preview();
     await tab.sees("Your last order is still under way", tab.dialog);
     release();
-    await titled("Order placed");
+    await tab.titled("Order placed");
     await tab.misses("An order is under way");
   });
 
@@ -139,12 +137,12 @@ export function consent(world, browser) {
     const placed = tab.page.waitForRequest("**/v1/market/sell");
     await tab.press("Confirm and sign");
     assert.deepEqual((await placed).postDataJSON().agreed, [{ tokens: "10", price: "41000" }]);
-    await titled("Undecided");
+    await tab.titled("Undecided");
     await tab.sees("may still go through", tab.dialog);
     item.state = "cancelled";
-    await titled("No swap went through");
+    await tab.titled("No swap went through");
     item.state = "";
-    await titled("Order placed");
+    await tab.titled("Order placed");
     assert.doesNotMatch(await tab.dialog.innerText(), /Only|still go through/);
   });
 
@@ -200,7 +198,7 @@ export function consent(world, browser) {
     const settings = { "Smallest part": "7", "Least fee rate that takers pay": "9" };
     await tab.fill({ Amount: "50", Price: "0.005", ...settings });
     await tab.press("Preview");
-    await titled("Quote to sell 50 KST");
+    await tab.titled("Quote to sell 50 KST");
     assert.match(await tab.dialog.innerText(), /Smallest part\s+7 KST.*at least\s+9 units/s);
     await tab.press("Close");
 
@@ -216,19 +214,19 @@ export function consent(world, browser) {
     await tab.press(`Sell #${id}`);
     await tab.sees(/^On offer$/, tab.dialog);
     await tab.press("Cancel");
-    await titled(`Cancel Sell #${id}`);
+    await tab.titled(`Cancel Sell #${id}`);
     const total = /Fees in all, afterwards\s+([\d.]+) coin/.exec(await tab.dialog.innerText());
     await tab.press("Confirm and sign");
-    await titled("Cancellation sent");
+    await tab.titled("Cancellation sent");
     const { fee } = await node.call(`/v1/wallet/history/${id}`);
     assert.equal(Math.round(Number(total?.[1]) * 1e8), Number(fee));
     (await pretendState()).state = "confirmed";
-    await titled("A buyer took it first");
+    await tab.titled("A buyer took it first");
   });
 
   it("keeps what became of an order in sight until it is confirmed again", async () => {
     await previewPayment({ Amount: "1" });
-    await titled("Send KST");
+    await tab.titled("Send KST");
     const json = { code: "unsynced", message: "the node has just woken" };
     await tab.page.route("**/v1/wallet/send", (route) => route.fulfill({ status: 503, json }));
     await tab.press("Confirm and sign");
@@ -246,13 +244,13 @@ export function consent(world, browser) {
     await tab.dialog.getByLabel("Passphrase").fill(PASSPHRASE);
     assert.match(await tab.dialog.innerText(), /may or may not be placed/);
     await tab.press("Confirm and sign");
-    await titled("Payment sent");
+    await tab.titled("Payment sent");
   });
 
   it("says what a payment to oneself is", async () => {
     const { token_address: own } = await node.call("/v1/wallet/receive", {});
     await previewPayment({ To: own, Amount: "12" });
-    await titled("Send KST");
+    await tab.titled("Send KST");
     assert.match(await tab.dialog.innerText(), /To yourself\s+12 KST.*only the fee/s);
     await tab.confirm("Payment sent");
     await tab.sees(`Send to yourself #${(await newestItem()).id}`);
@@ -268,7 +266,7 @@ export function consent(world, browser) {
     await tab.fill({ To: to });
     await tab.page.getByLabel("Send all that can be spent").check();
     await tab.press("Preview");
-    await titled("Send KST");
+    await tab.titled("Send KST");
     const { id } = await node.call("/v1/wallet/send", { to, amount: "3" });
     await tab.press("Confirm and sign");
     await tab.sees("new preview", tab.dialog);

@@ -44,21 +44,14 @@ export function watching(world, browser) {
     const { psbts } = JSON.parse(await signer("sign", file, "--keys", keys, "--yes", "--json"));
     await writeFile(file, Buffer.from(psbts[0], "base64"));
     await tab.dialog.getByLabel("Signed files").setInputFiles(file);
-    await tab.page.route(
-      "**/v1/wallet/signed",
-      async (route) => {
-        await eventually(async () => (await route.fetch()).ok());
-        await route.abort();
-      },
-      { times: 1 },
-    );
+    await tab.loseReply("**/v1/wallet/signed");
     await tab.press("Place the order");
     await tab.sees("may or may not be placed", tab.dialog);
     await tab.misses("Nothing is placed yet");
     await tab.press("Close");
     await tab.press("Show it");
     await tab.dialog.getByLabel("Signed files").setInputFiles(file);
-    await tab.confirm("Order placed", "Place the order");
+    await tab.confirm("Payment sent", "Place the order");
     await tab.misses("An order is in doubt");
     await tab.sees("No order waits");
     assert.equal((await node.call("/v1/wallet/history")).items[0].to, own);

@@ -1,6 +1,7 @@
 // Real processes for the page to talk to: the demo's network, and lite nodes that join it.
 
 import { execFile, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -9,7 +10,7 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
-const BINARY =
+export const BINARY =
   process.env.KESTREL ?? join(process.env.CARGO_TARGET_DIR ?? "target", "debug/kestrel");
 
 /** How long anything may take, on however slow a machine. */
@@ -39,7 +40,7 @@ export async function kestrel(...args) {
  * @param {import("node:child_process").ChildProcess | undefined} child
  * @param {NodeJS.Signals} signal
  */
-async function end(child, signal) {
+export async function end(child, signal) {
   if (child?.kill(signal)) await once(child, "exit");
 }
 
@@ -156,14 +157,39 @@ export class LiteNode {
   }
 
   /**
+   * Places an order once, however often a busy machine has it refused.
+   * @param {string} path
+   * @param {object} body
+   */
+  place(path, body) {
+    const key = randomUUID();
+    return eventually(() => this.call(path, body, key));
+  }
+
+  /** @returns {Promise<Activity>} */
+  async newest() {
+    return (await this.call("/v1/wallet/history")).items[0];
+  }
+
+  /** @param {number} count Of other traders' asks. */
+  seesAsks(count) {
+    return eventually(async () => {
+      /** @type {Book} */
+      const { asks } = await this.call("/v1/market/book");
+      return asks.filter(({ own }) => !own).length === count;
+    });
+  }
+
+  /**
    * Asks the API directly, to check what the page shows. It waits while the node is unsynced.
    * @param {string} path
    * @param {object} [body]
+   * @param {string} [key]
    * @returns {Promise<any>}
    */
-  async call(path, body) {
+  async call(path, body, key) {
     const [origin, token] = this.link.split("/#token=");
-    const headers = { Authorization: `Bearer ${token}` };
+    const headers = { Authorization: `Bearer ${token}`, ...(key && { "Idempotency-Key": key }) };
     const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
     for (const end = Date.now() + PATIENCE_MS; ; await sleep(200)) {
       const reply = await fetch(origin + path, options);

@@ -188,6 +188,9 @@ pub struct Resting {
     /// How many standing lots that makes, and an estimate of the fees for opening them.
     pub lots: u32,
     pub fee: Units,
+    /// What the lots' endings cost on top of that, if none of them is sold before its end.
+    #[serde(default)]
+    pub ending_fee: Units,
     /// Unix seconds.
     pub ends: Option<u64>,
 }

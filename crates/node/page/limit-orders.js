@@ -1,10 +1,11 @@
 // Limit orders: how one is previewed and placed, and how it is cancelled.
 
-import { post } from "./api.js";
+import { post, Refusal } from "./api.js";
 import { h } from "./dom.js";
 import { amount, count, dateTime } from "./format.js";
-import { feeRate, leftOut, priceTerm, UNDER_WAY, walletOrder } from "./orders.js";
-import { titleOf } from "./views/states.js";
+import { crossing, feeRate, UNDER_WAY, walletOrder } from "./orders.js";
+import { leftOut, limitReceipt } from "./receipts.js";
+import { priceTerm, titleOf } from "./views/states.js";
 import { blockTag } from "./widgets.js";
 
 /**
@@ -16,18 +17,19 @@ import { blockTag } from "./widgets.js";
 export function limitOrder(side, order) {
   return async () => {
     const path = `/v1/market/${side}`;
-    /** @type {Traded & { rest: Resting }} */
-    const plan = await post(path, { ...order, dry_run: true });
+    const { plan, crosses, body } = await preview(path, order);
     const { rest } = plan;
+    const bound = side === "buy" ? "at most" : "at least";
     const form = rest.kind === "live" ? "a live quote" : count(rest.lots, "standing lot");
     return {
       title: `Limit order to ${side} ${amount(order.tokens, "token")}`,
       path,
-      body: { ...order, fee_rate: plan.fee_rate, max_fee: plan.max_fee },
+      crosses,
+      body: { ...body, fee_rate: plan.fee_rate, max_fee: plan.max_fee },
       key: plan.key,
       terms: [
         [
-          side === "buy" ? "You pay at most" : "You get at least",
+          `You ${side === "buy" ? "pay" : "get"} ${bound}`,
           h("strong", {}, amount(order.limit, "coin")),
         ],
         priceTerm(plan),
@@ -35,20 +37,33 @@ export function limitOrder(side, order) {
         ["Left in the book", rest.tokens === "0" ? "nothing" : `${exchange(rest)}, as ${form}`],
         ["Until", rest.ends === null ? "you cancel it" : dateTime(rest.ends)],
         ["Network fee", `about ${amount(BigInt(plan.fee) + BigInt(rest.fee), "coin")}`],
+        ["More, if it runs out unsold", rest.ending_fee !== "0" && amount(rest.ending_fee, "coin")],
         ["Fee at most", amount(plan.max_fee, "coin")],
         ["Fee rate", feeRate(plan.fee_rate)],
         ["Checked at", blockTag(plan.block)],
       ],
       warnings: [...plan.warnings, ...plan.skipped.map(leftOut)],
-      summary: `${exchange(plan)} at once`,
-      receipt: (done) => ({
-        title: "Order placed",
-        items: [done.order],
-        notes: () => done.skipped.map(leftOut),
-      }),
+      summary: `${amount(order.tokens, "token")} for ${bound} ${amount(order.limit, "coin")}`,
+      receipt: limitReceipt,
       unlockS: rest.kind === "live" ? order.rest.seconds : undefined,
     };
   };
+}
+
+/**
+ * The node refuses even the preview of a rest that would cross the book, unless that is allowed.
+ * @param {string} path
+ * @param {{ rest: object }} order
+ * @returns {Promise<{ plan: Traded & { rest: Resting }, crosses: boolean, body: object }>}
+ */
+async function preview(path, order, crosses = false) {
+  const body = { ...order, rest: { ...order.rest, ...crossing({ crosses }) } };
+  try {
+    return { plan: await post(path, { ...body, dry_run: true }), crosses, body };
+  } catch (cause) {
+    if (crosses || !(cause instanceof Refusal && cause.code === "crossed")) throw cause;
+    return preview(path, order, true);
+  }
 }
 
 /**
@@ -59,9 +74,7 @@ export function limitOrder(side, order) {
 export function orderCancellation(item, subject) {
   return async () => {
     const path = `/v1/wallet/history/${item.id}/cancel`;
-    const done = (/** @type {Activity[]} */ [{ state }]) =>
-      state === "cancelling" ? "Cancellation sent" : "Order ended";
-    const plan = await walletOrder(`Cancel ${titleOf(item)}`, path, {}, done)();
+    const plan = await walletOrder(`Cancel ${titleOf(item)}`, path, {})();
     const { fee } = plan.preview;
     return {
       ...plan,

@@ -2,8 +2,9 @@
 
 import { post } from "./api.js";
 import { h } from "./dom.js";
-import { amount, change, dateTime, duration, sentence, unitPrice } from "./format.js";
-import { isInternal, legs, titleOf } from "./views/states.js";
+import { amount, change, dateTime, duration } from "./format.js";
+import { leftOut, tradeReceipt, walletReceipt, withdrawalReceipt } from "./receipts.js";
+import { isInternal, legs, priceTerm, sideLegs, titleOf } from "./views/states.js";
 import { blockTag } from "./widgets.js";
 
 /** @typedef {import("./review.js").Order} Order */
@@ -16,11 +17,10 @@ export const UNDER_WAY =
  * @param {string} title
  * @param {string} path
  * @param {object} body
- * @param {import("./review.js").Receipt["title"]} done The receipt's title.
  * @param {[string, Child][]} moved What the order moves, for when it all stays in the wallet.
  * @returns {() => Promise<import("./review.js").Plan & { preview: Preview }>}
  */
-export function walletOrder(title, path, body, done = "Order placed", moved = []) {
+export function walletOrder(title, path, body, moved = []) {
   return async () => {
     /** @type {Preview} */
     const preview = await post(path, { ...body, dry_run: true });
@@ -29,7 +29,7 @@ export function walletOrder(title, path, body, done = "Order placed", moved = []
     return {
       title,
       path,
-      body: { ...body, fee_rate: preview.fee_rate, agreed: preview.agreed },
+      body: { ...body, fee_rate: preview.fee_rate, agreed: preview.agreed, ...crossing(preview) },
       key: preview.key,
       terms: [
         ...(isInternal(preview) ? internal : legs(preview)),
@@ -42,11 +42,7 @@ export function walletOrder(title, path, body, done = "Order placed", moved = []
       warnings: preview.warnings,
       crosses: preview.crosses,
       summary: summarise(preview),
-      receipt: (item) => ({
-        title: typeof done === "string" ? (items) => failure(items) ?? done : done,
-        items: [item],
-        terms: total,
-      }),
+      receipt: (item) => walletReceipt(path.slice(path.lastIndexOf("/") + 1), item),
       preview,
     };
   };
@@ -64,67 +60,28 @@ export function amendment(verb, subject, namedRate) {
     const item = subject.value;
     if (!item) throw subject.error ?? new Error("the node does not answer");
     if (item.state === "negotiating") return withdrawal(item, subject);
-    const [action, done, newFee] =
+    const [action, newFee] =
       verb === "cancel"
-        ? ["Cancel", cancellationOutcome, "Fee to cancel"]
-        : ["Raise the fee of", "Fee raised", "Fee of the new transaction"];
+        ? ["Cancel", "Fee to cancel"]
+        : ["Raise the fee of", "Fee of the new transaction"];
     const path = `/v1/wallet/history/${item.id}/${verb}`;
-    const plan = await walletOrder(
-      `${action} ${titleOf(item)}`,
-      path,
-      { fee_rate: namedRate },
-      done,
-    )();
+    const plan = await walletOrder(`${action} ${titleOf(item)}`, path, { fee_rate: namedRate })();
     const { fee, fee_rate: rate, total_fee: total, block } = plan.preview;
+    // What stays of the earlier fees includes those of children, which are items of their own.
+    const [own, kept] = [BigInt(item.fee ?? 0), total ? BigInt(total) - BigInt(fee) : undefined];
+    const soFar = kept !== undefined && kept > own ? kept : own;
+    const replaced = soFar - (kept ?? soFar);
     /** @type {[string, Child][]} */
     const terms = [
-      ["Fee so far", item.fee !== null && item.fee !== "0" && amount(item.fee, "coin")],
+      ["Fee so far", soFar > 0n && amount(soFar, "coin")],
+      ["Of that, replaced", replaced > 0n && amount(-replaced, "coin")],
       [newFee, amount(fee, "coin")],
       ["Fees in all, afterwards", h("strong", {}, total ? amount(total, "coin") : "unknown")],
       ["Fee rate", feeRate(rate)],
       ["Checked at", blockTag(block)],
     ];
-    return { ...plan, terms, subject };
+    return { ...plan, terms, subject, receipt: (placed) => walletReceipt(verb, placed, item) };
   };
-}
-
-/** @param {Activity} item */
-function hasFailed({ state }) {
-  return state === "conflicted" || state === "cancelled";
-}
-
-/** @param {Activity[]} items Those of one order. */
-function failure(items) {
-  if (items.every(hasFailed)) return "The order did not go through";
-  if (items.some(hasFailed)) return "A part of the order did not go through";
-  const isRefused = items.some(({ refusal }) => refusal?.of === "order");
-  return isRefused ? "Providers refuse the order" : undefined;
-}
-
-/**
- * What the items of one order move together, if there are several.
- * @param {Activity[]} items
- * @returns {[string, Child][]}
- */
-function total(items) {
-  const live = items.filter((item) => !hasFailed(item));
-  const sum = (/** @type {"tokens" | "coin"} */ leg) =>
-    live.some((item) => item[leg] === null)
-      ? null
-      : String(live.reduce((all, item) => all + BigInt(item[leg] ?? 0), 0n));
-  const line = (/** @type {Units | null} */ units, /** @type {Asset} */ asset) =>
-    items.length > 1 && units !== "0" && h("strong", {}, change(units, asset));
-  return [
-    ["Tokens in all", line(sum("tokens"), "token")],
-    ["Base coin in all", line(sum("coin"), "coin")],
-  ];
-}
-
-/** @param {Activity[]} items */
-function cancellationOutcome([{ state, offer }]) {
-  if (state === "conflicted") return "Another transaction ended it first";
-  if (state !== "confirmed" && state !== "final") return "Cancellation sent";
-  return offer ? "A buyer took it first" : "It went through before the cancellation";
 }
 
 /**
@@ -141,10 +98,7 @@ function withdrawal(quote, subject) {
     terms: [["Network fee", "none"]],
     warnings: [UNDER_WAY],
     summary: "no fee",
-    receipt: (item) => ({
-      title: item.state === "cancelled" ? "Quote withdrawn" : "The quote was taken first",
-      items: [item],
-    }),
+    receipt: withdrawalReceipt,
     subject,
     unsigned: "Withdraw the quote",
   };
@@ -221,51 +175,6 @@ export function anyRowOrder(side, wish) {
 }
 
 /**
- * A swap that is undecided when the node replies can still go either way, so the receipt goes by its items.
- * @param {Side} side
- * @param {bigint} planned
- * @param {Traded} done
- * @returns {import("./review.js").Receipt}
- */
-function tradeReceipt(side, planned, { fills, skipped }) {
-  const tally = (/** @type {Activity[]} */ items) => {
-    const sum = (/** @type {"tokens" | "price"} */ leg, /** @type {string[]} */ states) =>
-      fills
-        .filter((_, at) =>
-          states.includes(items[at].refusal?.of === "order" ? "refused" : items[at].state),
-        )
-        .reduce((total, fill) => total + BigInt(fill[leg] ?? 0), 0n);
-    const sent = ["pending", "confirmed", "final", "reorged"];
-    const undecided = sum("tokens", ["signed", "cancelling", "refused"]);
-    return { traded: sum("tokens", sent), price: sum("price", sent), undecided };
-  };
-  return {
-    items: fills.flatMap(({ item }) => item ?? []),
-    title: (items) => {
-      const { traded, undecided } = tally(items);
-      return undecided > 0n ? "Undecided" : traded > 0n ? "Order placed" : "No swap went through";
-    },
-    terms: (items) => {
-      const { traded, price } = tally(items);
-      const total = { tokens: String(traded), price: String(price) };
-      return traded > 0n && fills.length > 1 && fills.every((fill) => fill.price !== null)
-        ? sideLegs(side, { ...total, unit_price: Number(price) / Number(traded) })
-        : [];
-    },
-    notes: (items) => {
-      const { traded, undecided } = tally(items);
-      if (traded === planned) return [];
-      return [
-        undecided > 0n
-          ? `The swap for ${amount(undecided, "token")} may still go through. Order it again only once it reads Cancelled or Conflicted.`
-          : `Only ${amount(traded, "token")} of ${amount(planned, "token")} was traded.`,
-        ...skipped.map(sentence),
-      ];
-    },
-  };
-}
-
-/**
  * @param {{ side: Side, tokens: Units, price: Units, seconds: number, least?: Units, least_fee_rate?: number }} quote
  * @returns {Order}
  */
@@ -277,7 +186,7 @@ export function liveQuote(quote) {
     return {
       title: `Quote to ${quote.side} ${amount(quote.tokens, "token")}`,
       path,
-      body: { ...quote, fee_budget: preview.fee_budget },
+      body: { ...quote, fee_budget: preview.fee_budget, ...crossing(preview) },
       key: preview.key,
       terms: [...quoteTerms(preview, quote), ["Lasts", duration(quote.seconds)]],
       warnings: preview.warnings,
@@ -310,7 +219,7 @@ export function quoteChange(quote, subject, lot) {
     return {
       title: `Change ${titleOf(quote)}`,
       path,
-      body: { ...lot, fills: preview.fills },
+      body: { ...lot, fills: preview.fills, ...crossing(preview) },
       key: preview.key,
       terms: [
         ...quoteTerms(preview, { ...live, least }),
@@ -328,29 +237,6 @@ export function quoteChange(quote, subject, lot) {
       unlocksAfter: true,
       unlockS: Math.ceil((expires ?? 0) - Date.now() / 1000),
     };
-  };
-}
-
-/**
- * Lists paused quotes again, for which the wallet must stay unlocked until they end.
- * @param {Activity[]} quotes
- * @returns {import("./review.js").Plan & { unlockS: number }}
- */
-export function resumption(quotes) {
-  const end = Math.max(0, ...quotes.map(({ expires }) => expires ?? 0));
-  return {
-    title: "Resume quotes",
-    path: "/v1/market/quotes/resume",
-    body: {},
-    terms: [
-      ["Quotes", `${quotes.length}, at their present prices`],
-      ["The last one ends", dateTime(end)],
-    ],
-    warnings: [],
-    summary: "no fee",
-    receipt: ({ items }) => ({ title: "Quotes resumed", items }),
-    unlocksAfter: true,
-    unlockS: Math.ceil(end - Date.now() / 1000),
   };
 }
 
@@ -387,23 +273,11 @@ function quoteTerms(preview, { least, least_fee_rate: rate }) {
 }
 
 /**
- * @param {Side} side
- * @param {Pick<Traded, "tokens" | "price" | "unit_price">} traded
- * @returns {[string, Child][]}
+ * What an order's body needs if the trader is to agree to a price that the book beats.
+ * @param {Pick<Preview, "crosses">} preview
  */
-function sideLegs(side, traded) {
-  const { tokens, price } = traded;
-  const signed =
-    side === "buy" ? { tokens, coin: `-${price}` } : { tokens: `-${tokens}`, coin: price };
-  return [...legs(signed), priceTerm(traded)];
-}
-
-/**
- * @param {Pick<Advice, "unit_price">} advice
- * @returns {[string, Child]}
- */
-export function priceTerm({ unit_price: units }) {
-  return ["Price", units !== null && `${unitPrice(units)} coin per KST`];
+export function crossing({ crosses }) {
+  return crosses ? { allow_crossing: true } : {};
 }
 
 /** @param {number} rate */
@@ -419,9 +293,4 @@ function summarise({ tokens, coin, fee }) {
     `a fee of ${amount(fee, "coin")}`,
   ];
   return parts.filter(Boolean).join(", ");
-}
-
-/** @param {string} cause Why a row was passed over, or the order stopped short. */
-export function leftOut(cause) {
-  return sentence(`left out: ${cause}`);
 }

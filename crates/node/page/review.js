@@ -3,21 +3,28 @@
 import { get, post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
-import { amount, duration } from "./format.js";
-import { canTrade, Feed, feeds, isWatchOnly, itemFeed } from "./state.js";
+import { duration } from "./format.js";
+import { progress, showReceipt } from "./receipts.js";
+import { canTrade, feeds, isWatchOnly } from "./state.js";
 import { explain, problem, Task } from "./task.js";
 import { Attempt, isAnyUnderWay, track } from "./unsettled.js";
-import { describeState, legs, movedLegs, titleOf } from "./views/states.js";
 import { showUnsigned } from "./views/unsigned.js";
 import { refresh } from "./watch.js";
-import { badge, button, facts, field, form, note, submitButton, unknown } from "./widgets.js";
+import { button, facts, field, form, note, submitButton } from "./widgets.js";
 
 /** How long a passphrase that was given for an order keeps the wallet unlocked. */
 const UNLOCK_S = 15 * 60;
 /** An order starts a little after the unlocking, and must not outlast it. */
 const UNLOCK_MARGIN_S = 120;
 /** The refusals by which the node says that the preview no longer holds, and that it signed nothing. */
-const OUTDATED = ["changed", "no_match", "key_expired", "key_undecided", "key_unverifiable"];
+const OUTDATED = [
+  "changed",
+  "crossed",
+  "no_match",
+  "key_expired",
+  "key_undecided",
+  "key_unverifiable",
+];
 
 /** Failures whose cause may have passed by the time that they are read. @type {Record<string, string>} */
 const PASSING = { unreachable: "The node did not answer.", bad_token: "The node has restarted." };
@@ -33,25 +40,17 @@ const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.
  * @property {string} title
  * @property {string} path
  * @property {object} body
+ * @property {() => Promise<any>} [send] Places an order that is safe to repeat and takes several calls.
  * @property {string} [key] The preview's idempotency key.
  * @property {[string, Child][]} terms
  * @property {(string | false | null)[]} warnings
  * @property {string} summary The terms in a few words, for comparing a later preview.
- * @property {(reply: any) => Receipt} receipt
+ * @property {(reply: any) => import("./receipts.js").Receipt} receipt
  * @property {import("./state.js").Feed<Activity>} [subject] The item that the order amends.
  * @property {string} [unsigned] The button's label, for an order that signs nothing.
- * @property {boolean} [crosses] Whether the trader must also agree to a price that the book beats.
+ * @property {boolean} [crosses] Whether the trader must also agree to a price that the book beats, which `body` allows.
  * @property {boolean} [unlocksAfter] Whether paused quotes must stay paused until the order is placed.
  * @property {number} [unlockS] How long the order needs the wallet to stay unlocked.
- */
-
-/**
- * What became of an order. Its functions are given the items as they stand at each drawing.
- * @typedef {object} Receipt
- * @property {string | ((items: Activity[]) => string)} title
- * @property {Activity[]} items
- * @property {(items: Activity[]) => [string, Child][]} [terms]
- * @property {(items: Activity[]) => string[]} [notes]
  */
 
 /** @typedef {(isRenewal: boolean) => Promise<Plan>} Order It asks the node for a preview. */
@@ -73,8 +72,7 @@ export function reviewFromButton(order) {
  */
 export async function review(order, onPlaced, outdated) {
   const [plan, hasQuotes] = await Promise.all([order(outdated !== undefined), mayHaveQuotes()]);
-  const { title, path, key, terms, warnings, subject, unsigned } = plan;
-  const body = plan.crosses ? { ...plan.body, allow_crossing: true } : plan.body;
+  const { title, path, body, key, terms, warnings, subject, unsigned } = plan;
   // Amending or withdrawing can't trade twice, and must never have to wait.
   if (isAnyUnderWay() && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
   const task = new Task();
@@ -89,14 +87,16 @@ export async function review(order, onPlaced, outdated) {
   let refusal = "";
   const attempt = new Attempt(title, show);
 
+  const send = plan.send ?? (() => attempt.post(path, body, key));
+
   /** @param {string | undefined} passphrase */
   const submit = async (passphrase) => {
-    if (passphrase === undefined) return attempt.post(path, body, key);
+    if (passphrase === undefined) return send();
     const unlock = async (/** @type {number | undefined} */ holder) =>
       feeds.wallet.set(await post("/v1/wallet/unlock", { passphrase, seconds: unlockS, holder }));
     await unlock(holder);
     try {
-      const reply = await attempt.post(path, body, key);
+      const reply = await send();
       // If this fails, the receipt shows the quotes as paused.
       if (plan.unlocksAfter) await unlock(undefined).catch(() => {});
       return reply;
@@ -111,7 +111,7 @@ export async function review(order, onPlaced, outdated) {
     refusal = "";
     try {
       const reply = await attempt.run(() => submit(passphrase));
-      if (reply.unsigned) showUnsigned(reply, (item) => showReceipt(plan.receipt(item)));
+      if (reply.unsigned) showUnsigned(reply);
       else showReceipt(plan.receipt(reply));
       onPlaced?.();
     } catch (cause) {
@@ -213,62 +213,10 @@ function redrawn(terms) {
   ]);
 }
 
-/** @param {Receipt} receipt */
-export function showReceipt({ title, items, terms, notes }) {
-  const followed = items.flatMap((item) =>
-    item.batch?.length > 1 ? item.batch.map((id) => partFeed(item, id)) : [itemFeed(item)],
-  );
-  let known = followed.map((feed) => feed.value);
-  const current = () => {
-    known = followed.map((feed, at) => feed.value ?? known[at]);
-    return known.filter((item) => item !== undefined);
-  };
-  const content = () => [
-    facts((current().length === followed.length && terms?.(current())) || []),
-    followed.map(progress),
-    notes?.(current()).map((text) => note(text)),
-    button("Done", closeDialog, { class: "primary", autofocus: true }),
-  ];
-  openDialog(typeof title === "string" ? title : () => title(current()), content, followed);
-}
-
-/**
- * Follows one item of a list of payments, of which the node's reply has only the `given` one.
- * @param {Activity} given
- * @param {number} id
- * @returns {Feed<Activity>}
- */
-function partFeed(given, id) {
-  return id === given.id ? itemFeed(given) : new Feed(() => `/v1/wallet/history/${id}`);
-}
-
 /** @param {string} message */
 function showRefusal(message) {
   openDialog("Nothing was signed", () => [
     problem(message),
     button("OK", closeDialog, { class: "primary", autofocus: true }),
   ]);
-}
-
-/**
- * An item of the history as it stands now.
- * @param {import("./state.js").Feed<Activity>} feed
- */
-function progress(feed) {
-  if (!feed.value) return unknown(feed);
-  const { tone, label, meaning } = describeState(feed.value);
-  const { to, fee, state } = feed.value;
-  const hasCancellationFee =
-    ["cancelling", "cancelled"].includes(state) && fee !== null && fee !== "0";
-  return h(
-    "div.note.plain.item",
-    {},
-    h("p", {}, h("strong", {}, titleOf(feed.value)), " ", badge(tone, label)),
-    facts([
-      ...legs(movedLegs(feed.value)),
-      ["To", to && h("code", {}, to)],
-      ["Fees, with the cancellation", hasCancellationFee && amount(fee, "coin")],
-    ]),
-    h("p.hint", {}, meaning),
-  );
 }

@@ -75,7 +75,9 @@ function groundsOf(code) {
 
 /** @param {unknown} cause */
 export function explain(cause) {
-  return sentence(cause instanceof Error ? cause.message : String(cause));
+  const message = cause instanceof Error ? cause.message : String(cause);
+  // The page asks for that consent with a box of its own.
+  return sentence(message.replace(/[;,] (to|or) list [^;]*--allow-crossing.*/, ""));
 }
 
 /** @param {string} message */

@@ -54,8 +54,10 @@ interface Providers {
 interface UnsignedOrder {
   unsigned: number;
   title: string;
+  action: string;
   tokens: Units;
   coin: Units;
+  carriers: Units;
   fee: Units;
   to: string | null;
   psbts: string[];
@@ -151,6 +153,7 @@ interface Preview extends Advice {
   block: Block;
   tokens: Units;
   coin: Units;
+  carriers: Units;
   fee: Units;
   fee_rate: number;
   to: string | null;
@@ -187,6 +190,7 @@ interface Activity {
   txid: string | null;
   tokens: Units | null;
   coin: Units | null;
+  carriers: Units;
   fee: Units | null;
   fee_if_mined: Units | null;
   to: string | null;
@@ -198,6 +202,7 @@ interface Activity {
     end_held_by: number | null;
   } | null;
   expires: number | null;
+  ran_out: boolean;
   refusal: { of: "order" | "bump" | "cancellation"; reason: string } | null;
   paused: string | null;
   quote: number | null;
@@ -279,6 +284,7 @@ interface LimitOrder {
   confirmed: Units;
   price: Units | null;
   resting: Units;
+  listed: Units;
   unplaced: Units;
   fee: Units | null;
   parts: number[];
@@ -290,6 +296,7 @@ interface Resting {
   price: Units;
   lots: number;
   fee: Units;
+  ending_fee: Units;
   ends: number | null;
 }
 

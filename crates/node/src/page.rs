@@ -40,6 +40,8 @@ const FILES: &[(&str, &str)] = files![
     "main.js",
     "monitor.js",
     "orders.js",
+    "receipts.js",
+    "resumption.js",
     "review.js",
     "state.js",
     "task.js",

@@ -86,7 +86,9 @@ impl Wallet {
                 draft.amounts.push((vout as u32, Tokens(amount(*units, u64::MAX)?)));
                 (vout, self.carrier_for(&owner))
             }
-            Destination::Coin(script) => (draft.outputs.len(), self.coin_payment(script, *units)?),
+            Destination::Coin(script) => {
+                (draft.outputs.len(), self.network.coin_payment(script, *units)?)
+            }
         };
         draft.outputs.insert(vout, payment);
         Ok(vout)

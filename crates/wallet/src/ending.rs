@@ -17,6 +17,7 @@ use kestrel_ledger::find_nonce;
 use kestrel_messages::Ending;
 
 use crate::activity::{Activity, is_on_offer};
+use crate::api::State;
 use crate::check::{Net, is_signed};
 use crate::draft::value_of;
 use crate::error::coin;
@@ -137,6 +138,13 @@ impl Wallet {
     /// Says how many providers hold each ending, for the history to show.
     pub fn set_ending_holders(&mut self, holders: BTreeMap<OutPoint, usize>) {
         self.endings.holders = holders;
+    }
+
+    /// Whether an item is an offer that its ending has cancelled.
+    pub(crate) fn has_run_out(&self, item: &Activity) -> bool {
+        let mut endings = item.offers.iter().filter_map(|(lot, _)| self.endings.signed.get(lot));
+        item.state == Some(State::Cancelled)
+            && endings.any(|ending| Some(ending.tx.compute_txid()) == self.state_of(item).1)
     }
 
     pub(crate) fn end_of(&self, item: &Activity) -> Option<u64> {

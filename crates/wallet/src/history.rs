@@ -129,12 +129,9 @@ impl Wallet {
                 Some(format!("it was another version of item {into}, which now stands for it"))
             });
         let fee_if_mined = self.fee_if_mined(&item).filter(|fee| Some(*fee) != item.fee);
-        Ok(api::Activity {
-            paused,
-            fee_if_mined,
-            order: self.limit_order(id).map(Box::new),
-            ..item
-        })
+        let order = self.limit_order(id, stock).map(Box::new);
+        let ran_out = item.ran_out || self.has_lot_run_out(id);
+        Ok(api::Activity { paused, fee_if_mined, order, ran_out, ..item })
     }
 
     /// An item without its `paused` and its `order`, which depend on many others.
@@ -182,7 +179,15 @@ impl Wallet {
         let kind =
             activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send);
         let payment = deal.filter(|_| listing.is_none());
-        let (payees, batch) = self.batches.of(id).unwrap_or_default();
+        let sent = payment.filter(|_| kind == Kind::Send);
+        let (mut to, (mut payees, batch)) =
+            (activity.to.clone(), self.batches.of(id).unwrap_or_default());
+        if let Some(txid) = sent.filter(|_| to.is_none() && batch.is_empty()) {
+            match self.payees_on_chain(txid, legs.tokens).unwrap_or_default() {
+                mut one if one.len() == 1 => to = one.pop().map(|payee| payee.to),
+                several => payees = several,
+            }
+        }
         Ok(api::Activity {
             id,
             kind,
@@ -196,8 +201,9 @@ impl Wallet {
             tokens: legs.tokens.map(Units),
             coin: legs.coin.map(Units),
             fee: fees.sum::<Option<i128>>().filter(|_| !lacks_fee).map(Units),
-            to: activity.to.clone(),
-            to_label: self.labels_of(activity.to.iter().chain(payees.iter().map(|it| &it.to))),
+            carriers: sent.map_or(Units(0), |txid| self.carriers_in(&self.graph.txs[&txid].tx)),
+            to_label: self.labels_of(to.iter().chain(payees.iter().map(|it| &it.to))),
+            to,
             received: payment.map_or(Vec::new(), |txid| self.deposits(txid, kind)),
             payees,
             batch,
@@ -210,6 +216,7 @@ impl Wallet {
                 end_held_by: ending.map(|(_, holders)| holders),
             }),
             expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),
+            ran_out: self.has_run_out(activity),
             rejected: txid
                 .filter(|txid| is_current && self.graph.open.contains(txid))
                 .and_then(|txid| Some(self.verdicts.refusal(txid)?.reason.clone())),

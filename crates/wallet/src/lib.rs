@@ -56,6 +56,7 @@ mod order;
 mod outbox;
 mod outputs;
 mod outside;
+mod paid;
 mod payees;
 mod pending;
 mod plan;

@@ -7,7 +7,7 @@ use qrcodegen::{QrCode, QrCodeEcc};
 use crate::amount::excerpt;
 use crate::api::{AddressKind, LinkRequest, PaymentLink, Units};
 use crate::labels::one_line;
-use crate::limits::{MAX_COIN, MAX_LINK_BYTES};
+use crate::limits::MAX_LINK_BYTES;
 use crate::network::tidy_address;
 use crate::{Action, Asset, Destination, Error, Network, order};
 
@@ -26,9 +26,10 @@ impl Network {
             Some((scheme, rest)) => (Some(unpaste(scheme).to_lowercase()), read_link(self, rest)?),
             None => (None, LinkRequest { to: request.to.clone(), ..LinkRequest::default() }),
         };
-        let (kind, own_scheme, most) = match self.destination(&read.to)? {
-            Destination::Tokens(_) => (AddressKind::Token, TOKEN_SCHEME, u64::MAX),
-            Destination::Coin(_) => (AddressKind::Coin, self.coin_scheme(), MAX_COIN),
+        let destination = self.destination(&read.to)?;
+        let (kind, own_scheme) = match destination {
+            Destination::Tokens(_) => (AddressKind::Token, TOKEN_SCHEME),
+            Destination::Coin(_) => (AddressKind::Coin, self.coin_scheme()),
         };
         if scheme.as_ref().is_some_and(|scheme| scheme != own_scheme) {
             return Err(bad_link(&format!(
@@ -42,7 +43,11 @@ impl Network {
             return Err(other_amount(asked, kind));
         }
         let (address, amount) = (tidy_address(&read.to), read.amount.or(request.amount));
-        amount.map(|amount| order::amount(amount, most)).transpose()?;
+        match (amount, destination) {
+            (Some(units), Destination::Tokens(_)) => _ = order::amount(units, u64::MAX)?,
+            (Some(units), Destination::Coin(script)) => _ = self.coin_payment(script, units)?,
+            (None, _) => {}
+        }
         let [label, message] = [(&request.label, read.label), (&request.message, read.message)]
             .map(|(given, read)| given.clone().or(read).map(|text| one_line(&text)))
             .map(|text| text.filter(|text| !text.is_empty()));
@@ -220,6 +225,7 @@ mod tests {
             (format!("bitcoin:{ADDRESS}?amount=."), "only digits"),
             (format!("bitcoin:{ADDRESS}?lightning={}", "x".repeat(5_000)), "over the limit"),
             (format!("bitcoin:{ADDRESS}?amount=0.000000001"), "too fine"),
+            (format!("bitcoin:{ADDRESS}?amount=0.000001"), "relay no payment of under"),
             (format!("bitcoin:{ADDRESS}?req-pop=x"), "requires"),
             (format!("bitcoin:{ADDRESS}?label={}", "x".repeat(9_000)), "over the limit"),
             (format!("litecoin:{ADDRESS}"), "must start bitcoin:"),

@@ -435,7 +435,14 @@ impl Wallet {
         if let Action::SendMany(payees) = action.tidied() {
             preview.payees = payees;
         }
+        preview.carriers = self.carriers_for(&action.addresses());
         preview.agreed.stops.clone_from(&plan.stops);
+        for order in self.orders_ended_by(&plan.funded.psbt.unsigned_tx) {
+            preview.advice.warn(format!(
+                "This takes away the coin that limit order {order} trades from, which ends any quote of \
+                 that order. Order again what you still want."
+            ));
+        }
         preview
     }
 

@@ -13,7 +13,7 @@ use crate::error::coin;
 use crate::keys::Branch;
 use crate::limits::{MAX_COIN, MAX_INPUTS};
 use crate::order::{Item, amount};
-use crate::{Action, Destination, Error, Ledger, Offer, Wallet};
+use crate::{Action, Destination, Error, Ledger, Network, Offer, Wallet};
 
 pub(crate) struct Plan {
     pub item: Item,
@@ -42,6 +42,15 @@ impl Plan {
 
     pub fn new(kind: Kind, to: Option<String>, funded: Funded, tokens: i128, coin: i128) -> Self {
         Self { least: Net { tokens, coin }, ..Self::of(Item::New { kind, to }, Role::Deal, funded) }
+    }
+}
+
+impl Network {
+    pub(crate) fn coin_payment(&self, script: ScriptBuf, units: Units) -> Result<TxOut, Error> {
+        let (value, least) = (amount(units, MAX_COIN)?, self.dust_for(&script));
+        (value >= least).then(|| output(value, script)).ok_or_else(|| {
+            Error::BadAmount(format!("full nodes relay no payment of under {}", coin(least)))
+        })
     }
 }
 
@@ -82,13 +91,6 @@ impl Wallet {
         output(self.network.dust_for(to.script()).max(self.network.dust), to.script().into())
     }
 
-    pub(crate) fn coin_payment(&self, script: ScriptBuf, units: Units) -> Result<TxOut, Error> {
-        let (value, least) = (amount(units, MAX_COIN)?, self.network.dust_for(&script));
-        (value >= least).then(|| output(value, script)).ok_or_else(|| {
-            Error::BadAmount(format!("full nodes relay no payment of under {}", coin(least)))
-        })
-    }
-
     fn plan_tokens(
         &self,
         to: kestrel_ledger::Owner,
@@ -122,7 +124,7 @@ impl Wallet {
         let mut coins = self.funds().coin;
         let mut draft = Draft { outputs: vec![output(0, script.clone())], ..Draft::default() };
         let (value, funded) = if let Some(units) = units {
-            draft.outputs[0] = self.coin_payment(script, units)?;
+            draft.outputs[0] = self.network.coin_payment(script, units)?;
             (draft.outputs[0].value.to_sat(), self.fund(draft, coins, fee)?)
         } else {
             coins.retain(|coin| {

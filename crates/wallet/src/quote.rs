@@ -123,13 +123,19 @@ impl Wallet {
     ) -> Result<Preview, Error> {
         let settings = self.plan_quote(ledger, time, posting, posting.terms.tokens)?;
         let mut preview = self.describe_quote(ledger, &settings, posting.terms.tokens, 0)?;
-        let mut all = Vec::from_iter(self.quotes(time).map(|quote| quote.rate.part(quote.most)));
-        all.retain(|other| other.side == posting.terms.side);
-        all.push(posting.terms);
-        if all.len() > 1 && self.exceed_stock(posting.terms.side, all.into_iter()) {
-            preview.advice.warn(SHARED_STOCK_WARNING.into());
+        if let Some(warning) = self.shared_stock_warning(time, posting.terms) {
+            preview.advice.warn(warning);
         }
         Ok(preview)
+    }
+
+    /// What to tell a trader whose open quotes leave too little for all of `terms`.
+    pub fn shared_stock_warning(&self, time: u64, terms: Terms) -> Option<String> {
+        let mut all = Vec::from_iter(self.quotes(time).map(|quote| quote.rate.part(quote.most)));
+        all.retain(|other| other.side == terms.side);
+        all.push(terms);
+        let is_short = all.len() > 1 && self.exceed_stock(terms.side, all.into_iter());
+        is_short.then(|| SHARED_STOCK_WARNING.into())
     }
 
     /// Whether those of `quotes` that are on one side need more than the wallet has free.
@@ -277,7 +283,8 @@ impl Wallet {
             return Err(Error::WrongState(format!("the quote of item {id} has ended")));
         }
         if !is_open && change.tokens.is_none() {
-            let why = format!("the quote of item {id} is filled; give `tokens` to open it again");
+            let why =
+                format!("the quote of item {id} is filled; give a new amount to open it again");
             return Err(Error::WrongState(why));
         }
         if change.tokens.is_some() && change.fills.is_some_and(|it| it != posted.fills.len()) {

@@ -75,9 +75,10 @@ impl Wallet {
                 return self.plan_child(id, txid, rate, "a later item spends its change");
             }
             let was_refused = self.graph.rivals(known).any(|rival| rival.stamp > known.stamp);
-            let child =
-                was_refused.then(|| self.plan_child(id, txid, rate, "providers refuse that"));
-            if let Some(Ok(plan)) = child {
+            let is_root = !self.orders_rooted_in(|root| root == txid).is_empty();
+            let why = (was_refused.then_some("providers refuse that"))
+                .or(is_root.then_some("a limit order trades from its change"));
+            if let Some(Ok(plan)) = why.map(|why| self.plan_child(id, txid, rate, why)) {
                 return Ok(plan);
             }
         }

@@ -103,7 +103,8 @@ pub(super) struct Filling {
     races: Races,
     /// It stays empty in a market order, which makes one swap with each row.
     remainders: Remainders,
-    /// When it began on the present row.
+    /// When it began, and when it began on the present row.
+    started: Duration,
     began: Duration,
     roll_call: RollCall,
     stage: Stage,
@@ -153,6 +154,7 @@ impl Filling {
             fees_paid: 0,
             chooser: Chooser::new(turn, ticket.side, ticket.order.dry_run),
             races: Races::new(ticket.ties(), turn.now()),
+            started: turn.now(),
             began: turn.now(),
             roll_call: RollCall::inherit(turn),
             stage: Stage::Choosing,
@@ -165,6 +167,13 @@ impl Filling {
 
     pub fn is_filled(&self) -> bool {
         self.wish.is_filled()
+    }
+
+    /// Whether a new order has passed over rows and signed nothing, while its node has stood still.
+    pub fn was_thwarted_by_pause(&self, turn: &Turn) -> bool {
+        let Progress { fills, order, skipped, has_given_up, .. } = &self.done;
+        let is_new = fills.is_empty() && order.is_none() && self.races.ties().order.is_none();
+        is_new && (*has_given_up || !skipped.is_empty()) && turn.was_paused_after(self.started)
     }
 
     /// The swaps that an order which has run out of swaps or time would go on with, and their likely fees.

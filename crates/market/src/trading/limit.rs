@@ -130,10 +130,12 @@ pub(super) fn preview(
         price: mandate.terms.part(left).price.into(),
         lots: cost.lots,
         fee: cost.fee.into(),
+        ending_fee: cost.ending_fee.into(),
         ends: mandate.ends,
     });
     let mut traded = done.end(Ok(()))?;
-    let warnings = [std::mem::take(&mut traded.advice.warnings), vec![cost.warning]].concat();
+    let mut warnings = [std::mem::take(&mut traded.advice.warnings), vec![cost.warning]].concat();
+    warnings.extend(turn.wallet.shared_stock_warning(turn.time(), mandate.terms));
     // A slip in the limit must be warned of, whatever the present rows cost.
     let Terms { tokens, price, .. } = mandate.terms;
     traded.advice = Advice::new(Some((tokens.0.into(), price.into())), warnings);

@@ -195,6 +195,8 @@ struct Entry {
     filling: Option<Filling>,
     /// Why it has stopped trading with the book. A limit order then needs a provider's answer to list its rest.
     stopped: Option<Result<(), Error>>,
+    /// Whether it has begun anew after a pause of the node.
+    has_restarted: bool,
     probe: Probe,
     /// The progress that the wallet's file bears out.
     saved: Option<Progress>,
@@ -211,8 +213,9 @@ impl Orders {
         let is_repeat = at_work.any(|key| Some(key) == ticket.signing_key());
         let result = is_repeat.then_some(Err(OrderError::InProgress));
         self.last += 1;
-        let (filling, stopped, probe, saved) = Default::default();
-        self.open.insert(self.last, Entry { ticket, filling, stopped, probe, saved, result });
+        let (filling, stopped, has_restarted, probe, saved) = Default::default();
+        let entry = Entry { ticket, filling, stopped, has_restarted, probe, saved, result };
+        self.open.insert(self.last, entry);
         self.last
     }
 
@@ -292,6 +295,13 @@ impl Entry {
         let Some(mandate) = &ticket.mandate else {
             return Poll::Ready(filling.summary(turn).end(stopped));
         };
+        // A limit order is good for an hour. It must not be refused for crossing the very rows that its
+        // own pause has made it miss.
+        if filling.was_thwarted_by_pause(turn) && !std::mem::replace(&mut self.has_restarted, true)
+        {
+            (self.filling, self.stopped) = (None, None);
+            return self.poll(turn);
+        }
         let may_list = match stopped {
             Ok(()) if !filling.is_filled() => ready!(limit::may_list(turn, &mut self.probe)),
             stopped => stopped,

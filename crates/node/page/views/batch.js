@@ -15,7 +15,7 @@ export function batchCard() {
     /** @type {Record<string, string>} */ { list },
     /** @type {HTMLFormElement} */ element,
   ) => {
-    const order = walletOrder("Pay many", "/v1/wallet/send-many", { list }, "Payments sent");
+    const order = walletOrder("Pay many", "/v1/wallet/send-many", { list });
     return review(
       async () => {
         const plan = await order();

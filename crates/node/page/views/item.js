@@ -53,6 +53,7 @@ function details(item, task) {
       ["Listed", item.traded_at !== null && dateTime(item.time)],
       ["Tokens", change(tokens, "token")],
       ["Base coin", change(coin, "coin")],
+      ["Of that, carrying the tokens", item.carriers !== "0" && amount(item.carriers, "coin")],
       ["Network fee", fee === null ? unknownFee : amount(fee, "coin")],
       ["Fee if it is mined", item.fee_if_mined && amount(item.fee_if_mined, "coin")],
       ...(order ? progress(order) : []),
@@ -94,15 +95,16 @@ export function deposit({ address, label, tokens, coin }) {
  * @param {LimitOrder} order
  * @returns {[string, Child][]}
  */
-function progress({ traded, confirmed, price, resting, unplaced, ends }) {
+function progress({ traded, confirmed, price, resting, listed, unplaced, ends }) {
   const some = (/** @type {Units} */ tokens) => tokens !== "0" && amount(tokens, "token");
   return [
     ["Traded", some(traded)],
     ["Traded for", traded !== "0" && price !== null && amount(price, "coin")],
     ["Of that, in blocks", traded !== confirmed && amount(confirmed, "token")],
-    ["In the book", some(resting)],
+    ["In the book", some(listed)],
+    ["Not in the book just now", some(String(BigInt(resting) - BigInt(listed)))],
     ["Yet to be placed", some(unplaced)],
-    ["Listed until", resting !== "0" && ends !== null && dateTime(ends)],
+    ["Lasts until", resting !== "0" && ends !== null && dateTime(ends)],
   ];
 }
 

@@ -4,7 +4,7 @@ import { post, readAmount } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { amount, duration } from "../format.js";
-import { UNDER_WAY } from "../orders.js";
+import { crossing, UNDER_WAY } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade } from "../state.js";
 import { Task } from "../task.js";
@@ -82,7 +82,13 @@ function ladderOrder(quotes, seconds) {
     return {
       title: `A ladder of ${counted(quotes)}`,
       path: PATH,
-      body: { quotes, seconds, fills: preview.fills, fee_budget: preview.fee_budget },
+      body: {
+        quotes,
+        seconds,
+        fills: preview.fills,
+        fee_budget: preview.fee_budget,
+        ...crossing(preview),
+      },
       key: preview.key,
       terms: [
         ["You sell up to", describeSide(quotes, "sell")],

@@ -41,9 +41,16 @@ export function requestForm(wallet) {
     const only = /** @type {Asset} */ (values.asset);
     const amount = values.asked.trim() ? await readAmount(values.asked, only) : undefined;
     if (amount === "0") throw new Error("The amount must be above zero.");
-    const addresses = await post("/v1/wallet/receive", { fresh: true, only, label: values.payer });
-    const request = { to: addresses[`${only}_address`], amount, message: values.message };
-    byWallet.set(wallet, await post("/v1/wallet/link", request));
+    const linkTo = (/** @type {Addresses} */ addresses) =>
+      post("/v1/wallet/link", {
+        to: addresses[`${only}_address`],
+        amount,
+        message: values.message,
+      });
+    // A link that the node refuses must not use up an address, so it is tried on the usual one, if there is one.
+    await post("/v1/wallet/receive", {}).then(linkTo, () => {});
+    const fresh = await post("/v1/wallet/receive", { fresh: true, only, label: values.payer });
+    byWallet.set(wallet, await linkTo(fresh));
   };
   const made = byWallet.get(wallet);
   return h(

@@ -35,18 +35,14 @@ export function outputsCard() {
       throw new Error("the parts are a whole number, such as 12");
     const body = { asset, parts: Number(parts) };
     return review(
-      walletOrder(
-        `Split an output into ${body.parts}`,
-        "/v1/wallet/outputs/split",
-        body,
-        "Split sent",
-        [["Splits", `your largest output of ${ASSETS[asset]}`]],
-      ),
+      walletOrder(`Split an output into ${body.parts}`, "/v1/wallet/outputs/split", body, [
+        ["Splits", `your largest output of ${ASSETS[asset]}`],
+      ]),
     );
   };
   const merge = () =>
     reviewFromButton(
-      walletOrder("Merge outputs", "/v1/wallet/outputs/merge", { asset }, "Merge sent", [
+      walletOrder("Merge outputs", "/v1/wallet/outputs/merge", { asset }, [
         ["Joins", `your outputs of ${ASSETS[asset]}`],
       ]),
     );

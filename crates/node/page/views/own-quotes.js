@@ -1,9 +1,9 @@
 // The wallet's open quotes, however many fills have come since, and resuming them after a restart or a lock.
 
-import { post } from "../api.js";
 import { h } from "../dom.js";
 import { amount } from "../format.js";
-import { resumption } from "../orders.js";
+import { showReceipt } from "../receipts.js";
+import { resumption } from "../resumption.js";
 import { needsPassphrase, review } from "../review.js";
 import { canTrade, feeds, itemFeed } from "../state.js";
 import { Task } from "../task.js";
@@ -46,13 +46,16 @@ function line(quote) {
 
 export function resumeReminder() {
   const quotes = feeds.quotes.value?.items ?? [];
-  const cause = quotes.some(({ live }) => live?.needs_resume)
+  const waiting = quotes.filter(({ live }) => live?.needs_resume).length;
+  const isPartial = waiting > 0 && waiting < quotes.length && !feeds.wallet.value?.locked;
+  const cause = waiting
     ? "the node has restarted"
     : quotes.length > 0 && feeds.wallet.value?.locked && "the wallet is locked";
   const resume = async () => {
     const plan = resumption(quotes);
     if (needsPassphrase(plan.unlockS)) return review(async () => plan);
-    await post(plan.path, plan.body);
+    const receipt = plan.receipt(await plan.send());
+    if (receipt.remedy) showReceipt(receipt);
     await refresh();
   };
   return (
@@ -61,7 +64,7 @@ export function resumeReminder() {
       "div.stack",
       {},
       note([
-        `Your live quotes are paused, because ${cause}. `,
+        `${isPartial ? "Some of your" : "Your"} live quotes are paused, because ${cause}. `,
         button("Resume quotes", () => resuming.run(resume), {
           class: "small",
           disabled: !canTrade(),

@@ -1,7 +1,7 @@
 // What a history item and each of its states is called, and what that means for the trader's money.
 
 import { h } from "../dom.js";
-import { amount, change } from "../format.js";
+import { amount, change, sentence, unitPrice } from "../format.js";
 
 export const FINAL_DEPTH = 6;
 
@@ -76,6 +76,13 @@ const STATES = {
   },
 };
 
+/** @type {Description} */
+const RAN_OUT = {
+  tone: "plain",
+  label: "Ran out",
+  meaning: "Nobody took it before its end, so providers cancelled it. Its reserve paid for that.",
+};
+
 /** By what it is that most providers refuse. @type {Record<"order" | "bump" | "cancellation", Description>} */
 const REFUSALS = {
   order: {
@@ -101,12 +108,13 @@ const REFUSALS = {
  * @param {LimitOrder} order
  * @returns {Description}
  */
-function describeOrder({ state, paused }, { tokens, traded }) {
+function describeOrder({ state, paused, ran_out: ranOut }, { tokens, traded }) {
   const progress = `It has traded ${amount(traded, "token")} of ${amount(tokens, "token")}.`;
   if (state !== "negotiating") {
-    const { tone, label } = STATES[state];
+    const { tone, label } = ranOut && state === "cancelled" ? RAN_OUT : STATES[state];
     const isPartial = traded !== "0" && traded !== tokens && state !== "cancelling";
-    return { tone, label: isPartial ? `${label} in part` : label, meaning: progress };
+    const meaning = ranOut ? `${progress} The rest has run out.` : progress;
+    return { tone, label: isPartial ? `${label} in part` : label, meaning };
   }
   return paused === null
     ? { tone: "plain", label: traded === "0" ? "Open" : "Open, part traded", meaning: progress }
@@ -146,6 +154,9 @@ export function movedLegs(item) {
 export function describeState(item) {
   const { state, offer, refusal, paused, expires, txid, live, order } = item;
   if (order) return describeOrder(item, order);
+  if (item.ran_out) return RAN_OUT;
+  if (paused !== null && state === "cancelled")
+    return { ...STATES[state], meaning: sentence(paused) };
   if (paused !== null && state !== "negotiating") {
     const usual = refusal ? REFUSALS[refusal.of] : STATES[state];
     return { ...usual, meaning: `It can still go through, because ${paused}.` };
@@ -194,17 +205,35 @@ export function isInternal({ tokens, coin }) {
 }
 
 /**
- * @param {{ tokens: Units | null, coin: Units | null }} order
+ * @param {{ tokens: Units | null, coin: Units | null, carriers?: Units | null }} order
  * @returns {[string, Child][]}
  */
-export function legs({ tokens, coin }) {
-  // Where both go the same way, the coin is only what the base chain asks of a token output.
-  const isCarrier = BigInt(tokens ?? 0) < 0n && BigInt(coin ?? 0) < 0n;
+export function legs({ tokens, coin, carriers }) {
+  const carried = coin === null ? 0n : BigInt(carriers ?? 0);
+  const rest = coin && String(BigInt(coin) + carried);
   return [
     ["Tokens", tokens !== "0" && h("strong", {}, change(tokens, "token"))],
-    [
-      isCarrier ? "Coin that carries them" : "Base coin",
-      coin !== "0" && h("strong", {}, change(coin, "coin")),
-    ],
+    ["Base coin", rest !== "0" && h("strong", {}, change(rest, "coin"))],
+    ["Coin that carries the tokens", carried > 0n && amount(-carried, "coin")],
   ];
+}
+
+/**
+ * @param {Side} side
+ * @param {Pick<Traded, "tokens" | "price" | "unit_price">} traded
+ * @returns {[string, Child][]}
+ */
+export function sideLegs(side, traded) {
+  const { tokens, price } = traded;
+  const signed =
+    side === "buy" ? { tokens, coin: `-${price}` } : { tokens: `-${tokens}`, coin: price };
+  return [...legs(signed), priceTerm(traded)];
+}
+
+/**
+ * @param {Pick<Advice, "unit_price">} advice
+ * @returns {[string, Child]}
+ */
+export function priceTerm({ unit_price: units }) {
+  return ["Price", units !== null && `${unitPrice(units)} coin per KST`];
 }

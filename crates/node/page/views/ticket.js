@@ -229,22 +229,19 @@ function send() {
   const read = async (values) => {
     const link = isLink(values.to) ? await readLink(values.to) : undefined;
     const asset = link?.asset ?? assetOf(values.to);
-    const units = async () =>
-      (!values.amount.trim() && link?.amount) || readAmount(values.amount, asset);
+    const units = async () => {
+      if (values.amount.trim() || !link) return readAmount(values.amount, asset);
+      if (link.amount === null) throw new Error("This link names no amount, so enter one.");
+      return link.amount;
+    };
     const size = values.all ? { all: true } : { amount: await units() };
     const body = { to: values.to, ...size, fee_rate: await readFeeRate(values) };
-    const order = walletOrder(
-      `Send ${ASSET_NAMES[asset]}`,
-      "/v1/wallet/send",
-      body,
-      "Payment sent",
+    const order = walletOrder(`Send ${ASSET_NAMES[asset]}`, "/v1/wallet/send", body, [
       [
-        [
-          "To yourself",
-          size.amount ? amount(size.amount, asset) : `all ${ASSET_NAMES[asset]} that can be spent`,
-        ],
+        "To yourself",
+        size.amount ? amount(size.amount, asset) : `all ${ASSET_NAMES[asset]} that can be spent`,
       ],
-    );
+    ]);
     return async () => {
       const plan = await order();
       return { ...plan, terms: [...plan.terms, ...(link ? claims(link) : [])] };

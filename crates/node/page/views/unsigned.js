@@ -4,6 +4,7 @@ import { post } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h, readText, saveFile } from "../dom.js";
 import { amount, sentence } from "../format.js";
+import { showReceipt, walletReceipt } from "../receipts.js";
 import { canTrade, feeds } from "../state.js";
 import { Task } from "../task.js";
 import { Attempt } from "../unsettled.js";
@@ -28,11 +29,8 @@ const FILE_MIB = 1;
 
 const discarding = new Task();
 
-/**
- * @param {UnsignedOrder} order
- * @param {(item: Activity) => void} onPlaced
- */
-export function showUnsigned(order, onPlaced) {
+/** @param {UnsignedOrder} order */
+export function showUnsigned(order) {
   const { unsigned, psbts } = order;
   const task = new Task();
   const title = `Unsigned order ${unsigned}: ${order.title}`;
@@ -52,7 +50,7 @@ export function showUnsigned(order, onPlaced) {
       isCrossed ||= cause.code === "crossed";
       throw cause;
     });
-    onPlaced(item);
+    showReceipt(walletReceipt(order.action, item));
     void refresh();
   };
   const part = (/** @type {string} */ psbt, /** @type {number} */ at) => {
@@ -108,7 +106,7 @@ export function showUnsigned(order, onPlaced) {
       submitButton("Place the order", task, canTrade()),
     );
   };
-  openDialog(`Unsigned order ${unsigned}: ${order.title}`, content, [feeds.unsigned]);
+  show();
 }
 
 /**
@@ -123,8 +121,7 @@ async function readPsbt(file) {
   return hex.startsWith(MAGIC) ? hex : readText(file);
 }
 
-/** @param {(item: Activity) => void} onPlaced */
-export function unsignedCard(onPlaced) {
+export function unsignedCard() {
   const orders = feeds.unsigned.value?.orders;
   const line = (/** @type {UnsignedOrder} */ order) => {
     const { unsigned, title, stale } = order;
@@ -140,7 +137,7 @@ export function unsignedCard(onPlaced) {
       `${unsigned}: ${title} `,
       stale && badge("warn", "Stale"),
       " ",
-      action("Open", () => showUnsigned(order, onPlaced)),
+      action("Open", () => showUnsigned(order)),
       " ",
       action("Discard", discard),
     );

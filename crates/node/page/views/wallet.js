@@ -3,7 +3,6 @@
 import { get, post, readNumber } from "../api.js";
 import { h, saveFile } from "../dom.js";
 import { dateTime, sentence } from "../format.js";
-import { showReceipt } from "../review.js";
 import { feeds, foundNothing, state } from "../state.js";
 import { Task } from "../task.js";
 import { refresh } from "../watch.js";
@@ -45,9 +44,7 @@ export function walletView() {
     "div.stack.narrow",
     {},
     foundNothing() && retry(info),
-    info.watch_only
-      ? unsignedCard((item) => showReceipt({ title: "Order placed", items: [item] }))
-      : [urgentFirst, quotesCard()],
+    info.watch_only ? unsignedCard() : [urgentFirst, quotesCard()],
     outputsCard(),
     batchCard(),
     backup(info),

@@ -80,6 +80,9 @@ pub struct Activity {
     pub tokens: Option<Units>,
     /// The base-coin leg, without the fee.
     pub coin: Option<Units>,
+    /// The part of a payment's `coin` that only carries tokens to their payees, without a sign.
+    #[serde(default)]
+    pub carriers: Units,
     /// What this wallet has paid, or is about to pay, in fees. Null if it is part of `coin`, or if that is null.
     pub fee: Option<Units>,
     /// If `fee` is 0 because the item is not expected to be mined, what it pays if it is mined after all.
@@ -90,7 +93,7 @@ pub struct Activity {
     /// What it pays to the wallet's addresses, change aside. One transaction may pay several.
     #[serde(default)]
     pub received: Vec<Deposit>,
-    /// Whom it pays, if it is part of an order for many payees that was placed on this node.
+    /// Whom it pays, if it is part of an order for many payees, or was signed elsewhere and pays several.
     #[serde(default)]
     pub payees: Vec<Payee>,
     /// All the items of that order, first to last.
@@ -101,6 +104,9 @@ pub struct Activity {
     pub offer: Option<Listed>,
     /// When a live quote ends, in Unix seconds.
     pub expires: Option<u64>,
+    /// Whether an offer, or a lot of a limit order, was cancelled by the ending that providers held.
+    #[serde(default)]
+    pub ran_out: bool,
     /// Why most providers that have answered refuse the transaction in `txid`, in the words of one.
     pub rejected: Option<String>,
     /// What they refuse, which may be only an attempt to speed the item up or to stop it.
@@ -146,6 +152,9 @@ pub struct LimitOrder {
     pub price: Option<Units>,
     /// The tokens in its open quotes and lots.
     pub resting: Units,
+    /// The part of `resting` that takers can find in the book now.
+    #[serde(default)]
+    pub listed: Units,
     /// The tokens that it has yet to trade or to list. The item's `paused` says what it waits for.
     pub unplaced: Units,
     pub fee: Option<Units>,

@@ -202,6 +202,9 @@ pub struct Preview {
     pub tokens: Units,
     /// Without the fee.
     pub coin: Units,
+    /// The part of a payment's `coin` that only carries tokens to their payees, without a sign.
+    #[serde(default)]
+    pub carriers: Units,
     pub fee: Units,
     pub fee_rate: f64,
     pub to: Option<String>,
@@ -257,6 +260,7 @@ impl Preview {
             block,
             tokens,
             coin,
+            carriers: Units(0),
             fee,
             fee_rate: 1.0,
             to,

@@ -14,9 +14,16 @@ pub struct UnsignedOrder {
     pub time: u64,
     /// What it is, such as `payment` or `cancellation of item 3`. The wording may change.
     pub title: String,
+    /// The same for programs: `send`, `send-many`, `sell`, `take`, `reattach`, `cancel`, `bump`,
+    /// `migrate`, `split` or `merge`.
+    #[serde(default)]
+    pub action: String,
     pub tokens: Units,
     /// Without the fee.
     pub coin: Units,
+    /// The part of `coin` that only carries tokens to their payees, without a sign.
+    #[serde(default)]
+    pub carriers: Units,
     pub fee: Units,
     pub to: Option<String>,
     /// In base64: the transaction, then for an offer the offer itself, and then its ending if it has one.

@@ -5,7 +5,7 @@
 //! line. A chain holds only one path of the line, so it is enough that no path trades too much. The
 //! wallet follows a path only through transactions that it has signed, and so can count them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_ledger::Tokens;
@@ -111,11 +111,7 @@ impl Wallet {
 
     /// The end of the path that is mined or expected to be. None if that path has no coin to go on with.
     pub(super) fn tip_of(&self, order: u64) -> Option<Link> {
-        let of_live_orders = self.memo.tips.get_or_init(|| {
-            let quotes = self.postings.running().map(|(quote, _)| quote);
-            let quoting = quotes.filter_map(|quote| self.limit_orders.order_of(quote));
-            self.tips_of(quoting.chain(self.limit_orders.working.iter().copied()))
-        });
+        let of_live_orders = self.memo.tips.get_or_init(|| self.tips_of(self.orders_on_lines()));
         of_live_orders.get(&order).copied().unwrap_or_else(|| self.tips_of([order])[&order])
     }
 
@@ -150,6 +146,33 @@ impl Wallet {
             walking.entry(place(step.coin)).or_default().append(&mut orders);
         }
         tips
+    }
+
+    /// The open orders whose lines begin at an output of one of these transactions.
+    pub(crate) fn orders_rooted_in(&self, is_one: impl Fn(Txid) -> bool) -> Vec<u64> {
+        let is_rooted = |&order: &u64| self.root_of(order).is_some_and(|it| is_one(it.coin.txid));
+        self.orders_on_lines().filter(is_rooted).collect()
+    }
+
+    /// The open orders whose lines `tx` would end. It replaces the transaction that their first coin
+    /// came from, or spends their coin and leaves no change.
+    pub(crate) fn orders_ended_by(&self, tx: &Transaction) -> Vec<u64> {
+        let evicted = self.graph.evicted_by(spends(tx));
+        let mut ended = self.orders_rooted_in(|txid| evicted.contains(&txid));
+        let mut keys = tx.output.iter().filter_map(|to| self.keys.owner(&to.script_pubkey));
+        if !keys.any(|key| key.branch.is_coin()) {
+            let is_spent = |link: Link| spends(tx).any(|from| from == link.coin);
+            ended
+                .extend(self.orders_on_lines().filter(|&it| self.tip_of(it).is_some_and(is_spent)));
+        }
+        ended
+    }
+
+    /// The orders that need their lines: those that work, or have a running quote.
+    fn orders_on_lines(&self) -> impl Iterator<Item = u64> {
+        let quotes = self.postings.running().map(|(quote, _)| quote);
+        let quoting = quotes.filter_map(|quote| self.limit_orders.order_of(quote));
+        BTreeSet::from_iter(quoting.chain(self.limit_orders.working.iter().copied())).into_iter()
     }
 
     /// The coin that the order's next swap or lot must spend.

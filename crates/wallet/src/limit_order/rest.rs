@@ -36,6 +36,8 @@ pub struct RestCost {
     pub lots: u32,
     /// An estimate for the lots' openings, or for the payment that lets a quote be listed.
     pub fee: u64,
+    /// What the lots' endings cost if none of them is sold.
+    pub ending_fee: u64,
     /// The most that openings and endings can cost, if none of the order trades at once.
     pub most_fee: u64,
     pub warning: String,
@@ -105,7 +107,7 @@ impl Wallet {
             let notes =
                 [(true, QUOTE_WARNING), (fee > 0, STAKE_WARNING), (is_short, SHORT_WARNING)];
             let warning = notes.into_iter().filter_map(|(is, text)| is.then_some(text)).collect();
-            return Ok(RestCost { lots: 0, fee, most_fee, warning });
+            return Ok(RestCost { lots: 0, fee, ending_fee: 0, most_fee, warning });
         };
         let (rate, funds) = (self.fee_rate(mandate.fee_rate)?, Coins::of(self).for_trade());
         let (lots, proceeds) = (mandate.lots_for(tokens), gain.try_into().unwrap_or(0));
@@ -127,7 +129,8 @@ impl Wallet {
             + Fee::at(rate).of(inputs * INPUT_VBYTES)
             + self.most_for_parents(rate);
         let warning = self.offer_warning(mandate.ends, lots.len().max(1) as u64);
-        Ok(RestCost { lots: lots.len() as u32, fee, most_fee, warning })
+        let ending_fee = lots.len() as u64 * self.fee_to_end_lot(mandate);
+        Ok(RestCost { lots: lots.len() as u32, fee, ending_fee, most_fee, warning })
     }
 
     /// Plans each opening on the change of the one before, and gives their fees.

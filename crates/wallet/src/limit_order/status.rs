@@ -128,13 +128,17 @@ impl Wallet {
         }
     }
 
+    pub(crate) fn has_lot_run_out(&self, order: u64) -> bool {
+        self.parts(order).any(|(_, part)| self.has_run_out(part))
+    }
+
     /// The figures of an item that is a limit order.
-    pub(crate) fn limit_order(&self, order: u64) -> Option<LimitOrder> {
+    pub(crate) fn limit_order(&self, order: u64, stock: &SharedStock) -> Option<LimitOrder> {
         let saved = self.limit_orders.get(order).ok()?;
         let Mandate { terms, lots, ends, .. } = saved.mandate;
         let (mut traded, mut confirmed, mut resting, mut price) = (0, 0, 0, Some(0));
         let mut unplaced = i128::from(self.unplaced_tokens(order).unwrap_or_default().0);
-        let mut holders = Vec::new();
+        let (mut listed, mut holders) = (0, Vec::new());
         for item in saved.parts.iter().filter_map(|&part| self.figures(part).ok()) {
             let tokens = item.tokens.map_or(0, |tokens| tokens.0.abs());
             let is_mined = matches!(item.state, State::Confirmed | State::Final);
@@ -142,14 +146,21 @@ impl Wallet {
             let is_expected = item.txid.is_some_and(|txid| self.view().is_leading(txid));
             match item.state {
                 State::Cancelling | State::Cancelled | State::Conflicted => {}
-                State::Negotiating => resting += tokens,
+                State::Negotiating => {
+                    resting += tokens;
+                    listed += i128::from(self.listed_of(item.id, stock).0);
+                }
                 _ if !is_mined && let Some(lot) = item.offer => {
                     let tokens =
                         if self.is_mined_or_leading(lot.outpoint.txid) { tokens } else { 0 };
                     holders.extend(lot.end_held_by.filter(|_| tokens > 0));
                     match self.why_unlisted(item.id) {
                         Some(_) => unplaced += tokens,
-                        None => resting += tokens,
+                        None => {
+                            resting += tokens;
+                            let is_listed = lot.open && self.pause_of(item.id, stock).is_none();
+                            listed += if is_listed { tokens } else { 0 };
+                        }
                     }
                 }
                 _ if is_mined || is_expected => {
@@ -171,6 +182,7 @@ impl Wallet {
             confirmed: Units(confirmed),
             price: price.map(Units),
             resting: Units(resting),
+            listed: Units(listed),
             unplaced: Units(unplaced),
             fee: self.fees_of_order(order).map(Units),
             parts: saved.parts.clone(),

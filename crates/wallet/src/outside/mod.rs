@@ -183,7 +183,8 @@ impl Wallet {
             Some(_) => prepared.require_unexpired(time).err(),
             None => self.check_again(ledger, time, prepared).err(),
         };
-        Ok(prepared.describe(number, psbts, stale.map(|cause| cause.to_string())))
+        let carriers = self.carriers_in(prepared.transaction());
+        Ok(prepared.describe(number, psbts, carriers, stale.map(|cause| cause.to_string())))
     }
 
     /// Forgets an unsigned order. That does not undo a signature which its signer has already made.

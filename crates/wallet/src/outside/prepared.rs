@@ -119,23 +119,39 @@ impl Prepared {
         &self,
         unsigned: u64,
         psbts: Vec<String>,
+        carriers: Units,
         stale: Option<String>,
     ) -> UnsignedOrder {
-        let title = match self.action.0 {
-            Action::Send { .. } => "payment".into(),
-            Action::SendMany(ref payees) => format!("payment to a list of {}", payees.len()),
-            Action::Sell { .. } => "offer".into(),
-            Action::Take(_) => "purchase".into(),
-            Action::Reattach => "recovery".into(),
-            Action::Cancel(id) => format!("cancellation of item {id}"),
-            Action::Bump(id) => format!("higher fee for item {id}"),
-            Action::Migrate => "migration".into(),
-            Action::Split { .. } => "split".into(),
-            Action::Merge { .. } => "merge".into(),
+        let (action, title) = match self.action.0 {
+            Action::Send { .. } => ("send", "payment".into()),
+            Action::SendMany(ref payees) => {
+                ("send-many", format!("payment to a list of {}", payees.len()))
+            }
+            Action::Sell { .. } => ("sell", "offer".into()),
+            Action::Take(_) => ("take", "purchase".into()),
+            Action::Reattach => ("reattach", "recovery".into()),
+            Action::Cancel(id) => ("cancel", format!("cancellation of item {id}")),
+            Action::Bump(id) => ("bump", format!("higher fee for item {id}")),
+            Action::Migrate => ("migrate", "migration".into()),
+            Action::Split { .. } => ("split", "split".into()),
+            Action::Merge { .. } => ("merge", "merge".into()),
         };
         let to = if let Item::New { to, .. } = &self.item { to.clone() } else { None };
         let (time, [tokens, coin], fee) = (self.time, self.legs, self.fee.into());
-        UnsignedOrder { unsigned, time, title, tokens, coin, fee, to, psbts, stale }
+        let action = action.into();
+        UnsignedOrder {
+            unsigned,
+            time,
+            title,
+            action,
+            tokens,
+            coin,
+            carriers,
+            fee,
+            to,
+            psbts,
+            stale,
+        }
     }
 }
 

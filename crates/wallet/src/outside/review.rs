@@ -20,6 +20,7 @@ use crate::check::{is_signed, require};
 use crate::draft::value_of;
 use crate::keys::{Branch, KeyId};
 use crate::limits::MAX_COIN;
+use crate::paid::stated_tokens;
 use crate::signing::{Sign, Unsigned};
 use crate::{Error, Network, Signer};
 
@@ -55,6 +56,8 @@ pub struct Paid {
     pub address: String,
     pub tokens: Units,
     pub coin: Units,
+    /// The part of `coin` that returns what a seller's input brings, and so is no part of the price.
+    pub returned: Units,
     /// The signer has derived its key, and a restore would find it.
     pub own: bool,
 }
@@ -232,11 +235,15 @@ fn review_transaction(
             Some(_) => Owner::from_script(script.as_bytes()).map(|owner| owner.to_string()),
             None => network.address_of(script),
         };
+        let (at, coin) = (vout as usize, output.value.to_sat());
+        let brought = inputs.prevouts.get(at).filter(|_| inputs.own.iter().all(|it| it.0 != at));
+        let returned = brought.map(|from| from.value.to_sat()).filter(|&brought| brought <= coin);
         outputs.push(Paid {
             address: address
                 .ok_or_else(|| Error::unsafe_because("it pays a script that has no address"))?,
             tokens: tokens.unwrap_or(0).into(),
-            coin: output.value.to_sat().into(),
+            coin: coin.into(),
+            returned: returned.unwrap_or(0).into(),
             own: key.is_some(),
         });
     }
@@ -261,10 +268,4 @@ fn review_transaction(
             .filter_map(|(applies, text)| applies.then_some(text))
             .collect(),
     })
-}
-
-/// What a transfer counts out to one output. A void transfer pays nothing, and none pays more.
-fn stated_tokens(payload: &Payload, vout: u32) -> Option<u64> {
-    let Payload::Transfer { amounts, .. } = payload else { return None };
-    amounts.iter().find(|(at, _)| *at == vout).map(|(_, tokens)| tokens.0)
 }

@@ -53,12 +53,22 @@ impl Wallet {
             let least = least.min(self.tally(posted, quota).left());
             let is_short = |stock: &Funds| self.tradable(posted, stock) < least;
             let stock = shared.funds.get_or_init(|| self.likely_stock());
-            self.shortage(&posted.settings, stock, is_short).or_else(|| {
-                let open = self.negotiating().take(MAX_QUOTES).map(|(quote, _)| quote);
-                let allotted = shared.allotted.get_or_init(|| self.allot(open, stock));
-                (*allotted.get(&self.postings.of_item(id)?)? < least).then_some(SHARED_STOCK)
-            })
+            self.shortage(&posted.settings, stock, is_short)
+                .or_else(|| (self.allotted_to(id, shared)? < least).then_some(SHARED_STOCK))
         }
+    }
+
+    /// How much of an open quote takers can find in the book.
+    pub(crate) fn listed_of(&self, id: u64, shared: &SharedStock) -> Tokens {
+        let is_paused = self.pause_of(id, shared).is_some();
+        (!is_paused).then(|| self.allotted_to(id, shared)).flatten().unwrap_or_default()
+    }
+
+    fn allotted_to(&self, id: u64, shared: &SharedStock) -> Option<Tokens> {
+        let stock = shared.funds.get_or_init(|| self.likely_stock());
+        let open = self.negotiating().take(MAX_QUOTES).map(|(quote, _)| quote);
+        let allotted = shared.allotted.get_or_init(|| self.allot(open, stock));
+        allotted.get(&self.postings.of_item(id)?).copied()
     }
 
     pub(super) fn needs_resume(&self, id: u64) -> bool {

@@ -62,7 +62,12 @@ fn its_wallets_show_what_they_showed_and_go_on_trading() {
     ];
     let mut payers = 0;
     for name in names {
-        let old: Fixture = serde_json::from_str(&read(&format!("{name}.json"))).unwrap();
+        let mut old: Fixture = serde_json::from_str(&read(&format!("{name}.json"))).unwrap();
+        if name == "returned-order" {
+            // That release did not read the payee of a payment that it had only found.
+            let payment = old.items.iter_mut().find(|item| item["id"] == 3).unwrap();
+            payment["to"] = stranger(1).0.into();
+        }
         let mut world = World::new();
         for (time, txs) in &old.blocks {
             world.mine_at(*time, txs.iter().map(|tx| deserialize_hex(tx).unwrap()).collect());

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bitcoin::consensus::encode::deserialize_hex;
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{Balance, Kind, Outcome, State, Units};
-use kestrel_wallet::{Action, Error, Ledger, Network, Order, Origin, Wallet, backup};
+use kestrel_wallet::{Action, Destination, Error, Ledger, Network, Order, Origin, Wallet, backup};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -68,7 +68,17 @@ fn assert_shows(trader: &mut Trader, world: &mut World, old: &Shown) {
     let balance = trader.balance(world);
     assert_eq!((balance.tokens.total, balance.coin.total), (old.tokens, Some(old.coin)));
     assert_eq!(trader.items().len(), old.items.len());
-    for (item, old) in trader.items().into_iter().zip(&old.items) {
+    for (mut item, old) in trader.items().into_iter().zip(&old.items) {
+        // Those releases did not read the payee of a payment that they had only found.
+        if let Some(to) = item.to.take_if(|_| old.get("to") == Some(&Value::Null)) {
+            let script = match world.network.destination(&to).unwrap() {
+                Destination::Tokens(owner) => owner.script().into(),
+                Destination::Coin(script) => script,
+            };
+            let outputs = &world.transaction(item.txid.unwrap()).unwrap().output;
+            assert!(outputs.iter().any(|output| output.script_pubkey == script), "{item:?}");
+            assert!(item.kind == Kind::Send && !trader.scripts().contains(&script), "{item:?}");
+        }
         let item = serde_json::to_value(item).unwrap();
         old.iter().for_each(|(field, value)| assert_eq!(&item[field], value, "{field} of {item}"));
     }

@@ -282,3 +282,45 @@ fn a_maker_whose_stake_the_last_block_has_spent_still_counts_against_a_new_bid()
     floor.run(seconds(5.0));
     assert!(!floor.is_crossed(Side::Buy, 100, 20_000));
 }
+
+#[test]
+fn an_order_that_a_pause_has_cost_its_time_still_trades() {
+    for dry_run in [false, true] {
+        let (mut floor, order) = crossing(Side::Buy, RowKind::Live, None);
+        floor.nodes[MAKER].delay = seconds(1.0);
+        floor.nodes[TAKER].trading.order(Side::Buy, Order { dry_run, ..order }, Some("key".into()));
+        floor.run(seconds(0.1));
+        floor.effects.clear();
+        floor.now += seconds(20.0);
+        floor.run(seconds(30.0));
+        assert_eq!(floor.results.pop().unwrap().unwrap().tokens, Units(100));
+    }
+}
+
+#[test]
+fn a_bid_on_unmined_change_outlives_a_bump_and_a_sweep_says_that_it_ends() {
+    let mut floor = floor_with_bid();
+    let taker = &mut floor.nodes[TAKER].trader;
+    let to = taker.wallet.receive(false).coin_address;
+    taker.place(&mut floor.world, Action::Send { to, amount: None });
+    floor.mine();
+    let offer = Action::Sell { tokens: Units(10), price: Units(900_000), seconds: None };
+    let offer = floor.nodes[TAKER].trader.place(&mut floor.world, offer).id;
+    let bid = floor.place_order(TAKER, Side::Buy, limit_order(100, 50_000)).unwrap().order.unwrap();
+
+    let to = floor.nodes[MAKER].trader.wallet.receive(false).coin_address;
+    let taker = &mut floor.nodes[TAKER].trader;
+    let dry_run =
+        kestrel_wallet::Order { dry_run: true, ..Action::Send { to, amount: None }.into() };
+    let Ok(Outcome::Preview(preview)) = taker.wallet.place(&floor.world.shown(), 0, &dry_run)
+    else {
+        panic!("a sweep has a preview");
+    };
+    let ends = format!("limit order {} trades from", bid.id);
+    assert!(preview.advice.warnings.iter().any(|it| it.contains(&ends)), "{preview:?}");
+
+    taker.place(&mut floor.world, Action::Bump(offer));
+    (0..2).for_each(|_| floor.mine());
+    let bid = floor.nodes[TAKER].trader.wallet.activity(bid.id).unwrap();
+    assert_eq!((bid.state, bid.order.unwrap().listed), (State::Negotiating, Units(100)));
+}
