@@ -9,8 +9,6 @@ use std::time::Duration;
 
 use kestrel_store::{Disk, FileInfo, Journal, Result};
 
-const TIME_DIGITS: usize = 16;
-
 pub struct Register {
     disk: Arc<dyn Disk>,
     kind: &'static str,
@@ -29,7 +27,7 @@ impl Register {
         kind: &'static str,
         time: Duration,
     ) -> Result<(Self, Vec<Vec<u8>>)> {
-        let name = format!("{kind}-{:0TIME_DIGITS$x}", time.as_nanos());
+        let name = format!("{kind}-{:016x}", time.as_nanos());
         let (journal, mut records) = Journal::open(disk.clone(), &name)?;
         let (length, others) = (records.len(), Default::default());
         let mut register = Self { disk, kind, name, journal, length, others };
@@ -85,23 +83,16 @@ impl Register {
         files
     }
 
-    /// Its segments go last, since any other file that outlives them tells of lost records.
+    /// Markers go first, since one that outlives its segments tells of lost records.
     fn remove(&self, journal: &str) {
-        let mut files = self.other_files();
-        files.retain(|file| journal_of(file) == Some(journal));
-        files.sort_by_key(|file| file.name.ends_with(".journal") || file.name.ends_with(".mirror"));
-        files.iter().for_each(|file| _ = self.disk.remove(&file.name));
+        for file in self.other_files().iter().rev().filter(|it| journal_of(it) == Some(journal)) {
+            let _ = self.disk.remove(&file.name);
+        }
     }
 }
 
-/// The name of the journal that a file belongs to, unless the file has been set aside. Release 0.5.0
-/// named its journal by the kind alone.
-fn journal_of(FileInfo { name, .. }: &FileInfo) -> Option<&str> {
-    let (kind, rest) = name.split_once('-')?;
-    let is_time = |it: &str| it.len() == TIME_DIGITS && u64::from_str_radix(it, 16).is_ok();
-    let has_time = rest.split_once('-').is_some_and(|(time, _)| is_time(time));
-    let journal = if has_time { &name[..=kind.len() + TIME_DIGITS] } else { kind };
-    (!name.ends_with(".orphan") && !name.ends_with(".unused")).then_some(journal)
+fn journal_of(file: &FileInfo) -> Option<&str> {
+    Journal::name_in(&file.name)
 }
 
 #[cfg(test)]
@@ -150,7 +141,6 @@ mod tests {
             [1, 2].map(|second| open(&disk, second).1),
             [[vec![7]].into(), [vec![7]].into()]
         );
-        assert!(disk.list().unwrap().iter().all(|file| journal_of(file) != Some("notes")));
     }
 
     #[test]
