@@ -38,6 +38,8 @@ At first a no belonged to a statement, and the next statement replaced it. But a
 | Distrust the record after every crash | Each crash in an outage of half of the roster would stop a node for 100 blocks. Not built |
 | **Rename the file when a write fails, and take every unheard provider to have said no** | Kept. Beside a minority alone, such a node shows no new block until the branch leads by 102 |
 
+The first form put that no on the first block above the last verified one. A lost record leaves only the release verified, so the no was spent at once on any chain of over 100 blocks. A second one now lies just under the last block that was mined before the start.
+
 ## The roll call
 
 | Option | Verdict |

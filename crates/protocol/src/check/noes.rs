@@ -20,8 +20,8 @@ pub struct Noes {
     pub(super) time_ms: u64,
     /// Oldest first.
     list: Vec<No>,
-    /// The node may have heard more of them, and has lost its record of those.
-    pub(super) has_gap: bool,
+    /// The node may have heard more of them, and has lost its record of those, by this Unix time.
+    pub(super) lost_by: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub(super) enum Victory {
 
 impl Noes {
     pub(super) fn is_empty(&self) -> bool {
-        self.list.is_empty() && !self.has_gap
+        self.list.is_empty() && self.lost_by.is_none()
     }
 
     fn standing(&self) -> impl Iterator<Item = &No> {
@@ -97,8 +97,6 @@ impl Noes {
         for no in &mut self.list {
             no.victory = no.victory.max(victory(no.block));
             no.is_spent = is_spent(no.block, no.victory.is_some(), tree);
-            // Old signatures of most of the roster say nothing of the blocks above them.
-            self.has_gap &= !no.is_spent || no.victory == Some(Victory::Majority);
         }
     }
 

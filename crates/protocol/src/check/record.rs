@@ -32,7 +32,7 @@ impl VoteRecord {
     pub fn mark_incomplete(&mut self, providers: usize) {
         let mut kept = BTreeMap::from_iter(self.noes.drain(..));
         for provider in 0..providers as ProviderId {
-            kept.entry(provider).or_default().has_gap = true;
+            kept.entry(provider).or_default().lost_by = Some(u64::MAX);
         }
         self.noes.extend(kept);
     }

@@ -53,7 +53,8 @@ impl Roster {
             watch.blamed = (!left.is_zero()).then(|| (now.elapsed, now.elapsed + left));
             watch.blame = Some(Box::new(blame));
         }
-        for (provider, noes) in kept.votes.noes {
+        for (provider, mut noes) in kept.votes.noes {
+            noes.lost_by = noes.lost_by.min(Some(now.unix.as_secs()));
             let Some(watch) = watches.get_mut(usize::from(provider)) else { continue };
             watch.noes = Some(Box::new(noes));
         }
@@ -182,15 +183,18 @@ impl Roster {
             }
             let kept = self[provider].noes.take();
             let (watch, mut noes) = (&self[provider], kept.map(|it| *it).unwrap_or_default());
-            noes.has_gap &= !watch.is_placed(now) || watch.owes_header(now);
-            if noes.has_gap {
-                self.unsettled(shown).for_each(|block| noes.add(block, None, 0));
-            }
+            noes.lost_by.take_if(|_| watch.is_placed(now) && !watch.owes_header(now));
+            let lost_by = noes.lost_by;
+            let lost = |branch| lost_by.and_then(|time| self.lost_noes(branch, shown, time));
+            tree.tips().iter().filter_map(lost).flatten().for_each(|it| noes.add(it, None, 0));
             self.note_latest(watch, &mut noes);
             noes.review(tree, |block| match self.most_have_signed(block) {
                 true => Some(Victory::Majority),
                 false => (is_confirmed && shown.contains(block)).then_some(Victory::Vote),
             });
+            if lost(tree.heaviest()).is_some_and(|[_, last]| noes.blocks().all(|it| it != last)) {
+                noes.lost_by = None;
+            }
             self[provider].noes = (!noes.is_empty()).then(|| Box::new(noes));
         }
     }
@@ -213,14 +217,16 @@ impl Roster {
         }
     }
 
-    /// The first block of each signed branch that the node has not shown and that most of the roster have not
-    /// signed. Where a provider's noes are lost, it is taken to have lacked those.
-    fn unsettled(&self, shown: &Chain) -> impl Iterator<Item = BlockId> {
-        self.tips().filter_map(move |branch| {
-            let is_unsettled =
-                |block: &&Chain| !shown.contains(block.id()) && !self.most_have_signed(block.id());
-            branch.iter().take_while(is_unsettled).last().map(Chain::id)
-        })
+    /// The blocks of `branch` that a provider is taken to have lacked, if its noes were lost by this Unix time.
+    /// One is the first that the node has not shown and that most of the roster have not signed. That may be
+    /// long spent, so the other keeps the node from being synced on the last block that it can have known.
+    fn lost_noes(&self, branch: &Chain, shown: &Chain, lost_by: u64) -> Option<[BlockId; 2]> {
+        let is_unsettled =
+            |block: &&Chain| !shown.contains(block.id()) && !self.most_have_signed(block.id());
+        let unsettled = Vec::from_iter(branch.iter().take_while(is_unsettled));
+        let first = unsettled.last()?;
+        let mut known = unsettled.iter().skip_while(|it| u64::from(it.header().time) > lost_by);
+        Some([first, known.nth(MAX_LAG as usize).unwrap_or(first)].map(|block| block.id()))
     }
 
     /// A block that a dissent has cut off must win the vote again, against every no to it. Lost noes
@@ -228,7 +234,7 @@ impl Roster {
     pub(super) fn settle_noes(&mut self, tree: &Tree, choice: &Choice, is_agreed: bool) {
         for noes in self.watches.iter_mut().filter_map(|watch| watch.noes.as_mut()) {
             noes.reopen(|block| tree.find(block).is_some_and(|block| choice.disputes(block)));
-            noes.has_gap &= !is_agreed;
+            noes.lost_by.take_if(|_| is_agreed);
         }
     }
 

@@ -104,6 +104,35 @@ fn a_node_that_has_lost_its_record_takes_the_unheard_to_have_said_no() {
 }
 
 #[test]
+fn a_long_past_does_not_spend_the_noes_that_a_lost_record_may_have_held() {
+    for applied in [1, 5] {
+        let mut bench = Bench::starting_after(5, 300);
+        bench.fork("v", "a1", 199);
+        bench.fork("x", "v200", applied);
+        let tip = format!("x{}", 200 + applied);
+        bench.reach(0..5, "v200");
+        bench.change(1..5, |script| script.mute = true);
+        bench.reach(0..1, &tip);
+        bench.records.votes = Default::default();
+        bench.records.votes.mark_incomplete(5);
+        bench.resume();
+        for _ in 0..70 {
+            bench.wait(1);
+            assert!(!bench.shows().is_ok_and(|it| it.starts_with('x')), "{applied}");
+        }
+        let mut tip = tip;
+        for height in 201 + applied..=302 + applied {
+            bench.wait(1);
+            bench.mine("y", &tip);
+            tip = format!("y{height}");
+        }
+        bench.reach(0..1, &tip);
+        bench.wait(70);
+        assert!(bench.shows().is_ok_and(|it| it.starts_with('y')), "{applied}");
+    }
+}
+
+#[test]
 fn no_restart_revives_a_no_that_has_been_outvoted() {
     // Most of the roster sign the block, or two backers win the roll call at a lead of 3.
     for (providers, won) in [(3, "a2"), (7, "a4")] {
