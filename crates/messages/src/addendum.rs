@@ -45,7 +45,7 @@ impl Addendum {
     }
 }
 
-/// The addenda that a node is fetching or holds, for the blocks at its tip.
+/// The addenda that a node is fetching or holds, for the blocks at its tip and for its waypoints.
 #[derive(Default)]
 pub(crate) struct Addenda(BTreeMap<(ProviderKey, BlockId), Inquiry>);
 
@@ -101,7 +101,9 @@ impl Addenda {
         let now = situation.now;
         self.0.retain(|&(provider, block), inquiry| {
             // Callers can't make up work, since the node asks only about blocks that it follows itself.
-            let is_known = situation.tips.contains(&block) && situation.roster.contains(&provider);
+            let is_known = (situation.tips.contains(&block)
+                || situation.waypoints.contains(&block))
+                && situation.roster.contains(&provider);
             inquiry.read_answers(now, |it| it.is_signed(&situation.network, &provider, block));
             let is_settled = !is_known || inquiry.addendum.is_some() || now < inquiry.paused_until;
             let answer = Some(Answer::Addendum(inquiry.addendum));

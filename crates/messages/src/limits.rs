@@ -26,6 +26,8 @@ pub(crate) const SIGNER_PATIENCE: Duration = Duration::from_millis(750);
 pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
 /// A relay fetches filters for the annexes of this many of the newest blocks.
 pub(crate) const RELAYED_BLOCKS: u32 = 4;
+/// It does the same for the waypoints among this many, which a fork or a burst may bring at once.
+pub const SURGE_BLOCKS: u32 = 80;
 /// Filters that a relay keeps for others: about half an hour's.
 pub(crate) const RELAYED_FILTER_BYTES: usize = 512 << 10;
 /// How long a call for an addendum waits. It is short, since a peer may have only 16 calls open.

@@ -15,7 +15,7 @@ use crate::addendum::Addenda;
 use crate::filter_cache::FilterCache;
 use crate::limits::{
     MAX_QUERY_BLOCKS, RELAY_PATIENCE, RELAY_TRIES, RELAYED_BLOCKS, RELAYED_CALL_TIME,
-    SIGNER_PATIENCE,
+    SIGNER_PATIENCE, SURGE_BLOCKS,
 };
 use crate::query::{Answer, Query, Recipient, Request};
 use crate::relayed_steps::RelayedSteps;
@@ -30,12 +30,21 @@ pub struct Situation {
     pub shown: u32,
     /// The best header's block, and the one that the node shows.
     pub tips: [BlockId; 2],
+    /// The best header's ancestors at the heights that [`waypoints`] gives.
+    pub waypoints: Vec<BlockId>,
     pub network: [u8; 32],
     pub roster: Vec<ProviderKey>,
     /// The providers' newest annexes.
     pub annexes: Vec<(ProviderKey, Annex)>,
     /// The peers to ask, best first.
     pub sources: Vec<Recipient>,
+}
+
+/// The heights whose digests together cover the blocks of a surge. All nodes choose the same, so relays
+/// can share those too.
+pub fn waypoints(tip: u32) -> impl Iterator<Item = u32> {
+    let step = MAX_QUERY_BLOCKS as u32;
+    (tip.saturating_sub(SURGE_BLOCKS).next_multiple_of(step)..tip).step_by(MAX_QUERY_BLOCKS)
 }
 
 #[derive(Debug)]
@@ -151,8 +160,12 @@ impl Relaying {
 
     pub fn poll(&mut self, situation: &Situation) -> Vec<Action> {
         let mut actions = std::mem::take(&mut self.replies);
+        // The filters that a peer is asked for together share its line.
+        let open = self.fetches.iter().filter(|(_, fetch)| !fetch.callers.is_empty());
+        let depths = BTreeSet::from_iter(open.map(|((_, depth), _)| *depth)).len() as u32;
         self.fetches.retain(|&(annex, depth), fetch| {
-            let is_new = annex.block.height.saturating_add(RELAYED_BLOCKS) > situation.target;
+            let is_new = annex.block.height.saturating_add(RELAYED_BLOCKS) > situation.target
+                || situation.waypoints.contains(&annex.block);
             let signers = situation.signers_of(annex, self.last_request);
             let mut is_of_liar = false;
             for signer in signers.chain(self.addenda.signers_of(annex)) {
@@ -171,7 +184,7 @@ impl Relaying {
             let may_hedge = annex.block.height <= situation.shown && fetch.is_asking();
             let next_try = fetch.next_try.filter(|at| *at > situation.now);
             fetch.next_try = (may_hedge && !fetch.is_spent)
-                .then(|| next_try.unwrap_or(situation.now + fetch.patience));
+                .then(|| next_try.unwrap_or(situation.now + fetch.patience * depths.max(1)));
             let is_over = !is_new
                 || fetch.is_spent && !fetch.is_asking()
                 || is_of_liar && fetch.signers.is_empty();
@@ -259,6 +272,7 @@ mod tests {
         relaying: Relaying,
         now: Duration,
         lacks_tip: bool,
+        waypoints: Vec<BlockId>,
         signed: Vec<(ProviderKey, Annex)>,
         sources: Vec<Recipient>,
         requests: Vec<Request>,
@@ -300,6 +314,7 @@ mod tests {
                 target: TIP,
                 shown,
                 tips,
+                waypoints: self.waypoints.clone(),
                 network: NETWORK,
                 roster,
                 annexes,
@@ -409,6 +424,21 @@ mod tests {
         node.ask(annex(TIP), 1);
         node.hear(1, Some(FILTER));
         assert_eq!(node.replies[1..], served(1));
+    }
+
+    #[test]
+    fn an_older_blocks_addendum_and_filters_are_fetched_only_if_it_is_a_waypoint() {
+        let old = annex(TIP - RELAYED_BLOCKS);
+        let mut node = Node { sources: vec![Recipient::Relay(0)], ..Node::default() };
+        node.ask_addendum(old.block.height);
+        assert!(node.requests.is_empty());
+        node.waypoints.push(old.block);
+        node.ask_addendum(old.block.height);
+        node.give_addendum(Some(Addendum::sign(&NETWORK, old, &late())));
+        node.ask(old, 1);
+        node.hear(1, Some(FILTER));
+        assert_eq!(node.replies[2..], served(1));
+        assert_eq!(Vec::from_iter(waypoints(100)), [32, 48, 64, 80, 96]);
     }
 
     #[test]

@@ -42,6 +42,9 @@ pub(crate) const ANNEX_PATIENCE: Duration = Duration::from_millis(300);
 /// before it asks that provider itself. The rest of [`SEARCH_GRACE`] is the provider's, whatever relays do.
 pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
 
+/// How long a wallet leaves a surge of blocks to the swarm, before it looks up what is left.
+pub(crate) const SURGE_PATIENCE: Duration = Duration::from_secs(90);
+
 /// How long a provider may trail most others before they are asked to prove what it has committed to.
 pub(crate) const STAND_IN_PATIENCE: Duration = Duration::from_secs(1);
 /// A provider that the node does not hear gets this much more, in which monitors may report it down.

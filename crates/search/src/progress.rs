@@ -157,8 +157,8 @@ pub struct Search {
 
 /// Some blocks of the ledger's chain, the newest first.
 pub fn trail_of(ledger: &dyn Ledger) -> Vec<BlockId> {
-    // A shallow reorganisation must set the search back so little that filters still cover it.
-    let depths = (0..=8).chain([12]).chain((2..16).map(|power| 1 << (2 * power)));
+    // A reorganisation must set the search back so little that the swarm's filters still cover it.
+    let depths = (0..=8).chain([12, 16, 24, 32, 48]).chain((3..16).map(|power| 1 << (2 * power)));
     let heights = depths.filter_map(|depth| ledger.block().height.checked_sub(depth));
     heights.filter_map(|height| Some(BlockId { height, hash: ledger.hash_at(height)? })).collect()
 }

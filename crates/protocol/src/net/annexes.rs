@@ -15,7 +15,7 @@ use crate::{Annex, Callee, NetworkId, ProviderId};
 #[derive(Clone, Debug)]
 pub struct Frontier {
     pub network: NetworkId,
-    pub target: BlockId,
+    pub target: Chain,
     pub shown: BlockId,
     /// The height up to which the target's branch is that of the shown block.
     pub fork_height: u32,
@@ -80,7 +80,7 @@ impl Annexes {
             self.0.iter().map(|it| it.as_ref().map(|(block, annex)| (block.id(), *annex)));
         Frontier {
             network,
-            target: target.id(),
+            target: target.clone(),
             shown: shown.id(),
             fork_height: target.fork_point(shown).map_or(0, Chain::height),
             annexes: annexes.collect(),

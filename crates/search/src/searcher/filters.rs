@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
+use kestrel_messages::relay;
 
 use super::addenda::Reply;
 use super::calls::Purpose;
@@ -123,6 +124,9 @@ impl FilterSearch {
     fn begin(&mut self, context: &mut Context, needs_fee_rate: bool) -> Outcome {
         let (cursor, tip) = (context.cursor(), context.ledger.block());
         let is_near = tip.height.saturating_sub(cursor) as usize <= MAX_QUERY_BLOCKS;
+        if !is_near && context.is_in_surge() {
+            return self.begin_with_waypoint(context);
+        }
         let mut blocks = match is_near && context.is_wanted {
             true => context.wallet.unsearched(context.ledger, &context.provider),
             false => Vec::new(),
@@ -162,8 +166,35 @@ impl FilterSearch {
         };
         match progress {
             Progress::Whole(hashes) => self.claims = blocks.into_iter().zip(hashes).collect(),
+            Progress::Coming if context.is_in_surge() => {}
             Progress::Coming if context.defers(&mut self.swarm_due, SWARM_PATIENCE) => {}
             _ => ask_hashes(blocks, context),
+        }
+        Ok(())
+    }
+
+    /// Gets the provider's hashes of the blocks up to the next waypoint, from the swarm alone.
+    fn begin_with_waypoint(&mut self, context: &mut Context) -> Outcome {
+        let mut blocks = context.wallet.unsearched(context.ledger, &context.provider);
+        let waypoints = Vec::from_iter(relay::waypoints(context.situation.target));
+        let Some(last) = blocks.iter().position(|block| waypoints.contains(&block.height)) else {
+            return Ok(());
+        };
+        blocks.truncate(last + 1);
+        let Shared { addenda, excerpts, calls, surge, .. } = context.shared;
+        let progress = match addenda.fetch(context.provider, blocks[last], calls) {
+            Reply::Coming => Progress::Coming,
+            Reply::Annex(annex) => excerpts.fetch(annex, blocks.len() as u8, calls),
+            Reply::Nothing => return Err(Setback::Lagging),
+            Reply::Failed => Progress::Failed,
+        };
+        match progress {
+            Progress::Whole(hashes) => self.claims = blocks.into_iter().zip(hashes).collect(),
+            Progress::Coming => {}
+            Progress::Failed => {
+                surge.give_up_on(context.provider);
+                calls.wake_at(context.situation.now);
+            }
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ mod pages;
 mod patience;
 mod pool;
 mod stand_in;
+mod surge;
 mod weight;
 
 use std::collections::BTreeMap;
@@ -36,6 +37,7 @@ use self::pages::{NEAR_BLOCKS, Pages};
 use self::patience::Patience;
 use self::pool::Pool;
 use self::stand_in::{Helper, StandIn};
+use self::surge::Surge;
 use self::weight::Weight;
 use crate::commitment::Commitment;
 use crate::limits::{
@@ -105,6 +107,7 @@ struct Shared {
     filters: Filters,
     excerpts: Excerpts,
     addenda: Addenda,
+    surge: Surge,
     /// When a lane last began on new blocks.
     last_round: Duration,
 }
@@ -184,6 +187,7 @@ impl Searcher {
         wallet.enrol(self.lanes.keys().copied().collect());
         self.shared.calls.begin_poll();
         let goal = if is_ready { ledger.block().height } else { situation.target };
+        self.shared.surge.follow(situation, is_ready, wallet.progress().front(), goal);
         let is_wanted = wallet.is_expecting()
             || goal.saturating_sub(wallet.progress().front()) >= IDLE_LAG_BLOCKS
             || now < situation.attended_at + IDLE_SEARCH

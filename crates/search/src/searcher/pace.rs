@@ -208,7 +208,7 @@ impl Pace {
             && context.wallet.progress().front().saturating_sub(self.reach) > NEAR_BLOCKS;
         let patience = match self.is_quiet {
             true => Duration::ZERO,
-            false if is_back => STAND_IN_PATIENCE + spread,
+            false if is_back || context.is_in_surge() => STAND_IN_PATIENCE + spread,
             false => STAND_IN_PATIENCE,
         };
         let due = self.wait.proofs_due.unwrap_or(context.situation.now + patience);

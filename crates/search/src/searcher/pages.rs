@@ -167,6 +167,7 @@ impl Pages {
             || context.helper.is_some_and(|helper| end >= helper.commitment.last)
             || context.wallet.progress().lacks_next(&context.provider)
             || is_looking_up(context)
+            || context.helper.is_none() && context.is_in_surge()
         {
             return;
         }

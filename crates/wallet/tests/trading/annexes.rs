@@ -65,6 +65,56 @@ fn new_blocks_are_searched_while_the_ledger_fetches_them_and_no_provider_is_aske
     assert_eq!((line.count(|_| true), line.swarm.unwrap().asked.len()), (0, 3));
 }
 
+/// While the wallet runs, so many blocks are replaced, and a deposit and then these blocks follow.
+fn surge(depth: u32, blocks: u32) -> (World, Trader, Line) {
+    let (mut world, mut trader, mut line) = following();
+    line.has_addenda = true;
+    for _ in 0..depth {
+        world.mine(1);
+        sign_tip(&mut line, &world);
+        run(&mut line, &world, &mut trader, ROUND_TRIP);
+    }
+    if depth > 0 {
+        world.reorganise(depth, Vec::new());
+        trader.observe(&world, &world.shown());
+    }
+    deposit(&mut world, &mut trader);
+    world.mine(blocks);
+    sign_tip(&mut line, &world);
+    (world, trader, line)
+}
+
+fn sign_tip(line: &mut Line, world: &World) {
+    for provider in &mut line.providers {
+        (provider.annex, provider.heard_at) = (annex(world), Some(line.now));
+    }
+}
+
+#[test]
+fn a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers() {
+    for (depth, blocks) in [(20, 0), (0, 21), (45, 15)] {
+        let (world, mut trader, mut line) = surge(depth, blocks);
+        run(&mut line, &world, &mut trader, SEARCH_GRACE);
+        assert!(is_whole(&world, &mut trader), "{depth} {blocks}");
+        let asked = Vec::from_iter(line.providers.iter().flat_map(|it| &it.asked));
+        assert!(asked.iter().all(|it| matches!(it, Query::Proofs { .. })), "{depth}: {asked:?}");
+    }
+}
+
+#[test]
+fn a_swarm_that_refuses_or_stalls_in_a_surge_leaves_it_to_lookups() {
+    for delay in [ROUND_TRIP, Duration::MAX / 4] {
+        let (world, mut trader, mut line) = surge(0, 30);
+        line.swarm = Some(Provider { delay, ..Provider::new(|_, _| None) });
+        for _ in 0..10 {
+            sign_tip(&mut line, &world);
+            run(&mut line, &world, &mut trader, 2 * SEARCH_GRACE);
+        }
+        assert!(is_whole(&world, &mut trader));
+        assert!(line.count(|query| matches!(query, Query::Lookup(_))) >= 3);
+    }
+}
+
 #[test]
 fn two_liars_hide_no_deposit_whatever_the_swarm_does_with_the_honest_annex_or_its_filter() {
     for (has_annex, forges) in [(true, true), (true, false), (false, false)] {

@@ -45,7 +45,7 @@ impl Outlook<'_> {
                     is_replaying: report.replaying,
                 }
             };
-        let Frontier { target, fork_height, .. } = *self.frontier;
+        let (target, fork_height) = (self.frontier.target.id(), self.frontier.fork_height);
         searcher::Situation {
             now: self.now,
             attended_at,
@@ -65,11 +65,14 @@ impl Outlook<'_> {
             }
             Callee::Relay(_) => None,
         };
+        let target = &self.frontier.target;
+        let waypoints = relay::waypoints(target.height());
         relay::Situation {
             now: self.now,
-            target: self.frontier.target.height,
+            target: target.height(),
             shown: self.frontier.fork_height,
-            tips: [self.frontier.target, self.frontier.shown],
+            tips: [target.id(), self.frontier.shown],
+            waypoints: waypoints.filter_map(|height| Some(target.ancestor(height)?.id())).collect(),
             network: self.frontier.network,
             roster: self.roster.to_vec(),
             annexes: self.roster.iter().enumerate().filter_map(annex).collect(),
