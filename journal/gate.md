@@ -32,6 +32,26 @@ A sparing dial was cheap only for a dead host. A live one replied to the knock, 
 Carrying the anchors over a restart would have left the swarm to form again, and every provider without its directory of relays. So the machine stays, and only the cross-check begins again.
 It first gives relays 3 s, as any other round does.
 
+## A deep fork
+
+The gate alone did not end this collapse: providers were still offered 700 Mbit/s, and no wallet had its total at 120 s. Even on a perfect line, 200,000 lookups take two minutes.
+
+| Option | Verdict |
+|---|---|
+| A heartbeat does not end a wallet's pause | Built, and dropped. Five tests of slow providers failed, since a provider that answers again waited out a pause. The gate bounds those dials anyway |
+| Spread the lookups out | That ends the collapse, but every total then waits for minutes. Not built |
+| One lookup, proved against the common commitment | An opening is far larger than 14 lookups. Not built |
+| A longer digest | It only moves the edge, and costs every block. Not built |
+| **Filters from the swarm, under a digest of every 16th block** | Kept, for wallets that were up to date a moment before. Addenda could already be signed for any block |
+
+The first build of that changed nothing. A wallet remembered the blocks 16 and 64 below its tip and none between, so a fork of 20 set it back by 65.
+A relay keeps about 32 mean filters. Wallets that come too late for one make a lookup, and that was not measured with real blocks.
+
+## A starved fleet
+
+A quarter of the line for all visitors [had held sound nodes back](starved-fleet.md#variants-of-it). So only nodes that call themselves overloaded share it, and they are turned away and not queued. A liar that keeps quiet gains only what it had.
+In the model's world B, with seeds 1 to 3, the busiest provider sent 1.8 Mbit/s in place of 2.3 to 2.5. Time synced was 66 to 70%, as before. The gate alone changed neither.
+
 ## What each part gains
 
 The model's lines used to queue without limit. A provider's downlink now drops packets, and dials repeat theirs. With three providers the old dialler then recovers from a nap in 186 s, so the old test's collapse was the queue's. With 14 it collapses.

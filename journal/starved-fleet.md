@@ -2,7 +2,7 @@
 
 **Problem.** Among [20,000 real nodes on saturated machines](scale.md#the-run-with-traders-failed), each honest provider sent 3.4 GB, and nodes with cores to spare were unsynced for minutes.
 We tried seven changes, and kept two that each remove a cause: upload queues take turns by bytes, and an overloaded node does not widen its feeds.
-Those help starved nodes, but hardly lighten the providers' lines, so [the bug](bugs/starved-fleet-swamps-providers.md) is open. Each figure is from one run, with seed 1 unless others are named.
+Those help starved nodes, but hardly lighten the providers' lines, which took [a later change](gate.md#a-starved-fleet). Each figure is from one run, with seed 1 unless others are named.
 
 ## What fills the lines
 
@@ -103,9 +103,3 @@ In that one run providers sent about a quarter less. Other work shared those cor
 | `home-wake` | 9.6 and 9.5 s |
 | `release-storm` | 8.9 and 8.6 s |
 | `slow-laptops` | 9.7 and 9.8 s |
-
-## What is left
-
-A node that hears no heartbeats visits each provider about every 16 s. For 200,000 nodes that is 12,500 callers a second, and the door sheds healthy ones with the rest.
-Each stall costs 14 more visits. A stall that the elapsed clock has measured leaves the providers' anchors true, so relayed heartbeats could end it with no visit. That changes the cross-check, and was not tried.
-Once a block is no longer new, nothing bounds the copies that a provider sends of it.

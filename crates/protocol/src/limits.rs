@@ -58,7 +58,8 @@ pub(crate) const HANDSHAKE_BYTES: u64 = 700;
 /// The parts of a host's line that visits may take. It sheds the other callers.
 pub(crate) const VISIT_UPLINK_PERCENT: u64 = 67;
 pub(crate) const VISIT_DOWNLINK_PERCENT: u64 = 80;
-/// A host takes its downlink to carry what its upload cap does, and at least 100 Mbit/s.
+/// A host takes its downlink to carry what its upload cap does. Unless it is a server that was given one, it
+/// takes it to carry at least 100 Mbit/s.
 pub(crate) const LEAST_DOWNLOAD_RATE: u64 = 12_500_000;
 /// How far visits may run ahead of their part of the line.
 pub(crate) const VISIT_BURST: Duration = ms(200);
@@ -647,6 +648,8 @@ pub(crate) const RATION_FROM_RELAYS: usize = 2;
 pub(crate) const NEW_FOR: Duration = secs(6);
 /// ...and for this long at most.
 pub(crate) const LONGEST_NEW: Duration = secs(30);
+/// Visitors that are short of processor time get one part in this many of a provider's uplink.
+pub(crate) const OVERLOADED_VISITORS_PART: u32 = 4;
 /// Visitors that get a rationed block, beside the members.
 pub(crate) const GUESTS_PER_BLOCK: u8 = 3;
 /// Replies shorter than this skip the upload queue.

@@ -72,7 +72,7 @@ const PARTS: &[Part] = &[
     (|it| it.signer.as_ref().map_or(it.feeds.deadline(), |_| Duration::MAX), Machine::choose_feeds),
     (|it| it.queries.deadline(), Machine::end_oldest_query),
     (|it| it.monitor.as_deref().map_or(Duration::MAX, Monitor::deadline), Machine::sound_providers),
-    (|it| it.calls.deadline(), |it| it.calls.run(&mut it.out, &it.peers)),
+    (|it| it.calls.deadline(), |it| it.calls.run(&mut it.out, &it.peers, &mut it.dialler.gate)),
     (|it| it.alarms.disputes.at(), |it| it.step(|at| &mut at.disputes, Machine::put_questions)),
     (|it| it.alarms.witnesses.at(), |it| it.step(|at| &mut at.witnesses, Machine::ask_witness)),
     (|it| it.downloads.deadline(), |it| it.fetch(Scheduler::run)),
@@ -428,6 +428,7 @@ impl Machine {
             Message::CancelRun { run, parts } => self.uploads.cancel_run(id, run, parts),
             Message::Monitor(message) => self.on_monitor_message(id, &message),
             Message::Roster(number) => self.on_roster_number(id, number),
+            Message::Overloaded => self.serve(|it, cx| it.on_overloaded(cx, id)),
             Message::Unknown => {}
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)

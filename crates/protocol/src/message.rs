@@ -212,6 +212,8 @@ pub enum Message {
     Monitor(MonitorMessage),
     /// The sender has changed to the roster of this number, whose places its statements name from here on.
     Roster(u32),
+    /// A visitor that wants blocks is short of processor time, so a provider may leave it to wait.
+    Overloaded,
 
     /// A message of a later release, which is skipped. New messages go just above this one.
     #[serde(other)]

@@ -69,7 +69,6 @@ fn a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks() {
 }
 
 #[test]
-#[should_panic(expected = "open bug starved-fleet-swamps-providers")]
 fn a_starved_fleet_leaves_room_on_the_providers_lines() {
     let scenario = "
         [run]
@@ -110,10 +109,7 @@ fn a_starved_fleet_leaves_room_on_the_providers_lines() {
     // Of the run's 150 s, overloaded visitors may take 38, and members take about 25.
     let most_bytes = provider_loads.iter().map(|load| load.sent.bytes).max().unwrap();
     let busy_s = most_bytes * 8 / 4_000_000;
-    assert!(
-        busy_s < 88 && report.waits["nap"].never == 0,
-        "open bug starved-fleet-swamps-providers: {busy_s} s\n{report}"
-    );
+    assert!(busy_s < 88 && report.waits["nap"].never == 0, "{busy_s} s\n{report}");
 }
 
 /// Every node loses its anchors and its connections at once.

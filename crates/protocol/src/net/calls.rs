@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kestrel_poll::ProviderSet;
 
-use super::dialler::{self, Priority};
+use super::dialler::{self, Gate, Priority};
 use super::peer::{Errand, Phase};
 use super::peers::Peers;
 use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS, SLOWEST_LINE};
@@ -95,13 +96,16 @@ impl Calls {
     }
 
     /// Fails the calls whose time is up, and sends the questions that are no longer held.
-    pub fn run(&mut self, out: &mut Outbox, peers: &Peers) {
+    pub fn run(&mut self, out: &mut Outbox, peers: &Peers, gate: &mut Gate) {
         let now = out.now;
-        let mut freed = Vec::new();
+        let (mut freed, mut silent) = (Vec::new(), ProviderSet::default());
         for (call, open) in self.open.extract_if(.., |_, open| open.deadline <= now) {
             out.event(Event::Answered { call, body: None });
             freed.extend(open.unsent.is_none().then_some(open.peer));
+            let visit = peers.get(&open.peer).filter(|peer| peer.phase == Phase::Visitor);
+            visit.and_then(|peer| peer.provider()).into_iter().for_each(|it| silent.insert(it));
         }
+        silent.iter().for_each(|provider| gate.on_call_timed_out(now, provider));
         for open in self.open.values_mut() {
             freed.extend(open.held_until.take_if(|until| *until <= now).map(|_| open.peer));
         }

@@ -260,6 +260,10 @@ impl Machine {
             self.check.on_visit_connected(self.out.now, provider, peer.since);
         }
         self.out.send(id, Message::Hello(hello));
+        let wants_blocks = matches!(peer.errand, Errand::Rescue | Errand::Fetch);
+        if wants_blocks && peer.kind == Kind::Provider && self.out.lateness.is_overloaded() {
+            self.out.send(id, Message::Overloaded);
+        }
         if let Errand::Lookup(need) = peer.errand {
             self.look_up_holders(id, need.span);
         } else if peer.errand == Errand::Fetch {
@@ -390,6 +394,9 @@ impl Machine {
     }
 
     pub(crate) fn forget_peer(&mut self, id: PeerId, reason: CloseReason) {
+        if reason == CloseReason::TimedOut && self.signer.is_some() {
+            self.door.on_timed_out(id);
+        }
         self.door.forget(id);
         let outcome = match reason {
             CloseReason::Refused => Outcome::Refused,

@@ -64,7 +64,10 @@ impl Door {
         let places = if is_provider { PROVIDER_VISITORS } else { RELAY_VISITORS };
         let rate = config.upload_rate.unwrap_or(ASSUMED_UPLOAD_RATE);
         let up = rate / 100 * VISIT_UPLINK_PERCENT;
-        let down = rate.max(LEAST_DOWNLOAD_RATE) / 100 * VISIT_DOWNLINK_PERCENT;
+        // A home's downlink is the faster, and a server's line is alike both ways.
+        let is_symmetric = is_provider && config.upload_rate.is_some();
+        let down = if is_symmetric { rate } else { rate.max(LEAST_DOWNLOAD_RATE) };
+        let down = down / 100 * VISIT_DOWNLINK_PERCENT;
         let in_time = (up / VISIT_BYTES) as f64 * LONGEST_WAIT_AT_DOOR.as_secs_f64();
         let waiting_places = (in_time as usize).clamp(1, places / 2);
         let [uplink, downlink] = [up, down].map(|rate| Pace::new(rate, waiting_places as u64));
@@ -185,6 +188,12 @@ impl Door {
         let counted = visitor.countable.min(bytes as u64);
         visitor.countable -= counted;
         counted
+    }
+
+    /// A visitor leaves by itself, unless its packets are being lost. It has then been sending a question that
+    /// never became whole, and so has yet to count against the downlink.
+    pub fn on_timed_out(&mut self, id: PeerId) {
+        self.on_question(id, usize::MAX);
     }
 
     /// The caller has left, or has become a member.

@@ -136,6 +136,7 @@ fn every_reason_for_a_dial_is_sparing_after_one_has_failed() {
         bench.dialled.clear();
         call(&mut bench, number, 0);
         bench.providers[0].refuses = false;
+        bench.hang_up(0);
         bench.dialled.iter().find(|(_, to, _)| *to == 0).expect("it was dialled").2
     };
     let soon = Duration::from_secs(3);
@@ -209,6 +210,21 @@ fn relayed_heartbeats_end_a_stall_but_no_sleep() {
         bench.wait(10);
         assert_eq!(bench.shows(), shown);
     }
+}
+
+#[test]
+fn a_node_that_keeps_stalling_keeps_to_the_budget_of_dials_that_fail() {
+    let mut bench = Bench::synced(ROSTER);
+    bench.heartbeat = limits::HEARTBEAT / 10;
+    bench.dialled.clear();
+    for _ in 0..56 {
+        bench.now += Duration::from_secs(3);
+        bench.give(Input::Stalled);
+        bench.wait(2);
+        assert_eq!(bench.shows(), Ok("a1"));
+    }
+    let earned = DIAL_BURST as u64 + 56 * 5 / HIGHEST_DIAL_PRICE.as_secs();
+    assert!(bench.dialled.len() as u64 <= u64::from(ROSTER) * earned, "{}", bench.dialled.len());
 }
 
 #[test]

@@ -82,5 +82,6 @@ kinds! {
     FalseDissents: 2,
     Monitor: 1,
     Roster: 1,
+    Overloaded: 1,
     Unknown: 1,
 }

@@ -34,6 +34,7 @@ pub(crate) struct Ticket {
     /// The dial is to begin with TCP alone.
     pub is_sparing: bool,
     issued_at: Duration,
+    follows_stall: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +56,8 @@ struct Account {
     served: Option<Duration>,
     unserved: Option<Duration>,
     sparing_until: Duration,
+    /// The node has stalled since its last dial.
+    has_stalled: bool,
 }
 
 pub(crate) struct Gate {
@@ -95,7 +98,8 @@ impl Gate {
         let is_sparing = now < account.sparing_until || account.open_tickets > 0;
         account.clear_at = account.clear_at.max(now) + price;
         account.open_tickets += 1;
-        Some(Ticket { provider, is_sparing, issued_at: now })
+        let follows_stall = std::mem::take(&mut account.has_stalled);
+        Some(Ticket { provider, is_sparing, issued_at: now, follows_stall })
     }
 
     pub fn settle(&mut self, now: Duration, ticket: Ticket, outcome: Outcome) {
@@ -103,6 +107,8 @@ impl Gate {
         let account = &mut self.accounts[usize::from(ticket.provider)];
         account.open_tickets -= 1;
         let cost = match outcome {
+            // A starved node stalls again and again, and relays can end each of those.
+            Outcome::Served if ticket.follows_stall => price,
             Outcome::Served => price / SERVED_PER_DIAL,
             Outcome::Refused if ticket.is_sparing => price / REFUSED_PER_DIAL,
             Outcome::Refused | Outcome::Failed | Outcome::Lost => price,
@@ -120,6 +126,14 @@ impl Gate {
         }
     }
 
+    /// A visit that was served has then left a call unanswered for all its time. That is as dear as a dial that fails.
+    pub fn on_call_timed_out(&mut self, now: Duration, provider: ProviderId) {
+        let price = self.price();
+        let account = &mut self.accounts[usize::from(provider)];
+        account.clear_at = (account.clear_at.max(now) + price).min(now + price * DIAL_BURST);
+        (account.unserved, account.sparing_until) = (Some(now), now + SPARING_FOR);
+    }
+
     /// Each new block may need a round. Only real work earns its dials, so no peer can.
     pub fn follow_work(&mut self, work: Work) {
         if work > self.work {
@@ -133,7 +147,9 @@ impl Gate {
 
     /// Whatever has stalled this node may have stalled the fleet.
     pub fn on_stall(&mut self, now: Duration) {
-        self.accounts.iter_mut().for_each(|account| account.sparing_until = now + SPARING_FOR);
+        for account in &mut self.accounts {
+            (account.sparing_until, account.has_stalled) = (now + SPARING_FOR, true);
+        }
     }
 
     /// The failures so far were on another network, where QUIC may have been no use.

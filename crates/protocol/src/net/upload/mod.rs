@@ -138,6 +138,8 @@ pub(crate) struct Uploader {
     turns: Turns,
     /// The length of the newest message, which its lane is charged.
     last_sent_bytes: usize,
+    /// When the overloaded visitors' part of the line will have paid for all that they were sent.
+    overloaded_paid_at: Duration,
     events: VecDeque<UploadEvent>,
     alarm: Alarm,
 }
@@ -225,6 +227,7 @@ impl Uploader {
 
     fn transmit(&mut self, out: &mut Outbox, id: PeerId, message: Message, bytes: usize) {
         self.last_sent_bytes = bytes;
+        self.charge_if_overloaded(out, id, bytes);
         let client = self.clients.entry(id);
         client.unconfirmed_bytes += bytes;
         let confirm = client.unconfirmed_bytes >= CONFIRM_BYTES;

@@ -5,6 +5,9 @@
 //! itself once it is no longer new, so bad relays cost a node only that much time.
 //!
 //! The members show how slow the swarm is: a block stays new while they are still fetching it.
+//!
+//! A swarm that is short of processor time stays slow, and its nodes gain little from a provider's copy. Those
+//! that say so share a part of the line, which leaves the rest to the nodes that are sound.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +15,10 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use super::{Context, Duty, UploadEvent, Uploader};
-use crate::limits::{GUESTS_PER_BLOCK, LONGEST_NEW, NEW_FOR, SETTLED_BLOCKS};
+use crate::limits::{
+    GUESTS_PER_BLOCK, LONGEST_NEW, NEW_FOR, OVERLOADED_VISITORS_PART, SETTLED_BLOCKS,
+};
+use crate::outbox::Outbox;
 use crate::{PeerId, Piece};
 
 pub(super) struct BlockRation {
@@ -49,11 +55,30 @@ pub(super) struct ClientRation {
     offered: Option<u32>,
     /// What it has been granted of the newest blocks. Nothing is sent to it twice.
     taken: BTreeMap<BlockId, BTreeSet<Piece>>,
+    is_overloaded: bool,
 }
 
 impl Uploader {
     pub fn has_had_offer(&self, id: PeerId) -> bool {
         self.clients.0.get(&id).is_some_and(|client| client.ration.offered.is_some())
+    }
+
+    /// Such a visitor has had its statement and referrals. It stays for blocks only if its kind has paid for its last.
+    pub fn on_overloaded(&mut self, cx: &mut Context, id: PeerId) {
+        if !cx.duty.is_provider() || !cx.peers.get(&id).is_some_and(|peer| peer.is_visiting()) {
+            return;
+        }
+        match cx.out.now >= self.overloaded_paid_at {
+            true => self.clients.entry(id).ration.is_overloaded = true,
+            false => self.events.push_back(UploadEvent::Dismissed(id)),
+        }
+    }
+
+    pub(super) fn charge_if_overloaded(&mut self, out: &Outbox, id: PeerId, bytes: usize) {
+        if self.clients.entry(id).ration.is_overloaded {
+            let cost = out.time_to_send(bytes) * OVERLOADED_VISITORS_PART;
+            self.overloaded_paid_at = self.overloaded_paid_at.max(out.now) + cost;
+        }
     }
 
     /// The blocks that are being rationed, lowest first.
@@ -113,7 +138,7 @@ impl Uploader {
         if peer.is_member() && peer.since <= stocked.ration.since {
             stocked.ration.on_member_request(cx.out.now);
         }
-        let ClientRation { offered, taken } = &mut self.clients.entry(id).ration;
+        let ClientRation { offered, taken, .. } = &mut self.clients.entry(id).ration;
         // A visitor that disputes a run's proof has had no offer, and may need any block of the run.
         let is_settled = block.height + SETTLED_BLOCKS <= cx.replay.tip.height();
         let may_take =
