@@ -61,9 +61,9 @@ pub(crate) const LAPSE_PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) const WHOLE_BLOCK_CALLS: u32 = 4;
 /// The further time that it gets for older blocks. An honest provider without its index lapses in it.
 pub(crate) const INDEX_PATIENCE: Duration = Duration::from_secs(45);
-/// A search of more blocks is *long*, and reads none whole. They are 18 hours', or about 300 MB.
+/// A search of more blocks is *long*. They are 18 hours', or about 300 MB if they are read whole.
 pub(crate) const MOST_WHOLE_BLOCKS: u32 = 1_024;
-/// In a long search, a provider for which no helper can answer is excused once it has been silent for
+/// In a long search, a provider that signs no index of its next block is excused once it has been silent for
 /// the first time, or has held the figures for the second. After a return it gets the third in any case.
 pub(crate) const SILENT_PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) const ANSWERING_PATIENCE: Duration = Duration::from_secs(240);

@@ -150,6 +150,8 @@ pub struct Search {
     pruned: BTreeMap<ProviderKey, u32>,
     /// The fingerprints that each filter read so far has matched.
     matched: BTreeMap<(BlockId, FilterHash), Vec<Fingerprint>>,
+    /// The heights of the whole blocks that have been read for all that the wallet watches.
+    read_whole: BTreeSet<u32>,
     /// The providers that are searched over blocks which they lacked, each with the first of those.
     /// The figures don't go back with them, so a false claim to have those blocks undoes nothing.
     revisiting: BTreeMap<ProviderKey, u32>,
@@ -568,6 +570,14 @@ impl Search {
         self.revisiting.contains_key(provider)
     }
 
+    /// Whether `provider` claims the blocks of a gap that was left because it lacked them too. There is
+    /// then no total to guard, so nothing waits for it. KST still waits for one that was only slow.
+    pub(crate) fn may_close_older_gap(&self, provider: &ProviderKey) -> bool {
+        self.findings.lost.is_some()
+            && self.is_revisiting(provider)
+            && !self.dawdling.contains(provider)
+    }
+
     /// Whether blocks are being searched that may hold what the wallet has missed.
     pub fn is_looking_back(&self) -> bool {
         let is_closing_gap = self.findings.lost.is_some() && !self.revisiting.is_empty();
@@ -691,6 +701,11 @@ impl Search {
         self.once_whole = self.once_whole.max(height);
     }
 
+    /// How many of the blocks that are left to search with `provider` have been whole without it.
+    pub(crate) fn revisited_blocks(&self, provider: &ProviderKey) -> u32 {
+        self.once_whole.saturating_sub(self.cursor(provider))
+    }
+
     /// The providers that the whole height waits for, if it is below the tip.
     pub fn hindmost(&self) -> &[ProviderKey] {
         &self.hindmost
@@ -712,8 +727,18 @@ impl Search {
         self.matched.insert((block, filter), found);
     }
 
-    /// New keys and coins may match filters that have been read.
+    pub(crate) fn remember_whole_block(&mut self, height: u32) {
+        self.read_whole.insert(height);
+    }
+
+    /// The height up to which every block above `height` has been read whole.
+    pub(crate) fn read_whole_after(&self, height: u32) -> u32 {
+        (height + 1..).take_while(|it| self.read_whole.contains(it)).last().unwrap_or(height)
+    }
+
+    /// New keys and coins may match filters and whole blocks that have been read.
     pub fn forget_matches_above(&mut self, height: u32) {
+        self.read_whole.split_off(&height.saturating_add(1));
         self.matched.retain(|(block, _), _| block.height <= height);
     }
 }

@@ -130,6 +130,7 @@ pub const WALLET_QUERY: Target = Target {
                 now,
                 attended_at: now,
                 online_since: Duration::ZERO,
+                is_metered: false,
                 target: 17,
                 providers,
                 next: None,

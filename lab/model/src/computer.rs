@@ -286,8 +286,15 @@ impl Computer {
         let now = host.now(context.now, context.now);
         let height = resume.tip.height();
         let is_user = matches!(host.who, Host::Node(node) if node >= world.traders);
-        let open =
-            |common| Box::new(OpenWallet::open(&mut host.wallet_file, &resume.tip, common, world));
+        let open = |common| {
+            Box::new(OpenWallet::open(
+                &mut host.wallet_file,
+                &resume.tip,
+                common,
+                world,
+                place.is_metered,
+            ))
+        };
         let wallet = world.wallets.as_ref().filter(|_| is_user).map(open);
         let machine = Machine::new(config, resume, world.verifier.clone(), now);
         let liar = self.lying.as_ref().map(|lying| {

@@ -51,7 +51,8 @@ pub(super) async fn run(purse: Purse) {
 async fn look(purse: &Purse) -> Option<Situation> {
     let look = purse.look(|outlook, reports| {
         let online_since = purse.0.handle.view().attendance.online_since;
-        outlook.for_search(reports, purse.attended_at(), online_since)
+        let is_metered = purse.0.handle.config().metered;
+        outlook.for_search(reports, purse.attended_at(), online_since, is_metered)
     });
     look.await
 }

@@ -218,6 +218,8 @@ impl Hearing {
                 if newest != case.commitment {
                     *case = Case::new(newest, case.rival);
                 }
+                // The rival may be pruned, or a liar, where the next can open the commitment.
+                self.case.take_if(|_| self.most_steps == 0);
                 self.turn += 1;
                 return self.charge(took.max(HEARING_PAUSE));
             }

@@ -58,6 +58,8 @@ pub struct Situation {
     pub attended_at: Duration,
     /// When the node last started, woke, or came back from an outage of its own.
     pub online_since: Duration,
+    /// Its owner pays for each byte.
+    pub is_metered: bool,
     /// The height that the ledger is catching up to.
     pub target: u32,
     pub providers: Vec<Provider>,
@@ -268,9 +270,7 @@ impl Searcher {
             let lane = self.lanes.entry(provider.key).or_default();
             provider.stuck_at = lane.fork.bound(provider.stuck_at);
             provider.is_blamed |= lane.has_lied;
-            // With a gap there is no total to guard, so nothing waits for a provider that may close it.
-            let progress = wallet.progress();
-            if progress.is_revisiting(&provider.key) && progress.lost_below().is_some() {
+            if wallet.progress().may_close_older_gap(&provider.key) {
                 provider.presence = Presence::Lapsed;
             }
         }
@@ -458,7 +458,7 @@ impl Lane {
             outcome?;
             if !is_probe {
                 self.patience.answered();
-                pace.wait.patience.answered();
+                pace.answered();
             }
         }
         context.end_revisit();

@@ -2,8 +2,9 @@
 //! figures go on without it.
 //!
 //! Helpers can't answer for a provider that has no commitment, or defaults in its [hearing](super::hearing).
-//! The wallet then reads its blocks whole. If those are too many, the provider is *excused*: it counts as
-//! lacking them, as a pruned provider does, and keeps its say on the newest.
+//! The wallet then reads its blocks whole. Silence costs no provider its say, since an honest one that
+//! can't be called is silent too. Only its own statements do: in a long search, it is *excused* from the
+//! blocks of which it signs no index, as a pruned provider is, and keeps its say on the others.
 
 use std::time::Duration;
 
@@ -29,13 +30,15 @@ pub(super) struct Pace {
     /// A helper was quicker last time, and the provider has answered nothing since.
     pub is_quiet: bool,
     pub was_excused: bool,
-    pub wait: Wait,
+    wait: Wait,
 }
 
 /// What holds from when a provider falls behind until it has been searched up to the tip.
 #[derive(Default)]
-pub(super) struct Wait {
-    pub patience: Patience,
+struct Wait {
+    patience: Patience,
+    /// The part of that time since the provider last claimed an index of its next block.
+    unindexed: Patience,
     /// Whether the provider was last found too far behind for filters.
     is_far: bool,
     /// What this wallet adds to the longer waits, which spreads the fleet.
@@ -77,14 +80,29 @@ fn covers_next(commitment: &Commitment, context: &Context) -> bool {
     (commitment.first..=commitment.last).contains(&(context.cursor() + 1))
 }
 
-/// Whether honest helpers would have the same parts.
-fn is_comparable(commitment: &Commitment, context: &Context) -> bool {
-    let depth = context.ledger.block().height.checked_sub(commitment.last);
+/// Whether an honest provider with this tip would have the same parts.
+fn is_current(commitment: &Commitment, tip: u32, context: &Context) -> bool {
+    let depth = tip.checked_sub(commitment.last);
     depth.is_some_and(|depth| COMMITMENT_DEPTHS.contains(&depth))
         && commitment.is_well_formed(context.ledger.genesis_height())
 }
 
+/// The first block of which the provider may have an index, by what it has signed.
+fn first_claimed(context: &Context) -> u32 {
+    let (genesis, tip) = (context.ledger.genesis_height(), context.ledger.block().height);
+    // A provider that trails the node, or leads it, commits by its own tip.
+    let own_tip = context.listed().annex.map_or(tip, |annex| annex.block.height);
+    let commitment = context.listed().commitment.filter(|it| is_current(it, own_tip, context));
+    // Filters cover the newest, and half of those leave room for blocks that come meanwhile.
+    commitment.map_or(u32::MAX, |it| it.lowest_floor(genesis)).min(tip + 1 - NEAR_BLOCKS / 2)
+}
+
 impl Pace {
+    pub fn answered(&mut self) {
+        self.wait.patience.answered();
+        self.wait.unindexed.answered();
+    }
+
     /// The commitment that a helper is to open.
     pub fn commitment(&self, context: &Context) -> Option<Commitment> {
         let all = [self.wait.agreed, self.wait.signed, context.listed().commitment];
@@ -109,7 +127,8 @@ impl Pace {
             false => wait.patience.stop(),
         }
         let mut signed = context.listed().commitment.into_iter().chain(wait.signed);
-        wait.signed = signed.find(|it| covers_next(it, context) && is_comparable(it, context));
+        let tip = context.ledger.block().height;
+        wait.signed = signed.find(|it| covers_next(it, context) && is_current(it, tip, context));
         let is_open = wait.agreed.is_none_or(|it| !covers_next(&it, context))
             && (is_long(context) || !wait.is_unprovable);
         let signed =
@@ -133,16 +152,13 @@ impl Pace {
                 self.wait.is_unprovable = !covers_next(&commitment, context);
                 self.wait.agreed = Some(commitment);
             }
-            Some(Verdict::Defaulted) if is_long(context) => self.excuse(None, context),
             Some(Verdict::Defaulted) => self.wait.is_unprovable = true,
             None if is_overdue && field.ahead.is_empty() => {
                 context.wallet.progress_mut().dawdled(context.provider)
             }
-            None if is_overdue && is_long(context) && self.is_alone_uncommitted(field, context) => {
-                self.excuse(context.listed().commitment, context)
-            }
             None => {}
         }
+        self.excuse_if_unindexed(field, context);
         if context.is_ready && context.cursor() >= context.ledger.block().height {
             self.wait.hearing.iter_mut().for_each(|hearing| hearing.adjourn(context));
             self.wait = Wait::default();
@@ -150,23 +166,29 @@ impl Pace {
         Vec::new()
     }
 
-    /// Whether it has no commitment to its next block, and one that is ahead has. An honest provider
-    /// without its index then signs no ledger hash, and so has lapsed before it could be excused.
-    fn is_alone_uncommitted(&self, field: &Field, context: &Context) -> bool {
-        let ahead = context.situation.providers.iter().filter(|it| field.ahead.contains(&it.key));
-        let mut commitments = ahead.filter_map(|it| it.commitment);
-        self.wait.signed.is_none() && commitments.any(|it| covers_next(&it, context))
+    fn claims_next(&self, context: &Context) -> bool {
+        self.wait.signed.is_some() || first_claimed(context) <= context.cursor() + 1
     }
 
-    /// Counts the provider as lacking the blocks below `kept`, or else below those that filters cover.
-    fn excuse(&mut self, kept: Option<Commitment>, context: &mut Context) {
-        let (next, tip) = (context.cursor() + 1, context.ledger.block().height);
-        let kept = kept.filter(|it| it.first > next && is_comparable(it, context));
-        // The newest half leaves room for blocks that come meanwhile.
-        let first = kept.map_or(u32::MAX, |it| it.first).min(tip + 1 - NEAR_BLOCKS / 2);
-        context.wallet.progress_mut().pruned(context.provider, first);
-        context.drop_calls(|call| call.is_own());
-        self.was_excused = true;
+    /// It takes a provider that is ahead and has committed to the next block. An honest one without its
+    /// index then signs no ledger hash, and so has lapsed before it could be excused.
+    fn excuse_if_unindexed(&mut self, field: &Field, context: &mut Context) {
+        if !is_long(context) || self.claims_next(context) {
+            return self.wait.unindexed = Patience::default();
+        }
+        let ahead = context.situation.providers.iter().filter(|it| field.ahead.contains(&it.key));
+        let mut commitments = ahead.filter_map(|it| it.commitment);
+        let unindexed = &mut self.wait.unindexed;
+        if !context.is_ready || !commitments.any(|it| covers_next(&it, context)) {
+            return unindexed.stop();
+        }
+        unindexed.run(context.situation, &mut context.shared.calls);
+        if unindexed.has_run_out(SILENT_PATIENCE) && unindexed.stretch() >= LEAST_PATIENCE {
+            let first = first_claimed(context);
+            context.wallet.progress_mut().pruned(context.provider, first);
+            context.drop_calls(|call| call.is_own());
+            self.was_excused = true;
+        }
     }
 
     fn spread(&mut self, context: &Context) -> Duration {
@@ -187,7 +209,16 @@ impl Pace {
         }
         let is_uncommitted =
             self.wait.signed.is_none() && self.has_waited(further.max(INDEX_PATIENCE));
-        context.is_ready && !is_long(context) && (is_uncommitted || self.wait.is_unprovable)
+        context.is_ready
+            && (is_uncommitted || self.wait.is_unprovable)
+            && (!is_long(context) || self.may_read_many(context))
+    }
+
+    /// Every wallet goes back at once for a provider that joins or returns, so none reads its past whole.
+    fn may_read_many(&self, context: &Context) -> bool {
+        self.claims_next(context)
+            && !context.situation.is_metered
+            && context.wallet.progress().revisited_blocks(&context.provider) <= MOST_WHOLE_BLOCKS
     }
 
     fn has_waited(&self, further: Duration) -> bool {

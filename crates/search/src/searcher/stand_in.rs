@@ -191,6 +191,11 @@ impl Job {
         } else if self.look_up(helper, pace, context)? {
             return Ok(());
         }
+        // A provider goes back whenever it says that it has its pruned blocks again.
+        if context.is_ready {
+            let read = context.wallet.progress().read_whole_after(context.cursor());
+            self.pass(context.cursor(), read, |_| true, context);
+        }
         let (next, are_due) = (context.cursor() + 1, pace.are_blocks_due(context));
         if are_due || has_common_match(pace, context) {
             let count = if are_due { WHOLE_BLOCK_CALLS.min(self.streak + 1) } else { 1 };
@@ -245,6 +250,7 @@ impl Job {
             let watched = watched(block.height, context);
             if watched.iter().all(|it| asked.binary_search(it).is_ok()) {
                 self.streak += 1;
+                context.wallet.progress_mut().remember_whole_block(block.height);
                 self.pass(block.height - 1, block.height, |_| true, context);
                 break;
             }

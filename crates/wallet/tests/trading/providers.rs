@@ -143,6 +143,7 @@ pub struct Line {
     pub first_key: u8,
     pub now: Duration,
     pub online_since: Duration,
+    pub is_metered: bool,
     /// Both ways.
     pub bytes: usize,
     /// Since when each provider has been unheard or stuck.
@@ -226,6 +227,7 @@ impl Line {
             now: self.now,
             attended_at: self.now,
             online_since: self.online_since,
+            is_metered: self.is_metered,
             target: world.shown().block().height,
             providers: (1..).zip(&self.providers).map(provider).collect(),
             next: Some((world.shown().block(), shown.block().height)),

@@ -147,6 +147,7 @@ fn restore(megabits: (u32, u32), round_trip: Duration) -> (Duration, Vec<u32>) {
             now,
             attended_at: now,
             online_since: Duration::ZERO,
+            is_metered: false,
             target: TIP,
             providers,
             next: None,

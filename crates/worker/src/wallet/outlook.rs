@@ -25,6 +25,7 @@ impl Outlook<'_> {
         reports: &[ProviderReport],
         attended_at: Duration,
         online_since: Duration,
+        is_metered: bool,
     ) -> searcher::Situation {
         let provider =
             |(id, (&key, report)): (usize, (&ProviderKey, &ProviderReport))| {
@@ -50,6 +51,7 @@ impl Outlook<'_> {
             now: self.now,
             attended_at,
             online_since,
+            is_metered,
             target: target.height,
             providers: self.roster.iter().zip(reports).enumerate().map(provider).collect(),
             next: Some((target, fork_height)),

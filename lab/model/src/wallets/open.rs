@@ -25,6 +25,7 @@ pub struct OpenWallet {
     searcher: Searcher,
     relaying: Relaying,
     is_relay: bool,
+    is_metered: bool,
     /// The open calls that [`Relaying`] has, by its numbers. Those of the node's own search have no peer.
     callers: BTreeMap<u64, (Option<PeerId>, u64)>,
     calls_taken: u64,
@@ -39,12 +40,19 @@ pub struct OpenWallet {
 }
 
 impl OpenWallet {
-    pub fn open(file: &mut WalletFile, tip: &Chain, common: &Common, world: &World) -> Self {
+    pub fn open(
+        file: &mut WalletFile,
+        tip: &Chain,
+        common: &Common,
+        world: &World,
+        is_metered: bool,
+    ) -> Self {
         Self {
             wallet: common.open(file, tip, world),
             searcher: Searcher::default(),
             relaying: Relaying::default(),
             is_relay: false,
+            is_metered,
             callers: BTreeMap::new(),
             calls_taken: 0,
             has_news: (true, false),
@@ -142,7 +150,8 @@ impl OpenWallet {
         let ledger = Headers { tip: &shown.chain, is_synced, world };
         self.wallet.follow(&ledger);
         let online_since = status.attendance.online_since;
-        let situation = outlook.for_search(&machine.providers(), now, online_since);
+        let situation =
+            outlook.for_search(&machine.providers(), now, online_since, self.is_metered);
         for request in self.searcher.poll(&mut self.wallet, &ledger, &situation) {
             match ask(&request, 0, &roster) {
                 Some(command) => commands.push(command),

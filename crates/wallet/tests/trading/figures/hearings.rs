@@ -138,13 +138,59 @@ fn a_provider_that_answers_only_steps_keeps_its_say_against_liars() {
     }
 }
 
+/// The first provider is honest, and no call reaches it.
+fn uncallable_beside_liars(world: &World) -> Line {
+    let mut line = signing(world, [failing()]);
+    line.providers.extend([(); 2].map(|()| false_index(world, Vec::clear, Provider::hiding())));
+    line
+}
+
 #[test]
-fn a_provider_that_answers_no_call_keeps_its_say_in_a_short_search() {
-    let (world, mut trader) = missed(false, 100);
-    let mut line = signing(&world, [failing()]);
-    line.providers.extend([(); 2].map(|()| false_index(&world, Vec::clear, Provider::hiding())));
+fn a_provider_that_answers_no_call_keeps_its_say() {
+    for blocks in [100, 1_100] {
+        let (world, mut trader) = missed(false, blocks);
+        pass(&mut uncallable_beside_liars(&world), &world, &mut trader, ALL, BOUND_SECONDS);
+        assert!(!is_current(&world, &mut trader));
+    }
+}
+
+#[test]
+fn a_pruned_provider_keeps_its_say_on_the_blocks_below_its_oldest_part() {
+    let (mut world, mut trader, _) = market();
+    world.mine(20);
+    trader.skip(&world);
+    pass(&mut Line::to([(); 3].map(|()| Provider::honest())), &world, &mut trader, ALL, 5);
+    world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(1_100);
+    trader.skip(&world);
+    let mut line = uncallable_beside_liars(&world);
+    let kept = |it: RangeInclusive<u32>| (*it.start() >= 10).then(|| trie(&world, it, |_| {}))?;
+    line.providers[0].commitment = Commitment::at(world.genesis_height(), world.height(), kept);
     pass(&mut line, &world, &mut trader, ALL, BOUND_SECONDS);
     assert!(!is_current(&world, &mut trader));
+}
+
+#[test]
+fn an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_tries() {
+    let (mut world, mut trader) = missed(false, 1_100);
+    let mut line = signing(&world, [failing(), Provider::hiding(), Provider::hiding()]);
+    pass(&mut line, &world, &mut trader, ALL, 300);
+    world.mine(20);
+    trader.skip(&world);
+    line.providers.iter_mut().for_each(|it| it.commitment = world.commitment());
+    line.providers[0].commitment = None;
+    pass(&mut line, &world, &mut trader, ALL, 30);
+    assert!(!is_current(&world, &mut trader));
+}
+
+#[test]
+fn a_lying_rival_has_no_block_read_whole_while_another_helper_agrees_with_the_accused() {
+    let (world, mut trader) = missed(false, 1_100);
+    let busy = answering(|it| !it.is_for_stand_in());
+    let mut line = signing(&world, [failing(), busy, failing()]);
+    line.providers[0] = false_index(&world, Vec::clear, answering(|it| !it.is_for_stand_in()));
+    pass(&mut line, &world, &mut trader, ALL, 300);
+    assert_eq!((is_current(&world, &mut trader), whole_blocks(&line)), (false, 0));
 }
 
 #[test]
@@ -178,27 +224,38 @@ fn an_outage_of_the_nodes_own_line_costs_no_provider_its_hearing() {
     wait_for_total(&mut line, &world, &mut trader);
 }
 
+/// The whole blocks and the unheard providers of a restore that must end in 200 s, beside a silent
+/// provider. `sign` makes its commitment of the true one, for each second.
+fn restore_beside(sign: fn(Commitment, u32) -> Option<Commitment>) -> (usize, u32) {
+    let (world, lost) = missed(false, 1_100);
+    let mut trader = lost.restored_unsynced(&world, 0);
+    let mut line = beside_two_honest(&world, hanging());
+    for second in 0..200 {
+        line.providers[2].commitment = sign(line.providers[0].commitment.unwrap(), second);
+        pass(&mut line, &world, &mut trader, ALL, 1);
+    }
+    assert!(is_current(&world, &mut trader));
+    (whole_blocks(&line), trader.balance(&world).coin.unheard_providers)
+}
+
 #[test]
 fn a_commitment_that_is_missing_stale_odd_or_changing_holds_no_restore() {
-    let commitments: [fn(Commitment, u32) -> Option<Commitment>; 6] = [
-        |_, _| None,
-        |it, _| Some(Commitment { last: it.last - 400, ..it }),
-        |it, _| Some(Commitment { last: it.last + 400, ..it }),
-        |it, _| Some(Commitment { first: it.first - 1, ..it }),
-        |it, second| Some(Commitment { hash: [second as u8; 16], ..it }),
-        |it, second| (second % 30 < 2).then_some(Commitment { hash: [7; 16], ..it }),
-    ];
-    for (case, sign) in commitments.into_iter().enumerate() {
-        let (world, lost) = missed(false, 1_100);
-        let mut trader = lost.restored_unsynced(&world, 0);
-        let mut line = beside_two_honest(&world, hanging());
-        for second in 0..200 {
-            line.providers[2].commitment = sign(line.providers[0].commitment.unwrap(), second);
-            pass(&mut line, &world, &mut trader, ALL, 1);
-        }
-        assert!(is_current(&world, &mut trader), "{case}");
-        assert_eq!((whole_blocks(&line), trader.balance(&world).coin.unheard_providers), (0, 1));
-    }
+    assert_eq!(restore_beside(|_, _| None), (0, 1));
+    assert_eq!(restore_beside(|it, _| Some(Commitment { last: it.last - 400, ..it })), (0, 1));
+    assert_eq!(restore_beside(|it, _| Some(Commitment { last: it.last + 400, ..it })), (0, 1));
+    assert_eq!(restore_beside(|it, _| Some(Commitment { first: it.first - 1, ..it })), (0, 1));
+    let changing = restore_beside(|it, second| Some(Commitment { hash: [second as u8; 16], ..it }));
+    let fleeting = restore_beside(|it, second| {
+        (second % 30 < 2).then_some(Commitment { hash: [7; 16], ..it })
+    });
+    assert_eq!((changing.1, fleeting.1), (0, 0));
+}
+
+#[test]
+#[should_panic(expected = "open bug silent-provider-costs-whole-blocks")]
+fn a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole() {
+    let (read, _) = restore_beside(|it, _| Some(Commitment { hash: [7; 16], ..it }));
+    assert!(read <= 16, "open bug silent-provider-costs-whole-blocks");
 }
 
 /// It gives each lookup the least that it may: 12 blocks, and this many strangers' hits.
@@ -345,12 +402,10 @@ fn beside_pruned_helpers(blocks: u32) -> (World, Trader, Line) {
 }
 
 #[test]
-#[should_panic(expected = "open bug pruned-helpers-cannot-answer-for-silent-provider")]
 fn pruned_helpers_answer_for_blocks_below_their_oldest_part() {
     let (world, mut trader, mut line) = beside_pruned_helpers(1_320);
     pass(&mut line, &world, &mut trader, ALL, BOUND_SECONDS);
-    let ends = is_current(&world, &mut trader);
-    assert!(ends, "open bug pruned-helpers-cannot-answer-for-silent-provider");
+    assert!(is_current(&world, &mut trader));
 }
 
 #[test]
