@@ -1,6 +1,6 @@
 # K7: a restore misses base coin from before the token's genesis, and gives a total all the same
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/wallet/tests/trading/figures/totals.rs::a_restore_counts_coin_from_before_the_genesis_or_gives_no_total`
 - **Found by:** a model that read the project's journal and docs
 
@@ -18,7 +18,8 @@ These cures were weighed:
 |---|---|
 | Call it unknown if a change address was paid from unknown coins | It misses coin that was never spent, and any stranger could end a wallet's total for the price of dust |
 | Mark the words that Kestrel makes, and give a total only for those | The words of both releases have no mark |
+| Ask the owner whether the words are older | If the default is no, the total is as wrong as now. If it is yes, every program that restores as 0.5.0's manual says waits for ever |
 | Have providers run `scantxoutset` | Its answer has no proof, so one liar could end every restored total. It also gives away the wallet's keys, and holds a full node for minutes |
 | Search the blocks from taproot's activation to the genesis | This is the fix. Nodes must fetch and keep those headers, providers must index those blocks and can't prune them, and both the wire and the release snapshot change |
 
-A design review by a model advised against that cure, and to state this as scope: a lite node knows the base chain only from the token's genesis on.
+This file once said that no fix is possible, after a review that advised against the last cure. That verdict was wrong: the cure is large, and has not been built. [The bug's second file](restore-misses-coin-before-genesis.md) has its steps.

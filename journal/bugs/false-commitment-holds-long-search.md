@@ -1,11 +1,20 @@
-# false-commitment-holds-long-search: a silent provider with a false commitment holds a restore's base coin
+# false-commitment-holds-long-search: a silent provider with a false commitment holds a long search
 
-- **State:** fixed
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::one_block_convicts_a_false_index`, `crates/wallet/tests/trading/figures/hearings.rs::a_liar_that_draws_out_each_step_holds_no_restore`, `crates/wallet/tests/trading/figures/hearings.rs::a_commitment_that_is_missing_stale_odd_or_changing_holds_no_restore`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_false_commitment_holds_no_search_of_over_1_024_blocks`
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::a_silent_provider_that_returns_with_a_false_commitment_holds_no_total`
 - **Found by:** a model, while it designed the commitment
 
-A provider answered no wallet, and signed a commitment that no other could open, or none. A long search gave no base-coin total. The first fix read every block whole, which took a day and 300 GB.
+A provider answers no wallet, and signs a commitment that no other can open. No figure is wrong, and the wallet signs, but its figures wait:
 
-**Cause.** A commitment could not be refuted without its signer's answers, and its signer owed none.
+| The search of over 1,024 blocks | The wait ends |
+|---|---|
+| Is a restore, a rescan or a long absence | Once every block has been read whole, which takes a day or more for two years. A restore's KST waits too |
+| Is on a metered line, or goes back for a provider that has joined or returned | When the provider answers, or the maintainer drops it |
 
-**Fix.** The provider owes the steps of a bisection, which one block ends. [Hearings](../hearings.md) has the rule and its cost.
+**Fixed in part.** [Hearings](../hearings.md) convict a provider that defends its false index, and one that signs no index is excused within four minutes.
+
+**What failed.** A provider that owed a step for a minute was excused too. That ended this wait, and [gave wrong totals](long-search-can-excuse-honest-provider.md).
+A node gets the same bytes from one silent liar beside honest providers as from one honest provider that can't be called beside liars. Only the blocks tell the two apart, and the difference may be in any one of them.
+
+**What is left to try.** Monitors could hold the hearing, and report a provider that defaults to them. A liar that answers them is convicted, unless it shows them the true commitment, which they can hand to wallets to open.
+That needs a new report, and trusts two monitors not to call an honest index undefended.

@@ -8,9 +8,16 @@ One provider hid a deposit while the other two were down. After 45 s, `kestrel b
 
 **Cause.** Only the JSON had `unheard_providers`.
 
-**Fix.** The command calls such a total unsure, and says why.
+**Fixed in part.** The command and the page call such a total unsure, and say why. The page no longer marks it "Confirmed". `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` and `tests/page/odd-replies.js` cover that.
 
-The total itself is still wrong, which is the first limit of promise 1. A header can't prove that a block lacks a plain payment. To give no total while any provider is unheard would let one dead or lying provider hold every total without end.
-To give none while most are unheard would help here, but it would take the total from a node that hears only the one honest provider. Monitors can't help, since an honest provider that is truly down leaves the liars just as free.
+**What remains.** The total is still given, and can be wrong. That is the first limit of promise 1. It also holds if the only honest provider is stuck, and takes over 45 s for an answer or four minutes in all.
 
-**What remains.** The total is called unsure, but it is still given, and can be wrong. The test shows that, as an expected failure. `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` covers the warning.
+**The argument against a fix.** Take two worlds. In one, a provider is dead, the others are honest, and a block pays the wallet nothing. In the other, the honest provider is cut off, and the others leave a payment out of that block's filter.
+Only the whole block tells them apart. The manual promises a total after 45 s in the first world, so the node gives it in the second too, unless it reads every block while any provider is away.
+
+| Cure | Why not |
+|---|---|
+| No total while any provider is unheard | One dead volunteer ends every wallet's total |
+| Whole blocks while any is unheard | One dead volunteer makes every wallet download the chain. Providers can serve a twentieth of the fleet |
+| Either, only while most are unheard | It passes this bug's test, and leaves the bug whenever the liars are most. It takes the total from a node that hears only the one honest provider, which the promise calls enough |
+| Ask the monitors | An honest provider that is truly down leaves the liars just as free |

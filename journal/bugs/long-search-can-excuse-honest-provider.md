@@ -1,12 +1,19 @@
 # long-search-can-excuse-honest-provider: In a search of over 1,024 blocks, liars can hide a payment beside an honest provider that is heard and can't be called
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_stay_unknown_in_a_long_search_while_an_honest_provider_answers_no_step`
-- **Found by:** a model, while it built [hearings](../hearings.md)
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_stay_unknown_in_a_long_search_while_an_honest_provider_answers_no_step`, `crates/wallet/tests/trading/figures/hearings.rs::a_provider_that_answers_no_call_keeps_its_say`, `crates/wallet/tests/trading/figures/hearings.rs::a_pruned_provider_keeps_its_say_on_the_blocks_below_its_oldest_part`, `crates/wallet/tests/trading/figures/hearings.rs::an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_tries`, `crates/wallet/tests/trading/figures/unhelpful.rs::tokens_wait_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned`
+- **Found by:** a model, while it built [hearings](../hearings.md); no release had it
 
-Every provider but one signs a false index, and defends it. The honest one's statements arrive, but for a minute no call reaches it, whether directly or through a relay. The wallet excuses it, and gives the liars' total as unsure until that provider answers.
+Every provider but one hid a payment. The honest one's statements arrived, and the wallet still went on without it in four cases:
 
-The same holds for an honest provider that needs over four minutes, or is silent for two, in blocks that it can't commit to. Those are a stuck provider's, and a pruned provider's below its oldest part.
+- No call reached it for a minute, so it defaulted in its hearing.
+- It was pruned, and was slow over blocks that it had below its oldest part.
+- It had been slow for two minutes, and then signed no commitment for a moment, as after a restart.
+- Most others claimed to be pruned, and it was slow. The base-coin total was then unknown, but the KST total was given.
 
-This is a regression. Before hearings, such a wallet waited without end or read every block. It gets the same bytes from a silent liar beside honest providers, so no rule can bound that wait and keep this one.
-Steps that travel inside statements would close the first case, since a provider that is heard could then always answer.
+**Cause.** The wallet took silence for a lack of the blocks.
+
+**Fix.** Only a provider's own statements excuse it, from the blocks of which they claim no index, and only the time since its last claim counts. Otherwise the wallet reads the blocks whole or waits, as 0.5.0 did.
+A stuck provider keeps the limit that it had in 0.5.0, which was 45 s in all and is now 45 s for each answer.
+
+**Cost.** A liar that signs a false index and stays silent again [has a long search read whole](silent-provider-costs-whole-blocks.md), or [holds it](false-commitment-holds-long-search.md).

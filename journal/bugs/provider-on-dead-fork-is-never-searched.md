@@ -11,4 +11,4 @@ A provider that had lapsed was also not awaited at all, so a restore could give 
 
 **Fix.** Lookups and filters end at the last block that a stuck provider shares with the node. Figures wait for its blocks from when the wallet needs them, and each answer gives it 45 s more. [Stuck providers](../stuck-providers.md) has the options.
 
-**Cost.** A stuck provider that is heard and signs filters can hold a restore for 45 s in silence, or for four minutes if it keeps answering. It has no current commitment, so the total [can then come without it](long-search-can-excuse-honest-provider.md).
+**Cost.** A stuck provider that is heard and signs filters can hold a restore for 45 s in silence, or for four minutes if it keeps answering. It has no current commitment, so the total [can then come without it](hidden-deposit-total-has-no-caveat.md).

@@ -1,7 +1,7 @@
 # silent-provider-costs-whole-blocks: One silent provider can cost a wallet far over 10 MB
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`
+- **Test:** `crates/wallet/tests/trading/figures/hearings.rs::a_false_annex_on_every_block_has_only_a_few_read_whole`, `crates/wallet/tests/trading/figures/hearings.rs::a_false_commitment_that_is_not_defended_has_only_a_few_blocks_read_whole`
 - **Found by:** a model, while it built [hearings](../hearings.md)
 
 No figure is wrong in any of these cases.
@@ -9,8 +9,9 @@ No figure is wrong in any of these cases.
 | The provider signs a ledger hash, and | The wallet downloads |
 |---|---|
 | Gives no filters, or signs false ones | Each new block whole |
-| Has no commitment, or does not defend it, in a search of up to 1,024 blocks | Those blocks whole: up to 300 MB, which can take over ten minutes |
+| Does not defend its commitment, or has none in a search of up to 1,024 blocks | Every block of the search whole: 150 MB for a night, and 300 GB for two years |
 | Has a true commitment and answers no lookup | Openings, which by arithmetic pass 10 MB in a restore of about a year |
 | Pads its replies | A full message for each call that is open when the first arrives. That was 25 MB in one run |
 
-The first two were bounded by excusing the provider, which [gave wrong totals](whole-block-ration-hides-new-deposit.md) and was taken out. The last needs a bound on a reply that the transport enforces for each call.
+The first two were bounded by excusing the provider, which gave wrong totals in [new blocks](whole-block-ration-hides-new-deposit.md) and in [old ones](long-search-can-excuse-honest-provider.md), and was taken out.
+By itself a node [can't tell](false-commitment-holds-long-search.md) that provider from the only honest one, so it must read the blocks or give no total. The last needs a bound on a reply that the transport enforces for each call.

@@ -519,6 +519,16 @@ fn tokens_still_wait_for_a_slow_honest_provider_beside_one_that_never_answers() 
     assert_eq!(first, Some((true, i128::from(TOKENS) + 5)));
 }
 
+#[test]
+#[should_panic(expected = "open bug silent-liar-delays-restored-tokens")]
+fn a_silent_provider_with_a_false_commitment_delays_no_restored_tokens() {
+    let helper = || Provider { delay: 4 * SECOND, ..Provider::honest() };
+    let (world, mut trader, mut line) = long_restore(helper, failing());
+    listen(&mut line, &world, &mut trader, 600);
+    let total = unsearched_total(&mut trader, &world);
+    assert!(total.is_some(), "open bug silent-liar-delays-restored-tokens");
+}
+
 /// The first token total of a restore, whose calls to the first providers fail for 90 s. From then on two
 /// quick liars and the slow honest provider, which is the first, answer each call in time.
 fn total_after_failures(failing_at_first: usize, then: fn(&mut Line)) -> Option<i128> {
