@@ -18,6 +18,7 @@ use crate::responder::{ROUTER_IP, Speaks};
 
 pub const PROVIDERS: u8 = 3;
 pub const MTU: u64 = 1_500;
+const KERNEL_COUNTERS: &str = "nstat --ignore --noupdate --zeros";
 const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
 
 #[track_caller]
@@ -387,9 +388,23 @@ impl Home<'_> {
         let at = |place, line| sh(&format!("ip netns exec {place}{} {line}", self.number));
         let [arrived, sent] = ["laptop", "router"]
             .map(|place| number_after("bytes", &at(place, "nft list table ip datagrams")));
-        let counters = at("laptop", "nstat --ignore --noupdate --zeros");
-        let lost = number_after("UdpInErrors", &counters) + number_after("UdpNoPorts", &counters);
-        [arrived.saturating_sub(lost * MTU), sent]
+        [arrived.saturating_sub(self.untaken_datagrams() * MTU), sent]
+    }
+
+    /// At most so many of [`Self::line_bytes`] were seen by no program: TCP sent them again, or no socket took them.
+    pub fn hidden_bytes(&self) -> [u64; 2] {
+        let [by_hosts, by_laptop] =
+            [sh(KERNEL_COUNTERS), self.counters()].map(|it| number_after("TcpRetransSegs", &it));
+        [by_hosts + self.untaken_datagrams(), by_laptop].map(|packets| packets * MTU)
+    }
+
+    fn untaken_datagrams(&self) -> u64 {
+        let counters = self.counters();
+        number_after("UdpInErrors", &counters) + number_after("UdpNoPorts", &counters)
+    }
+
+    fn counters(&self) -> String {
+        sh(&format!("ip netns exec laptop{} {KERNEL_COUNTERS}", self.number))
     }
 
     /// Nothing arrives any more from a provider or the open relay.

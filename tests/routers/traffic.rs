@@ -12,24 +12,32 @@ fn counted(home: &Home) -> [u64; 2] {
     ["received_bytes", "sent_bytes"].map(|name| traffic[name].as_u64().unwrap())
 }
 
-/// The line is no lower bound, since the kernel hides the segments that TCP sends again, and how
-/// many those are is chance. The datagrams and the frames give bounds that need no slack.
+/// The node estimates TCP's headers, and how many segments TCP acknowledges at once depends on the load.
+fn slack(line: [u64; 2], datagrams: u64) -> u64 {
+    datagrams / 100 + (line[0] - datagrams) / 20
+}
+
+/// The count must be near the line's. The datagrams and the frames also give bounds that need no slack.
 fn check_count(home: &Home) -> [u64; 2] {
     // The node may have yet to count the last datagrams.
     let (shown, datagrams) = eventually(|| {
         let [received, sent] = home.datagram_bytes();
         let frames = u64::from(home.metric("received_bytes_total"));
         assert!(sent > 0 && frames > 0);
-        let least = [received.max(frames * MTU / MOST_PAYLOAD_BYTES), sent];
+        let exact = [received.max(frames * MTU / MOST_PAYLOAD_BYTES), sent];
+        let (line, hidden) = (home.line_bytes(), home.hidden_bytes());
+        let least = [0, 1].map(|way| {
+            line[way].saturating_sub(hidden[way] + slack(line, received)).max(exact[way])
+        });
         let shown = counted(home);
         let covers = (0..2).all(|way| shown[way] >= least[way]);
         covers.then_some((shown, received)).ok_or(format!("{shown:?} is below {least:?}"))
     });
-    // The node estimates TCP's headers and acknowledgements, and errs upwards.
     let line = home.line_bytes();
-    let slack = datagrams / 100 + (line[0] - datagrams) / 20;
+    let slack = slack(line, datagrams);
     assert!((0..2).all(|way| shown[way] <= line[way] + slack), "{shown:?} is above {line:?}");
     println!("{shown:?} counted, {line:?} carried, {datagrams} received as datagrams");
+    println!("at most {:?} were hidden", home.hidden_bytes());
     shown
 }
 

@@ -132,6 +132,8 @@ impl Honest {
             Message::Push { block, slices: SliceSet::first(1), outline: true, form: Form::Plain },
             Message::Load(90),
             Message::Rate(60),
+            Message::Roster(2),
+            Message::Overloaded,
             Message::Move(SocketAddr::from(([10, 0, 1, 3], 1))),
             Message::Profile(Profile { reach: Reach::Direct, ..profile }),
             Message::GetIntroduction,

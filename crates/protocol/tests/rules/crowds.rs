@@ -29,11 +29,13 @@ struct Tally {
 }
 
 /// Callers come from many networks at `rate`. Each makes one call, whose question and answer have `call_bytes`.
-fn play(rate: u32, handshake_takes: Duration, call_bytes: [usize; 2]) -> Tally {
+/// Without those, the line loses each question, and the connection times out.
+fn play(rate: u32, handshake_takes: Duration, call_bytes: Option<[usize; 2]>) -> Tally {
     let role = Role::Provider { id: 0, key: Box::new(key(0)) };
     let mut machine =
         Blocks::new().machine_with(role, 2, START, std::sync::Arc::new(DirectVerifier));
-    let [question, answer] = call_bytes.map(|bytes| bytes::Bytes::from(vec![0; bytes]));
+    let [question, answer] =
+        call_bytes.unwrap_or_default().map(|bytes| bytes::Bytes::from(vec![0; bytes]));
     let called_at = |peer: PeerId| START + Duration::from_secs(peer.0 / 2) / rate;
     let (begins, ends) = (START + WARM_UP, START + WARM_UP + Duration::from_secs(SECONDS.into()));
     let mut tally = Tally { tenths: vec![0; 10 * SECONDS as usize], ..Tally::default() };
@@ -67,8 +69,11 @@ fn play(rate: u32, handshake_takes: Duration, call_bytes: [usize; 2]) -> Tally {
                     let hello = Hello { version: VERSION, network: NETWORK, ..Hello::default() };
                     let ask =
                         Message::Ask { call: 1, service: Service::Wallet, body: question.clone() };
-                    for message in [Message::Hello(hello.into()), ask] {
-                        post(&mut inputs, now + ROUND_TRIP, Input::Received { peer, message });
+                    let [hello, ask] = [Message::Hello(hello.into()), ask]
+                        .map(|message| Input::Received { peer, message });
+                    let loss = Input::Closed { peer, reason: CloseReason::TimedOut };
+                    for input in [hello, if call_bytes.is_some() { ask } else { loss }] {
+                        post(&mut inputs, now + ROUND_TRIP, input);
                     }
                 }
                 Output::Event(Event::Asked { peer, call, .. }) => {
@@ -100,7 +105,8 @@ fn ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them
         ("greetings on its uplink", 585, quick, [0, 0]),
         ("answers on its uplink", 113, quick, [0, 5_000]),
     ] {
-        let [full, crowded] = [peak, 10 * peak].map(|rate| play(rate, handshake_takes, call_bytes));
+        let [full, crowded] =
+            [peak, 10 * peak].map(|rate| play(rate, handshake_takes, Some(call_bytes)));
         for Tally { answered, served, dropped, tenths, shed } in [full, crowded] {
             assert!(
                 200 * shed <= SECONDS * (1 << 20) / 4,
@@ -113,6 +119,16 @@ fn ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them
             );
             assert!(tenths.iter().all(|count| *count <= peak / 5), "{limit}: bursts in {tenths:?}");
         }
+    }
+}
+
+#[test]
+fn questions_keep_to_a_providers_downlink_whether_they_arrive_or_are_lost() {
+    const QUESTION_BYTES: u32 = 16_000;
+    for call_bytes in [Some([QUESTION_BYTES as usize, 0]), None] {
+        let Tally { answered, .. } = play(500, Duration::ZERO, call_bytes);
+        let percent = answered * QUESTION_BYTES / (SECONDS * (1 << 20) / 100);
+        assert!((60..=100).contains(&percent), "{call_bytes:?}: {percent}% of the line");
     }
 }
 

@@ -228,6 +228,38 @@ fn a_node_that_keeps_stalling_keeps_to_the_budget_of_dials_that_fail() {
 }
 
 #[test]
+fn a_call_that_times_out_on_a_visit_counts_as_a_failed_dial() {
+    for (seconds, is_failure) in [(1, false), (25, true)] {
+        let mut bench = Bench::new(3);
+        bench.providers[0].full = true;
+        bench.wait(4);
+        call(&mut bench, 0, 0);
+        bench.wait(seconds);
+        bench.hang_up(0);
+        bench.dialled.clear();
+        call(&mut bench, 1, 0);
+        assert_eq!(bench.dialled, [(bench.now, 0, is_failure)]);
+    }
+}
+
+#[test]
+fn only_a_node_that_keeps_running_late_says_so_when_it_visits_for_a_block() {
+    for is_late in [false, true] {
+        let mut bench = Bench::new(2);
+        bench.providers[1].full = true;
+        bench.wait(1);
+        bench.change(0..2, |script| (script.tip, script.rations) = ("a2".into(), true));
+        let end = bench.now + Duration::from_secs(60);
+        while bench.now < end {
+            bench.now =
+                bench.now.max(bench.machine.deadline()) + Duration::from_secs(is_late.into());
+            bench.give(Input::Tick);
+        }
+        assert_eq!(bench.sent.contains(&Message::Overloaded), is_late);
+    }
+}
+
+#[test]
 fn a_new_roster_costs_no_dial() {
     let mut bench = Bench::synced(5);
     bench.dialled.clear();

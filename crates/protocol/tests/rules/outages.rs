@@ -285,3 +285,28 @@ fn hosts_that_fail_every_test_of_the_line_hold_a_round_for_a_bounded_time() {
         assert_eq!(bench.shows(), Ok("a1"), "{outage:?}");
     }
 }
+
+#[test]
+fn a_backer_that_answers_each_roll_call_and_fails_the_tests_after_it_holds_a_block_for_a_bounded_time()
+ {
+    // A round begins again at most 3 times, each after 14.5 s for the test, 30 s with the clock stopped and a heartbeat.
+    const SECONDS: u64 = 3 * 55 + 13;
+    for refuses in [true, false] {
+        let mut bench = Bench::synced(3);
+        bench.change(1..3, |script| script.mute = true);
+        bench.reach(0..1, "a2");
+        let mut fails_until = bench.now;
+        for _ in 0..10 * SECONDS {
+            let fails = bench.now < fails_until;
+            bench.outage = (fails && refuses).then_some(Refused);
+            bench.providers[0].dial_takes = Duration::from_secs(if fails { 1_000 } else { 0 });
+            bench.dialled.clear();
+            bench.wait_tenths(1);
+            if !fails && bench.dialled.iter().any(|(_, provider, _)| *provider == 0) {
+                fails_until = bench.now + Duration::from_secs(30);
+            }
+            assert!(bench.shows().is_ok(), "{refuses}");
+        }
+        assert_eq!(bench.shows(), Ok("a2"), "{refuses}");
+    }
+}

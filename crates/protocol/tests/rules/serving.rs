@@ -273,3 +273,22 @@ fn short_answers_do_not_each_wait_for_a_bundle() {
     let answers = provider.sent.iter().filter(|it| matches!(it, Message::Answer { .. }));
     assert_eq!(answers.count(), wallets.len());
 }
+
+#[test]
+fn overloaded_visitors_share_a_quarter_of_the_line_and_hold_no_other_back() {
+    let mut provider = Provider::new();
+    // It takes a sixteenth of a second.
+    provider.slice_bytes = 1 << 16;
+    provider.fill();
+    provider.wait(60);
+    let mut is_served = |after_ms, is_overloaded| {
+        provider.pass(Duration::from_millis(after_ms));
+        let (peer, name) = provider.offer(true);
+        if is_overloaded {
+            provider.hear(peer, Message::Overloaded);
+        }
+        provider.serves(peer, provider.pull(&name))
+    };
+    let visits = [(0, true), (100, true), (0, false), (140, true), (50, true)];
+    assert_eq!(visits.map(|(ms, is)| is_served(ms, is)), [true, false, true, false, true]);
+}

@@ -139,6 +139,31 @@ fn providers_that_keep_returning_do_not_make_rounds_repeat_for_ever() {
     assert_eq!(Vec::from_iter(cases.filter(is_held)), []);
 }
 
+/// The same for a single block, which most of the roster never sign. If those that return lack it, their noes
+/// rightly hold it, and the node must stay synced on its parent.
+#[test]
+fn providers_that_keep_returning_hold_a_single_block_only_by_a_no() {
+    let is_wrong = |&(phase, offset, tip): &(u64, u8, &str)| {
+        let mut bench = Bench::synced(14);
+        bench.wait(phase);
+        bench.change(4..14, |script| (script.mute, script.tip) = (true, tip.into()));
+        bench.reach(0..4, "a2");
+        let is_unsynced = (0..60).any(|second| {
+            if second % 10 == offset {
+                let statement = bench.sign(8 - second / 10 % 3, None).into();
+                bench.relay(0, Message::Statements(vec![statement]));
+            }
+            bench.wait(1);
+            bench.shows().is_err()
+        });
+        is_unsynced || bench.shows() != Ok(tip)
+    };
+    // A statement of the block's own instant does not count as a no.
+    let kinds = (1..10).map(|offset| (offset, "a1")).chain((0..10).map(|offset| (offset, "a2")));
+    let cases = kinds.flat_map(|(offset, tip)| (0..10).map(move |phase| (phase, offset, tip)));
+    assert_eq!(Vec::from_iter(cases.filter(is_wrong)), []);
+}
+
 /// Puts all but `side` out of reach. Dials to them hang, unless they are refused.
 pub fn split(bench: &mut Bench, side: &[u8], is_refused: bool) {
     for (script, provider) in bench.providers.iter_mut().zip(0..) {

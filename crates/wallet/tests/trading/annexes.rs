@@ -116,6 +116,26 @@ fn a_swarm_that_refuses_or_stalls_in_a_surge_leaves_it_to_lookups() {
 }
 
 #[test]
+fn relays_that_deny_one_providers_digests_in_a_surge_hide_nothing_and_cost_no_whole_block() {
+    for has_liars in [false, true] {
+        let (world, mut trader, mut line) = surge(0, 30);
+        // A relay's question about a digest reaches a provider as one for its hashes.
+        line.providers[0].behaviour = Box::new(|world, query| {
+            world.answer(query).filter(|_| !matches!(query, Query::Hashes(_)))
+        });
+        if has_liars {
+            line.providers[1..].fill_with(Provider::hiding);
+        }
+        for _ in 0..10 {
+            sign_tip(&mut line, &world);
+            run(&mut line, &world, &mut trader, 2 * SEARCH_GRACE);
+        }
+        assert!(is_whole(&world, &mut trader), "{has_liars}");
+        assert_eq!(line.count(|query| matches!(query, Query::Block { .. })), 0, "{has_liars}");
+    }
+}
+
+#[test]
 fn two_liars_hide_no_deposit_whatever_the_swarm_does_with_the_honest_annex_or_its_filter() {
     for (has_annex, forges) in [(true, true), (true, false), (false, false)] {
         let (mut world, mut trader, mut line) = following();
