@@ -47,6 +47,15 @@ The gate alone did not end this collapse: providers were still offered 700 Mbit/
 The first build of that changed nothing. A wallet remembered the blocks 16 and 64 below its tip and none between, so a fork of 20 set it back by 65.
 A relay keeps about 32 mean filters. Wallets that come too late for one make a lookup, and that was not measured with real blocks.
 
+## Lost questions
+
+The door counts a question once it is whole, so a line that loses questions would keep it open. A visitor's time-out is the only sign of one that the machine gets.
+
+| The door charges 16 KB for | Modelled homes synced after a sleep of 70 s | 220 real wallets after a fork of 90 blocks |
+|---|---|---|
+| No time-out | 74 s | 69 had no total at 300 s |
+| Every visitor that times out | **128 s** | All had it at 274 s |
+
 ## A starved fleet
 
 A quarter of the line for all visitors [had held sound nodes back](starved-fleet.md#variants-of-it). So only nodes that call themselves overloaded share it, and they are turned away and not queued. A liar that keeps quiet gains only what it had.

@@ -37,6 +37,8 @@ struct Visitor {
     id: PeerId,
     /// How many more bytes of its calls count against the line. One long download must not keep others out.
     countable: u64,
+    /// Its `Hello` had a nonce, so it need have no question.
+    has_nonce: bool,
 }
 
 /// The callers that are not members.
@@ -123,7 +125,8 @@ impl Door {
         let origin = Origin::of(from.ip());
         self.waiting_places = (self.waiting_places + 1).min(self.most_waiting_places);
         let evicts = self.make_room(origin);
-        self.shaking_hands.insert(id.0, origin, 1, Visitor { id, countable: COUNTED_CALL_BYTES });
+        let visitor = Visitor { id, countable: COUNTED_CALL_BYTES, has_nonce: false };
+        self.shaking_hands.insert(id.0, origin, 1, visitor);
         self.answering.push(id);
         self.uplink.admit(now);
         self.downlink.admit(now);
@@ -190,10 +193,16 @@ impl Door {
         counted
     }
 
-    /// A visitor leaves by itself, unless its packets are being lost. It has then been sending a question that
-    /// never became whole, and so has yet to count against the downlink.
+    pub fn on_nonce(&mut self, id: PeerId) {
+        self.visiting.get_mut(id.0).into_iter().for_each(|visitor| visitor.has_nonce = true);
+    }
+
+    /// A visitor leaves by itself, unless its packets are being lost. One that came for no nonce has then been
+    /// sending a question that never became whole, and so has yet to count against the downlink.
     pub fn on_timed_out(&mut self, id: PeerId) {
-        self.on_question(id, usize::MAX);
+        if self.visiting.get_mut(id.0).is_some_and(|visitor| !visitor.has_nonce) {
+            self.on_question(id, usize::MAX);
+        }
     }
 
     /// The caller has left, or has become a member.

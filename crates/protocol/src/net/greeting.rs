@@ -79,7 +79,10 @@ impl Machine {
         let peer = &self.peers[&id];
         self.door.on_hello(id, peer.origin, peer.is_quic());
         match hello.nonce.is_some() && self.signer.is_some() {
-            true => self.nonces.hold(self.out.now, id, hello),
+            true => {
+                self.door.on_nonce(id);
+                self.nonces.hold(self.out.now, id, hello)
+            }
             false => self.welcome(id, &hello, Duration::ZERO),
         }
     }

@@ -28,9 +28,21 @@ struct Tally {
     shed: u32,
 }
 
-/// Callers come from many networks at `rate`. Each makes one call, whose question and answer have `call_bytes`.
-/// Without those, the line loses each question, and the connection times out.
-fn play(rate: u32, handshake_takes: Duration, call_bytes: Option<[usize; 2]>) -> Tally {
+/// What each caller comes for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Visit {
+    /// The bytes of its question and of the answer.
+    Call([usize; 2]),
+    /// The line loses the question, and the connection times out.
+    LostCall,
+    /// The line loses only the end of the connection, which times out.
+    Nonce,
+}
+
+/// Callers come from many networks at `rate`.
+fn play(rate: u32, handshake_takes: Duration, visit: Visit) -> Tally {
+    let call_bytes = if let Visit::Call(bytes) = visit { Some(bytes) } else { None };
+    let nonce = (visit == Visit::Nonce).then_some([1; 16]);
     let role = Role::Provider { id: 0, key: Box::new(key(0)) };
     let mut machine =
         Blocks::new().machine_with(role, 2, START, std::sync::Arc::new(DirectVerifier));
@@ -66,7 +78,8 @@ fn play(rate: u32, handshake_takes: Duration, call_bytes: Option<[usize; 2]>) ->
                     }
                     now += handshake_takes;
                     post(&mut inputs, now, Input::CaughtUp { peer });
-                    let hello = Hello { version: VERSION, network: NETWORK, ..Hello::default() };
+                    let hello =
+                        Hello { version: VERSION, network: NETWORK, nonce, ..Hello::default() };
                     let ask =
                         Message::Ask { call: 1, service: Service::Wallet, body: question.clone() };
                     let [hello, ask] = [Message::Hello(hello.into()), ask]
@@ -106,7 +119,7 @@ fn ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them
         ("answers on its uplink", 113, quick, [0, 5_000]),
     ] {
         let [full, crowded] =
-            [peak, 10 * peak].map(|rate| play(rate, handshake_takes, Some(call_bytes)));
+            [peak, 10 * peak].map(|rate| play(rate, handshake_takes, Visit::Call(call_bytes)));
         for Tally { answered, served, dropped, tenths, shed } in [full, crowded] {
             assert!(
                 200 * shed <= SECONDS * (1 << 20) / 4,
@@ -125,11 +138,17 @@ fn ten_times_the_callers_that_a_provider_can_serve_cost_it_under_a_tenth_of_them
 #[test]
 fn questions_keep_to_a_providers_downlink_whether_they_arrive_or_are_lost() {
     const QUESTION_BYTES: u32 = 16_000;
-    for call_bytes in [Some([QUESTION_BYTES as usize, 0]), None] {
-        let Tally { answered, .. } = play(500, Duration::ZERO, call_bytes);
+    for visit in [Visit::Call([QUESTION_BYTES as usize, 0]), Visit::LostCall] {
+        let Tally { answered, .. } = play(500, Duration::ZERO, visit);
         let percent = answered * QUESTION_BYTES / (SECONDS * (1 << 20) / 100);
-        assert!((60..=100).contains(&percent), "{call_bytes:?}: {percent}% of the line");
+        assert!((60..=100).contains(&percent), "{visit:?}: {percent}% of the line");
     }
+}
+
+#[test]
+fn visitors_that_came_for_a_nonce_keep_nobody_out_by_timing_out() {
+    let Tally { answered, .. } = play(200, Duration::ZERO, Visit::Nonce);
+    assert_eq!(answered, 200 * SECONDS);
 }
 
 #[test]
