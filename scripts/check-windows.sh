@@ -29,6 +29,8 @@ start_emulator() {
   trap stop_emulator EXIT
   local slot random=$prefixes/0/drive_c/windows/system32/bcryptprimitives.dll
   boot 0
+  # With this driver, a hidden window needs no display.
+  WINEPREFIX=$prefixes/0 wine reg add 'HKCU\Software\Wine\Drivers' /v Graphics /d null >/dev/null
   # The server saves the registry as it ends.
   WINEPREFIX=$prefixes/0 wineserver --wait
   [ -f "$random" ] || x86_64-w64-mingw32-gcc -shared -O2 -o "$random" scripts/wine-random.c -ladvapi32

@@ -87,6 +87,11 @@ stage() {
   chmod -R a+rX,go-w "$1"
 }
 
+# dpkg ranks 1.0.0-rc.1 above 1.0.0, and 1.0.0~rc.1 below it.
+debian_version() {
+  tr - '~' <<<"$1"
+}
+
 # The package's files stay together in one folder, where the program finds them beside itself.
 pack_debian() {
   local tree=$work/debian architecture glibc
@@ -102,7 +107,7 @@ pack_debian() {
   install -Dm644 "$1/completions/kestrel.fish" "$tree/usr/share/fish/vendor_completions.d/kestrel.fish"
   cat >"$tree/DEBIAN/control" <<END
 Package: kestrel
-Version: $package_version
+Version: $(debian_version "$package_version")
 Architecture: $architecture
 Maintainer: The Kestrel developers
 Installed-Size: $(du -sk "$tree/usr" | cut -f1)

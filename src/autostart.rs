@@ -25,30 +25,32 @@ enum Switch {
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let home = directories::BaseDirs::new().context("this user has no home folder")?;
     let config = home.config_dir();
-    let given = std::path::absolute(context.folder()?)?;
-    let folder = PathBuf::from_iter(given.components());
-    let spellings = [unicode(&given)?, unicode(&folder)?].map(login::written);
-    let is_own = |command: &String| spellings.iter().any(|folder| command.contains(folder));
+    let folder = PathBuf::from_iter(std::path::absolute(context.folder()?)?.components());
+    let resolved = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
+    let is_own = |command: &Vec<String>| {
+        option(command, "--data-dir").is_some_and(|named| resolved(&named) == resolved(&folder))
+    };
     let command = || login::command(config).context("cannot read what starts at login");
-    match (args.switch, command()?.filter(|command| !is_own(command))) {
-        (Some(Switch::On), Some(other)) => bail!(
-            "another data folder starts at login, by the command {other}; run `kestrel autostart off` with that --data-dir first"
+    match (args.switch, command()?) {
+        (Some(Switch::On), Some(other)) if !is_own(&other) => bail!(
+            "another data folder starts at login, by the command {}; run `kestrel autostart off` with that --data-dir first",
+            other.join(" ")
         ),
-        (Some(Switch::On), None) => {
+        (_, Some(other)) if !is_own(&other) => {
+            eprintln!("Another data folder starts at login, by the command {}", other.join(" "));
+            Ok(())
+        }
+        (Some(Switch::On), own) => {
             let program = std::env::current_exe().context("cannot find this program's file")?;
-            let named_file = keep_settings(context)?;
+            let named_file = keep_settings(context, own.and_then(|it| option(&it, "--config")))?;
             let mut arguments = vec!["start", "--data-dir", unicode(&folder)?];
             if let Some(file) = &named_file {
                 arguments.extend(["--config", unicode(file)?]);
             }
             login::enable(config, unicode(&program)?, &arguments)
         }
-        (Some(Switch::Off), None) => login::disable(config),
-        (_, Some(other)) => {
-            eprintln!("Another data folder starts at login, by the command {other}");
-            Ok(())
-        }
-        (None, None) => Ok(()),
+        (Some(Switch::Off), _) => login::disable(config),
+        (None, _) => Ok(()),
     }
     .context("cannot change what starts at login")?;
     let is_enabled = command()?.as_ref().is_some_and(is_own);
@@ -63,11 +65,20 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     })
 }
 
+fn option(command: &[String], flag: &str) -> Option<PathBuf> {
+    command.iter().skip_while(|word| *word != flag).nth(1).map(PathBuf::from)
+}
+
 /// A login has neither the shell's variables nor the flags of the node that is running, so the variables'
-/// settings and that node's proxy go into the settings file. Gives that file if a variable names it.
-fn keep_settings(context: &Context) -> anyhow::Result<Option<PathBuf>> {
+/// settings and that node's proxy go into the settings file. Gives that file if a variable or the
+/// present command names it.
+fn keep_settings(
+    context: &Context,
+    named_file: Option<PathBuf>,
+) -> anyhow::Result<Option<PathBuf>> {
     // The data folder keeps its own network file and snapshot.
     let mut given = Settings { network: None, snapshot: None, ..Settings::from_environment()? };
+    given.config = given.config.or(named_file);
     if is_in_use(&context.folder()?) {
         let StatusReply { proxy, metered, .. } = context.client()?.get("/v1/status", &[])?;
         let at_login = given.clone().complete(context)?;

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
 use kestrel_network::Network;
+use kestrel_node::api::StatusReply;
 use kestrel_node::folder::{NETWORK_FILE, is_in_use, read_address};
 use kestrel_os::file::{self, Readers};
 use serde_json::json;
 
-use crate::cli::{ApiError, Context, parse};
+use crate::cli::{ApiError, Context, Settings, parse};
 use crate::server::Server;
 
 const LOG_FILE: &str = "node.log";
@@ -46,16 +47,32 @@ pub fn start(args: &Args, context: &Context) -> anyhow::Result<()> {
     let started = !is_running(&folder)?;
     if started {
         launch(args, context, &folder)?;
-    } else if let Some(file) = &args.network {
-        ensure!(
-            Network::read(file)? == Network::read(&folder.join(NETWORK_FILE))?,
-            "the node is running with another network file; run `kestrel stop` first"
-        );
+    } else {
+        check_running(args, context, &folder)?;
     }
     context.show(&json!({ "started": started }), |_| {
         let state = if started { "now runs in the background" } else { "is running already" };
         format!("The node {state}. `kestrel stop` stops it.")
     })
+}
+
+/// Fails if the node that is running is not the one that this start would give.
+fn check_running(args: &Args, context: &Context, folder: &Path) -> anyhow::Result<()> {
+    if let Some(file) = &args.network {
+        ensure!(
+            Network::read(file)? == Network::read(&folder.join(NETWORK_FILE))?,
+            "the node is running with another network file; run `kestrel stop` first"
+        );
+    }
+    let settings = Settings { config: args.config.clone(), ..Settings::from_environment()? };
+    if let Some(wanted) = settings.complete(context)?.proxy()? {
+        let StatusReply { proxy, .. } = context.client()?.get("/v1/status", &[])?;
+        ensure!(
+            proxy == Some(wanted.to_string()),
+            "the node is running without the proxy {wanted}; run `kestrel stop` first"
+        );
+    }
+    Ok(())
 }
 
 pub fn stop(context: &Context) -> anyhow::Result<()> {

@@ -336,6 +336,24 @@ fn a_build_leaves_a_snapshot_with_a_like_name_alone() {
     assert!(root.path().join("release.snapshot.new").exists());
 }
 
+#[cfg(unix)]
+#[test]
+fn a_pin_goes_through_a_link_and_spares_the_maintainers_draft() {
+    let root = tempfile::tempdir().unwrap();
+    let path = |name| root.path().join(name);
+    node(&path("a"), 420, Limits::default(), None);
+    for name in ["network.toml", "network.toml.draft", "link.toml.draft"] {
+        std::fs::copy(path("a/network.toml"), path(name)).unwrap();
+    }
+    std::os::unix::fs::symlink("network.toml", path("link.toml")).unwrap();
+    snapshot(root.path(), "build --data-dir a --pin-in link.toml").unwrap();
+    assert!(path("network.toml.draft").exists() && path("link.toml.draft").exists());
+    let mut network = Network::read(&path("network.toml")).unwrap();
+    assert!(network.release.take().is_some());
+    network.write(&path("link.toml")).unwrap();
+    assert_eq!(Network::read(&path("network.toml")).unwrap().release, None);
+}
+
 #[test]
 fn revoke_takes_an_earlier_pin_only_as_it_was_pinned() {
     let root = tempfile::tempdir().unwrap();

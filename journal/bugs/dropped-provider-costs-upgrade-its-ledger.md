@@ -1,13 +1,18 @@
-# dropped-provider-costs-upgrade-its-ledger: If a provider has ever left, replacing only the program replays the whole history
+# dropped-provider-costs-upgrade-its-ledger: If a provider has ever left, replacing only the program of 0.4.0 replays the whole history
 
 - **State:** open
 - **Test:** `tests/open-bugs/dropped-provider-costs-upgrade-its-ledger.py`
 - **Found by:** a model that tested the operators' tools
 
-No fix has been tried.
+Under 0.4.0 a roster is published without one of three providers. Both others then sign the release, and a trader replaces only the program. The node quarantines its ledger and replays from the genesis, since its old network file still names the third provider. That breaks O30 and B6. A trader who installs the new package, with its network file, is not affected.
 
-- **Promise:** O30, B6, and the changelog's "Traders may then replace only the program". O28 explains it, but the upgrade's steps name no such limit.
-- **Steps:** Under 0.4.0, publish a roster without one of three providers. Sign the release as docs/launching.md says, with both remaining providers. A trader replaces only the program.
-- **Got:** The node quarantines its ledger, and replays every block since the genesis. Its release stays `unsigned`, and the warning says that it "has not been signed by one, two, gone", though one and two have signed.
-- **How often:** 3 of 3. It passes if no provider has left.
-- **Cause:** crates/network/src/release.rs:141 needs every provider of the trader's old file, and `attest` and `gather` take only those of the present one. crates/node/src/services/release/signatures.rs:20 never renews the warning with the signatures that it did get.
+The warning named all three providers, though two had signed. It now names only those whose signatures no node has (`tests/operator/releases.rs::the_warning_names_only_the_providers_whose_signatures_no_node_has`).
+
+The rest conflicts with O28, by which a later roster changes nothing about who must sign.
+
+| Option | Why not |
+|---|---|
+| Go by the newest published roster | Whoever holds the maintainer's key could then drop the one honest provider and have running nodes take a false ledger, with no step by any trader |
+| Let relays pass on the new network file | The same |
+| Build the network file into the program | The program would be one token's. That is what the package already is |
+| Keep the ledger while the replay checks it | Its balances would rest on a release that nobody in the trader's file may have checked |

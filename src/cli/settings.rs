@@ -256,7 +256,7 @@ impl Settings {
         Ok(hooks)
     }
 
-    fn proxy(&self) -> anyhow::Result<Option<SocketAddr>> {
+    pub fn proxy(&self) -> anyhow::Result<Option<SocketAddr>> {
         self.proxy
             .as_deref()
             .map(parse::proxy)

@@ -66,7 +66,11 @@ pub fn build(args: &Args, context: &Context) -> anyhow::Result<(Release, Option<
     let mut log = PinLog::read(earlier, path)?;
     log.add(release.pin());
     log.write()?;
-    let staged = tempfile::TempPath::try_from_path(path.with_added_extension("draft"))?;
+    let path = &path.canonicalize()?;
+    let staged = tempfile::Builder::new()
+        .prefix("kestrel-draft-")
+        .tempfile_in(file::folder_of(path))?
+        .into_temp_path();
     network.write(&staged)?;
     draft.publish(name, !heights.is_empty())?;
     file::rename(&staged, path)
@@ -85,7 +89,7 @@ impl Draft<'_> {
     fn publish(self, name: &str, has_undo: bool) -> anyhow::Result<()> {
         let names = [self.name.as_str(), name];
         let undo = has_undo.then(|| names.map(Release::undo_file_name));
-        for [from, to] in undo.into_iter().chain([names.map(String::from)]) {
+        for [from, to] in [names.map(String::from)].into_iter().chain(undo) {
             file::make_public(&self.folder.path().join(&from))
                 .and_then(|()| self.folder.rename(&from, &to))
                 .with_context(|| format!("cannot write {to}"))?;

@@ -22,7 +22,10 @@ fn describe(Unmined { unverified, warning, answered, held_by, item, .. }: &Unmin
         (Some(id), _) => {
             format!("The history already has this transaction. See `kestrel history {id}`.")
         }
-        (_, None) => holders,
+        (_, None) if *held_by == 0 => holders,
+        (_, None) => {
+            format!("No provider can show what it pays, as with a payment out of MWEB.\n{holders}")
+        }
         (_, Some([])) => format!("It pays nothing to this wallet.\n{holders}"),
         (_, Some(claims)) => {
             let claims = text::table(claims.iter().map(|it| ("claims", Some(text::deposit(it)))));

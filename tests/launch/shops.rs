@@ -69,3 +69,33 @@ fn a_provider_with_txindex_does_not_hold_a_payment_that_has_left_its_mempool() {
     });
     assert_eq!(found["held_by"], 0);
 }
+
+#[test]
+fn providers_hold_payments_into_and_out_of_mweb() {
+    let (base, folder) = (&Base::litecoind_with_mweb(), tempfile::tempdir().unwrap());
+    let _providers = launch(folder.path(), base);
+    let shop = Node::start(folder.path(), base, "shop", "node");
+    shop.at_tip("status");
+    shop.run("wallet create --no-passphrase").unwrap();
+    let to = shop.run("receive").unwrap()["coin_address"].as_str().unwrap().to_owned();
+    let look_up = |txid: String| {
+        let raw: String = base.call("getrawtransaction", json!([txid]));
+        assert!(["0008", "0009"].contains(&&raw[8..12]), "it has no MWEB data");
+        let found = eventually(|| {
+            let found = shop.run(&format!("unmined {txid}"))?;
+            (found["answered"] == 2).then_some(found.clone()).ok_or(found.to_string())
+        });
+        assert_eq!(found["held_by"], 2);
+        found["unverified"].clone()
+    };
+
+    let inside: String = base.call("getnewaddress", json!(["", "mweb"]));
+    assert_eq!(look_up(base.call("sendtoaddress", json!([inside, 40]))), json!([]));
+    base.mine(1);
+    // With its other coins locked, the payer must pay from MWEB.
+    let coins: Vec<serde_json::Value> = base.call("listunspent", json!([]));
+    let outside = coins.iter().filter(|it| it["vout"].is_u64());
+    let outside = Vec::from_iter(outside.map(|it| json!({"txid": it["txid"], "vout": it["vout"]})));
+    base.call::<bool>("lockunspent", json!([false, outside]));
+    assert_eq!(look_up(base.call("sendtoaddress", json!([to, 2]))), json!(null));
+}

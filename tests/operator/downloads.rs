@@ -129,6 +129,19 @@ fn nothing_is_signed_with_a_stale_package_a_wrong_key_or_text_that_is_not_plain(
     assert_eq!(site.path("9.1.0").read_dir().unwrap().count(), 2);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn dpkg_ranks_a_candidate_below_its_release() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = r#"int puts(const char *); int main(void) { puts("kestrel 9.1.0-rc.1"); }"#;
+    fs::write(folder.path().join("candidate.c"), program).unwrap();
+    let steps = r#"cc -o kestrel candidate.c && "$0/scripts/release.sh" --out . --binary kestrel &&
+        dpkg --compare-versions "$(dpkg-deb --field ./*.deb Version)" lt-nl 9.1.0"#;
+    let mut shell = Command::new("sh");
+    shell.args(["-c", steps, env!("CARGO_MANIFEST_DIR")]).current_dir(&folder);
+    text(shell.output().unwrap()).unwrap();
+}
+
 #[test]
 fn a_notice_reaches_every_node_outlasts_replays_and_can_be_withdrawn() {
     let site = Site::new();

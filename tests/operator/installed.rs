@@ -248,6 +248,42 @@ fn autostart_for_one_data_folder_leaves_anothers_alone() {
 }
 
 #[test]
+fn autostart_knows_its_folder_by_any_path() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::create_dir_all(laptop.data("")).unwrap();
+    symlink(laptop.data(""), laptop.path("link")).unwrap();
+    let mut enable = laptop.command("autostart on");
+    json(enable.arg("--data-dir").arg(laptop.path("link")).output().unwrap()).unwrap();
+    assert_eq!(laptop.json("autostart")["autostart"], true);
+    laptop.json("autostart off");
+    assert!(!laptop.path(".config/autostart/kestrel.desktop").exists());
+}
+
+#[test]
+fn a_second_autostart_keeps_the_settings_file_of_the_first() {
+    let laptop = Laptop::new(&Site::new().network);
+    fs::write(laptop.path("tor.toml"), "proxy = '127.0.0.1:1'").unwrap();
+    let mut enable = laptop.command("autostart on");
+    json(enable.env("KESTREL_CONFIG", laptop.path("tor.toml")).output().unwrap()).unwrap();
+    laptop.json("autostart on");
+    laptop.log_in();
+    assert!(fs::read_to_string(laptop.data("node.log")).unwrap().contains("through the proxy"));
+}
+
+#[test]
+fn a_start_with_a_proxy_fails_beside_a_node_that_runs_without_it() {
+    let laptop = Laptop::new(&Site::new().network);
+    let mut start = laptop.command("start");
+    start.env("KESTREL_PROXY", "127.0.0.1:1");
+    laptop.json("start");
+    refuses(&mut start, "without the proxy");
+    laptop.json("stop");
+    for is_new in [true, false] {
+        assert_eq!(json(start.output().unwrap()).unwrap()["started"], is_new);
+    }
+}
+
+#[test]
 fn deleting_the_tokens_file_changes_the_token_and_locks_no_command_out() {
     let laptop = Laptop::new(&Site::new().network);
     laptop.json("start");
@@ -262,6 +298,24 @@ fn deleting_the_tokens_file_changes_the_token_and_locks_no_command_out() {
     assert!(matches!(reply, Err(ureq::Error::StatusCode(401))), "{reply:?}");
     created.unwrap();
     assert_eq!(laptop.json("stop")["stopped"], true);
+}
+
+#[test]
+fn changing_the_token_ends_the_old_ones_event_streams() {
+    let laptop = Laptop::new(&Site::new().network);
+    laptop.json("start");
+    laptop.json("wallet create --no-passphrase");
+    let read = |name| fs::read_to_string(laptop.data(name)).unwrap().trim().to_owned();
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let events = agent.get(format!("http://{}/v1/wallet/events", read("api.address")));
+    let events = events.header("authorization", format!("Bearer {}", read("api.token")));
+    let mut stream = events.call().unwrap().into_body();
+    let reader = std::thread::spawn(move || stream.read_to_vec());
+    laptop.json("wallet info");
+    assert!(!reader.is_finished());
+    fs::remove_file(laptop.data("api.token")).unwrap();
+    laptop.json("wallet info");
+    eventually(|| reader.is_finished().then_some(()).ok_or("the stream goes on"));
 }
 
 #[test]

@@ -50,6 +50,32 @@ fn a_provider_that_logs_no_blocks_signs_a_release_between_its_snapshots() {
 }
 
 #[test]
+fn the_warning_names_only_the_providers_whose_signatures_no_node_has() {
+    let site = Site::new();
+    site.base.client().mine(&Order::extend(200, Load::new(5, 5))).unwrap();
+    let provider = site.start("provider run --data-dir p", "provider.log");
+    eventually(|| kestrel(site.folder.path(), "status --data-dir p --wait"));
+    site.json("snapshot build --data-dir p --height 100 --pin-in network.toml");
+    drop(provider);
+    let _provider = site.start("provider run --data-dir p --network network.toml", "provider.log");
+
+    let mut older = kestrel_network::Network::read(&site.path("network.toml")).unwrap();
+    older.signatures.clear();
+    let mut gone = older.roster.providers[0].clone();
+    gone.name = "gone".into();
+    gone.key = (&kestrel_network::SigningKey::from_bytes(&[7; 32])).into();
+    gone.addresses = vec![crate::free_address().to_string().parse().unwrap()];
+    older.roster.providers.push(gone);
+    older.write(&site.path("older.toml")).unwrap();
+    let _node = site.start("node --data-dir t --network older.toml", "node.log");
+    eventually(|| {
+        let status = site.command("status --data-dir t --json").output().unwrap().stdout;
+        let status = String::from_utf8(status).unwrap();
+        status.contains("has not been signed by gone,").then_some(()).ok_or(status)
+    });
+}
+
+#[test]
 fn a_release_whose_signatures_came_from_other_nodes_counts_as_installed() {
     let site = Site::new();
     site.base.client().mine(&Order::extend(200, Load::new(5, 5))).unwrap();

@@ -1,8 +1,8 @@
-//! Raw blocks, as a full node gives them.
+//! Raw blocks and transactions, as a full node gives them.
 
 use bitcoin::block::Header;
-use bitcoin::consensus::deserialize;
-use bitcoin::{Block, BlockHash, TxOut};
+use bitcoin::consensus::{Decodable, deserialize};
+use bitcoin::{Block, BlockHash, Transaction, TxOut};
 
 use crate::list::List;
 use crate::{Bundle, BundleError, Leaf, MAX_LEAVES, Reader, Tx, is_marked, tx};
@@ -60,6 +60,20 @@ pub fn is_exact_copy(raw: &[u8], hash: BlockHash, mark: u8) -> bool {
         && block.check_witness_commitment()
         && (has_witnesses || !coinbase.output.iter().any(commits))
         && !last.output.first().is_some_and(|output| starts(output, MWEB_COMMITMENT))
+}
+
+/// A transaction from a full node's mempool, without its witnesses and any MWEB data.
+/// One that spends only MWEB coins is left with no inputs, and with another id than its own.
+pub fn read_unmined(raw: &[u8]) -> Option<Transaction> {
+    let (version, rest) = raw.split_first_chunk::<4>()?;
+    let (rest, lock_time) = rest.split_last_chunk::<4>()?;
+    let mut body = if let [0, _flags, body @ ..] = rest { body } else { rest };
+    Some(Transaction {
+        version: deserialize(version).ok()?,
+        input: Vec::consensus_decode(&mut body).ok()?,
+        output: Vec::consensus_decode(&mut body).ok()?,
+        lock_time: deserialize(lock_time).ok()?,
+    })
 }
 
 fn read(raw: &[u8]) -> Result<(Header, List), BundleError> {

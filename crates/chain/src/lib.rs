@@ -27,7 +27,7 @@ mod tx;
 pub use bitcoin::block::Header;
 pub use bitcoin::{BlockHash, CompactTarget, OutPoint, TxMerkleNode, Txid, Work};
 
-pub use block::{RawBlock, is_exact_copy};
+pub use block::{RawBlock, is_exact_copy, read_unmined};
 pub use bundle::{Bundle, encode_leaves};
 pub use chain::Chain;
 pub use checkpoint::{BlockId, Checkpoint, HeaderError, MAX_FUTURE_S, MEDIAN_SPAN};

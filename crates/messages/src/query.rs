@@ -124,7 +124,7 @@ pub enum Answer {
     Block(Bytes),
     /// The [highest](crate::highest_tips) of them.
     StaleTips(Vec<BlockId>),
-    /// It has no witnesses. None if the full node does not have it.
+    /// It has no witnesses. None if the full node does not have it, and empty if it spends only MWEB coins.
     Unmined(Option<Vec<u8>>),
     Coinbase(Inclusion),
     Step(Reply),

@@ -22,7 +22,12 @@ const POLICY_ERRORS: [&str; 6] = [
     "too-large-cluster",
     "TRUC-violation",
 ];
-const CONFLICT_ERRORS: [&str; 2] = ["txn-mempool-conflict", "insufficient fee"];
+const CONFLICT_ERRORS: [&str; 4] = [
+    "txn-mempool-conflict",
+    "insufficient fee",
+    "replacement-adds-unconfirmed",
+    "too many potential replacements",
+];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refusal {
@@ -59,5 +64,20 @@ impl From<Option<&str>> for Verdict {
     /// One full node's verdict, from the error that it gave, if any.
     fn from(error: Option<&str>) -> Self {
         error.map_or(Self::Accepted, |error| Self::Refused(error.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refused_replacement_shows_a_conflict() {
+        for error in [
+            "replacement-adds-unconfirmed, replacement 5a adds unconfirmed input, idx 1",
+            "too many potential replacements, rejecting replacement 5a",
+        ] {
+            assert_eq!(Refusal::from(error).cause, Cause::Conflict, "{error}");
+        }
     }
 }

@@ -135,7 +135,9 @@ impl Network {
 
     /// Replaces any file at `path` in one step.
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        write_public(path, &self.to_toml(), true)
+        // A link's target is the file that gets shipped.
+        let target = path.is_symlink().then(|| path.canonicalize().ok()).flatten();
+        write_public(target.as_deref().unwrap_or(path), &self.to_toml(), true)
     }
 }
 

@@ -96,16 +96,18 @@ fn stop_signals() -> Vec<PollSignal> {
     signals.filter_map(|number| listen(signal(number.into()), Signal::poll_recv)).collect()
 }
 
-/// After any of the last three, Windows ends the process in about 5 s.
+/// After either of the last two, Windows ends the process in about 5 s.
 #[cfg(windows)]
 fn stop_signals() -> Vec<PollSignal> {
     use tokio::signal::windows::*;
+    use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+    let (end, ended) = unbounded_channel();
+    let session = kestrel_os::on_session_end(move || end.send(()).unwrap_or(()));
     let signals = [
         listen(ctrl_c(), CtrlC::poll_recv),
         listen(ctrl_break(), CtrlBreak::poll_recv),
         listen(ctrl_close(), CtrlClose::poll_recv),
-        listen(ctrl_logoff(), CtrlLogoff::poll_recv),
-        listen(ctrl_shutdown(), CtrlShutdown::poll_recv),
+        listen(session.map(|()| ended), UnboundedReceiver::poll_recv),
     ];
     signals.into_iter().flatten().collect()
 }

@@ -1,13 +1,15 @@
 //! Files, processes and terminals that behave alike on Linux, macOS and Windows.
 //!
-//! `unix.rs` and `windows.rs` have the same functions. Unsafe code is in `win32.rs`, but for two calls in `unix.rs` and
-//! one in `beacon/locks.rs`.
+//! `unix.rs` and `windows.rs` have the same functions. Unsafe code is in `win32.rs` and `session.rs`, but for two
+//! calls in `unix.rs` and one in `beacon/locks.rs`.
 
 pub mod beacon;
 pub mod file;
 #[cfg_attr(unix, path = "login/unix.rs")]
 #[cfg_attr(windows, path = "login/windows.rs")]
 pub mod login;
+#[cfg(windows)]
+mod session;
 pub mod text;
 mod whole;
 #[cfg(windows)]
@@ -17,6 +19,8 @@ mod win32;
 #[cfg_attr(windows, path = "windows.rs")]
 mod system;
 
+#[cfg(windows)]
+pub use session::on_session_end;
 #[cfg(unix)]
 pub use system::stop_signals;
 pub use system::{

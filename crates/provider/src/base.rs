@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::consensus::encode::{deserialize, deserialize_hex};
+use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
-use kestrel_chain::{BlockHash, BlockId, Header};
+use kestrel_chain::{BlockHash, BlockId, Header, read_unmined};
 use kestrel_messages::limits::FALLBACK_FEE_KVB;
 use kestrel_messages::outspend::{MempoolEntry, Outspend, OutspendQuery, Outspends, shortfall};
 use kestrel_network::Network;
@@ -122,12 +122,8 @@ impl BaseNode {
         let mined = self.outputs(outpoints, false)?;
         let lacking = outpoints.iter().zip(&mined).filter(|(_, mined)| mined.is_none());
         let txids = Vec::from_iter(lacking.map(|(at, _)| at.txid));
-        let mut unmined = self.raw_transactions(&txids)?.into_iter();
-        let mut unmined = |at: &OutPoint| {
-            let tx: bitcoin::Transaction =
-                bitcoin::consensus::deserialize(&unmined.next()??).ok()?;
-            tx.output.into_iter().nth(at.vout as usize)
-        };
+        let mut unmined = self.transactions(&txids)?.into_iter();
+        let mut unmined = |at: &OutPoint| unmined.next()??.output.into_iter().nth(at.vout as usize);
         Ok(outpoints.iter().zip(mined).map(|(at, mined)| mined.or_else(|| unmined(at))).collect())
     }
 
@@ -228,21 +224,22 @@ impl BaseNode {
         self.rpc.call("getrawmempool", json!([]))
     }
 
-    /// The bytes of a transaction, if the mempool holds it.
-    pub fn unmined(&self, txid: Txid) -> Result<Option<Vec<u8>>, RpcError> {
+    /// A transaction, if the mempool holds it.
+    pub fn unmined(&self, txid: Txid) -> Result<Option<Transaction>, RpcError> {
         match found(self.rpc.call::<Value>("getmempoolentry", json!([txid])))? {
-            Some(_) => Ok(self.raw_transactions(&[txid])?.pop().flatten()),
+            Some(_) => Ok(self.transactions(&[txid])?.pop().flatten()),
             None => Ok(None),
         }
     }
 
-    /// The bytes of each of these transactions that the mempool holds. A full node with `txindex`
-    /// also gives mined ones, even those of abandoned blocks.
-    pub fn raw_transactions(&self, txids: &[Txid]) -> Result<Vec<Option<Vec<u8>>>, RpcError> {
+    /// Each of these transactions that the mempool holds, without its witnesses. A full node with
+    /// `txindex` also gives mined ones, even those of abandoned blocks.
+    pub fn transactions(&self, txids: &[Txid]) -> Result<Vec<Option<Transaction>>, RpcError> {
         const METHOD: &str = "getrawtransaction";
-        let bytes = |reply: Result<String, RpcError>| match reply {
+        let read = |reply: Result<String, RpcError>| match reply {
             Ok(hex) => {
-                const_hex::decode(hex).map(Some).map_err(|it| RpcError::malformed(METHOD, it))
+                let raw = const_hex::decode(hex).map_err(|it| RpcError::malformed(METHOD, it))?;
+                Ok(read_unmined(&raw))
             }
             Err(error) if error.is_not_found() => Ok(None),
             Err(error) => Err(error),
@@ -250,15 +247,14 @@ impl BaseNode {
         self.rpc
             .batch(METHOD, txids.iter().map(|txid| json!([txid])))?
             .into_iter()
-            .map(bytes)
+            .map(read)
             .collect()
     }
 
     /// The script of an output that no block has spent. The mempool is tried first, so that a parent
     /// which is mined between the two calls is not missed.
     pub fn script_spent_in_mempool(&self, from: OutPoint) -> Result<Option<ScriptBuf>, RpcError> {
-        let raw = self.raw_transactions(&[from.txid])?.pop().flatten();
-        let output = match raw.and_then(|raw| deserialize::<Transaction>(&raw).ok()) {
+        let output = match self.transactions(&[from.txid])?.pop().flatten() {
             Some(parent) => parent.output.into_iter().nth(from.vout as usize),
             None => self.outputs(&[from], false)?.pop().flatten(),
         };

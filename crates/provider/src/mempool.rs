@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::Txid;
 use kestrel_chain::BlockId;
 use kestrel_messages::Tagged;
 use kestrel_messages::lookup::{Fingerprint, Prefixes};
@@ -90,13 +90,11 @@ impl Contents {
         self.read.retain(|txid, _| pending.contains(txid));
         let new = Vec::from_iter(pending.into_iter().filter(|txid| !self.read.contains_key(txid)));
         for txids in new.chunks(MEMPOOL_BATCH) {
-            for (&txid, raw) in txids.iter().zip(base.raw_transactions(txids)?) {
-                let Some(raw) = raw else { continue };
-                // No wallet makes Litecoin's MWEB transactions, which have another form.
-                let tx = bitcoin::consensus::deserialize::<Transaction>(&raw).ok();
-                let inputs = match tx.filter(Tagged::is_in) {
-                    Some(tx) => with_owners(base, Tagged::inputs(txid, &tx))?,
-                    None => Some(Vec::new()),
+            for (&txid, tx) in txids.iter().zip(base.transactions(txids)?) {
+                let Some(tx) = tx else { continue };
+                let inputs = match Tagged::is_in(&tx) {
+                    true => with_owners(base, Tagged::inputs(txid, &tx))?,
+                    false => Some(Vec::new()),
                 };
                 self.read.extend(inputs.map(|inputs| (txid, inputs)));
             }

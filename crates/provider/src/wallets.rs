@@ -411,10 +411,11 @@ impl Caller {
 
     async fn unmined(&self, txid: bitcoin::Txid) -> Option<Answer> {
         let read = move |desk: &Desk| {
-            let Some(raw) = desk.base.unmined(txid).ok()? else { return Some(None) };
-            let mut tx: bitcoin::Transaction = bitcoin::consensus::deserialize(&raw).ok()?;
-            tx.input.iter_mut().for_each(|input| input.witness.clear());
-            Some(Some(bitcoin::consensus::serialize(&tx)))
+            let shown = |tx: bitcoin::Transaction| match tx.compute_txid() == txid {
+                true => bitcoin::consensus::serialize(&tx),
+                false => Vec::new(),
+            };
+            Some(desk.base.unmined(txid).ok()?.map(shown))
         };
         self.in_turn(&self.desk.indexing, read).await.map(Answer::Unmined)
     }

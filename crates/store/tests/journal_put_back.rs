@@ -55,6 +55,7 @@ fn continues(later: &[Bytes], earlier: &[Bytes]) -> bool {
 
 thread_local! {
     /// Whether the test's journals are ever compacted.
+    #[allow(clippy::missing_const_for_thread_local, reason = "it misfires for MinGW")]
     static COMPACTS: Cell<bool> = const { Cell::new(false) };
 }
 

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 
 thread_local! {
+    #[allow(clippy::missing_const_for_thread_local, reason = "it misfires for MinGW")]
     static STEPS: Cell<u64> = const { Cell::new(0) };
 }
 

@@ -14,21 +14,23 @@ const WARNING: &str = "Unverified. Until a block has this transaction, its payer
 impl Wallet {
     /// Sums up providers' answers about a transaction. One that shows other bytes counts as no answer.
     pub fn unmined(&self, txid: Txid, answers: &[Answer]) -> Unmined {
-        let shown = answers.iter().filter_map(|answer| match answer {
-            Answer::Unmined(None) => Some(None),
-            Answer::Unmined(Some(raw)) => {
-                let tx: Transaction = bitcoin::consensus::deserialize(raw).ok()?;
-                (tx.compute_txid() == txid).then_some(Some(tx))
+        let (mut answered, mut held_by, mut shown) = (0, 0, None);
+        for answer in answers {
+            let Answer::Unmined(raw) = answer else { continue };
+            if let Some(raw) = raw.as_ref().filter(|raw| !raw.is_empty()) {
+                let tx = bitcoin::consensus::deserialize::<Transaction>(raw).ok();
+                let Some(tx) = tx.filter(|tx| tx.compute_txid() == txid) else { continue };
+                shown = Some(tx);
             }
-            _ => None,
-        });
-        let shown = Vec::from_iter(shown);
+            answered += 1;
+            held_by += usize::from(raw.is_some());
+        }
         Unmined {
             txid,
             warning: WARNING.into(),
-            answered: shown.len(),
-            held_by: shown.iter().flatten().count(),
-            unverified: shown.iter().flatten().next().map(|tx| self.claims_of(txid, tx)),
+            answered,
+            held_by,
+            unverified: shown.map(|tx| self.claims_of(txid, &tx)),
             item: self.item_of_transaction(txid),
         }
     }

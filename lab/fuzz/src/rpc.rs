@@ -83,6 +83,7 @@ fn seeds() -> Vec<Vec<u8>> {
         vec![
             software,
             chain.clone(),
+            chain.clone(),
             batch(&[json!(FIXTURE.genesis.block.hash)]),
             block.clone(),
             one(json!({})),

@@ -3,11 +3,13 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
 
 use super::ApiError;
 use super::server::Caller;
@@ -90,8 +92,16 @@ pub async fn identify(
     {
         request.extensions().get().into_iter().for_each(Caller::trust);
         request.extensions_mut().insert(HasToken);
+        return streamed_until(next.run(request).await, tokens.revoked(offered));
     }
     next.run(request).await
+}
+
+fn streamed_until(response: Response, end: impl Future<Output = ()> + Send + 'static) -> Response {
+    if response.headers().get(header::CONTENT_TYPE).is_none_or(|it| it != "text/event-stream") {
+        return response;
+    }
+    response.map(|body| Body::from_stream(body.into_data_stream().take_until(end)))
 }
 
 /// Refuses a request on which [`identify`] found no token.

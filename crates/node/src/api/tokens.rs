@@ -6,12 +6,11 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use arc_swap::ArcSwap;
 use axum::Json;
 use axum::extract::State;
 use bitcoin::hashes::{Hash, HashEngine, Hmac, HmacEngine, sha256};
 use serde::Serialize;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -28,11 +27,11 @@ struct Session {
 }
 
 impl Session {
-    fn accepted(&self, lasting: &str) -> Arc<Accepted> {
+    fn accepted(&self, lasting: &str) -> Accepted {
         let mut engine = HmacEngine::<sha256::Hash>::new(lasting.as_bytes());
         engine.input(format!("{} {}", self.run, self.address).as_bytes());
         let derived = hex::encode(Hmac::from_engine(engine).to_byte_array());
-        Arc::new([hash(lasting), hash(&derived)])
+        [hash(lasting), hash(&derived)]
     }
 }
 
@@ -41,7 +40,7 @@ type Accepted = [blake3::Hash; 2];
 
 pub(super) struct Tokens {
     session: Session,
-    accepted: ArcSwap<Accepted>,
+    accepted: watch::Sender<Accepted>,
     /// Callers take turns, so that they make only one new token and hold only one thread.
     file: Option<Arc<Mutex<TokenFile>>>,
 }
@@ -55,7 +54,7 @@ impl Tokens {
     ) -> Self {
         let session = Session { run, address: address.map_or(String::new(), |it| it.to_string()) };
         Self {
-            accepted: session.accepted(lasting).into(),
+            accepted: watch::Sender::new(session.accepted(lasting)),
             session,
             file: file.map(|it| Arc::new(it.into())),
         }
@@ -63,13 +62,19 @@ impl Tokens {
 
     /// A token that is not known may be one that the owner has since put in the file.
     pub async fn accept(&self, offered: &str) -> bool {
-        let is_known = || self.accepted.load().contains(&hash(offered));
+        let is_known = || self.accepted.borrow().contains(&hash(offered));
         if let Some(file) = self.file.clone().filter(|_| !is_known()) {
             let file = file.lock_owned().await;
             let (renewed, _turn) = crate::blocking(move || (file.renewed(), file)).await;
-            renewed.inspect(|lasting| self.accepted.store(self.session.accepted(lasting)));
+            renewed
+                .inspect(|lasting| _ = self.accepted.send_replace(self.session.accepted(lasting)));
         }
         is_known()
+    }
+
+    /// Resolves once this token is no longer accepted.
+    pub async fn revoked(self: Arc<Self>, token: String) {
+        let _ = self.accepted.subscribe().wait_for(|it| !it.contains(&hash(&token))).await;
     }
 
     pub fn routes(&self) -> Routes {

@@ -26,19 +26,25 @@ pub fn disable(config: &Path) -> io::Result<()> {
     }
 }
 
-/// The command, [as it is written](written). None also if the user has turned it off in the system's own settings.
-pub fn command(config: &Path) -> io::Result<Option<String>> {
+/// The command's words. None also if the user has turned it off in the system's own settings.
+pub fn command(config: &Path) -> io::Result<Option<Vec<String>>> {
     const OFF: [&str; 2] = ["Hidden=true", "X-GNOME-Autostart-enabled=false"];
     let entry = match fs::read_to_string(entry_file(config)?) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         entry => entry?,
     };
     let command = entry.lines().find_map(|line| line.strip_prefix("Exec="));
-    Ok(command.filter(|_| !entry.lines().any(|line| OFF.contains(&line))).map(String::from))
+    Ok(command.filter(|_| !entry.lines().any(|line| OFF.contains(&line))).map(words))
+}
+
+fn words(command: &str) -> Vec<String> {
+    let parts = Vec::from_iter(command.split(r"\\").map(|part| part.replace(r"\n", "\n")));
+    let command = parts.join(r"\").replace("%%", "%");
+    shlex::split(&command).unwrap_or_else(|| vec![command])
 }
 
 /// One word of a command, with its quotation marks and escapes.
-pub fn written(word: &str) -> String {
+fn written(word: &str) -> String {
     escape(&quote(word))
 }
 
@@ -65,5 +71,6 @@ mod tests {
         let entry = super::entry("/my apps/kestrel", &["5% \"$a\\b\"\n"]);
         let command = r#"Exec="/my apps/kestrel" "5%% \\"\\$a\\\\b\\"\n""#;
         assert_eq!(entry.lines().last(), Some(command));
+        assert_eq!(super::words(&command[5..]), ["/my apps/kestrel", "5% \"$a\\b\"\n"]);
     }
 }

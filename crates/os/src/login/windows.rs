@@ -27,10 +27,15 @@ pub fn disable(_config: &Path) -> io::Result<()> {
     remove_from(RUN)
 }
 
-pub fn command(_config: &Path) -> io::Result<Option<String>> {
+pub fn command(_config: &Path) -> io::Result<Option<Vec<String>>> {
     let approval = value(APPROVED).and_then(|bytes| bytes.first().copied());
     let command = value(RUN).filter(|_| approval.is_none_or(|flags| flags & 1 == 0));
-    Ok(command.map(String::try_from).transpose()?)
+    Ok(command.map(String::try_from).transpose()?.as_deref().map(words))
+}
+
+fn words(command: &str) -> Vec<String> {
+    let read = |word: &str| word[..(word.len() + word.trim_end_matches('\\').len()) / 2].to_owned();
+    command.split('"').skip(1).step_by(2).map(read).collect()
 }
 
 fn value(key: &str) -> Option<windows_registry::Value> {
@@ -45,6 +50,6 @@ fn remove_from(key: &str) -> io::Result<()> {
 }
 
 /// No path holds a quotation mark, but backslashes at its end would escape the closing one.
-pub fn written(word: &str) -> String {
+fn written(word: &str) -> String {
     format!("\"{word}{}\"", &word[word.trim_end_matches('\\').len()..])
 }

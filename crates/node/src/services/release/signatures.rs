@@ -27,6 +27,7 @@ pub async fn complete(handle: &Handle, disk: Arc<dyn Disk>, mut trust: Trust) {
         if trust.pin().is_some() {
             return adopt(handle, disk, trust, pin).await;
         }
+        handle.0.release_standing.send_replace(Standing::of(&trust));
         if handle.view().is_synced() {
             return;
         }
