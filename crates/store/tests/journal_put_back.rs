@@ -184,8 +184,8 @@ fn copy_in_place(from: &MemoryDisk, to: &MemoryDisk) {
 fn after_undone_put_back(age: impl Fn(&MemoryDisk)) {
     let mut owner = Owner::default();
     let (funded, empty) = (owner.folder(20), owner.folder(1));
+    age(&funded);
     let saved = owner.copy_of(&funded);
-    age(&saved);
     copy_in_place(&empty, &funded);
     copy_in_place(&saved, &funded);
     match open(&funded) {
@@ -208,9 +208,33 @@ fn a_put_back_that_is_undone_before_a_start_does_not_open() {
 }
 
 #[test]
-#[should_panic(expected = "the empty wallet has opened")]
 fn nor_does_one_that_a_copy_from_the_last_release_has_undone() {
-    after_undone_put_back(|saved| drop(saved.remove("wallet-newest")));
+    after_undone_put_back(as_of_last_release);
+}
+
+#[test]
+fn a_copy_from_just_before_a_replacement_opens() {
+    let mut owner = Owner::default();
+    let disk = owner.folder(2);
+    let saved = owner.copy_of(&disk);
+    open(&disk).unwrap().0.rewrite(&[b"another wallet"]).unwrap();
+    copy_in_place(&saved, &disk);
+    assert_eq!(records(&disk), records(&saved));
+}
+
+#[test]
+fn a_mirror_from_the_last_release_does_not_bring_back_the_journal_that_was_replaced() {
+    let mut owner = Owner::default();
+    let disk = owner.folder(1);
+    let (mirror, replaced) = (owner.copy_of(&disk), records(&disk));
+    as_of_last_release(&mirror);
+    owner.start(&disk, 1);
+    open(&disk).unwrap().0.rewrite(&[b"another wallet"]).unwrap();
+    copy_in_place(&disk, &mirror);
+    copy_in_place(&mirror, &disk);
+    let was_replaced = |records: &[Bytes]| Ok(records == replaced);
+    let opened = Journal::open_choosing(Arc::new(disk), "wallet", |_, _| false, was_replaced);
+    assert!(matches!(opened, Err(Error::TwoJournals { .. })));
 }
 
 #[test]

@@ -46,10 +46,10 @@ pub(super) fn choose(
     is_superseded: impl Fn(&[Bytes]) -> Result<bool>,
 ) -> Result<Choice> {
     let (chains, mut orphans) = chain::all(name, segments)?;
-    let mut candidates = candidates(chains, markers, newest::read(disk, name), continues);
     // In a folder that was copied as a whole, every marker is a copy and none stands out.
     let was_used_here = markers.iter().any(|it| it.is_original(disk, name));
     let came_in = |marker: &Marker| was_used_here && marker.is_copy(disk, name);
+    let mut candidates = candidates(chains, markers, newest::read(disk, name), came_in, continues);
     // A marker that both folders had stays an original, so only the note shows that its journal came too.
     let note_came_in = markers.iter().any(|it| it.has_note && came_in(it));
     let was_put_back = |candidate: &Candidate| {
@@ -57,14 +57,18 @@ pub(super) fn choose(
     };
     let any_was_put_back = candidates.iter().any(was_put_back);
 
-    let mut wanted = (candidates.iter().enumerate())
-        .filter(|(_, candidate)| was_put_back(candidate) || !any_was_put_back);
-    let first = wanted.next().map(|(index, _)| index);
-    for (_, other) in wanted {
-        if let Some(first) = first
-            && !is_superseded(&other.chain.records)?
-        {
-            let [one, other] = [other, &candidates[first]].map(|it| files(name, &it.chain));
+    let is_wanted = |candidate: &Candidate| was_put_back(candidate) || !any_was_put_back;
+    let first = candidates.iter().position(is_wanted);
+    for (index, other) in candidates.iter().enumerate() {
+        let Some(chosen) = first.filter(|&first| first != index) else { continue };
+        let chosen = &candidates[chosen];
+        // Release 0.5.0 wrote no note, so nothing shows whether a folder's own journal has come back too.
+        let may_have_come_back = match other.markers.iter().find(|it| it.is_original(disk, name)) {
+            Some(own) => !own.has_note || !note_came_in && is_superseded(&chosen.chain.records)?,
+            None => false,
+        };
+        if (is_wanted(other) || may_have_come_back) && !is_superseded(&other.chain.records)? {
+            let [one, other] = [other, chosen].map(|it| files(name, &it.chain));
             return Err(Error::TwoJournals { one, other });
         }
     }
@@ -90,6 +94,7 @@ fn candidates(
     chains: Vec<Chain>,
     markers: &[Marker],
     note: Option<BatchId>,
+    came_in: impl Fn(&Marker) -> bool,
     continues: impl Fn(&[Bytes], &[Bytes]) -> bool,
 ) -> Vec<Candidate> {
     let mut found = Vec::<Candidate>::new();
@@ -102,7 +107,10 @@ fn candidates(
         let holds = |later: &Chain| {
             later.records.starts_with(&chain.records) || continues(&later.records, &chain.records)
         };
-        if let Some(later) = found.iter_mut().find(|it| replaces(&it.chain)) {
+        // A copy from just before a replacement ends in the same batch as what a crash leaves over.
+        let was_put_back = markers.iter().any(|it| came_in(it) && (is_noted || !it.has_note));
+        let stands_for = |later: &Chain| replaces(later) && (!was_put_back || holds(later));
+        if let Some(later) = found.iter_mut().find(|it| stands_for(&it.chain)) {
             later.markers.extend(markers);
             later.is_noted |= is_noted;
         } else if let Some(later) = found.iter_mut().find(|it| holds(&it.chain)) {
