@@ -17,6 +17,8 @@ const AMOUNT_WORDS: &str = "amount amounts amt value sum total quantity qty pay 
 const ADDRESS_WORDS: &str = "address addr to payee recipient";
 const NOTE_WORDS: &str = "name names label note notes memo comment comments description reference ref \
     invoice email payee recipient employee customer date id nom nombre notiz verwendungszweck";
+/// These may stand beside those, as in `Invoice no.`
+const NOTE_QUALIFIERS: &str = "no nr number first last full e mail order due payment";
 /// A title is free text, so it is only searched for what other wallets and accounts count in.
 const OTHER_UNITS: &str = "sats satoshi satoshis msat lits litoshi litoshis lites photons bits milli micro \
     thousands thousandths cents usd usdt usdc eur gbp chf jpy cny cad aud dollars euro euros $ € £ ¥ \u{fffd}";
@@ -25,8 +27,11 @@ const OTHER_UNITS: &str = "sats satoshi satoshis msat lits litoshi litoshis lite
 pub(super) struct Heading {
     names_tokens: bool,
     names_coin: bool,
-    /// For each column after the amounts, whether it holds only notes.
-    notes: Vec<bool>,
+    /// The number of the line that names the columns, and what parts them.
+    line: usize,
+    separator: char,
+    /// The headings of the columns after the amounts.
+    further: Vec<String>,
 }
 
 impl Heading {
@@ -37,15 +42,15 @@ impl Heading {
         let columns = lines.iter().rev().find_map(|&(line, at)| Some((columns(line, indent)?, at)));
         for &(line, number) in lines {
             match &columns {
-                Some((cells, at)) if *at == number => heading.read_columns(cells),
+                // A cell with a line break hides its second half from the column's check.
+                _ if line.matches('"').count() % 2 == 1 => Err(line.into()),
+                Some(((separator, cells), at)) if *at == number => {
+                    (heading.line, heading.separator) = (number, *separator);
+                    heading.read_columns(cells)
+                }
                 _ => heading.read_title(line),
             }
-            .map_err(|unit| {
-                on_line(number, Error::BadRequest(format!(
-                    "{:?} in the heading may name another unit; write the amounts in whole tokens or coins, under the heading `address,amount` or none",
-                    excerpt(&unit)
-                )))
-            })?;
+            .map_err(|unit| other_unit(number, &unit))?;
         }
         Ok(heading)
     }
@@ -61,35 +66,46 @@ impl Heading {
         (unit == asset).then_some(()).ok_or_else(|| Error::BadRequest(cause()))
     }
 
-    /// Any other column after the amounts might give their unit.
-    pub fn is_note(&self, column: usize) -> bool {
-        self.notes.get(column) == Some(&true)
+    /// Whether a cell in a column after the amounts can be ignored. Any other might give their unit.
+    pub fn is_note(&self, separator: char, column: usize, cell: &str) -> bool {
+        separator == self.separator
+            && self.further.get(column).is_some_and(|heading| names_notes(heading))
+            && !is_other_unit(&trim_paste(cell).to_lowercase())
+    }
+
+    /// The same holds for a heading with no cells under it, as in `Amount, mLTC`.
+    pub fn require_only_notes(&self) -> Result<(), Error> {
+        let other = self.further.iter().find(|it| !words(it).is_empty() && !names_notes(it));
+        other.map_or(Ok(()), |unit| Err(other_unit(self.line, unit)))
     }
 
     /// Takes the cells from that of the amounts on.
     fn read_columns(&mut self, cells: &[String]) -> Result<(), String> {
-        let is_note = |cell: &String| words(cell).iter().any(|word| lists(NOTE_WORDS, word));
-        self.notes = cells[1..].iter().map(is_note).collect();
+        self.further = cells[1..].to_vec();
         let is_known =
             words(&cells[0]).iter().all(|it| self.note_unit(it) || lists(AMOUNT_WORDS, it));
         is_known.then_some(()).ok_or_else(|| cells[0].clone())
     }
 
-    /// A title may name an asset for other reasons, so only one in brackets is its unit.
+    /// A title may name an asset for other reasons. Its unit stands in brackets, after `in`, or last.
     fn read_title(&mut self, title: &str) -> Result<(), String> {
-        for bracketed in title.split(['(', ')', '[', ']']).skip(1).step_by(2) {
-            let is_code =
-                bracketed.len() == 3 && bracketed.bytes().all(|it| it.is_ascii_uppercase());
-            if !self.note_unit(&bracketed.to_lowercase()) && is_code {
-                return Err(bracketed.into());
+        let words = Vec::from_iter(title.split(parts_words).filter(|word| !word.is_empty()));
+        let bracketed = title.split(['(', ')', '[', ']']).skip(1).step_by(2);
+        for unit in bracketed.chain(words.last().copied()) {
+            self.note_unit(&unit.to_lowercase());
+        }
+        for (at, &word) in words.iter().enumerate() {
+            let small = word.to_lowercase();
+            let is_code = word.len() == 3 && word.bytes().all(|it| it.is_ascii_uppercase());
+            let follows_in = at > 0 && words[at - 1].eq_ignore_ascii_case("in") && small != "whole";
+            if is_other_unit(&small)
+                || follows_in && !self.note_unit(&small)
+                || is_code && !lists(TOKEN_UNITS, &small) && !lists(COIN_UNITS, &small)
+            {
+                return Err(word.into());
             }
         }
-        let is_other = |word: &&str| {
-            let has_prefix =
-                !lists(COIN_UNITS, word) && COIN_UNITS.split(' ').any(|it| word.ends_with(it));
-            has_prefix || lists(OTHER_UNITS, word)
-        };
-        title.to_lowercase().split(parts_words).find(is_other).map_or(Ok(()), |it| Err(it.into()))
+        Ok(())
     }
 
     fn note_unit(&mut self, word: &str) -> bool {
@@ -100,16 +116,38 @@ impl Heading {
     }
 }
 
-/// A line's cells from that of the amounts on, if it has that one.
-fn columns(line: &str, indent: usize) -> Option<Vec<String>> {
-    let cells = match ['\t', ';', ','].into_iter().find(|&mark| line.contains(mark)) {
+fn other_unit(line: usize, unit: &str) -> Error {
+    let cause = format!(
+        "{:?} in the heading may name another unit; write the amounts in whole tokens or coins, under the heading `address,amount` or none",
+        excerpt(unit)
+    );
+    on_line(line, Error::BadRequest(cause))
+}
+
+fn is_other_unit(word: &str) -> bool {
+    let is_prefixed =
+        |unit| word.strip_suffix(unit).is_some_and(|it: &str| !it.is_empty() && !it.contains(' '));
+    COIN_UNITS.split(' ').any(is_prefixed) && !lists(COIN_UNITS, word) || lists(OTHER_UNITS, word)
+}
+
+/// Every word counts, since `currency_id` and `Asset Name` are no notes.
+fn names_notes(heading: &str) -> bool {
+    let words = words(heading);
+    words.iter().any(|word| lists(NOTE_WORDS, word))
+        && words.iter().all(|word| lists(NOTE_WORDS, word) || lists(NOTE_QUALIFIERS, word))
+}
+
+/// A line's separator and its cells from that of the amounts on, if it has that one.
+fn columns(line: &str, indent: usize) -> Option<(char, Vec<String>)> {
+    let separator = ['\t', ';', ','].into_iter().find(|&mark| line.contains(mark));
+    let cells = match separator {
         Some(separator) => split(line, separator).into_iter().skip(indent + 1).collect(),
         None => {
             let (first, rest) = trim_paste(line).split_once(' ')?;
             lists(ADDRESS_WORDS, &first.to_lowercase()).then(|| vec![rest.to_owned()])?
         }
     };
-    Some(cells).filter(|cells: &Vec<_>| cells.first().is_some_and(|cell| !words(cell).is_empty()))
+    (!words(cells.first()?).is_empty()).then_some((separator.unwrap_or(' '), cells))
 }
 
 /// In small letters. A capital begins a word, as in `amountUSD`, and a currency's sign is one.

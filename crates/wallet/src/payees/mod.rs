@@ -32,7 +32,8 @@ impl Network {
             let line = trim_paste(line.trim_matches(SEPARATORS));
             self.read_payee(line, &heading).map_err(|cause| on_line(number, cause))
         };
-        rows.iter().map(read).collect()
+        let payees = rows.iter().map(read).collect::<Result<_, _>>()?;
+        heading.require_only_notes().map(|()| payees)
     }
 
     fn read_payee(&self, line: &str, heading: &Heading) -> Result<Payee, Error> {
@@ -51,10 +52,12 @@ impl Network {
         let may_go_on = matches!(separator, ',' | ' ')
             && text.starts_with(amount.as_str())
             && !amount.contains('.')
-            && others
-                .peek()
-                .is_some_and(|(at, cell)| *at == 0 && cell.starts_with(char::is_numeric));
-        if amount.trim().is_empty() || !others.all(|(at, _)| heading.is_note(at)) {
+            && others.peek().is_some_and(|(at, cell)| {
+                *at == 0 && cell.trim_start().starts_with(char::is_numeric)
+            });
+        if amount.trim().is_empty()
+            || !others.all(|(at, cell)| heading.is_note(separator, at, cell))
+        {
             return Err(bad());
         }
         // In `ADDRESS ,5` the comma may part columns or begin decimals.

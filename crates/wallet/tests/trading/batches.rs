@@ -441,6 +441,27 @@ fn a_heading_that_names_another_unit_is_refused() {
 }
 
 #[test]
+fn a_unit_beside_the_amounts_is_never_passed_over() {
+    let (world, mut payer) = exchange();
+    let to = payer.wallet.receive(false).coin_address;
+    for (heading, cells) in [
+        ("address,amount,currency_id", ",5,PLN"),
+        ("Address,Amount,Asset Name", ",5,KST"),
+        ("Address,Amount, mLTC", ",5"),
+        ("Address;Amount;(in sats)", ";5;"),
+        ("Amounts in zloty", ",5"),
+        ("PLN payroll", ",5"),
+        ("address,\"amount\nzloty\"", ",5"),
+        ("Wallet KST", " 5"),
+        ("address,amount,note", " 5 PLN"),
+        ("address,amount,note", ",5,mLTC"),
+        ("address,amount,note", ",1, 500"),
+    ] {
+        world.network.read_payees(&format!("{heading}\n{to}{cells}")).expect_err(heading);
+    }
+}
+
+#[test]
 fn stray_quotation_marks_change_no_amount() {
     let (world, mut payer) = exchange();
     let to = payer.wallet.receive(false).coin_address;
