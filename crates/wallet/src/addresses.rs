@@ -45,6 +45,9 @@ impl Wallet {
         if let Some(kind) =
             KINDS.into_iter().filter(needs_new).find(|&it| self.free_key(it).is_none())
         {
+            if self.settled_key(kind, true).is_some() {
+                self.require_deposits_known()?;
+            }
             return Err(Error::NoFreshAddress { kind, count: self.network.ring_keys });
         }
         let addresses = self.hand_out(is_fresh, only);
@@ -113,7 +116,8 @@ impl Wallet {
         self.keys.hand_out(key)?;
         if let Some(tip) = self.search.tip().filter(|_| self.keys.ring(key.branch).has_come_round())
         {
-            self.labels.pass_on(self.keys.script(key), tip.height);
+            // The earlier payer's deposits are final, and a fork may put the next one's in any later block.
+            self.labels.pass_on(self.keys.script(key), tip.height.saturating_sub(FINAL_DEPTH));
         }
         Some(())
     }
@@ -123,10 +127,20 @@ impl Wallet {
         self.is_labelled(KeyId { branch, index: self.keys.ring(branch).newest() })
     }
 
-    /// A labelled address stays its payer's, or the next payer's deposits would be credited to that one.
+    /// An address must not pass to another payer while its last one may have paid it again unseen.
+    fn require_deposits_known(&self) -> Result<(), Error> {
+        let tip = self.search.tip().filter(|_| self.postings.is_synced).ok_or(Error::Unsynced)?;
+        (self.scanned() >= tip.height).then_some(()).ok_or(Error::Rescanning(self.scanned()))
+    }
+
     fn free_key(&self, kind: AddressKind) -> Option<u32> {
+        self.settled_key(kind, self.require_deposits_known().is_ok())
+    }
+
+    /// A labelled address stays its payer's, or the next payer's deposits would be credited to that one.
+    fn settled_key(&self, kind: AddressKind, may_reuse: bool) -> Option<u32> {
         let is_final = |txid: &Txid| {
-            let ends = self.graph.txs[txid].block.zip(self.search.tip());
+            let ends = self.graph.txs[txid].block.zip(self.search.tip()).filter(|_| may_reuse);
             ends.is_some_and(|(block, tip)| block.height + FINAL_DEPTH <= tip.height)
         };
         let branch = kind.branch();

@@ -33,6 +33,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
 #[utoipa::path(post, path = "/v1/wallet/receive", tag = "wallet", request_body = Receive, security(("token" = [])),
     responses((status = OK, body = Addresses), Refusal))]
 async fn receive(State(purse): State<Purse>, Body(request): Body<Receive>) -> Reply<Addresses> {
+    purse.let_search_finish(BALANCE_PATIENCE).await;
     purse.reply(move |wallet, _| wallet.addresses(request)).await
 }
 

@@ -165,6 +165,31 @@ fn an_earlier_payers_deposit_keeps_that_payers_label_when_the_address_goes_to_th
 }
 
 #[test]
+fn an_address_passes_on_only_when_its_deposits_are_known_and_no_fork_mixes_up_its_payers() {
+    let (mut world, mut shop, given) = exhausted();
+    let address = Some(given[7].token_address.clone());
+    let label = |text: &str| Label { address: address.clone(), item: None, label: text.into() };
+    shop.wallet.set_label(label("Ann")).unwrap();
+    world.pay(&given[7].token_script, 546, 40);
+    world.mine(FINAL_DEPTH + 2);
+    shop.sync(&mut world);
+    shop.wallet.set_label(label("")).unwrap();
+    shop.wallet.follow(&world.shown().synced_for(0));
+    assert_eq!(fresh(&mut shop, Some(AddressKind::Token)).unwrap_err().code(), "unsynced");
+    shop.sync(&mut world);
+    fresh(&mut shop, Some(AddressKind::Token)).unwrap();
+    shop.wallet.set_label(label("Bob")).unwrap();
+    let paid = world.pay(&given[7].token_script, 546, 5).txid;
+    world.reorganise(1, vec![world.transaction(paid).unwrap().clone()]);
+    shop.sync(&mut world);
+    let deposits = shop.items().into_iter().flat_map(|item| item.received);
+    assert_eq!(
+        BTreeSet::from_iter(deposits.map(|it| (it.tokens.unwrap().0, it.label))),
+        BTreeSet::from([(40, Some("Ann".into())), (5, Some("Bob".into()))])
+    );
+}
+
+#[test]
 fn payers_of_each_kind_in_turn_get_every_address_of_both_rings() {
     let mut world = World::new();
     let mut shop = Trader::new(&mut world, 1);
