@@ -368,7 +368,17 @@ impl Wallet {
         for (other, item) in
             touched.iter().filter_map(|&it| Some((it, self.activities.get(it).ok()?)))
         {
-            match item.threats(&self.graph).iter().all(|threat| evicted.contains(&threat.txid)) {
+            // A list's old part does not go on either, since an earlier part's new version shuts it out.
+            let is_superseded = |txid| {
+                let mut replacements =
+                    self.view().get(txid).into_iter().flat_map(|it| &it.replacements);
+                !item.is_cancel_asked(&self.graph) && replacements.any(|by| !evicted.contains(by))
+            };
+            match item
+                .threats(&self.graph)
+                .iter()
+                .all(|it| evicted.contains(&it.txid) || is_superseded(it.txid))
+            {
                 true if item.is_cancel_asked(&self.graph) => {}
                 true => stopped.push(other),
                 false if item.is_cancel_asked(&self.graph) => redone.push(other),

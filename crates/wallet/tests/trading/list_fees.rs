@@ -77,6 +77,15 @@ fn a_list_that_was_signed_anew_pays_once_whichever_version_is_mined() {
 }
 
 #[test]
+fn cancelling_a_part_of_a_list_that_was_signed_anew_names_the_later_parts_as_stopped() {
+    let Dropped { mut world, mut payer, list, .. } = dropped(|_| true);
+    wait(&mut world, &mut payer, 1);
+    payer.place(&mut world, at(80.0, Action::Bump(list.id)));
+    let shown = preview(&mut payer, &world, Action::Cancel(list.batch[1])).unwrap();
+    assert_eq!(shown.agreed.stops, list.batch[2..]);
+}
+
+#[test]
 fn a_child_that_providers_refuse_costs_nothing_and_the_next_bump_signs_the_list_anew() {
     for bumps_again in [false, true] {
         let Dropped { mut world, mut payer, list, payees, .. } = dropped(|_| true);
