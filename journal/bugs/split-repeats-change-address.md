@@ -1,17 +1,14 @@
 # split-repeats-change-address: Change keys repeat after 20, not 500, also on the token chains
 
 - **State:** open
-- **Test:** `tests/open-bugs/split-repeats-change-address.py`
+- **Test:** `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail
 - **Found by:** a model that checked a record of clients' calls
 
-No fix has been tried.
+`outputs split 50 --coin` put 50 outputs on 20 addresses. Busy wallets likewise paid one change address from over 20 separate payments and swaps, which links them on the chain. No balance is wrong.
 
-**Promise:** W34 (keys are handed out in order, and repeat only after 500).
+**Cause.** A ring hands out the same key again once 20 keys are unpaid, because other BIP86 wallets stop looking after such a run.
 
-**Steps:** No fault. In a new wallet with one coin, run `outputs split 50 --coin`, and mine it.
+**Fix.** Only a split's first key is held to that limit. Its other keys follow in a row and are mined with it, so they leave no gap.
 
-**Got:** The 50 outputs lie on 20 addresses, and 31 of them share one. In loads, busy wallets likewise paid one change address from over 20 separate payments and swaps, which links them on the chain. No balance is wrong.
-
-**How often:** Every run.
-
-**Cause:** `crates/wallet/src/ring.rs:55` hands out the same key again once 20 keys are unpaid in a block. That is meant for other wallets' gap limit, but it also applies to the token chains, and docs/wallet.md says that change first repeats at the 501st payment.
+**What remains.** Separate transactions share a change key while 20 earlier keys are unmined. If the 21st had its own key and was the only one mined, other wallets would not find its change from the words.
+The token chains don't need that, but a copy tells a ring's laps apart by the same 20 keys.

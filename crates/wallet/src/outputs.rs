@@ -8,7 +8,7 @@ use kestrel_ledger::Payload;
 use crate::api::{Holding, Kind, Output, OutputState, Outputs};
 use crate::coins::{Coins, Line, Spendable};
 use crate::draft::{Draft, Fee, INPUT_VBYTES, output};
-use crate::keys::Branch;
+use crate::keys::{Branch, KeyId};
 use crate::limits::{MAX_INPUTS, MAX_PARTS, MAX_PAYLOAD_BYTES};
 use crate::plan::Plan;
 use crate::{Error, Ledger, Wallet};
@@ -76,7 +76,9 @@ impl Wallet {
         fee: Fee,
     ) -> Result<Plan, Error> {
         let (mut draft, dust) = (Draft::default(), self.network.dust);
-        let script = |branch, nth| self.keys.script(self.keys.upcoming(branch, nth));
+        let script = |branch, nth| {
+            self.keys.script(KeyId { branch, index: self.keys.ring(branch).in_row(nth) })
+        };
         let too_small = || Error::BadAmount(format!("that output is too small for {parts} parts"));
         self.spend(&mut draft, &[whole]);
         if whole.tokens > 0 {

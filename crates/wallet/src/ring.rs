@@ -56,6 +56,11 @@ impl Ring {
         self.index((self.issued.max(self.paid) + nth).min(self.paid + u64::from(GAP) - 1))
     }
 
+    /// The key after `nth` others that one transaction pays. They are mined together, so they leave no gap.
+    pub fn in_row(&self, nth: u64) -> u32 {
+        self.index(u64::from(self.next()) + nth)
+    }
+
     /// The key that was handed out last, by this copy or, as payments show, by another.
     pub fn newest(&self) -> u32 {
         self.index(self.issued.max(self.paid).saturating_sub(1))

@@ -1,9 +1,12 @@
 //! Listing, splitting and merging outputs.
 
+use std::collections::BTreeSet;
+
 use kestrel_wallet::api::{Holding, Kind, Output, OutputState, Units};
 use kestrel_wallet::{Action, Error};
 
 use crate::orders::agree;
+use crate::steps::{deposit, signed, stranger};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
@@ -36,6 +39,31 @@ fn outputs_are_split_evenly_and_merged_again_for_just_the_fee() {
         assert_eq!(held(&mut trader, &world, asset).len(), 1);
         assert_eq!(trader.restored(&mut world, 0).audit(&mut world), holdings);
     }
+}
+
+#[test]
+fn each_part_of_a_split_has_its_own_address() {
+    let (mut world, mut trader, _) = market();
+    for (asset, parts) in [(Holding::Coin, 50), (Holding::Tokens, 21)] {
+        trader.place(&mut world, Action::Split { asset, output: None, parts });
+        world.mine(1);
+        let holdings = trader.audit(&mut world);
+        let addresses = held(&mut trader, &world, asset).into_iter().map(|it| it.address);
+        assert_eq!(BTreeSet::from_iter(addresses).len(), parts as usize);
+        assert_eq!(trader.restored(&mut world, 0).audit(&mut world), holdings);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug split-repeats-change-address")]
+fn over_twenty_unmined_payments_each_have_their_own_change_address() {
+    let (mut world, mut trader, _) = market();
+    (0..22).for_each(|_| _ = deposit(&mut world, &mut trader, 9_000));
+    let change = BTreeSet::from_iter((0..22).map(|_| {
+        let item = trader.place(&mut world, send(&stranger(1).0, 1_000));
+        signed(&world, &item).output.pop().unwrap().script_pubkey
+    }));
+    assert_eq!(change.len(), 22, "open bug split-repeats-change-address");
 }
 
 #[test]
@@ -76,7 +104,7 @@ fn a_split_or_a_merge_that_can_not_be_made_says_why() {
 fn each_fresh_address_is_new_and_is_found_by_a_restore() {
     let (mut world, mut shop, _) = market();
     let all = Vec::from_iter((0..40).map(|_| shop.wallet.receive(true).coin_script));
-    assert_eq!(std::collections::BTreeSet::from_iter(&all).len(), all.len());
+    assert_eq!(BTreeSet::from_iter(&all).len(), all.len());
     world.pay(&all[39], 5_000, 0);
     world.mine(1);
     assert_eq!(shop.restored(&mut world, 0).audit(&mut world).1, COIN as i128 + 5_000);
