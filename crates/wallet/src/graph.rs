@@ -128,6 +128,11 @@ pub(crate) struct Known {
 }
 
 impl Known {
+    /// Whether the ledger has moved the tokens of one of its inputs.
+    pub fn has_moved(&self, from: &OutPoint) -> bool {
+        self.moved.iter().flat_map(|moved| &moved.spent).any(|(spent, _)| spent == from)
+    }
+
     pub fn spends(&self) -> impl Iterator<Item = OutPoint> {
         spends(&self.tx)
     }

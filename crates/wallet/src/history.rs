@@ -365,7 +365,7 @@ impl Wallet {
         let has_proof =
             known.block.is_some_and(|block| self.graph.detachment(block, txid).is_some());
         let (is_plain, mut amounts) = (!self.is_transfer(txid), Amounts::of(self));
-        known.spends().any(|from| {
+        known.spends().filter(|from| !known.has_moved(from)).any(|from| {
             (has_proof || is_plain && self.graph.recovered.contains_key(&from))
                 && self.own_key(&from).is_some()
                 && amounts.on(&from) != Some(Tokens::ZERO)

@@ -53,12 +53,10 @@ impl Wallet {
     /// Whether some copy of the wallet has signed all of a transaction. Whoever buys an offer spends one
     /// of the wallet's outputs too, but with a signature that covers only the price.
     pub(crate) fn has_own_signature(&self, known: &Known) -> bool {
-        let is_replayed =
-            |from| known.moved.iter().flat_map(|it| &it.spent).any(|(spent, _)| *spent == from);
         known.made.is_some()
             || known.spends().any(|from| match self.own_key(&from) {
                 Some(key) if key.branch != Branch::Offer && !self.is_offered(&from) => true,
-                key => (key.is_some() || is_replayed(from)) && !self.takes(known, &from),
+                key => (key.is_some() || known.has_moved(&from)) && !self.takes(known, &from),
             })
     }
 

@@ -177,6 +177,25 @@ fn a_migration_takes_its_previews_key_and_plain_coin_on_any_chain() {
 }
 
 #[test]
+fn a_copy_takes_no_migration_of_tokens_and_plain_coin_for_a_detachment() {
+    let (mut world, mut owner, payer) = market();
+    let (payer, ring) = (Cheat::new(&payer), world.network.ring_keys);
+    let plain = output(70_000, &script_at(&owner, TOKEN_CHAIN, ring + 11));
+    world.mine_only(vec![payer.sign(&world, build(&[payer.coin(&world)], vec![plain]))]);
+    world.pay(&script_at(&owner, TOKEN_CHAIN, ring + 12), 546, 77);
+    world.mine(20);
+    owner.wallet.look_further(100).unwrap();
+    owner.wallet.rescan(0);
+    owner.sync(&mut world);
+    let mut copy = owner.copied(&world);
+    let migration = owner.place(&mut world, Action::Migrate);
+    world.mine(1);
+    copy.sync(&mut world);
+    let seen = copy.items().remove(0);
+    assert_eq!((seen.txid, seen.kind), (migration.txid, migration.kind));
+}
+
+#[test]
 fn the_csv_sums_to_the_totals_though_the_history_lists_uncounted_funds() {
     let (mut world, made, _) = market();
     world.pay(&script_at(&made, TOKEN_CHAIN, world.network.ring_keys), 546, 1_234);
