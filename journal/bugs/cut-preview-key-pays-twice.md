@@ -8,6 +8,16 @@ The last 105 letters of a used key were taken for a new bare key.
 
 **Cause.** A cut key was known only by its prefix or its checksum.
 
-**Fix.** A new bare key is refused if it has 64 varied letters of Bech32 in a row, or a run of 12 or more that is part of a preview's key that this file has used. A preview's key is refused if its end has been used as a bare key. A shorter piece of a key that the file has never seen still counts as a bare key.
+**Fix.** A new bare key is refused in three cases:
 
-**What remains.** A piece of under 64 letters of a key that this wallet file never saw still counts as a bare key, as does any piece of under 12. No expected failure shows that yet.
+- It has a stretch of 12 letters or more that is part of a preview's key that this file has used.
+- It has one of 24 or more that spells seven bytes of the node's run, or of one of the wallet's txids. Every piece of 64 letters does that, in any copy that knows the key's coin.
+- It and a used bare key each consist of 24 or more letters of Bech32, are not hexadecimal, and one holds the other.
+
+A preview's key is refused if its end, or any 24 letters of it, have been used as a bare key.
+`two_pieces_of_one_previews_key_pay_once_in_either_order` and `a_clients_own_key_is_taken_whatever_its_letters` test the rest.
+
+**What failed.** A first fix refused every key with 64 varied letters of Bech32, though clients' own keys may have them. It also let two pieces of one key pay twice.
+
+**What remains.** A piece that spells neither a txid nor the run is a bare key to a copy that never saw its key, and so is any piece of under 12 letters. Such a piece is random text, as a client's own key is.
+`a_copy_refuses_the_last_letters_of_a_key_that_it_never_saw` is its expected failure. A check letter after every few letters would mark longer pieces of new keys, and has not been tried.

@@ -5,7 +5,8 @@
 //! - A preview's key that [names a coin](crate::key_coin) is carried out at once, by any copy.
 //! - A preview's key that names none is carried out only by the run that gave it out.
 //! - A *bare* key, which a client made up, is refused if the wallet has [another copy](crate::copies).
-//!   A disk image can't tell that it is one, so the key also waits for the [survey](crate::survey).
+//!   A disk image can't tell that it is one, so the key also waits for the [survey](crate::survey), and
+//!   its order spends the [oldest coin](Wallet::coin_of_bare_key).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -126,7 +127,7 @@ impl Wallet {
         let found = self.served(key, request)?;
         match key.filter(|_| found.is_none()) {
             Some(key) if is_bare(key) => self.require_unused(key)?,
-            Some(key) => self.require_no_used_end(key)?,
+            Some(key) => self.require_no_used_piece(key)?,
             None => {}
         }
         Ok(found)
@@ -250,6 +251,6 @@ fn fingerprint(request: &impl Serialize) -> Fingerprint {
     crate::filter::hash(&postcard::to_stdvec(request).expect("plain data always encodes"))
 }
 
-fn is_bare(key: &str) -> bool {
+pub(crate) fn is_bare(key: &str) -> bool {
     key.parse::<PreviewKey>().is_err()
 }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use bitcoin::OutPoint;
 use bitcoin::bech32::primitives::decode::CheckedHrpstring;
-use bitcoin::bech32::{self, Bech32m, Fe32, Hrp};
+use bitcoin::bech32::{self, Bech32m, Fe32, Fe32IterExt, Hrp};
 use kestrel_ledger::unpaste;
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +16,10 @@ const PREFIX: Hrp = Hrp::parse_unchecked("kstkey");
 const VERSION: u8 = 1;
 /// This many letters hold 60 bits, so no two keys share them by chance.
 const PIECE_LETTERS: usize = 12;
-/// More letters of Bech32 in a row than any address has.
-const MOST_LETTERS: usize = 64;
+/// A bare key may itself be a piece if it has this many. Clients' own keys often share fewer.
+const LONG_PIECE_LETTERS: usize = 24;
+/// No key spells this much of a txid or a run by chance.
+const PIECE_BYTES: usize = 7;
 
 /// Tells one run of a node from every other.
 pub type RunId = [u8; 8];
@@ -85,37 +87,74 @@ impl PreviewKey {
 
 impl Wallet {
     /// Refuses a new bare key that is what pasting has left of a preview's key, since it would place that
-    /// key's order again. Most of a key is known by its letters, and less by the keys that have been used.
+    /// key's order again. A piece is known by what it spells, or by the keys that have been used.
     pub(crate) fn require_no_cut_key(&self, key: &str) -> Result<(), Error> {
         let text = unpaste(key).to_ascii_lowercase();
-        let is_letter = |c: char| Fe32::from_char(c).is_ok();
-        let runs =
-            Vec::from_iter(text.split(|c| !is_letter(c)).filter(|it| it.len() >= PIECE_LETTERS));
-        let is_most = |run: &&str| {
-            // A hexadecimal key may happen to have only such letters, but never so many different ones.
-            run.len() >= MOST_LETTERS && BTreeSet::from_iter(run.chars()).len() > 16
+        let is_piece = |piece| {
+            self.used_keys().any(|used| used.starts_with("kstkey1") && used.contains(piece))
+                || may_be_long_piece(piece) && self.is_named_in(piece)
         };
-        let is_piece = |run: &&str| {
-            let mut used = self.requests.keys().chain(self.waiting.keys());
-            used.any(|used| used.starts_with("kstkey1") && used.contains(run))
+        let is_other_cut = |used: &str| {
+            let used = unpaste(used).to_ascii_lowercase();
+            may_be_long_piece(&used)
+                && used != text
+                && (used.contains(&text) || text.contains(&used))
         };
-        match runs.iter().any(|run| is_most(run) || is_piece(run)) {
+        match pieces(&text).any(is_piece)
+            || may_be_long_piece(&text) && self.used_keys().any(is_other_cut)
+        {
             true => Err(Error::BadRequest("that preview's key is mistyped or cut short".into())),
             false => Ok(()),
         }
     }
 
-    /// Refuses a new preview's key whose end has been used as a bare key.
-    pub(crate) fn require_no_used_end(&self, key: &str) -> Result<(), Error> {
-        let mut ends = (1..=key.len().saturating_sub(PIECE_LETTERS)).filter_map(|at| key.get(at..));
-        let used = ends.find(|end| self.has_served(end) || !self.waiting.with_key(end).is_empty());
-        used.map_or(Ok(()), |end| {
+    /// Refuses a new preview's key if a piece of it has been used as a bare key.
+    pub(crate) fn require_no_used_piece(&self, key: &str) -> Result<(), Error> {
+        let bare = self.used_keys().filter(|used| !used.starts_with("kstkey1"));
+        // A short stretch from the middle may be in every preview of the same order.
+        let is_part = |piece: &str| {
+            key.ends_with(piece) || piece.len() >= LONG_PIECE_LETTERS && key.contains(piece)
+        };
+        let mut candidates = bare.filter(|used| pieces(used).next().is_some());
+        let used = candidates.find(|used| pieces(&unpaste(used).to_ascii_lowercase()).any(is_part));
+        used.map_or(Ok(()), |piece| {
             Err(Error::KeyUnverifiable(format!(
-                "an order was placed with its last {} letters as the key. Look for the order in the history",
-                end.len()
+                "an order was placed with its piece {piece:?} as the key. Look for the order in the history"
             )))
         })
     }
+
+    fn used_keys(&self) -> impl Iterator<Item = &str> {
+        self.requests.keys().chain(self.waiting.keys())
+    }
+
+    /// Whether letters of Bech32 spell part of the present run, or of the txid of one of the wallet's coins.
+    fn is_named_in(&self, piece: &str) -> bool {
+        // Eight letters are five bytes, so one of these readings begins on a byte.
+        let letters = piece.chars().flat_map(Fe32::from_char);
+        let readings =
+            (0..8).map(|skipped| Vec::from_iter(letters.clone().skip(skipped).fes_to_bytes()));
+        let readings = Vec::from_iter(readings);
+        let spelt = BTreeSet::from_iter(readings.iter().flat_map(|it| it.windows(PIECE_BYTES)));
+        let is_spelt = |name: &[u8]| name.windows(PIECE_BYTES).any(|part| spelt.contains(part));
+        is_spelt(&self.run) || self.graph.txs.keys().any(|txid| is_spelt(txid.as_ref()))
+    }
+}
+
+fn is_letter(c: char) -> bool {
+    Fe32::from_char(c).is_ok()
+}
+
+/// The stretches of a text that could be from a preview's key.
+fn pieces(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c| !is_letter(c)).filter(|piece| piece.len() >= PIECE_LETTERS)
+}
+
+/// A number or a hexadecimal key may happen to have only letters of Bech32.
+fn may_be_long_piece(text: &str) -> bool {
+    text.len() >= LONG_PIECE_LETTERS
+        && text.chars().all(is_letter)
+        && !text.chars().all(|c| c.is_ascii_hexdigit())
 }
 
 impl fmt::Display for PreviewKey {

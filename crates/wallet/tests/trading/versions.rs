@@ -261,6 +261,44 @@ fn no_part_of_a_previews_key_places_its_order_again() {
     payer.place(&mut world, Order { key: hexadecimal, ..send(&stranger(3).0, 9_000).into() });
 }
 
+#[test]
+fn two_pieces_of_one_previews_key_pay_once_in_either_order() {
+    for lengths in [[24, 28], [28, 24]] {
+        let (mut world, mut payer, _) = market();
+        payer.wallet.set_run(*b"restart!");
+        let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
+        let key = order.key.clone().unwrap();
+        let [first, second] = lengths
+            .map(|it| Order { key: Some(key[key.len() - it - 1..][..it].into()), ..order.clone() });
+        payer.place(&mut world, first);
+        assert_eq!(payer.order(&mut world, second).unwrap_err().code(), "bad_request");
+        assert_eq!(payer.order(&mut world, order).unwrap_err().code(), "key_unverifiable");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug cut-preview-key-pays-twice")]
+fn a_copy_refuses_the_last_letters_of_a_key_that_it_never_saw() {
+    let (mut world, mut payer, _) = market();
+    let mut image = payer.copied(&world);
+    let order = with_key(&world, &mut payer, send(&stranger(1).0, 9_000));
+    payer.place(&mut world, order.clone());
+    world.mine(1);
+    image.sync(&mut world);
+    let key = order.key.as_ref().map(|key| key[key.len() - 16..].into());
+    let repeat = image.order(&mut world, Order { key, ..order });
+    assert!(repeat.is_err(), "open bug cut-preview-key-pays-twice");
+}
+
+#[test]
+fn a_clients_own_key_is_taken_whatever_its_letters() {
+    let (mut world, mut payer, _) = market();
+    let (long, number) = ("qpzry9x8gf2tvdw0s3jn54khce6mua7l".repeat(3), "2345".repeat(7));
+    for key in [format!("{long}-2"), long, format!("{number}2"), number] {
+        payer.place(&mut world, Order { key: Some(key), ..send(&stranger(1).0, 9_000).into() });
+    }
+}
+
 /// As a payment with no key of release 0.5.0, or one that other software has signed.
 fn untagged(world: &World, payer: &Trader, mut tx: Transaction) -> Transaction {
     tx.input.iter_mut().for_each(|input| input.sequence = Sequence::ENABLE_RBF_NO_LOCKTIME);
