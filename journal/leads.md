@@ -11,7 +11,7 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - In 6 of 240 trials a maker that had just woken could not be reached, and the taker bought a dearer row within its limit.
 - In a restored wallet, the page's order goes on after 20 s, though the survey may take 45 s. Its `cancel` waits those 20 s if a provider is dead.
 - With one of three providers dead, a restored wallet's base-coin total once stood still for over 70 s, where the manual says 45 s.
-- A wallet asks for the tags of at most 16,384 keys, which one from 5b2e521 can exceed.
+- A wallet asks for the tags of at most 16,384 keys, which one from 5b2e521 can exceed. The rings and the keys that hold coins now go first, so it matters only with coins on over 13,000 keys outside the rings.
 - A taker that was paused for 4 s during an order got `no_match` in 9 of 23 runs, with a note that it had not heard all of the book. It signed nothing.
 - In recorded loads, some dead deposits read `reorged` for 18 to 22 blocks before they read `conflicted`. In two later loads, orders that rested on a replaced ancestor or a removed coinbase still read `pending`, `reorged` or `cancelling` eight tips on.
 - If a synced node hears no current provider for 30 s, a keyed repeat of `sell` or `take` is only tried, and could get a refusal in place of its item. A node that hears none was always unsynced first.
@@ -27,6 +27,8 @@ Each was seen once or read from the code by a model that tested Kestrel, and has
 - Twice on a loaded machine, a script's first node was not synced 60 s after it and its provider had started, and the logs are lost. That did not recur in 2,700 starts, 32 of them with pauses. The script could give two processes one port, about once in 1,600 starts. A provider that takes over 30 s to start would also do it, since the node then dials only every 30 s.
 - One run of `home-reorg` reported a block that nobody mined, while the machine's wall clock jumped. The lab dates blocks by that clock, and replies by the monotonic one.
 - A frozen provider [delays the base-coin total](earlier-figures.md#failures-trading-and-the-laptop) by 2 s for about 80 s. The likely cause is the wait for its filters while it still [counts in the search](whole-blocks.md).
+
+Ruled out by reading: a key that stays `key_undecided` because its coin's parent is never mined. That parent may still be mined, and the order with it, so no expiry could make `key_expired` true.
 
 Not tried: false proofs on real nodes, since the unchanged verifier accepts none; a very large mempool; and a laptop that really sleeps.
 

@@ -1,6 +1,6 @@
 # failed-orders-key-outlives-it: another copy carries out a failed order whose coin is still free
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free`
 - **Found by:** a model that extended the exhaustive search of keys
 
@@ -8,4 +8,13 @@ An order fails by an input other than its key's coin, as when another buyer take
 
 **Cause.** The failure leaves nothing on the chain that has to do with the key.
 
-**Why it is a limit.** Only a spend of the coin can end the key, and that costs a fee. The next order in a copy that saw the failure spends that coin, so ordering anew is safe.
+**Why no fix is known.** The copy sees the same chain and mempools whether the order was signed and failed, or was never signed. In the second case it must place the order, since that is what a key is for.
+The next order in a copy that saw the failure spends the key's coin if it gives that asset, so ordering anew there is safe.
+
+| Option | Verdict |
+|---|---|
+| Keys expire after some blocks | An order can fail in the first block, so the case stays. A signed transaction does not expire, so the owner who is sent to a new preview may pay twice with a lost order that is still valid |
+| Spend the coin as soon as the order fails | Each lost race costs a fee. A wallet that is locked or lost can't do it, and a lost one is why a copy gets the key |
+| The key names every input | They don't fit in 200 bytes, and a higher fee or another maker changes them |
+
+None of these has been built.

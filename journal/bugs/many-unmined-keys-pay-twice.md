@@ -8,6 +8,6 @@ With 1,100 keyed payments in the mempool, a folder that was put back signed 76 o
 
 A full list still refuses the keys that it has, but no longer counts as the provider's answer. A copy therefore takes no new key until enough of those payments are mined.
 
-**What is left.** A full list counts as silence. So a disk image goes on after 5 s, and a copy 45 s after a liar has given a short list.
+While most providers' lists are full, no other list admits a key either: `a_liars_short_list_admits_no_key_while_most_lists_are_cut_off`. Beside a majority of liars, this is [an order that no provider shows](disk-image-pays-bare-key-twice.md).
 
 **Since then.** A known copy [refuses new bare keys](../idempotency-keys.md), and so has no survey of its own.

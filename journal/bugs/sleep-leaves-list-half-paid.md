@@ -1,7 +1,7 @@
 # sleep-leaves-list-half-paid: a sleep leaves a list half paid
 
 - **State:** open
-- **Test:** `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync`
+- **Test:** `crates/wallet/tests/trading/batches.rs::a_list_is_signed_whole_or_not_at_all_whenever_the_node_loses_its_sync`. `crates/wallet/src/batch/placed.rs::a_list_that_the_last_release_cut_short_needs_no_new_order` is expected to fail
 - **Found by:** a model that played a desk's week
 
 A node that was paused while it signed a list paid only the first parts, and the key never paid the rest.

@@ -4,7 +4,7 @@
 //! release and other software may go on past the ring, so a wallet that has been paid there, or that
 //! can't tell, also knows *far keys*. [`Reach`](crate::reach) says which outputs on those count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpub};
@@ -189,6 +189,19 @@ impl Keychain {
     /// The keys to look for in filters.
     pub fn watched(&self) -> impl Iterator<Item = &OutputKey> {
         self.branches.iter().flat_map(|it| it.derived.iter().take(self.watched_in(it) as usize))
+    }
+
+    /// The same, with those first from which another copy can spend: the rings' and the `holders` of coins.
+    pub fn watched_from_likeliest(
+        &self,
+        holders: impl Iterator<Item = KeyId>,
+    ) -> impl Iterator<Item = &OutputKey> {
+        let rings =
+            self.branches.iter().flat_map(|it| it.derived.iter().take(it.ring.size() as usize));
+        let holders =
+            holders.map(|key| &self.branches[key.branch as usize].derived[key.index as usize]);
+        let mut seen = BTreeSet::new();
+        rings.chain(holders).chain(self.watched()).filter(move |key| seen.insert(*key))
     }
 
     /// The keys to search for. All far keys cost providers twenty times what the rings do, so only a
@@ -395,6 +408,15 @@ mod tests {
             keychain.extend(branch, &keychain.missing(branch));
         }
         keychain
+    }
+
+    #[test]
+    fn the_rings_and_the_keys_with_coins_come_before_all_others() {
+        let (keychain, holder) = (keychain(), KeyId { branch: Branch::TokenChange, index: 60 });
+        let keys = keychain.watched_from_likeliest([holder].into_iter());
+        let keys = Vec::from_iter(keys.map(|key| keychain.owner(&script(key)).unwrap()));
+        assert!(keys[..250].iter().all(|&key| keychain.is_in_ring(key)));
+        assert_eq!((keys[250], keys.len()), (holder, keychain.watched().count()));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use bitcoin::{OutPoint, Transaction};
 use serde::Serialize;
 
 use crate::coins::{Coins, Spendable};
+use crate::idempotency::is_bare;
 use crate::limits::REMEMBERED_PREVIEWS;
 use crate::{Error, Side, Wallet};
 
@@ -97,6 +98,20 @@ impl Wallet {
             self.can_swap(coin) && (side == Side::Sell || self.is_base_coin(coin))
         };
         self.coins_of_ended_orders(subject).into_iter().find(suits)
+    }
+
+    /// The coin that an order with a bare key spends, needed or not: the oldest that is free. No later
+    /// deposit changes that choice, so a disk image that repeats a lost order conflicts with it.
+    pub(crate) fn coin_of_bare_key(&self, key: Option<&str>) -> Option<OutPoint> {
+        key.filter(|key| is_bare(key))?;
+        let free = self.funds().coin.into_iter().filter(|coin| may_name(coin, false));
+        let ages = free.filter_map(|Spendable { outpoint, .. }| {
+            let height = self.graph.coins.get(&outpoint)?.height;
+            // Change can be spent before it is mined, and a deposit can't.
+            let is_deposit = !self.spends_own(self.graph.txs.get(&outpoint.txid)?);
+            Some((height, is_deposit, outpoint))
+        });
+        ages.min().map(|(.., coin)| coin)
     }
 
     pub(crate) fn can_swap(&self, coin: &OutPoint) -> bool {

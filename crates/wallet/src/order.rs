@@ -183,6 +183,9 @@ impl Wallet {
         {
             return Ok(Some(id));
         }
+        if let Some(id) = self.item_sent_under(key) {
+            return self.waiting.require_same_action(key, &action).map(|()| Some(id));
+        }
         let recall = |action: &Action| match order.dry_run {
             true => self.served(key, &(action, order.fee_rate)),
             false => self.recall(key, &(action, order.fee_rate)),
@@ -318,7 +321,8 @@ impl Wallet {
         let coin = self.coin_of_order(action, key)?;
         // Another coin would change what a split or a merge makes, and those pay nobody.
         let wanted = wanted.filter(|_| action.pays());
-        let mut plan = self.plan(ledger, (time, action), rate, coin.or(wanted))?;
+        let oldest = self.coin_of_bare_key(key.filter(|_| action.pays() && coin.is_none()));
+        let mut plan = self.plan(ledger, (time, action), rate, [coin.or(wanted), oldest])?;
         let tx = &plan.funded.psbt.unsigned_tx;
         // An amendment's first input is that of its item.
         let named = match action.is_amendment() {

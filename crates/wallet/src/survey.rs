@@ -12,8 +12,8 @@
 //! A dissent may hold the ledger below the providers' tip. The search does not go there, so the survey
 //! reads the tags of those blocks itself.
 //!
-//! New orders take listed coins last. So a wallet that knows itself to be a copy also asks as soon as it
-//! has found its keys, and again before it chooses an order's coins.
+//! New orders take listed coins last. So every wallet also asks before it chooses an order's coins, and
+//! one that knows itself to be a copy asks as soon as it has found its keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -39,8 +39,8 @@ pub(crate) struct Survey {
     /// Until when keys may go by the newest round, and the time that providers have in it.
     round: Option<(Duration, Timer)>,
     is_done: bool,
-    /// When a round was last begun for the choice of an order's coins.
-    refreshed_at: Option<Duration>,
+    /// When this round got its first list.
+    first_list_at: Option<Duration>,
     reports: BTreeMap<ProviderKey, Report>,
     /// The blocks above the ledger's that this round has read, each with its parent and its tags.
     held: BTreeMap<BlockHash, (BlockHash, Vec<Tagged>)>,
@@ -92,7 +92,7 @@ impl Survey {
 
     fn begin(&mut self, now: Duration, serves_keys_until: Duration) {
         self.round = Some((serves_keys_until, Timer::new(now, SEARCH_GRACE)));
-        self.is_done = false;
+        (self.is_done, self.first_list_at) = (false, None);
         self.held.clear();
         self.reports.values_mut().for_each(|report| report.tip = None);
     }
@@ -147,6 +147,7 @@ impl Survey {
         if let Some((_, timer)) = &mut self.round {
             timer.on_heard(now, now);
         }
+        self.first_list_at.get_or_insert(now);
         inputs.truncate(MAX_LISTED_TAGS);
         let tags = inputs.iter().filter(|input| is_tag(input.sequence)).count();
         let Report { listed, evicted, .. } = self.reports.remove(&provider).unwrap_or_default();
@@ -168,15 +169,24 @@ impl Wallet {
         }
     }
 
-    /// Asks anew for another copy's unmined orders, if there is a sign of one. Gives the time until
-    /// which the choice of an order's coins should wait for the answers.
-    pub fn survey_before_order(&mut self, now: Duration) -> Option<Duration> {
-        self.sign_of_other_copy()?;
-        if self.survey.refreshed_at.is_none_or(|at| now >= at + COPY_SURVEY_PAUSE) {
-            self.survey.refreshed_at = Some(now);
+    /// Asks anew for other copies' unmined orders. An original has no sign of its copy, so every wallet does.
+    pub fn survey_before_order(&mut self, now: Duration) {
+        let is_current = self.survey.round.is_some_and(|(until, timer)| match until.is_zero() {
+            true => now < timer.began() + COPY_SURVEY_PAUSE,
+            // A new round would put off the keys that wait for this one.
+            false => now < until || !self.survey.is_done,
+        });
+        if !is_current {
             self.survey.begin(now, Duration::ZERO);
         }
-        self.survey.refreshed_at.map(|at| at + COPY_SURVEY_WAIT)
+    }
+
+    /// Until when the choice of an order's coins should wait for providers' lists. A slow line delays
+    /// them all, so the short wait begins with the first.
+    pub fn lists_awaited_until(&self) -> Option<Duration> {
+        let (_, timer) = self.survey.round.filter(|_| !self.survey.is_done)?;
+        let latest = timer.began() + SEARCH_GRACE;
+        Some(self.survey.first_list_at.map_or(latest, |at| latest.min(at + COPY_SURVEY_WAIT)))
     }
 
     /// Whether the newest round still waits for providers.
@@ -185,8 +195,10 @@ impl Wallet {
     }
 
     pub(crate) fn ask_for_tags(&self) -> Query {
-        let owners = self.keys.watched().map(|key| fingerprint(&script_item(false, key)));
-        let mut owners = Vec::from_iter(owners.take(MAX_PREFIXES));
+        // A wallet of release 0.2.0 can have more keys than a query holds.
+        let holders = self.graph.coins.values().map(|coin| coin.key);
+        let keys = self.keys.watched_from_likeliest(holders).take(MAX_PREFIXES);
+        let mut owners = Vec::from_iter(keys.map(|key| fingerprint(&script_item(false, key))));
         owners.sort_unstable();
         // Short prefixes tell providers less, but a stranger can fill every list with tags that match one.
         let full = self.survey.reports.values().filter(|report| report.is_full).count();
@@ -275,7 +287,11 @@ impl Wallet {
         let mut answered = witnesses.present.iter().chain(&witnesses.expected);
         // The key's order may be in a held block, which the dissenter's list says nothing of.
         let is_read = |provider| self.survey.held_block(provider, ledger).is_none();
+        // So may it be in what full lists leave out, and then a short one is a liar's.
+        let lists = witnesses.present.iter().filter_map(|it| self.survey.reports.get(it));
+        let is_cut = 2 * lists.filter(|list| list.is_full).count() > witnesses.present.len();
         self.survey.is_done = awaited_until.is_none()
+            && !is_cut
             && witnesses.present.iter().all(is_read)
             && answered.any(|provider| self.survey.shown_at(provider, ledger).is_some());
         awaited_until

@@ -202,7 +202,7 @@ impl Purse {
     }
 
     /// Refuses a key that the wallet may not carry out. Only a new bare key waits, for the survey.
-    /// With no key, the order's coins are yet to be chosen, and so a copy first asks which are taken.
+    /// With no key, the order's coins are yet to be chosen, and so the wallet first asks which are taken.
     pub(crate) async fn admit_key(
         &self,
         key: Option<String>,
@@ -252,13 +252,16 @@ impl Purse {
 
     async fn hear_of_other_copies(&self) {
         let (now, mut turns) = (self.0.handle.clock().elapsed(), self.0.scanned.subscribe());
-        let (began, until) =
-            (Instant::now(), self.serve(move |it, _| Ok(it.survey_before_order(now))));
-        let Ok(Some(until)) = until.await else { return };
-        let deadline = began + until.saturating_sub(now);
-        while Instant::now() < deadline
-            && self.with(|wallet, _| Ok(wallet.is_surveying())).await == Ok(true)
-        {
+        let began = Instant::now();
+        let asked = self.serve(move |wallet, ledger| {
+            Ok(ledger.is_synced().then(|| wallet.survey_before_order(now)))
+        });
+        let Ok(Some(())) = asked.await else { return };
+        while let Ok(Some(until)) = self.with(|wallet, _| Ok(wallet.lists_awaited_until())).await {
+            let deadline = began + until.saturating_sub(now);
+            if Instant::now() >= deadline {
+                return;
+            }
             let _ = timeout_at(deadline, turns.changed()).await;
         }
     }

@@ -268,3 +268,16 @@ impl Wallet {
         paths.max_by_key(Vec::len).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the others were not signed, and need a new order")]
+    fn a_list_that_the_last_release_cut_short_needs_no_new_order() {
+        let mut batches = Batches::default();
+        batches.insert(Batch { parts: vec![(1, Vec::new())], cut_short: Some("unsynced".into()) });
+        batches.require_whole(1).expect("open bug sleep-leaves-list-half-paid");
+    }
+}

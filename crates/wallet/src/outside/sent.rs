@@ -5,6 +5,7 @@ use bitcoin::Txid;
 
 use super::Prepared;
 use crate::graph::{Made, Moved};
+use crate::idempotency::is_bare;
 use crate::order::Item;
 use crate::plan::Plan;
 use crate::record::Record;
@@ -41,6 +42,14 @@ impl Wallet {
         stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
         self.remember(key.as_deref(), &(action, fee_rate), id);
         true
+    }
+
+    /// The item of a bare key whose mined transaction was not recorded as its order. Release 0.5.0
+    /// recorded none, and a discarded order has nothing left to record.
+    pub(crate) fn item_sent_under(&self, key: Option<&str>) -> Option<u64> {
+        let key = key.filter(|key| is_bare(key) && !self.has_served(key))?;
+        let known = self.graph.txs.get(&self.waiting.tags_of(key).first()?.txid)?;
+        known.block.and(known.activity)
     }
 
     /// Saves the signatures of such an order, so that the wallet can send it again after a fork.

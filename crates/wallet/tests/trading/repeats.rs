@@ -13,7 +13,7 @@ use kestrel_wallet::{
 use crate::cheat::{Cheat, build, output, payload};
 use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::replacing::at;
-use crate::steps::{assert_all_free, deposit, quoted, stranger, swap, wait};
+use crate::steps::{assert_all_free, deposit, quoted, signed, stranger, swap, wait};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
@@ -247,25 +247,106 @@ fn a_running_copy_spares_the_coin_of_a_payment_that_was_made_after_its_start() {
     line.providers.iter_mut().for_each(|it| it.heard_at = Some(Duration::ZERO));
     line.run((&world, &world.shown()), &mut copy.wallet, minute, |_| {});
     payer.place(&mut world, keyed("rent", send(&stranger(1).0, 9_000)));
-    let wait = copy.wallet.survey_before_order(line.now).unwrap() - line.now;
-    line.run((&world, &world.shown()), &mut copy.wallet, wait, |_| {});
+    await_lists(&world, &mut line, &mut copy);
     copy.place(&mut world, at(50.0, send(&stranger(2).0, 9_000)));
     world.mine(1);
     assert_eq!([1, 2].map(|payee| world.payments_to(&stranger(payee).1)), [1, 1]);
 }
 
-#[test]
-#[should_panic(expected = "open bug copy-replaces-acknowledged-payment")]
-fn a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment() {
+/// Waits as a node does before it chooses an order's coins.
+fn await_lists(world: &World, line: &mut Line, trader: &mut Trader) {
+    trader.wallet.survey_before_order(line.now);
+    while trader.wallet.lists_awaited_until().is_some_and(|until| line.now < until) {
+        line.run((world, &world.shown()), &mut trader.wallet, Duration::from_millis(250), |_| {});
+    }
+}
+
+/// How often a copy's payee is paid, if the original then pays someone else at a higher fee.
+fn payments_of_copy(mut line: Line, has_just_asked: bool) -> usize {
     let (mut world, mut payer, _) = market();
     deposit(&mut world, &mut payer, 2 * COIN);
-    payer.copied(&world).place(&mut world, keyed("rent", send(&stranger(1).0, 9_000)));
-    let mut line = outnumbered(0);
-    payer.wallet.survey_before_order(line.now);
-    line.run((&world, &world.shown()), &mut payer.wallet, Duration::from_secs(1), |_| {});
+    if has_just_asked {
+        await_lists(&world, &mut line, &mut payer);
+    }
+    payer.copied(&world).place(&mut world, send(&stranger(1).0, 9_000));
+    await_lists(&world, &mut line, &mut payer);
     payer.place(&mut world, at(50.0, send(&stranger(2).0, 9_000)));
     world.mine(1);
-    assert_eq!(world.payments_to(&stranger(1).1), 1, "open bug copy-replaces-acknowledged-payment");
+    world.payments_to(&stranger(1).1)
+}
+
+#[test]
+fn a_wallet_with_no_sign_of_its_copy_spares_the_coin_of_that_ones_payment() {
+    for delay in [0, 2].map(Duration::from_secs) {
+        let line = Line::to([Provider { delay, ..Provider::honest() }]);
+        assert_eq!(payments_of_copy(line, false), 1, "after {delay:?}");
+    }
+    assert_eq!(payments_of_copy(outnumbered(0), false), 1);
+}
+
+#[test]
+#[should_panic(expected = "open bug copy-replaces-acknowledged-payment")]
+fn a_wallet_spares_the_coin_of_a_payment_that_was_made_just_after_it_asked() {
+    let payments = payments_of_copy(outnumbered(0), true);
+    assert_eq!(payments, 1, "open bug copy-replaces-acknowledged-payment");
+}
+
+#[test]
+fn a_migration_leaves_out_what_another_copy_is_paying_with() {
+    let (mut world, mut payer, _) = market();
+    for index in (30..world.network.ring_keys + 30).step_by(30) {
+        world.pay(&crate::reach::script_at(&payer, 0, index), 50_000, 0);
+        wait(&mut world, &mut payer, 1);
+    }
+    payer.copied(&world).place(&mut world, Action::Send { to: stranger(1).0, amount: None });
+    crate::orders::preview(&mut payer, &world, Action::Migrate).unwrap();
+    await_lists(&world, &mut Line::to([Provider::honest()]), &mut payer);
+    assert_eq!(payer.order(&mut world, Action::Migrate).unwrap_err().code(), "wrong_state");
+}
+
+#[test]
+fn previews_do_not_put_off_a_key_that_waits_for_a_silent_provider() {
+    let (world, mut payer, _) = market();
+    let (shown, mut line) = (world.shown(), Line::to([mute(), Provider::honest()]));
+    let goal = payer.wallet.begin_key_check(&shown, "rent", None, line.now).unwrap().unwrap();
+    for _ in 0..8 {
+        line.providers.iter_mut().for_each(|it| it.heard_at = Some(line.now));
+        payer.wallet.survey_before_order(line.now);
+        line.run((&world, &shown), &mut payer.wallet, Duration::from_secs(1), |_| {});
+    }
+    assert_eq!(payer.wallet.check_key("rent", goal), Ok(()));
+}
+
+/// Two payments with bare keys reach only a miner, and a deposit follows. A disk image repeats those of
+/// the `repeated` payees, and the miner then mines what it still can. Gives how often each was paid.
+fn payments_after_image(repeated: &[u8]) -> [usize; 2] {
+    let (mut world, mut payer, _) = market();
+    deposit(&mut world, &mut payer, 2 * COIN);
+    let mut image = payer.copied(&world);
+    let order = |payee| keyed(&format!("rent-{payee}"), send(&stranger(payee).0, 9_000));
+    let lost = [1, 2].map(|payee| {
+        let item = payer.place(&mut world, order(payee));
+        signed(&world, &item)
+    });
+    world.base.forget_pending();
+    deposit(&mut world, &mut image, COIN / 100);
+    repeated.iter().for_each(|&payee| _ = image.place(&mut world, order(payee)));
+    world.mine(1);
+    lost.into_iter().for_each(|tx| _ = world.send(tx));
+    world.mine(1);
+    [1, 2].map(|payee| world.payments_to(&stranger(payee).1))
+}
+
+#[test]
+fn a_disk_images_repeats_conflict_with_orders_that_no_provider_shows() {
+    assert_eq!(payments_after_image(&[1]), [1, 1]);
+    assert_eq!(payments_after_image(&[1, 2]), [1, 1]);
+}
+
+#[test]
+#[should_panic(expected = "open bug disk-image-pays-bare-key-twice")]
+fn a_disk_image_that_repeats_only_the_later_of_two_unshown_orders_pays_it_once() {
+    assert_eq!(payments_after_image(&[2])[1], 1, "open bug disk-image-pays-bare-key-twice");
 }
 
 #[test]
@@ -829,6 +910,25 @@ fn strangers_tags_that_fill_every_list_hold_up_no_key() {
     let (mut line, rent) =
         (Line::to([crowded(), crowded()]), keyed("rent", send(&stranger(1).0, 9_000)));
     assert_eq!(check(&world, &mut line, &mut payer, &rent), (Ok(()), 1));
+}
+
+#[test]
+fn a_liars_short_list_admits_no_key_while_most_lists_are_cut_off() {
+    let (world, mut payer, _) = market();
+    let full = || {
+        Provider::new(|world, query| match world.answer(query)? {
+            Answer::Tags { tip, .. } => {
+                let (txid, from) = (bitcoin::hashes::Hash::all_zeros(), Default::default());
+                let tags = vec![Tagged { txid, from, sequence: Sequence(1 << 31) }; 1_024];
+                Some(Answer::Tags { tip, tags })
+            }
+            answer => Some(answer),
+        })
+    };
+    let mut line = Line::to([full(), full(), Provider::hiding()]);
+    let (checked, _) =
+        check(&world, &mut line, &mut payer, &keyed("rent", send(&stranger(1).0, 9_000)));
+    assert_eq!(checked.unwrap_err().code(), "rescanning");
 }
 
 #[test]

@@ -556,6 +556,21 @@ fn an_order_that_its_signer_has_sent_is_recorded_like_any_other() {
 }
 
 #[test]
+fn a_bare_key_gives_the_item_of_a_signers_transaction_that_was_never_tied_to_it() {
+    let (mut world, mut watcher, _, mut other) = watched_market();
+    watcher.wallet.declare_only_copy(&world.shown()).unwrap();
+    let to = other.wallet.receive(true).coin_address;
+    let rent = |amount| Order { key: Some("rent".into()), ..send(&to, amount).into() };
+    let psbts = watcher.signed(&world, rent(5_000));
+    watcher.wallet.discard_unsigned(1).unwrap();
+    world.send(finished(&psbts[0])).unwrap();
+    wait(&mut world, &mut watcher, 1);
+    let item = watcher.items().remove(0);
+    assert_eq!(watcher.ask(&world, rent(5_000)), Ok(Outcome::Placed(item).into()));
+    assert_eq!(watcher.ask(&world, rent(6_000)).unwrap_err().code(), "key_reused");
+}
+
+#[test]
 fn a_waiting_order_is_previewed_as_it_is_and_held_to_what_was_agreed() {
     let (world, mut watcher, _, mut other) = watched_market();
     let payment =
