@@ -58,7 +58,7 @@ fn each_part_of_a_split_has_its_own_address() {
 #[should_panic(expected = "open bug split-repeats-change-address")]
 fn over_twenty_unmined_payments_each_have_their_own_change_address() {
     let (mut world, mut trader, _) = market();
-    (0..22).for_each(|_| _ = deposit(&mut world, &mut trader, 9_000));
+    (0..22).for_each(|_| deposit(&mut world, &mut trader, 9_000));
     let change = BTreeSet::from_iter((0..22).map(|_| {
         let item = trader.place(&mut world, send(&stranger(1).0, 1_000));
         signed(&world, &item).output.pop().unwrap().script_pubkey
