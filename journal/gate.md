@@ -55,6 +55,9 @@ The door counts a question once it is whole, so a line that loses questions woul
 |---|---|---|
 | No time-out | 74 s | 69 had no total at 300 s |
 | Every visitor that times out | **128 s** | All had it at 274 s |
+| **One that times out and sent no nonce** | 74 s | All had it at 305 s |
+
+Each real figure is from one run. The first two ran side by side, and the third on a far busier machine.
 
 ## A starved fleet
 

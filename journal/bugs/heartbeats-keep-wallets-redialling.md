@@ -8,7 +8,7 @@
 
 **Cause.** A wallet over 16 blocks behind sent a lookup of about 6 KB to every provider, and tried again at each heartbeat. Its dials were not sparing, and had no budget. The door counted a question only once it was whole, so a line that lost packets kept the door open.
 
-**Fix.** Wallets that fall behind together read filters from the swarm, for up to 80 blocks. All other lookups pass [the gate](../gate.md#a-deep-fork), and a call that times out costs a dial. The door charges for a visitor that times out.
+**Fix.** Wallets that fall behind together read filters from the swarm, for up to 80 blocks. All other lookups pass [the gate](../gate.md#a-deep-fork), and a call that times out costs a dial. The door charges for [a lost question](../gate.md#lost-questions).
 A heartbeat still ends a wallet's pause, and the gate now bounds what follows.
 
-**Cost.** Relays that stall such filters hold a total for 90 s more. A fork of over 64 blocks still sends every wallet to the providers, and takes minutes at full size.
+**Cost.** Relays that stall such filters hold a total for 90 s more. [A fork of over 64 blocks](very-deep-fork-swamps-providers.md) is an open bug.

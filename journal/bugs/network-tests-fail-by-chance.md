@@ -6,7 +6,7 @@
 
 | Failure | Cause | Now |
 |---|---|---|
-| A node counted 923 KB over TCP where its line carried 975, once | The count was the usual one, and the line usually carries 918 KB. The surplus was probably segments that TCP sent again, which no program sees. It did not recur in 33 runs, but forcing one segment in 16 to be sent again gives the same figures | The count must cover every datagram on the line, and every frame with its least headers, with no slack. The upper bound is still the line. A unit test holds TCP's estimate exactly |
+| A node counted 923 KB over TCP where its line carried 975, once | The count was the usual one, and the line usually carries 918 KB. The surplus was probably segments that TCP sent again, which no program sees. It did not recur in 33 runs, but forcing one segment in 16 to be sent again gives the same figures | The count must cover every datagram on the line, and every frame with its least headers, with no slack. It must also be near the line's count, less what the kernels say that TCP sent again. A unit test holds TCP's estimate exactly |
 | The router's responder crashed while a pinhole was closed, in 20 of about 30 runs under load | `nft` took over 250 ms, so the node rightly asked again, and the responder deleted the rule twice | A repeated request changes nothing and gets the same answer |
 | A lossy download took 0.91 s where it must take 1 s, in 1 of about 180 | The losses had a fresh seed in each run. Late first losses let slow start send most of the bytes | The test seeds them |
 

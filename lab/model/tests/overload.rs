@@ -170,7 +170,7 @@ fn a_full_fleet_recovers_from_a_nap() {
 }
 
 /// One provider is dead and one hangs.
-fn recovers_on_a_bad_day(how: &str, seconds: u32) {
+fn recovers_on_a_bad_day(how: &str, seconds: u32) -> Report {
     let disturbance = format!(
         "
         [[step]]
@@ -190,6 +190,7 @@ fn recovers_on_a_bad_day(how: &str, seconds: u32) {
     );
     let report = on_scaled_lines(14, 300, &disturbance);
     assert!(report.waits["back"].max_s < 120.0 && report.waits["main"].max_s < 10.0, "{report}");
+    report
 }
 
 #[test]
@@ -200,4 +201,14 @@ fn a_full_fleet_recovers_from_a_stall_on_a_bad_day() {
 #[test]
 fn a_full_fleet_recovers_from_a_long_sleep_on_a_bad_day() {
     recovers_on_a_bad_day("sleep", 70);
+}
+
+#[test]
+#[should_panic(expected = "open bug fleet-that-wakes-together-takes-over-a-minute")]
+fn a_full_fleet_that_wakes_together_is_synced_within_a_minute() {
+    for seconds in [5, 70] {
+        let report = recovers_on_a_bad_day("sleep", seconds);
+        let is_in_time = report.waits["back"].max_s < 60.0;
+        assert!(is_in_time, "open bug fleet-that-wakes-together-takes-over-a-minute\n{report}");
+    }
 }

@@ -102,6 +102,15 @@ fn a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers() {
 }
 
 #[test]
+#[should_panic(expected = "open bug very-deep-fork-swamps-providers")]
+fn a_very_deep_fork_makes_no_running_wallet_look_its_keys_up() {
+    let (world, mut trader, mut line) = surge(90, 0);
+    run(&mut line, &world, &mut trader, SEARCH_GRACE);
+    let lookups = line.count(|query| matches!(query, Query::Lookup(_)));
+    assert_eq!(lookups, 0, "open bug very-deep-fork-swamps-providers");
+}
+
+#[test]
 fn a_swarm_that_refuses_or_stalls_in_a_surge_leaves_it_to_lookups() {
     for delay in [ROUND_TRIP, Duration::MAX / 4] {
         let (world, mut trader, mut line) = surge(0, 30);

@@ -1,0 +1,13 @@
+# very-deep-fork-swamps-providers: after a fork of over 64 blocks, a full fleet waits five minutes for its base-coin totals
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/annexes.rs::a_very_deep_fork_makes_no_running_wallet_look_its_keys_up`
+- **Found by:** a model that tested the fix of [a shallower fork](heartbeats-keep-wallets-redialling.md)
+
+220 real nodes with wallets ran on lines scaled to 100 Mbit/s for 200,000, and 90 blocks were replaced. The nodes were synced again within a minute. The last base-coin total came after 274 and 305 s in two runs.
+Each provider was offered about four times its line meanwhile. The fleet recovered by itself.
+
+**Cause.** Relays pass on filters only for the newest 80 blocks, and a fork of over 64 sets a search back by 256. So every wallet sends a lookup to every provider at once. Even with no loss, those take a line two minutes.
+
+**Why it stays.** [The door's charge for lost questions](../gate.md#lost-questions) shortens the wait, and is all that was tried. A longer reach for the swarm's filters only moves the edge, and a relay keeps about 32 of them.
+Spreading the lookups over two minutes has not been built. It might halve the wait.
