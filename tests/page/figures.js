@@ -150,6 +150,34 @@ export function figures(test) {
     }
   });
 
+  for (const wins of [true, false])
+    test(`counts ${wins ? "a cancellation" : "a child"} in the fees of a list`, async (chain, open) => {
+      const node = await chain.trader();
+      const coin = async () => BigInt((await node.call("/v1/wallet/balance")).coin.total);
+      const before = await eventually(coin);
+      const payee = { to: (await chain.elsewhere()).token_address, amount: "2" };
+      const { batch } = await node.place("/v1/wallet/send-many", { payees: Array(45).fill(payee) });
+      assert.equal(batch.length, 2);
+      const child = await node.place(`/v1/wallet/history/${batch[0]}/bump`, {});
+      assert.equal(child.raises, batch[0]);
+      const item = (/** @type {number} */ id) => node.call(`/v1/wallet/history/${id}`);
+      const held = async (/** @type {number} */ id) => chain.holds((await item(id)).txid);
+      const [first, ...rest] = await Promise.all([...batch, child.id].map(held));
+      const tab = await open(node);
+      await tab.press(`Send #${batch[1]}`);
+      await tab.press("Cancel", tab.dialog);
+      await tab.press("Confirm and sign");
+      await tab.titled("Cancellation sent");
+      const cancellation = await held(batch[1]);
+      await chain.mineOnly([first, ...(wins ? [cancellation] : rest)]);
+      await chain.mine(6);
+      await tab.sees(/^Final$/, tab.dialog);
+      if (wins) await tab.sees(/^Cancelled$/, tab.dialog);
+      else await tab.titled("It went through before the cancellation");
+      const [carriers] = await tab.facts("Coin that carries the tokens, in all");
+      await tab.seesFact("Network fees, in all", (await eventually(coin)) - before - carriers);
+    });
+
   test("names each payment's payees after a restore from the words", async (chain, open) => {
     const node = await chain.trader();
     const { token_address: ann, coin_address: bob } = await chain.elsewhere();

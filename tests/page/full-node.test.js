@@ -5,6 +5,7 @@ import { after, describe, it } from "node:test";
 import { launch, Tab } from "./browser.js";
 import { figures } from "./figures.js";
 import { Litecoin } from "./litecoin.js";
+import { placedElsewhere } from "./placed-elsewhere.js";
 import { roughChain } from "./rough-chain.js";
 import { wording } from "./wording.js";
 
@@ -43,5 +44,6 @@ describe(
     roughChain(test);
     figures(test);
     wording(test);
+    placedElsewhere(test);
   },
 );

@@ -97,6 +97,7 @@ export function shops(world, browser) {
     });
     await tab.press("Look it up");
     await tab.sees("Unverified.", tab.dialog);
+    await tab.sees("As of", tab.dialog);
     await tab.sees(LABEL, tab.dialog);
     await tab.close();
   });

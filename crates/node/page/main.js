@@ -80,8 +80,8 @@ function route() {
   closeDialog();
   forgetSeed();
   // Only the view in sight is kept current, so what the others last showed is out of date.
-  for (const feed of [feeds.recent, feeds.history, feeds.book, feeds.providers, feeds.outputs])
-    feed.clear();
+  const { recent, book, providers, outputs, unsigned } = feeds;
+  for (const feed of [recent, feeds.history, book, providers, outputs, unsigned]) feed.clear();
   redraw();
   void refresh();
 }

@@ -12,7 +12,8 @@ import { badge, button, facts, note, unknown } from "./widgets.js";
  * @typedef {object} Receipt
  * @property {string | ((items: Activity[]) => string)} title
  * @property {Activity[]} items
- * @property {(items: Activity[]) => [string, Child][]} [terms]
+ * @property {(items: Activity[], raises: (Units | null)[]) => [string, Child][]} [terms] It also gets the fees
+ *   of the children that pay for the parts of a list.
  * @property {(items: Activity[]) => string[]} [notes]
  * @property {[string, () => unknown]} [remedy] A button for what the order has left undone.
  */
@@ -86,21 +87,20 @@ function bumpOutcome(item, placed, before) {
 }
 
 /**
- * What the items of one order move together, if there are several.
+ * What the items of one order move together, if there are several. One that has failed may still have paid a fee.
  * @param {Activity[]} items
+ * @param {(Units | null)[]} raises
  * @returns {[string, Child][]}
  */
-function total(items) {
+function total(items, raises) {
   if (items.length < 2) return [];
   const live = items.filter((item) => !hasFailed(item));
-  const sum = (/** @type {"tokens" | "coin" | "carriers" | "fee"} */ leg) =>
-    live.some((item) => item[leg] === null)
-      ? null
-      : String(live.reduce((all, item) => all + BigInt(item[leg] ?? 0), 0n));
-  const [all, fee] = [
-    legs({ tokens: sum("tokens"), coin: sum("coin"), carriers: sum("carriers") }),
-    sum("fee"),
-  ];
+  const sum = (/** @type {(Units | null)[]} */ all) =>
+    all.includes(null) ? null : String(all.reduce((sum, it) => sum + BigInt(it ?? 0), 0n));
+  const moved = (/** @type {"tokens" | "coin" | "carriers"} */ leg) =>
+    sum(live.map((item) => item[leg]));
+  const all = legs({ tokens: moved("tokens"), coin: moved("coin"), carriers: moved("carriers") });
+  const fee = sum([...items.map((item) => item.fee), ...raises]);
   /** @type {[string, Child][]} */
   const lines = [...all, ["Network fees", fee !== "0" && change(fee && `-${fee}`, "coin")]];
   return lines.map(([name, value]) => [`${name}, in all`, value]);
@@ -188,14 +188,25 @@ export function showReceipt({ title, items, terms, notes, remedy }) {
     known = followed.map((feed, at) => feed.value ?? known[at]);
     return known.filter((item) => item !== undefined);
   };
+  const watched = [...followed];
+  /** @type {Map<number, Feed<Activity>>} */
+  const children = new Map();
+  const feeOfChild = (/** @type {number} */ id) => {
+    const feed = children.get(id) ?? numberedFeed(id);
+    if (!children.has(id)) watched.push(feed);
+    children.set(id, feed);
+    return feed.value?.fee ?? null;
+  };
+  const raises = () =>
+    current().flatMap((item) => (item.batch?.length > 1 ? item.raised_by.map(feeOfChild) : []));
   const content = () => [
-    facts((current().length === followed.length && terms?.(current())) || []),
+    facts((current().length === followed.length && terms?.(current(), raises())) || []),
     followed.map(progress),
     notes?.(current()).map((text) => note(text)),
     remedy && button(...remedy),
     button("Done", closeDialog, { key: "done", class: "primary", autofocus: true }),
   ];
-  openDialog(typeof title === "string" ? title : () => title(current()), content, followed);
+  openDialog(typeof title === "string" ? title : () => title(current()), content, watched);
 }
 
 /**
@@ -205,7 +216,15 @@ export function showReceipt({ title, items, terms, notes, remedy }) {
  * @returns {Feed<Activity>}
  */
 function partFeed(given, id) {
-  return id === given.id ? itemFeed(given) : new Feed(() => `/v1/wallet/history/${id}`);
+  return id === given.id ? itemFeed(given) : numberedFeed(id);
+}
+
+/**
+ * @param {number} id
+ * @returns {Feed<Activity>}
+ */
+function numberedFeed(id) {
+  return new Feed(() => `/v1/wallet/history/${id}`);
 }
 
 /**

@@ -3,6 +3,7 @@
 import { get } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
+import { dateTime } from "../format.js";
 import { Task } from "../task.js";
 import { facts, field, form, note, submitButton } from "../widgets.js";
 import { deposit, inspect } from "./item.js";
@@ -13,7 +14,8 @@ export function unminedForm() {
   const look = async (/** @type {Record<string, string>} */ { txid }) => {
     /** @type {Unmined} */
     const found = await get(`/v1/wallet/unmined?${new URLSearchParams({ txid })}`);
-    if (found.item === null) openDialog("Unmined payment", () => describe(found));
+    const time = Math.floor(Date.now() / 1000);
+    if (found.item === null) openDialog("Unmined payment", () => describe(found, time));
     else inspect(await get(`/v1/wallet/history/${found.item}`));
   };
   return h(
@@ -31,8 +33,11 @@ export function unminedForm() {
   );
 }
 
-/** @param {Unmined} found */
-function describe({ unverified: claims, warning, answered, held_by: holders }) {
+/**
+ * @param {Unmined} found
+ * @param {number} time
+ */
+function describe({ unverified: claims, warning, answered, held_by: holders }, time) {
   return [
     claims && note(warning),
     facts([
@@ -41,6 +46,7 @@ function describe({ unverified: claims, warning, answered, held_by: holders }) {
         claims && (claims.length > 0 ? claims.map(deposit) : "nothing to this wallet"),
       ],
       ["Providers that say they have it", `${holders} of the ${answered} that answered`],
+      ["As of", `${dateTime(time)}. Look it up again to see what has become of it.`],
     ]),
   ];
 }

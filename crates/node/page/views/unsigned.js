@@ -5,7 +5,7 @@ import { openDialog } from "../dialog.js";
 import { h, readText, saveFile } from "../dom.js";
 import { amount, sentence } from "../format.js";
 import { showReceipt, walletReceipt } from "../receipts.js";
-import { canTrade, feeds } from "../state.js";
+import { canTrade, Feed, feeds } from "../state.js";
 import { Task } from "../task.js";
 import { Attempt } from "../unsettled.js";
 import { refresh } from "../watch.js";
@@ -27,6 +27,11 @@ import { legs } from "./states.js";
 const MAGIC = "70736274ff";
 const FILE_MIB = 1;
 
+const UNPLACED =
+  "Nothing is placed yet, unless your signer has sent it: the wallet sees that only once it is mined.";
+const GONE = "This order no longer waits: it has been placed, discarded or replaced.";
+const CHECK_FIRST = "Check the history before you order it again.";
+
 const discarding = new Task();
 
 /** @param {UnsignedOrder} order */
@@ -34,7 +39,10 @@ export function showUnsigned(order) {
   const { unsigned, psbts } = order;
   const task = new Task();
   const title = `Unsigned order ${unsigned}: ${order.title}`;
-  const show = () => openDialog(title, content, [feeds.unsigned]);
+  /** The Wallet view's list may be older than the order. @type {typeof feeds.unsigned} */
+  const list = new Feed(feeds.unsigned.path);
+  list.set({ orders: [order] });
+  const show = () => openDialog(title, content, [list]);
   const attempt = new Attempt(title, show);
   let isCrossed = false;
   const submit = async (
@@ -64,9 +72,26 @@ export function showUnsigned(order) {
       copyButton(name, psbt),
     );
   };
-  const content = () => {
-    const stale = feeds.unsigned.value?.orders.find((it) => it.unsigned === unsigned)?.stale;
-    return form(
+  const standing = () => {
+    if (!list.value) return [unknown(list), psbts.map(part)];
+    const waiting = list.value.orders.find((it) => it.unsigned === unsigned);
+    if (!waiting) return note(`${GONE} ${CHECK_FIRST}`);
+    const { stale } = waiting;
+    return [
+      stale && note(`${sentence(`this order is stale: ${stale}`)} ${CHECK_FIRST}`),
+      h(
+        "p",
+        {},
+        !stale && !attempt.isInDoubt && !attempt.isUnderWay && `${UNPLACED} `,
+        `Have your signer sign ${psbts.length > 1 ? "each of these" : "this"}, for example with `,
+        h("code", {}, "kestrel signer sign"),
+        ". You can close this, and open it again from the Wallet view.",
+      ),
+      psbts.map(part),
+    ];
+  };
+  const content = () =>
+    form(
       "signed",
       task,
       submit,
@@ -75,19 +100,7 @@ export function showUnsigned(order) {
         ["To", order.to && h("code", {}, order.to)],
         ["Network fee", amount(order.fee, "coin")],
       ]),
-      stale &&
-        note(
-          `${sentence(`this order is stale: ${stale}`)} Check the history before you order it again.`,
-        ),
-      h(
-        "p",
-        {},
-        !attempt.isInDoubt && !attempt.isUnderWay && "Nothing is placed yet. ",
-        `Have your signer sign ${psbts.length > 1 ? "each of these" : "this"}, for example with `,
-        h("code", {}, "kestrel signer sign"),
-        ". You can close this, and open it again from the Wallet view.",
-      ),
-      psbts.map(part),
+      h("div.stack", {}, standing()),
       field("Signed files", "files", { type: "file", multiple: true, required: false }),
       field("Or paste what the signer gave", "signed", {
         tag: "textarea",
@@ -105,7 +118,6 @@ export function showUnsigned(order) {
       attempt.doubt(),
       submitButton("Place the order", task, canTrade()),
     );
-  };
   show();
 }
 
