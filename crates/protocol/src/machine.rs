@@ -519,7 +519,7 @@ impl Machine {
         if is_stall {
             self.dialler.gate.on_stall(self.out.now);
         }
-        self.check.on_wake(self.out.now, is_stall);
+        self.check.on_wake(self.out.time(), is_stall);
         self.progress.on_wake(self.out.now);
         self.feeds.on_peers_changed();
         self.alarms = Alarms::default();

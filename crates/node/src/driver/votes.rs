@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_network::{PublicKey, Roster};
-use kestrel_protocol::{ProviderId, VoteRecord};
+use kestrel_protocol::VoteRecord;
 use kestrel_store::{Disk, map_with_retries, replace_file};
 use serde::{Deserialize, Serialize};
 
@@ -45,12 +45,7 @@ fn read(disk: &dyn Disk, name: &str, roster: &Roster) -> io::Result<VoteRecord> 
     else {
         return Err(io::Error::other("its version is unknown"));
     };
-    let renumber = |provider: &mut ProviderId| {
-        let place = keys.get(usize::from(*provider)).and_then(|key| roster.id_of(key));
-        place.inspect(|place| *provider = *place).is_some()
-    };
-    record.noes.retain_mut(|(provider, _)| renumber(provider));
-    record.conflicts.retain_mut(|conflicts| renumber(&mut conflicts.provider));
+    record.renumber(|provider| roster.id_of(keys.get(usize::from(provider))?));
     Ok(record)
 }
 

@@ -10,7 +10,7 @@ use super::roster::Roster;
 use super::vote::is_blocking;
 use super::watch::Watch;
 use crate::ProviderId;
-use crate::limits::{ASK_DIRECTLY, DECISIVE_LEAD, MAX_LAG};
+use crate::limits::{ASK_DIRECTLY, DECISIVE_LEAD, MAX_LAG, MINER_CLOCK_SLACK};
 use crate::sync::tree::{Tree, distance, lead};
 
 pub(crate) struct Choice {
@@ -105,11 +105,15 @@ fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
         let lacks = watch.noes.iter().filter(|_| watch.is_absent()).flat_map(|noes| noes.lacks());
         watch.live_dissents(now).chain(watch.inquiry.dissent()).chain(lacks)
     });
-    // An absent provider answers for a no that the node has heard from it since it last woke, or liars could
-    // show up only to renew theirs. Any other no may have been withdrawn long ago.
+    // A silent provider answers for a no that it has said since the node last woke, or liars could speak only
+    // to renew theirs. A new block dates a no as a nonce does. Any other may have been withdrawn long ago.
     dissents.retain(|dissent| {
         let watch = &roster[dissent.provider];
-        watch.is_placed(now) || watch.is_absent() && watch.heard.is_some() && watch.tip.is_some()
+        let is_new = branch.ancestor(dissent.block.height).is_some_and(|block| {
+            Duration::from_secs(block.header().time.into()) + MINER_CLOCK_SLACK > roster.awake_since
+        });
+        watch.is_placed(now)
+            || watch.tip.is_some() && (is_new || watch.is_absent() && watch.heard.is_some())
     });
     if !are_blocking(&dissents, roster) {
         return;

@@ -77,7 +77,7 @@ impl FalseDissents {
         }
     }
 
-    /// `latest` is the provider's present word, and `tip` the block that it names. Its clock has yet to
+    /// `latest` is the provider's last known word, and `tip` its last known block. Its clock has yet to
     /// pass `clock`, so a dissent of a later time is postdated, and no newer than that word.
     pub(super) fn review(
         &mut self,
@@ -91,10 +91,11 @@ impl FalseDissents {
             let block = dissent.block();
             let time_ms = statement.claim.time_ms;
             let is_older = time_ms < latest.claim.time_ms || Duration::from_millis(time_ms) > clock;
-            if tip.contains(block) && is_older {
+            let has_signed = tip.contains(block);
+            if has_signed && is_older && tip.id() == latest.claim.block {
                 *fate = Fate::Retracted;
             } else if *fate != Fate::Retracted {
-                let Some(rival) = rival(block, Some(tip), heaviest) else { return false };
+                let Some(rival) = rival(block, (!has_signed).then_some(tip), heaviest) else { return false };
                 let is_outweighed = lead(heaviest, rival, MAX_LAG + 1) > MAX_LAG;
                 *fate = if is_outweighed { Fate::Outweighed } else { Fate::Open };
             }

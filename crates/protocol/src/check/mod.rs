@@ -472,15 +472,15 @@ impl CrossCheck {
     }
 
     /// Nothing said before a sleep is current after it.
-    pub fn on_wake(&mut self, now: Duration, keeps_anchors: bool) {
-        self.roster.on_wake(keeps_anchors);
+    pub fn on_wake(&mut self, now: Now, keeps_anchors: bool) {
+        self.roster.on_wake(now, keeps_anchors);
         self.showing.age.on_wake();
         self.proofs.on_absence();
-        self.rounds = Rounds::starting(now, &self.roster);
+        self.rounds = Rounds::starting(now.elapsed, &self.roster);
         self.alarm.ring();
     }
 
-    /// Begins again as after a restart, but with the anchors. `former` has each provider's last place.
+    /// Begins again as after a restart, but with the anchors and the noes. `former` has each provider's last place.
     pub fn change_roster(
         &mut self,
         now: Now,
@@ -488,7 +488,10 @@ impl CrossCheck {
         records: Records,
         applied: &Chain,
     ) {
-        let roster = Roster::new(now, former.len(), records, applied.clone());
+        // The disk may have refused the newest record.
+        let mut votes = std::mem::take(&mut self.record);
+        votes.renumber(|last| Some(former.iter().position(|it| *it == Some(last))? as ProviderId));
+        let roster = Roster::new(now, former.len(), Records { votes, ..records }, applied.clone());
         let last = std::mem::replace(&mut self.roster, roster);
         for (provider, place) in (0..).zip(former) {
             place.iter().for_each(|it| self.roster[provider].take_anchor_of(&last[*it]));
@@ -497,7 +500,7 @@ impl CrossCheck {
         self.audit.forget_providers();
         self.proofs.forget_providers();
         self.showing.unconfirm();
-        (self.contact, self.reports, self.mismatch, self.record) = Default::default();
+        (self.contact, self.reports, self.mismatch) = Default::default();
         (self.minority_dissents, self.events) = Default::default();
         self.alarm.ring();
     }

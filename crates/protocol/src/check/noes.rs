@@ -10,9 +10,10 @@ use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
 use super::dissent::{is_alive, rival};
+use super::roster::Roster;
 use crate::limits::{DEAD_BRANCH_BLOCKS, KEPT_NOES, MAX_LAG};
 use crate::sync::tree::{Tree, lead};
-use crate::{Dissent, Ground};
+use crate::{Dissent, Ground, ProviderId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Noes {
@@ -24,24 +25,17 @@ pub struct Noes {
     pub(super) lost_by: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct No {
     block: BlockId,
     /// `None` if the provider has only lacked the block.
     ground: Option<Ground>,
-    victory: Option<Victory>,
+    /// The node has confirmed the block in spite of it. A dissent that cuts the block off undoes that.
+    is_outvoted: bool,
+    /// The block's signers, while those that are not known to have left it are most of the roster.
+    majority: Vec<ProviderId>,
     /// It has done all that a no can do. It is kept, so that a relayed copy of it is no news.
     is_spent: bool,
-}
-
-/// How a block has won in spite of a no.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum Victory {
-    /// The node has confirmed it. A dissent that cuts it off undoes that.
-    Vote,
-    /// Most of the roster have signed it.
-    Majority,
 }
 
 impl Noes {
@@ -76,7 +70,8 @@ impl Noes {
                 if let Some(at) = weakest.filter(|_| self.list.len() >= KEPT_NOES) {
                     self.list.remove(at);
                 }
-                self.list.push(No { block, ground, victory: None, is_spent: false });
+                let (is_outvoted, majority, is_spent) = Default::default();
+                self.list.push(No { block, ground, is_outvoted, majority, is_spent });
             }
         }
         self.time_ms = time_ms.max(self.time_ms);
@@ -93,18 +88,29 @@ impl Noes {
     }
 
     /// Notes which of the blocks have won, and works out which noes are spent.
-    pub(super) fn review(&mut self, tree: &Tree, victory: impl Fn(BlockId) -> Option<Victory>) {
-        for no in &mut self.list {
-            no.victory = no.victory.max(victory(no.block));
-            no.is_spent = is_spent(no.block, no.victory.is_some(), tree);
+    pub(super) fn review(&mut self, tree: &Tree, roster: &Roster, confirmed: Option<&Chain>) {
+        for No { block, is_outvoted, majority, is_spent: spent, .. } in &mut self.list {
+            majority.retain(|it| roster[*it].tip.is_none() || roster[*it].has_signed(*block));
+            if !roster.is_majority(majority.len()) {
+                let signers = roster.signers(*block).with(majority.drain(..).collect());
+                if roster.is_majority(signers.len()) {
+                    majority.extend(signers.iter());
+                }
+            }
+            *is_outvoted |= confirmed.is_some_and(|it| it.contains(*block));
+            *spent = is_spent(*block, *is_outvoted || !majority.is_empty(), tree);
         }
     }
 
     /// The blocks for which `is_cut` holds must win the vote again.
     pub(super) fn reopen(&mut self, is_cut: impl Fn(BlockId) -> bool) {
         for no in &mut self.list {
-            no.victory.take_if(|victory| *victory == Victory::Vote && is_cut(no.block));
+            no.is_outvoted = no.is_outvoted && !is_cut(no.block);
         }
+    }
+
+    pub(super) fn renumber(&mut self, keep: impl Fn(&mut ProviderId) -> bool) {
+        self.list.iter_mut().for_each(|no| no.majority.retain_mut(&keep));
     }
 }
 

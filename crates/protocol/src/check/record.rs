@@ -37,6 +37,16 @@ impl VoteRecord {
         self.noes.extend(kept);
     }
 
+    /// Moves each provider to its place in another roster, and drops those that have none.
+    pub fn renumber(&mut self, place: impl Fn(ProviderId) -> Option<ProviderId>) {
+        let keep = |provider: &mut ProviderId| place(*provider).map(|it| *provider = it).is_some();
+        self.noes.retain_mut(|(provider, noes)| {
+            noes.renumber(keep);
+            keep(provider)
+        });
+        self.conflicts.retain_mut(|conflicts| keep(&mut conflicts.provider));
+    }
+
     /// Returns whether anything has changed.
     pub(super) fn update(&mut self, verified: &Chain, roster: &Roster) -> bool {
         let noes = || roster.iter().filter_map(|(id, watch)| Some((id, watch.noes.as_deref()?)));

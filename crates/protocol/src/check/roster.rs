@@ -10,7 +10,7 @@ use kestrel_poll::ProviderSet;
 use super::choice::Choice;
 use super::dissent::narrow;
 use super::growth::Growth;
-use super::noes::{Noes, Victory};
+use super::noes::Noes;
 use super::watch::Watch;
 use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, MAX_LAG, PAROLE, SILENCE};
 use crate::sync::tree::{Tree, distance, lead};
@@ -24,6 +24,8 @@ pub(crate) struct Roster {
     pub(super) majority_work: u128,
     /// When a long run of headers last moved on. Until it ends, an unknown block is no one's fault.
     headers_came_at: Duration,
+    /// The Unix time at which the node last started or woke.
+    pub(super) awake_since: Duration,
 }
 
 impl Index<ProviderId> for Roster {
@@ -54,6 +56,7 @@ impl Roster {
             watch.blame = Some(Box::new(blame));
         }
         for (provider, mut noes) in kept.votes.noes {
+            noes.renumber(|signer| usize::from(*signer) < size);
             noes.lost_by = noes.lost_by.min(Some(now.unix.as_secs()));
             let Some(watch) = watches.get_mut(usize::from(provider)) else { continue };
             watch.noes = Some(Box::new(noes));
@@ -63,6 +66,7 @@ impl Roster {
             growth: Growth::new(now.elapsed, tip),
             majority_work: kept.votes.majority_work,
             headers_came_at: Duration::ZERO,
+            awake_since: now.unix,
         }
     }
 
@@ -149,8 +153,13 @@ impl Roster {
         self[provider].accept(now, named_at, statement);
     }
 
+    /// Those that have signed this block or one that builds on it, and are not blamed.
+    pub(super) fn signers(&self, block: BlockId) -> ProviderSet {
+        self.those(|it| it.blamed.is_none() && it.has_signed(block))
+    }
+
     pub(super) fn most_have_signed(&self, block: BlockId) -> bool {
-        self.is_majority(self.those(|it| it.blamed.is_none() && it.has_signed(block)).len())
+        self.is_majority(self.signers(block).len())
     }
 
     pub(super) fn review_majority_work(&mut self, now: Duration) {
@@ -188,10 +197,7 @@ impl Roster {
             let lost = |branch| lost_by.and_then(|time| self.lost_noes(branch, shown, time));
             tree.tips().iter().filter_map(lost).flatten().for_each(|it| noes.add(it, None, 0));
             self.note_latest(watch, &mut noes);
-            noes.review(tree, |block| match self.most_have_signed(block) {
-                true => Some(Victory::Majority),
-                false => (is_confirmed && shown.contains(block)).then_some(Victory::Vote),
-            });
+            noes.review(tree, self, is_confirmed.then_some(shown));
             if lost(tree.heaviest()).is_some_and(|[_, last]| noes.blocks().all(|it| it != last)) {
                 noes.lost_by = None;
             }
@@ -246,7 +252,8 @@ impl Roster {
         }
     }
 
-    pub(super) fn on_wake(&mut self, keeps_anchors: bool) {
+    pub(super) fn on_wake(&mut self, now: Now, keeps_anchors: bool) {
+        self.awake_since = now.unix;
         self.watches.iter_mut().for_each(|watch| watch.on_wake(keeps_anchors));
     }
 

@@ -389,14 +389,12 @@ impl Watch {
         self.grounds_against(branch).all(|ground| self.false_dissents.discount(ground))
     }
 
-    /// Only a provider that is heard is judged, since a relay could pass off any old word as its last.
+    /// Its dissents cut whether or not it is heard, so they are judged either way.
     pub(super) fn review_dissents(&mut self, now: Duration, heaviest: &Chain) {
-        if self.is_heard(now)
-            && self.unresolved_since.is_none()
-            && let (Some(latest), Some(tip)) = (&self.latest, &self.tip)
-        {
-            let clock = self.clock(now).unwrap_or_default().saturating_add(CLOCK_SLACK);
-            self.false_dissents.review(latest, clock, tip, heaviest);
+        if let (Some(latest), Some(tip)) = (&self.latest, &self.tip) {
+            // A relay could pass off any old word as its last, so only an anchor exposes a postdated one.
+            let clock = self.clock(now).filter(|_| self.is_heard(now)).unwrap_or(Duration::MAX);
+            self.false_dissents.review(latest, clock.saturating_add(CLOCK_SLACK), tip, heaviest);
         }
     }
 

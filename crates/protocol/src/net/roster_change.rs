@@ -12,8 +12,8 @@ use crate::machine::Alarms;
 use crate::{Event, Feed, Machine, Message, NodeKey, PeerId, ProviderId, Records, Rules, Target};
 
 impl Machine {
-    /// `records` name the providers by their new places. Poll until the machine rests before this, since
-    /// earlier outputs name them by their old ones.
+    /// `records` name the providers by their new places, and the machine keeps its own record of the votes.
+    /// Poll until it rests before this, since earlier outputs name them by their old ones.
     ///
     /// # Panics
     /// If this is a provider and the roster lacks it. Another role needs another machine.

@@ -320,6 +320,102 @@ fn liars_that_are_heard_only_to_renew_their_noes_are_barred() {
     }
 }
 
+#[test]
+fn a_majority_that_recants_one_by_one_has_not_outvoted_its_own_noes() {
+    for (roster, signers, recant) in [(5, 5, 3), (14, 14, 9), (14, 12, 6)] {
+        for (early, late) in BREAKS.into_iter().flat_map(|it| BREAKS.map(|late| (it, late))) {
+            let mut bench = Bench::synced(roster);
+            bench.change(signers..roster, |script| script.mute = true);
+            bench.reach(0..signers, "a5");
+            for provider in 0..recant {
+                bench.change(provider..provider + 1, |it| {
+                    (it.tip, it.dissent) = ("a1".into(), Some("a2".into()))
+                });
+                if provider == 1 {
+                    early(&mut bench);
+                }
+                bench.wait(12);
+            }
+            assert_eq!(bench.shows(), Err(Reason::DisputedBranch));
+            bench.change(0..recant, |script| script.mute = true);
+            late(&mut bench);
+            assert_never_shows(&mut bench, "a5", 90);
+        }
+    }
+}
+
+/// The first provider passes on a rejection of this block by each of the others, which answer no nonce.
+fn relay_rejections(bench: &mut Bench, liars: std::ops::Range<u8>, tip: &str, block: &str) {
+    for liar in liars {
+        let script = &mut bench.providers[usize::from(liar)];
+        (script.tip, script.dissent) = (tip.into(), Some(block.into()));
+        let statement = bench.sign(liar, None).into();
+        bench.relay(0, Message::Statements(vec![statement]));
+    }
+}
+
+#[test]
+fn a_liar_that_answers_no_nonce_is_discounted() {
+    // It builds on what it has rejected, stays behind, or names a tip that nobody can supply.
+    let tips: [fn(u32) -> String; 3] = [|it| format!("a{it}"), |_| "a1".into(), |_| "x2".into()];
+    for tip in tips {
+        let mut bench = Bench::new(5);
+        bench.fork("x", "a1", 1);
+        bench.providers[4].mute = true;
+        bench.wait(12);
+        relay_rejections(&mut bench, 4..5, "a1", "a2");
+        for height in 2..12 {
+            let block = format!("a{height}");
+            bench.providers[0].teases = true;
+            relay_rejections(&mut bench, 4..5, &tip(height - 1), &block);
+            bench.providers[0].teases = false;
+            bench.reach(0..4, &block);
+            bench.wait(6);
+            assert!(height < 6 || bench.shows() == Ok(&block), "{block} beside {}", tip(height));
+        }
+    }
+}
+
+#[test]
+fn liars_that_renew_their_noes_and_answer_no_nonce_are_barred() {
+    let mut bench = Bench::new(4);
+    bench.change(2..4, |script| script.mute = true);
+    bench.wait(12);
+    let mut tip = "a1".to_owned();
+    for height in 2..=161 {
+        bench.wait(1);
+        bench.mine("b", &tip);
+        let parent = std::mem::replace(&mut tip, format!("b{height}"));
+        if height % 40 == 2 {
+            relay_rejections(&mut bench, 2..4, &parent, &tip);
+        }
+        bench.reach(0..2, &tip);
+    }
+    bench.wait(60);
+    assert_eq!(bench.shows(), Ok("b161"));
+}
+
+#[test]
+fn a_relay_gets_no_provider_barred_with_a_dissent_from_before_the_nodes_start() {
+    let mut bench = Bench::starting_after(2, 3_000);
+    bench.fork("b", "a1", 150);
+    bench.providers[1].mute = true;
+    bench.wait(12);
+    relay_rejections(&mut bench, 1..2, "a1", "b2");
+    for height in 2..=151 {
+        bench.reach(0..1, &format!("b{height}"));
+    }
+    assert_eq!(bench.machine.providers()[1].conflicts, None);
+}
+
+#[test]
+fn a_new_roster_keeps_the_noes_that_the_disk_lacks() {
+    let mut bench = alone_with_the_backer(4, true);
+    let rules = bench.blocks.rules(5);
+    bench.machine.change_roster(rules.into(), Default::default());
+    assert_never_shows(&mut bench, "a2", 70);
+}
+
 /// `a9` is valid here. `no_silence_sleep_or_restart_ends_a_no` gives the node the same bytes.
 #[test]
 #[should_panic(expected = "open bug dead-providers-no-holds-node")]
