@@ -309,8 +309,8 @@ impl Signer {
             let fork = branch.fork_point(own).map(Chain::height);
             let fork = fork.unwrap_or(beside.max(branch.root_height()));
             let Some(first) = branch.ancestor(fork + 1).map(Chain::id) else { continue };
-            let rejected = self.rejected.iter().filter(|block| branch.contains(**block)).min();
-            if let Some(&rejected) = rejected.filter(|block| !own.contains(**block)) {
+            let rejected = self.rejected.iter().filter(|block| branch.contains(**block));
+            if let Some(&rejected) = rejected.filter(|block| !own.contains(**block)).min() {
                 self.dissents.push(Dissent::new(rejected, Ground::Rejected));
                 continue;
             }

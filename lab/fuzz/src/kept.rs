@@ -70,8 +70,7 @@ pub const VOTES_FILE: Target = Target {
     run: |data| machine::live_with(votes_in(data)),
     seeds: || {
         let (block, below) = (FIXTURE.below_tip(0).chain.id(), FIXTURE.below_tip(2).chain.id());
-        let no =
-            json!({ "block": block, "ground": "lacking", "is_outvoted": true, "majority": [0], "is_spent": false });
+        let no = json!({ "block": block, "ground": "lacking", "is_outvoted": true, "majority": [0], "is_spent": false });
         let noes = json!({ "time_ms": 5, "list": [no], "lost_by": 9 });
         let record = json!({ "verified": [below], "majority_work": 2, "noes": [[0, noes]], "conflicts": [] });
         let votes = json!({ "version": 1, "keys": [PublicKey::from(&key())], "record": record });

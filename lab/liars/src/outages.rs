@@ -14,7 +14,8 @@ pub struct FalseReports {
 }
 
 impl FalseReports {
-    /// Accuses the largest minority of the roster of every symptom, in a way that no statement refutes.
+    /// Accuses the largest minority of the roster of every symptom, in a way that no statement refutes, and
+    /// calls every tip stale.
     pub fn rewrite(&self, plot: &Plot, message: &mut Message) {
         let Message::Monitor(MonitorMessage::Report(signed)) = message else { return };
         if !plot.tells(Lie::FalseOutages) {
@@ -28,7 +29,11 @@ impl FalseReports {
             silent_from_ms: u64::MAX,
             block: None,
         });
-        let report = OutageReport { nonce: signed.report.nonce, outages: outages.collect() };
+        let report = OutageReport {
+            nonce: signed.report.nonce,
+            outages: outages.collect(),
+            least_work: u128::MAX,
+        };
         **signed = report.sign(&self.rules, &self.key);
     }
 }

@@ -67,12 +67,22 @@ fn mined_at(block: &Chain) -> Duration {
     Duration::from_secs(times.max().unwrap_or_default().into())
 }
 
-/// The time that most of the roster's clocks have not passed. None unless most are credible.
-fn providers_clock(now: Duration, roster: &Roster) -> Option<Duration> {
+/// Earliest first.
+fn credible_clocks(now: Duration, roster: &Roster) -> Vec<Duration> {
     let credible = roster.iter().filter(|(_, watch)| watch.is_credible(now));
     let mut clocks: Vec<_> = credible.filter_map(|(_, watch)| watch.clock(now)).collect();
     clocks.sort_unstable();
-    clocks.get(roster.ids().len() / 2).copied()
+    clocks
+}
+
+/// The time that most of the roster's clocks have not passed. None unless most are credible.
+fn providers_clock(now: Duration, roster: &Roster) -> Option<Duration> {
+    credible_clocks(now, roster).into_iter().nth(roster.ids().len() / 2)
+}
+
+/// The time that most of them have passed.
+fn passed_by_most(now: Duration, roster: &Roster) -> Option<Duration> {
+    credible_clocks(now, roster).into_iter().nth_back(roster.ids().len() / 2)
 }
 
 impl TipAge {
@@ -163,9 +173,10 @@ impl TipAge {
         let mut clock = now.unix;
         if !self.saw_arrive || clock + MINER_CLOCK_SLACK < mined_at(block) {
             // The node's clock may be slow, and would then call an old block recent. It takes the
-            // providers' earliest, so that liars can't make the block look old.
+            // earliest current provider's or most of the roster's, so that a few liars can't move it.
             let earliest = roster.current().filter_map(|watch| watch.clock(now.elapsed)).min();
-            clock = clock.max(earliest.unwrap_or_default());
+            clock =
+                clock.max(earliest.max(passed_by_most(now.elapsed, roster)).unwrap_or_default());
         }
         let by_header = now.elapsed + self.time_left(block, clock);
         by_header.max(self.vouched_until.unwrap_or_default()).min(self.shown_at + self.quiet)

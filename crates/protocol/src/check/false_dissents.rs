@@ -95,7 +95,9 @@ impl FalseDissents {
             if has_signed && is_older && tip.id() == latest.claim.block {
                 *fate = Fate::Retracted;
             } else if *fate != Fate::Retracted {
-                let Some(rival) = rival(block, (!has_signed).then_some(tip), heaviest) else { return false };
+                let Some(rival) = rival(block, (!has_signed).then_some(tip), heaviest) else {
+                    return false;
+                };
                 let is_outweighed = lead(heaviest, rival, MAX_LAG + 1) > MAX_LAG;
                 *fate = if is_outweighed { Fate::Outweighed } else { Fate::Open };
             }

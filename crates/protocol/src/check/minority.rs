@@ -2,8 +2,8 @@
 //!
 //! A round's deadline lets a minority decide, since the rest may be dead. But under overload an idle, frozen
 //! provider is the very one that answers in time. So a minority's word that no newer block exists counts only
-//! while the node has no evidence against it. No timer ends that doubt: an honest provider ends it by its
-//! next block or by rejecting a block that only a minority have signed.
+//! while the node has no evidence against it. No timer ends that doubt: an honest provider ends it by
+//! catching up, or by rejecting a block that only a minority have signed.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ pub(super) struct Minority<'a> {
     pub target: &'a Chain,
     /// The tips of all the checked headers, whatever dissents cut them.
     pub branches: &'a [Chain],
+    /// The work that most of the roster have reached, or that the monitors demand of a current tip.
+    pub least_work: u128,
     /// A node that follows the chain has seen the target's last blocks arrive, so they are only news to a
     /// provider that lacks them. A node that has been away can't tell how many more lie beyond them.
     pub is_following: bool,
@@ -29,11 +31,8 @@ pub(super) struct Minority<'a> {
 
 impl Minority<'_> {
     pub fn is_stale(&self) -> bool {
-        let is_stale = |watch: &Watch| {
-            self.is_below_majority(watch)
-                || watch.is_reported_behind(self.online_since)
-                || !self.is_following && self.lags(watch)
-        };
+        let is_stale =
+            |watch: &Watch| self.is_outworked(watch) || !self.is_following && self.lags(watch);
         self.roster.current().all(is_stale) && !self.roster.most_are_near(self.now, self.target)
     }
 
@@ -46,8 +45,8 @@ impl Minority<'_> {
     }
 
     /// No rejection excuses this, or one frozen liar could take a node back from blocks that most have signed.
-    fn is_below_majority(&self, watch: &Watch) -> bool {
-        watch.tip.as_ref().is_some_and(|tip| narrow(tip.work()) < self.roster.majority_work)
+    fn is_outworked(&self, watch: &Watch) -> bool {
+        watch.tip.as_ref().is_some_and(|tip| narrow(tip.work()) < self.least_work)
     }
 
     /// The target is no measure of this, since a stuck provider's dissent cuts it down to that one's tip.

@@ -68,7 +68,7 @@ use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
 use crate::{
-    Blame, CloseReason, Evidence, Heights, MonitorId, Now, Outage, PastBlock, PastHashes,
+    Blame, CloseReason, Evidence, Heights, MonitorId, Now, OutageReport, PastBlock, PastHashes,
     ProviderId, Reason, Records, Resume, Rules, SignedRelease, Statement,
 };
 
@@ -311,9 +311,9 @@ impl CrossCheck {
         now: Duration,
         monitor: MonitorId,
         asked_at: Duration,
-        outages: Vec<Outage>,
+        report: OutageReport,
     ) {
-        self.reports.take(now, &mut self.roster, (monitor, asked_at), outages);
+        self.reports.take(now, &mut self.roster, (monitor, asked_at), report);
         self.alarm.ring();
     }
 
@@ -576,6 +576,7 @@ impl CrossCheck {
                 wanted,
             ));
         }
+        self.reports.follow(self.rounds.online_since(), &mut self.roster);
         let vouched = wanted.filter(|_| !self.may_be_stale(view, &choice));
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, vouched);
         self.events.extend(self.showing.age.take_unsaved().map(CheckEvent::CalledRecent));
@@ -585,10 +586,9 @@ impl CrossCheck {
             self.events.push_back(CheckEvent::Voted(Box::new(self.record.clone())));
         }
         let shown = if is_held { Shown::Trailing } else { shown };
-        self.reports.follow(self.rounds.online_since(), &mut self.roster);
         let agreed = is_agreed.then_some(&choice.target);
         self.review_downtime(now, self.rounds.proven_online_since(), agreed);
-        let is_due = self.reports.ask(now, &mut self.alarm, &self.roster);
+        let is_due = self.reports.ask(now, &mut self.alarm, &self.roster, is_agreed);
         self.events.extend(is_due.then_some(CheckEvent::AskMonitors));
         let (reason, valid_until) = self.state(view, &choice, shown);
         if reason == Reason::Current {
@@ -629,6 +629,7 @@ impl CrossCheck {
             roster: &self.roster,
             target: &choice.target,
             branches: view.tree.tips(),
+            least_work: self.roster.majority_work.max(self.reports.least_work()),
             is_following: self.showing.is_following(),
         };
         minority.is_stale() || minority.awaits_headers(&mut self.alarm)

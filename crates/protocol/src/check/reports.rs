@@ -2,20 +2,23 @@
 //!
 //! A node asks only about an outage whose beginning it has missed, and at most twice for each start or
 //! wake. So the monitors' load follows the arrivals, whatever happens to the nodes that are awake.
+//! Only a node that their reports keep unsynced goes on asking.
 
 use std::time::Duration;
 
+use super::dissent::narrow;
 use super::downtime::Credit;
 use super::roster::Roster;
-use crate::limits::{ASK_MONITORS_AFTER, ASK_MONITORS_AGAIN, LATE_AFTER, MONITORS_NEEDED};
+use crate::limits::{ASK_MONITORS_AFTER, ASK_MONITORS_AGAIN, LATE_AFTER, MONITORS_NEEDED, SILENCE};
 use crate::timing::Alarm;
-use crate::{MonitorId, Outage, ProviderId, Symptom};
+use crate::{MonitorId, Outage, OutageReport, ProviderId, Symptom};
 
 struct Report {
     monitor: MonitorId,
     asked_at: Duration,
     came_at: Duration,
     outages: Vec<Outage>,
+    least_work: u128,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -23,7 +26,7 @@ enum Asked {
     #[default]
     Never,
     Once(Duration),
-    Twice,
+    Again(Duration),
 }
 
 /// The questions and answers since the node last came online.
@@ -44,8 +47,24 @@ impl Reports {
         }
     }
 
-    /// Whether to ask the monitors now.
-    pub fn ask(&mut self, now: Duration, alarm: &mut Alarm, roster: &Roster) -> bool {
+    /// The work that at least two monitors demand of a current tip.
+    pub fn least_work(&self) -> u128 {
+        let works = || self.held.iter().map(|report| report.least_work);
+        let is_seconded = |work: &u128| works().filter(|it| it >= work).count() >= MONITORS_NEEDED;
+        works().filter(is_seconded).max().unwrap_or(0)
+    }
+
+    /// Whether to ask the monitors now. `is_agreed` says that most of the roster are near the target.
+    pub fn ask(
+        &mut self,
+        now: Duration,
+        alarm: &mut Alarm,
+        roster: &Roster,
+        is_agreed: bool,
+    ) -> bool {
+        let most_work =
+            || roster.current().filter_map(|it| Some(narrow(it.tip.as_ref()?.work()))).max();
+        let is_held = !is_agreed && most_work().is_some_and(|work| work < self.least_work());
         let untimed = |symptom| {
             let since = roster.iter().filter_map(|(_, it)| it.untimed(symptom, self.online_since));
             since.min()
@@ -55,13 +74,17 @@ impl Reports {
                 let since = Symptom::ALL.into_iter().filter_map(untimed).min();
                 (since.map(|since| since + ASK_MONITORS_AFTER), Asked::Once(now))
             }
+            Asked::Once(at) if is_held => (Some(at + ASK_MONITORS_AGAIN), Asked::Again(now)),
             // The outage may have been too young to report.
             Asked::Once(at) => {
-                (untimed(Symptom::Unheard).map(|_| at + ASK_MONITORS_AGAIN), Asked::Twice)
+                (untimed(Symptom::Unheard).map(|_| at + ASK_MONITORS_AGAIN), Asked::Again(now))
             }
-            Asked::Twice => return false,
+            // A provider that trails the chain would in time reach the work of an old report.
+            Asked::Again(at) if is_held => (Some(at + SILENCE), Asked::Again(now)),
+            Asked::Again(_) => return false,
         };
-        let due = due.and_then(|due| Some(due.max(self.useful_from(roster)?)));
+        let useful_from = self.useful_from(roster).or(is_held.then_some(self.online_since));
+        let due = due.and_then(|due| Some(due.max(useful_from?)));
         let is_due = due.is_some_and(|due| alarm.reached(now, due));
         if is_due {
             self.asked = next;
@@ -88,7 +111,7 @@ impl Reports {
         now: Duration,
         roster: &mut Roster,
         (monitor, asked_at): (MonitorId, Duration),
-        mut outages: Vec<Outage>,
+        OutageReport { mut outages, least_work, .. }: OutageReport,
     ) {
         if asked_at < self.online_since {
             return;
@@ -98,7 +121,7 @@ impl Reports {
             outages.clear();
         }
         self.held.retain(|report| report.monitor != monitor);
-        self.held.push(Report { monitor, asked_at, came_at: now, outages });
+        self.held.push(Report { monitor, asked_at, came_at: now, outages, least_work });
         for provider in roster.ids() {
             roster[provider].downtime.credit = self.credit(now, provider).map(Box::new);
         }

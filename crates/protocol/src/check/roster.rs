@@ -174,6 +174,12 @@ impl Roster {
         }
     }
 
+    /// A tip with less work than this is below most of the roster, or over 2 blocks below `heaviest`.
+    pub fn least_current_work(&self, heaviest: &Chain) -> u128 {
+        let lowest = heaviest.iter().take(MAX_LAG as usize + 1).last().unwrap_or(heaviest);
+        narrow(lowest.work()).max(self.majority_work)
+    }
+
     /// Notes what each provider has said no to, and what has become of that. `is_confirmed` says that
     /// the `shown` block has won a vote.
     pub(super) fn review_noes(

@@ -177,16 +177,6 @@ impl Watch {
         }))
     }
 
-    /// Whether the monitors have found it far behind at the block that it still signs. They follow work, so
-    /// that says nothing against a provider which rejects a block.
-    pub(super) fn is_reported_behind(&self, online_since: Duration) -> bool {
-        let (Some(credit), Some(tip)) = (&self.downtime.credit, &self.tip) else { return false };
-        credit.at > online_since
-            && credit.covers(Symptom::Behind)
-            && credit.block == Some(tip.id())
-            && self.named_dissents().all(|dissent| dissent.ground != Ground::Rejected)
-    }
-
     /// Whether it has had a round's time to be heard.
     pub(super) fn is_overdue(&self, clock: &mut OnlineClock) -> bool {
         Downtime::is_overdue(self.heard, clock.online_since.and_then(|at| self.credit(at)), clock)

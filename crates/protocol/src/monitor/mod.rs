@@ -156,7 +156,9 @@ impl Machine {
                 if self.effort.take(now, peer, SIGNATURE_EFFORT) =>
             {
                 let outages = monitor.observer.outages(now, &self.check.roster);
-                let signed = OutageReport { nonce, outages }.sign(&self.rules, &monitor.key);
+                let least_work = self.check.roster.least_current_work(self.tree.heaviest());
+                let signed =
+                    OutageReport { nonce, outages, least_work }.sign(&self.rules, &monitor.key);
                 self.out.send(id, Message::Monitor(MonitorMessage::Report(Box::new(signed))));
                 self.stats.monitor_reports += 1;
                 // The caller hangs up, so that a report whose packet is lost is sent again.

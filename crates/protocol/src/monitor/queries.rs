@@ -107,12 +107,7 @@ impl Machine {
                 message: Message::Monitor(MonitorMessage::Report(signed)), ..
             } if signed.answers(query.nonce, monitor, &self.rules) => {
                 self.stats.monitor_reports += 1;
-                self.check.on_report(
-                    self.out.now,
-                    monitor,
-                    query.dialled_at,
-                    signed.report.outages,
-                );
+                self.check.on_report(self.out.now, monitor, query.dialled_at, signed.report);
             }
             _ => {}
         }

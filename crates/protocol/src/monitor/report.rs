@@ -80,6 +80,8 @@ pub struct OutageReport {
     pub nonce: Nonce,
     /// In the roster's order.
     pub outages: Vec<Outage>,
+    /// A tip with less work is stale: most of the roster have passed it, or a header is 3 blocks ahead.
+    pub least_work: u128,
 }
 
 impl OutageReport {

@@ -11,8 +11,9 @@ impl Machine {
     pub(crate) fn on_statements(&mut self, from: PeerId, statements: Vec<Arc<Statement>>) {
         for statement in statements {
             let claim = &statement.claim;
+            // The peer's network file may list more providers under the same number.
             if !self.check.roster.ids().contains(&claim.provider) {
-                return self.refuse_statement(from);
+                continue;
             }
             let is_own = self.signer.as_ref().is_some_and(|signer| signer.id == claim.provider);
             if is_own || !self.check.roster[claim.provider].is_news(self.out.now, claim) {

@@ -83,10 +83,12 @@ fn a_node_whose_clock_is_fast_recovers_at_the_next_block_that_most_providers_cal
 
 #[test]
 fn a_node_whose_clock_is_slow_goes_by_the_providers_clocks() {
-    for (age_s, shown) in [(0, Ok("a1")), (6_000, Err(Reason::ChainQuiet))] {
-        let mut bench = Bench::starting_after(3, age_s);
+    let old = Err(Reason::ChainQuiet);
+    for (roster, age_s, shown) in [(4, 0, Ok("a1")), (4, 6_000, old), (3, 0, old), (3, 6_000, old)]
+    {
+        let mut bench = Bench::starting_after(roster, age_s);
         bench.clock_error_s = -DAY_S;
-        bench.providers[1..].iter_mut().for_each(|script| script.clock_error_s = DAY_S);
+        bench.providers[1..3].iter_mut().for_each(|script| script.clock_error_s = DAY_S);
         bench.wait(1);
         assert_eq!(bench.shows(), shown);
     }
@@ -112,14 +114,31 @@ fn a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger() {
     }
 }
 
-/// `journal/bugs/N6.md` says why no node can do this.
 #[test]
-#[should_panic(expected = "open bug N6")]
 fn a_slow_clock_makes_no_tip_younger_although_a_frozen_provider_agrees_with_it() {
     let mut bench = Bench::starting_after(3, 6_000);
     (bench.clock_error_s, bench.providers[0].clock_error_s) = (-6_000, -6_000);
     bench.wait(1);
-    assert_eq!(bench.shows(), Err(Reason::ChainQuiet), "open bug N6");
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+}
+
+#[test]
+fn half_of_the_rosters_clocks_make_no_tip_older() {
+    let mut bench = Bench::new(4);
+    bench.providers[..2].iter_mut().for_each(|script| script.clock_error_s = DAY_S);
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a1"));
+}
+
+/// `journal/bugs/N6.md` says why no node can do this.
+#[test]
+#[should_panic(expected = "open bug N6")]
+fn a_slow_clock_makes_no_tip_younger_although_the_only_provider_in_reach_agrees_with_it() {
+    let mut bench = Bench::starting_after(3, 6_000);
+    (bench.clock_error_s, bench.providers[0].clock_error_s) = (-6_000, -6_000);
+    bench.providers[1..].iter_mut().for_each(|script| script.mute = true);
+    bench.wait(30);
+    assert_ne!(bench.shows(), Ok("a1"), "open bug N6");
 }
 
 #[test]

@@ -53,6 +53,18 @@ fn a_provider_only_lacks_a_block_until_its_full_node_rejects_it() {
 }
 
 #[test]
+fn a_rejection_that_the_full_node_has_taken_back_hides_no_later_one() {
+    let mut provider = Provider::new();
+    for block in ["a2", "a3"] {
+        provider.announce(MEMBER, block);
+        provider.wait(11);
+        provider.give(Input::Command(Command::Dissent { block: provider.blocks[block].id() }));
+        assert_eq!(provider.grounds(), [Rejected], "{block}");
+        provider.full_node_reaches(block);
+    }
+}
+
+#[test]
 fn two_false_rejections_or_three_false_lacks_discount_the_next() {
     assert_eq!(shown_despite(&mut Bench::synced(5), 2..6, Rejected), [false, false, true, true]);
     assert_eq!(shown_despite(&mut Bench::synced(5), 2..6, Lacking), [false, false, false, true]);

@@ -315,6 +315,15 @@ fn a_forged_statement_is_not_believed() {
 }
 
 #[test]
+fn a_provider_that_passes_on_the_word_of_an_unpublished_one_is_kept() {
+    let mut bench = Bench::synced(1);
+    let unpublished = Bench::new(2).sign(1, None);
+    bench.relay(0, Message::Statements(vec![Arc::new(unpublished)]));
+    bench.reach(0..1, "a2");
+    assert_eq!((bench.shows(), bench.machine.stats().peers_expelled), (Ok("a2"), 0));
+}
+
+#[test]
 fn a_provider_that_has_just_fallen_behind_keeps_its_standing_but_its_word_does_not_count() {
     let mut bench = Bench::synced(3);
     bench.reach(0..2, "a9");

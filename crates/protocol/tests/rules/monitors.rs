@@ -53,9 +53,22 @@ impl Bench {
     }
 
     pub fn report(&mut self, monitors: Range<MonitorId>, outages: &[Outage]) {
+        self.report_work(monitors, outages, 0);
+    }
+
+    pub fn work(&self, block: &str) -> u128 {
+        u128::from_be_bytes(*self.block(block).work().to_be_bytes().last_chunk().unwrap())
+    }
+
+    pub fn report_work(
+        &mut self,
+        monitors: Range<MonitorId>,
+        outages: &[Outage],
+        least_work: u128,
+    ) {
         for monitor in monitors {
             self.answer_with(monitor, |nonce, rules| {
-                OutageReport { nonce, outages: outages.to_vec() }
+                OutageReport { nonce, outages: outages.to_vec(), least_work }
                     .sign(&rules, &monitor_key(monitor))
             });
         }
@@ -116,7 +129,8 @@ fn a_report_for_another_nonce_roster_or_network_or_by_another_key_counts_for_not
         let mut bench = Bench::arriving(0..1, hang);
         bench.report(0..1, &down(0..1));
         bench.answer_with(1, |nonce, mut rules| {
-            let (mut report, mut signer) = (OutageReport { nonce, outages: down(0..1) }, 1);
+            let (mut report, mut signer) =
+                (OutageReport { nonce, outages: down(0..1), least_work: 0 }, 1);
             flaw(&mut report, &mut rules, &mut signer);
             report.sign(&rules, &monitor_key(signer))
         });
@@ -132,7 +146,7 @@ fn reports_from_before_a_sleep_count_for_nothing_even_if_they_are_replayed() {
     bench.give(Input::Woke);
     bench.wait(1);
     for (monitor, nonce) in old {
-        let report = OutageReport { nonce, outages: down(0..1) };
+        let report = OutageReport { nonce, outages: down(0..1), least_work: 0 };
         bench.answer_with(monitor, |_, rules| report.sign(&rules, &monitor_key(monitor)));
     }
     assert_eq!(bench.waits(), UNAIDED);
@@ -315,6 +329,20 @@ fn a_monitor_never_reports_a_provider_that_is_only_slow() {
     (0..60).for_each(|_| assert_eq!(bench.reported_after(1), []));
     let observed = &bench.machine.observations().unwrap().providers[0];
     assert_eq!(observed.delay, Some(Duration::from_millis(9_900)));
+}
+
+#[test]
+fn a_monitor_reports_the_work_of_most_providers_or_of_the_block_two_below_its_heaviest_header() {
+    for (signed, heaviest, least) in [("a4", "a4", "a4"), ("a4", "a6", "a4"), ("a4", "a9", "a7")] {
+        let mut bench = Bench::monitoring();
+        bench.reach(1..3, signed);
+        bench.announce(1, heaviest);
+        bench.reported_after(1);
+        let Some(Message::Monitor(MonitorMessage::Report(signed))) = bench.sent.last() else {
+            panic!("the monitor gave no report");
+        };
+        assert_eq!(signed.report.least_work, bench.work(least), "{heaviest}");
+    }
 }
 
 #[test]

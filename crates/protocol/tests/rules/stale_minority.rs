@@ -54,7 +54,11 @@ impl Bench {
 
     fn report_first_provider_behind(&mut self, monitors: u8) {
         let block = Some(self.block("a5").id());
-        self.report(0..monitors, &[Outage { block, ..outage(0, Behind, 200) }]);
+        self.report_work(
+            0..monitors,
+            &[Outage { block, ..outage(0, Behind, 200) }],
+            self.work("a20"),
+        );
     }
 }
 
@@ -105,27 +109,46 @@ fn reports_that_come_after_the_round_still_count() {
 }
 
 #[test]
-fn one_false_monitor_holds_no_node_and_two_hold_it_until_the_providers_next_block() {
+fn one_false_monitor_holds_no_node_and_two_hold_it_until_it_hears_most_of_the_roster() {
     for (monitors, shown) in [(1, Ok("a5")), (2, Err(Reason::AwaitingProviders))] {
         let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
         bench.wait(4);
-        bench.report_first_provider_behind(monitors);
+        bench.report_work(0..monitors, &[], u128::MAX);
         bench.wait(6);
         assert_eq!(bench.shows(), shown);
-        bench.reach(0..1, "a6");
-        bench.wait(10);
-        assert_eq!(bench.shows(), Ok("a6"));
+        bench.change(0..8, |script| (script.tip, script.mute) = ("a6".into(), false));
+        bench.wait(90);
+        let asked = bench.monitor_links.len();
+        bench.wait(120);
+        assert_eq!((bench.shows(), bench.monitor_links.len()), (Ok("a6"), asked));
     }
 }
 
 #[test]
-fn monitors_do_not_discredit_a_provider_that_rejects_the_chain_which_they_follow() {
+fn a_frozen_liar_gains_nothing_against_the_monitors_by_rejecting_the_next_block() {
     let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
     bench.change(0..1, |script| script.dissent = Some("a6".into()));
     bench.wait(4);
     bench.report_first_provider_behind(3);
-    bench.wait(6);
-    assert_eq!(bench.shows(), Ok("a5"));
+    bench.stays_unsynced(120);
+    bench.syncs_once_the_rest_answer();
+}
+
+#[test]
+fn a_provider_that_trails_and_still_moves_is_believed_only_once_it_has_caught_up() {
+    let mut bench = with_one_provider_in_reach(Arrival::Wake, "a2");
+    let mut asked = 0;
+    for second in 0..300 {
+        let height = 5 + second / 30;
+        bench.reach(0..1, &format!("a{height}"));
+        bench.stays_unsynced(1);
+        if std::mem::replace(&mut asked, bench.monitor_links.len()) < asked {
+            bench.report_work(0..2, &[], bench.work(&format!("a{}", height + 5)));
+        }
+    }
+    bench.reach(0..1, "a19");
+    bench.wait(20);
+    assert_eq!(bench.shows(), Ok("a19"));
 }
 
 #[test]
