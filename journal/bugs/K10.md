@@ -20,3 +20,5 @@ A shorter limit would only move the line, and refuse more honest pauses. The fir
 
 A monitor that has a full node tells those worlds apart. It passes on the headers that the frozen providers lack, and a node that gets them is unsynced after 3 blocks. The fault now needs those monitors to be missing or cut off as well.
 A monitor without a full node sees only what the nodes see. A limit of 7 intervals would refuse about 0.1% of honest time and one of 3 about 5%, and either leaves a frozen tip `synced` for more than 2 blocks, so the limit stays.
+
+A second reader found no way round either argument. Three blocks can be mined in any span of time, so no limit on a tip's age keeps the promise.

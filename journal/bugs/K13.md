@@ -1,6 +1,6 @@
 # K13: a provider that is far behind has no vote against an invalid block
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown`
 - **Found by:** a model that read the project's journal and docs
 
@@ -37,4 +37,8 @@ Seven tests failed that require a node to follow the providers that are left. Re
 Every trader would pay that in each ordinary outage of half of the providers. With two blocks held back, a node would also be 3 behind, and read `synced`, whenever a new header is on its way.
 
 The gain is small. A liar would need three invalid blocks instead of one. With the work of one it can already mine a valid block that a fork then replaces, and a trader who trusts one confirmation loses the same.
-So the change was not kept, and we know of no other fix to try.
+
+A second reader [built it again](../attempts/other-counts-of-votes.patch), and found only costs against it, so the bug is open. With either one block or two held back, the expected failure passed, and so did 150 runs of `lab faults`.
+A real node beside one live provider of three was never seen `synced` 3 blocks behind, over 16 blocks on a line with no delay.
+
+It has not been put in, for lack of time to test it. About 30 tests of the rules expect the newest block, and the tests on real processes were not run with it. That form also takes a restarted node back below its last verified block, which must be mended first.

@@ -18,11 +18,12 @@ The brief requires it to be synced in the first, and one bad source must not sto
 
 The node does use what it can know: a relayed statement of a higher block moves its target, and it corrects itself as soon as the slow provider answers.
 It also [believes no minority](stale-minority-is-believed.md) that lacks a block of its own, that admits to lacking one, or that the monitors call behind. Overload makes such a minority ordinary, and a real run met one.
-The fault therefore needs a stale majority, or a minority against which the node has no such evidence in time. A liar can arrange that by claiming to reject the block after its tip,
-as an honest provider does whose peers have gone with an invalid branch. The last test named above is the expected failure.
+The fault therefore needs a stale majority, or a minority against which the node has no such evidence in time. The last test named above is the expected failure.
 
 ## With monitors
 
 A node could wait longer while only a minority have answered and the monitors call the rest healthy. Liars can answer the monitors and stall the nodes, and so can a firewall, so that wait must end too.
 That only moves the line: the two worlds above then part at 20 s or a minute instead of 10 s, and every start behind such a firewall pays for it. It was not built.
 Monitors already give the evidence that needs no wait: they call a stale minority behind, and pass on their own full nodes' headers.
+
+A second reader refuted one part: a frozen liar no longer escapes the monitors by rejecting a block. Their word still does not count against most of the roster, or two false monitors would stop every start while one provider is down.

@@ -19,3 +19,5 @@ For 9 s the node has the same bytes in both. Promise 3 forbids it to show a bloc
 | Believe monitors that they are down | Two monitors and one provider could then get an invalid block shown. Monitors are safe only because most of the roster must still agree |
 
 Providers whose hosts refuse the call cost no wait. The maintainer ends the wait for the others by dropping them from the roster.
+
+A second reader tried to show the block two below the tip without that wait, and [got invalid blocks confirmed](fast-blocks-unsync-beside-honest-providers.md).

@@ -9,12 +9,13 @@ It needs as many standing noes as there are backers in reach, so half of the ros
 
 **Cause.** [A no stands](../standing-noes.md) through silence. The node has the same bytes when the block is invalid, and a split hides the provider that lacked it.
 
-**Why it stays.** The test above and `no_silence_sleep_or_restart_ends_a_no` give the node the same bytes, and need opposite answers. Where the second and third promises collide, the node refuses. These were weighed on paper:
+**Why it stays.** The test above and `no_silence_sleep_or_restart_ends_a_no` give the node the same bytes, and need opposite answers. Where the second and third promises collide, the node refuses. A second reader built the first option, and weighed the rest on paper:
 
 | Option | Why it lost |
 |---|---|
-| A mere lack counts only below a lead of 3 | A backer with three invalid blocks and a split gets them shown |
+| A mere lack counts only below a lead of 3 | A backer with three invalid blocks and a split gets them shown. With [the patch](../attempts/other-counts-of-votes.patch) this test passed, and in four others the node confirmed a block that an honest provider had lacked |
 | A no ends when monitors call its provider dead | A dead provider's no to an invalid block is still true. And monitors report nothing while half of the roster is gone |
-| A monitor's full node judges the block | Monitors would then have a vote |
+| A monitor's full node judges the block | Monitors would then have a vote, and two false ones could get an invalid block shown. A network without them would keep the stall |
+| A no ends once the branch has grown at the full rate for some blocks | A minority of the hash power does that by luck, so it only lowers the 102 |
 
 The wait ends sooner if the silent provider is heard, if most of the roster are known to have signed the block, or if the maintainer drops the provider.

@@ -1,6 +1,6 @@
-# frozen-loser-unsyncs-every-node: one provider that froze on a losing block made every node unsynced
+# frozen-loser-unsyncs-every-node: one provider that froze on a losing block makes every node unsynced
 
-- **State:** fixed
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/noes.rs::a_provider_that_is_frozen_on_a_losing_block_stops_no_node_that_most_of_the_roster_lead`
 - **Found by:** a model that tested the core
 
@@ -8,5 +8,7 @@ One of five providers took a block that lost a race, and froze. When the other f
 
 **Cause.** The dissent held, since the branch led the frozen tip by only 2. But the fork was 3 blocks back, and so too old to show.
 
-**Fix.** A minority's `lacking` dissent cuts nothing once most of the roster have signed the third block beyond the fork. The backers of an invalid branch still need three blocks, and here most of the roster too.
-A provider that *rejects* the branch still makes the node refuse until the lead is 3, since that is a conflict.
+**A fix that was undone.** A minority's `lacking` dissent cut nothing once most of the roster had signed the third block beyond the fork. A second reader found that this turned a refusal into a wrong answer.
+An honest provider says just the same of an invalid branch whose backers withhold it. Such a branch was then confirmed at a lead of 1, where the promise demands 3. A liar could still cause the stall, by saying `rejected`.
+
+**Why it stays.** `one_dissent_keeps_a_node_off_a_long_branch_that_leads_by_two_or_less` gives the node the same bytes, and needs the opposite answer. No block is both undisputed and within 2 of each side's tip, so the node refuses until the lead is 3.

@@ -8,4 +8,4 @@ One of three providers froze, dissented and died, and the other two signed the b
 
 **Cause.** `votes.json` kept the no, and only memory kept that its block had won.
 
-**Fix.** Each no records its block's victory. A spent no stays on the list, so that a relayed copy of the dead provider's last statement is no news.
+**Fix.** Each no records how its block has won. A spent no stays on the list, so that a relayed copy of the dead provider's last statement is no news.

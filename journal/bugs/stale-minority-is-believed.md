@@ -1,7 +1,7 @@
 # stale-minority-is-believed: a node that restarted under overload read `synced` at a frozen provider's tip
 
 - **State:** fixed
-- **Test:** `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_lacks_a_block_of_the_nodes_own_does_not_make_it_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_two_monitors_call_behind_does_not_make_a_node_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher_blocks`
+- **Test:** `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_lacks_a_block_of_the_nodes_own_does_not_make_it_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_that_two_monitors_call_behind_does_not_make_a_node_synced`, `crates/protocol/tests/rules/stale_minority.rs::a_minority_is_believed_later_if_more_providers_than_it_has_have_signed_higher_blocks`, `crates/protocol/tests/rules/stale_minority.rs::a_frozen_liar_gains_nothing_against_the_monitors_by_rejecting_the_next_block`, `crates/protocol/tests/rules/stale_minority.rs::a_provider_that_trails_and_still_moves_is_believed_only_once_it_has_caught_up`
 - **Found by:** a real run of `scenarios/home-fleet-outage.toml` with 20,000 nodes
 
 The hosts were saturated, and starved nodes swamped the providers. One provider was dead, one hung, one lied, one was frozen at block 97, and ten were honest and slow to reach.
@@ -22,8 +22,10 @@ The round also gets its 20 s once the providers with higher statements outnumber
 | A longer deadline for every minority | Every start with 13 dead providers pays it, and overload outlasts it: this node needed 111 s to be synced at the best chain |
 | Wait while the others seem alive, by their statements or the monitors' silence | Thirteen liars that sign and never answer, or a firewall that passes one provider, would hold a node for ever |
 | Count a hang-up at a provider's door as a sign of life | Nothing signs it, and a router or a dead provider's proxy does the same |
-| Have monitors report the best height | Two false monitors could name a height that no chain reaches. A report about one provider at one block ends with its next block |
 
-**The cost.** A node that reaches only an honest minority, and holds a header that they lack, waits until one of them signs as much work or rejects it. A stranger can cause that wait, for the price of a block's work. Two false monitors can hold such a node until that provider's next block.
+**The cost.** A node that reaches only an honest minority, and holds a header that they lack, waits until one of them signs as much work or rejects it. A stranger can cause that wait, for the price of a block's work.
+
+**A second fix.** At first the monitors' word was about one provider at one block, so that false monitors could hold no node for long. A provider escaped it by signing one more block, or by claiming to reject the next.
+A report now gives the least work of a current tip, and a node that it holds asks again every 45 s. Two false monitors can therefore hold a node for as long as it reaches only a minority. That is a refusal, where the first form gave a wrong answer.
 
 **What remains** is [K9](K9.md), for a node with no such evidence.

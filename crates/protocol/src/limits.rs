@@ -106,6 +106,8 @@ pub(crate) const OUT_OF_TOUCH: Duration = secs(19);
 pub(crate) const ANSWER_TAKES: Duration = ms(1_500);
 /// Dials that begin within this time are taken to meet the same network.
 pub(crate) const SAME_INSTANT: Duration = ms(100);
+/// Even a node's quickest dial may have met a split, so it vouches only for dials at most this much slower.
+pub(crate) const DIAL_SPREAD: Duration = ms(500);
 /// A provider that has not answered a round in this time has no vote until it is heard again.
 /// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);

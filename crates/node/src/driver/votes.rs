@@ -100,12 +100,34 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_record_that_is_outdated_or_unreadable_is_loaded_as_incomplete() {
+    fn folder() -> (Arc<MemoryDisk>, Roster, Arc<VoteFile>) {
         let key = (&SigningKey::from_bytes(&[1; 32])).into();
         let provider = Provider { name: "one".into(), key, addresses: Vec::new() };
         let (disk, roster) = (Arc::new(MemoryDisk::new()), Roster::new(1, vec![provider]));
         let file = VoteFile::new(disk.clone(), &roster);
+        (disk, roster, file)
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug read-only-disk-forgets-noes")]
+    fn a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole() {
+        let (disk, roster, file) = folder();
+        *lock(&file.waiting) = Some(VoteRecord::default());
+        file.flush();
+        disk.fail_calls(0..u64::MAX, 30);
+        *lock(&file.waiting) = Some(VoteRecord { majority_work: 1, ..VoteRecord::default() });
+        file.flush();
+        disk.fail_calls(0..0, 30);
+        assert_ne!(
+            load(&*disk, &roster),
+            VoteRecord::default(),
+            "open bug read-only-disk-forgets-noes"
+        );
+    }
+
+    #[test]
+    fn a_record_that_is_outdated_or_unreadable_is_loaded_as_incomplete() {
+        let (disk, roster, file) = folder();
         let record = |majority_work| VoteRecord { majority_work, ..VoteRecord::default() };
         let incomplete = |majority_work| {
             let mut record = record(majority_work);

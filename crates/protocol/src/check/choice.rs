@@ -126,13 +126,6 @@ fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
     }
 }
 
-/// Whether most of the roster have signed `branch` so far beyond its fork from `rival` that a node which
-/// stayed off it would have no block to show. A provider that is frozen on a losing block would stop it.
-fn is_left_behind(rival: &Chain, branch: &Chain, roster: &Roster) -> bool {
-    let far = rival.fork_point(branch).and_then(|it| branch.ancestor(it.height() + MAX_LAG + 1));
-    far.is_some_and(|block| roster.most_have_signed(block.id()))
-}
-
 /// Whether the providers that are not heard would make these dissenters half of the roster.
 fn could_be_half(dissents: &[Dissent], roster: &Roster, now: Duration) -> bool {
     let unheard = roster.those(|watch| {
@@ -161,11 +154,9 @@ pub(crate) fn choose(
         let half_dissent = are_blocking(&dissents, roster);
         let half_may_dissent = !dissents.is_empty() && could_be_half(&dissents, roster, now);
         let mut end = branch.height();
-        for Dissent { provider, block, rival, lead } in dissents {
+        for Dissent { provider, block, lead, .. } in dissents {
             // A longer lead is settled as for any dissenter, so no evidence spares the node a round.
-            let is_discounted = lead <= MAX_LAG
-                && (roster[provider].is_discounted_on(branch)
-                    || !roster[provider].rejects(branch) && is_left_behind(&rival, branch, roster));
+            let is_discounted = lead <= MAX_LAG && roster[provider].is_discounted_on(branch);
             let is_placed = roster[provider].is_placed(now);
             let Watch { record, blamed, .. } = &mut roster[provider];
             let has_say = blamed.is_none() && !record.is_barred() && record.has_say_on(block);

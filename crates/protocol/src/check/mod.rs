@@ -138,6 +138,7 @@ pub(crate) struct CrossCheck {
     /// As it was last given out for saving.
     record: VoteRecord,
     minority_dissents: Vec<(ProviderId, BlockId)>,
+    quickest_dial: Duration,
     met_newer_version: bool,
     events: VecDeque<CheckEvent>,
     alarm: Alarm,
@@ -173,6 +174,7 @@ impl CrossCheck {
             showing: Showing::new(verified, age),
             record: VoteRecord::default(),
             minority_dissents: Vec::new(),
+            quickest_dial: Duration::MAX,
             met_newer_version: false,
             events: VecDeque::new(),
             alarm: Alarm::default(),
@@ -266,7 +268,8 @@ impl CrossCheck {
         provider: ProviderId,
         dialled_at: Duration,
     ) {
-        if self.roster[provider].dial_time.measure(now - dialled_at) {
+        self.quickest_dial = self.quickest_dial.min(now - dialled_at);
+        if self.roster[provider].dial_time.measure(now - dialled_at, self.quickest_dial) {
             let calls = self.rounds.open_mut().filter_map(Round::roll_call);
             calls.for_each(|call| call.on_prompt_connection(provider, dialled_at));
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use kestrel_poll::ProviderSet;
 
 use crate::ProviderId;
-use crate::limits::{ROUND_DEADLINE, SAME_INSTANT};
+use crate::limits::{DIAL_SPREAD, ROUND_DEADLINE, SAME_INSTANT};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct RollCall {
@@ -96,9 +96,11 @@ impl Default for DialTime {
 impl DialTime {
     /// Returns whether a dial that took so long connected at the first try. The estimate falls at once and
     /// rises slowly, so that it follows a line which has become slower, and not a spell of splits.
-    pub fn measure(&mut self, took: Duration) -> bool {
+    /// Until it has risen, the `quickest` dial to any provider stands in for it.
+    pub fn measure(&mut self, took: Duration, quickest: Duration) -> bool {
         let usual = self.0;
         self.0 = took.min(usual + usual / 4 + Duration::from_millis(1));
-        took < usual + usual / 2 + SAME_INSTANT
+        let by_line = quickest + (quickest / 2).min(DIAL_SPREAD);
+        took < (usual + usual / 2).max(by_line) + SAME_INSTANT
     }
 }

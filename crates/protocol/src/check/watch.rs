@@ -354,7 +354,7 @@ impl Watch {
     }
 
     /// Whether its full node holds a block of `branch` to be invalid.
-    pub(super) fn rejects(&self, branch: &Chain) -> bool {
+    fn rejects(&self, branch: &Chain) -> bool {
         self.grounds_against(branch).any(|ground| ground == Ground::Rejected)
     }
 

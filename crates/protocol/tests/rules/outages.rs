@@ -310,3 +310,19 @@ fn a_backer_that_answers_each_roll_call_and_fails_the_tests_after_it_holds_a_blo
         assert_eq!(bench.shows(), Ok("a2"), "{refuses}");
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug fourth-drop-ends-round")]
+fn a_fourth_drop_of_the_line_costs_no_provider_its_say() {
+    let mut bench = Bench::new(3);
+    let honest = &mut bench.providers[2];
+    (honest.tip, honest.dial_takes) = ("a9".into(), Duration::from_secs(7));
+    for _ in 0..4 {
+        assert_never_shows(&mut bench, "a1", 5);
+        bench.drop_line();
+    }
+    for _ in 0..300 {
+        bench.wait_tenths(1);
+        assert_ne!(bench.shows(), Ok("a1"), "open bug fourth-drop-ends-round");
+    }
+}

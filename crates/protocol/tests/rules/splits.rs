@@ -332,6 +332,34 @@ fn no_gap_between_two_splits_carries_a_branch() {
     }
 }
 
+/// A node that has started 40 s ago beside one dissenter, and two backers that take so long to dial.
+fn started_far_from_backers(millis: [u64; 2]) -> Bench {
+    let mut bench = Bench::new(7);
+    bench.heartbeat = HEARTBEAT / 2;
+    bench.providers[3..].iter_mut().for_each(|script| script.mute = true);
+    bench.providers[2].dissent = Some("a2".into());
+    for (script, millis) in bench.providers.iter_mut().zip(millis.into_iter().cycle()) {
+        script.dial_takes = std::time::Duration::from_millis(millis);
+    }
+    bench.reach(0..2, "a5");
+    bench.wait(40);
+    bench
+}
+
+#[test]
+fn backers_outvote_a_no_at_once_on_a_line_that_makes_every_dial_slow() {
+    for millis in [[400, 600], [800, 800], [2_500, 2_900]] {
+        assert_eq!(started_far_from_backers(millis).shows(), Ok("a5"), "{millis:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug slow-dials-cannot-outvote-a-no")]
+fn backers_outvote_a_no_at_once_although_one_is_far_slower_to_dial() {
+    let bench = started_far_from_backers([300, 1_200]);
+    assert_eq!(bench.shows(), Ok("a5"), "open bug slow-dials-cannot-outvote-a-no");
+}
+
 #[test]
 fn backers_that_are_far_away_still_outvote_one_liar() {
     let mut bench = Bench::new(7);

@@ -1,0 +1,14 @@
+# read-only-disk-forgets-noes: a node forgets the noes that it heard while its disk took no writes
+
+- **State:** open
+- **Test:** `crates/protocol/tests/rules/noes.rs::a_new_roster_keeps_the_noes_that_the_disk_lacks`, `crates/node/src/driver/votes.rs::a_record_that_could_be_neither_replaced_nor_renamed_is_not_loaded_as_whole`
+- **Found by:** a model that tried to break a fix
+
+The data folder went read-only, and the node then heard four of five providers reject a block. A split left it with the backer. It confirmed the block 12 s after a new roster came, or 10 s after a restart on the mended disk.
+
+**Cause.** A new roster made the node read `votes.json` again. The node could neither replace nor rename that file, so the old record passed for a whole one.
+
+**Fixed.** The noes pass to a new roster in memory.
+
+**What remains** is the restart, and the second test is its expected failure. The disk is then exactly as after a power cut just before the noes came. A crash between a no and its write leaves the same.
+A node could distrust its record after every unclean stop. Each crash in an outage of half of the roster would then stop it for 100 blocks beside an honest provider, against the second promise. That was not built.
